@@ -3,8 +3,8 @@
 //!
 //! [`run()`] draws everything from a seed. A script builds a [`World`], and chooses for itself.
 
-mod agenda;
-mod chance;
+mod schedule;
+mod rng;
 mod cluster;
 mod consumers;
 mod misplaced_trust;
@@ -17,13 +17,14 @@ mod traffic;
 mod workload;
 mod world;
 
-pub use agenda::{Time, wall_clock};
+pub use schedule::{Time, wall_clock};
 pub use cluster::{
-    Cluster, DiskCopy, Fate, Harm, Host, HostId, Network, Parcel, Party, Process, Weather,
+    Cluster, DiskCopy, Delivery, DiskDamage, Host, HostId, Network, Packet, Endpoint, Process,
+    NetworkConditions,
 };
 pub use nemesis::Fault;
 pub use oracle::{CopyId, History, Judgement, OperationId, Violation};
 pub use run::{Report, run};
 pub use shape::Shape;
 pub use workload::{FOR_EVER, NARROW_STREAM, STREAM, TABLE};
-pub use world::{CallId, PATIENCE, World};
+pub use world::{CallId, CALL_TIMEOUT, World};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tracing::info;
 
-use crate::chance::Chance;
+use crate::rng::SimRng;
 use crate::oracle::Judgement;
 use crate::traffic::Traffic;
 use crate::{HostId, World};
@@ -17,23 +17,23 @@ const ELECTION: Duration = Duration::from_millis(1200);
 
 /// A bare majority of one group commits writes. One of them forgets, the rest go away, and the
 /// operator trusts the one that forgot along with those that missed the writes.
-pub fn play(world: &mut World, traffic: &mut Traffic, chance: &mut Chance) -> Judgement {
+pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judgement {
     let map = world.cluster.map().clone();
-    let (group, placement) = chance.pick(&map.groups().collect::<Vec<_>>());
+    let (group, placement) = rng.pick(&map.groups().collect::<Vec<_>>());
     let mut hosts: Vec<_> =
         placement.replicas.iter().map(|&it| world.cluster.host_of(it)).collect();
-    let first = chance.within(0..hosts.len());
+    let first = rng.within(0..hosts.len());
     hosts.rotate_left(first);
     let (trusted, away) = hosts.split_at((hosts.len() / 2 + 1).min(hosts.len()));
     let (forgetful, lagging) = (trusted[0], &trusted[1..]);
     info!("{forgetful} is to forget what it commits in {group}, and be trusted");
     world.accept_loss();
 
-    traffic.run_for(chance.millis(10..500), world)?;
+    traffic.run_for(rng.millis(10..500), world)?;
     let copy = world.cluster.copy_disk(forgetful);
     lagging.iter().for_each(|&host| world.cluster.kill(host));
-    traffic.run_for(chance.millis(500..4000), world)?;
-    for _ in 0..chance.within(0..3) {
+    traffic.run_for(rng.millis(500..4000), world)?;
+    for _ in 0..rng.within(0..3) {
         let leaders = world.cluster.leaders(group);
         leaders.iter().for_each(|&host| world.cluster.pause(host));
         traffic.run_for(ELECTION, world)?;
@@ -41,25 +41,25 @@ pub fn play(world: &mut World, traffic: &mut Traffic, chance: &mut Chance) -> Ju
         traffic.run_for(ELECTION, world)?;
     }
 
-    let is_cut_off = chance.percent(30);
+    let is_cut_off = rng.percent(30);
     for &host in away {
         if is_cut_off { world.cluster.isolate(host) } else { world.cluster.cut_power(host) }
     }
-    match chance.percent(50) {
+    match rng.percent(50) {
         true => world.cluster.put_back(forgetful, &copy),
         false => world.cluster.put_back_log(forgetful, &copy),
     }
     trusted.iter().for_each(|&host| world.cluster.start(host));
-    traffic.run_for(chance.millis(100..1000), world)?;
+    traffic.run_for(rng.millis(100..1000), world)?;
     trust(world, trusted);
-    traffic.run_for(chance.millis(50..4000), world)?;
+    traffic.run_for(rng.millis(50..4000), world)?;
 
     // Those that kept the lost writes return, and are not left to catch up in peace.
     world.cluster.network.heal();
     away.iter().for_each(|&host| world.cluster.start(host));
-    for _ in 0..chance.within(0..4) {
-        traffic.run_for(chance.millis(50..1500), world)?;
-        let host = chance.pick(&hosts);
+    for _ in 0..rng.within(0..4) {
+        traffic.run_for(rng.millis(50..1500), world)?;
+        let host = rng.pick(&hosts);
         world.cluster.cut_power(host);
         world.cluster.start(host);
     }

@@ -7,22 +7,22 @@ use std::time::Duration;
 
 use tracing::{Level, info};
 
-use crate::chance::Chance;
+use crate::rng::SimRng;
 use crate::consumers::Consumers;
 use crate::nemesis::{Fault, Nemesis};
 use crate::oracle::{Judgement, Violation, require};
-use crate::trace::Listener;
+use crate::trace::TraceSubscriber;
 use crate::traffic::Traffic;
 use crate::{Shape, World, misplaced_trust};
 
 /// How long faults and traffic go on, before the healing.
-const STORM: Duration = Duration::from_secs(20);
+const FAULT_PHASE: Duration = Duration::from_secs(20);
 /// How long traffic goes on after a last fault, which the cluster must then live with.
-const AFTERSHOCK: Duration = Duration::from_millis(500);
+const LAST_FAULT_PHASE: Duration = Duration::from_millis(500);
 
 const CHURN_PERCENT: u32 = 35;
 const CLOCK_JUMPS_PERCENT: u32 = 25;
-const CONFUSED_NODES_PERCENT: u32 = 25;
+const IDENTITY_FAULTS_PERCENT: u32 = 25;
 const GROUPS_PERCENT: u32 = 40;
 const MISPLACED_TRUST_PERCENT: u32 = 15;
 
@@ -57,56 +57,58 @@ impl Report {
 
 /// Prints what happens, down to `trace`. A panic is a violation like any other.
 pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    let listener = Arc::new(Listener::new(trace));
+    let subscriber = Arc::new(TraceSubscriber::new(trace));
     let simulate =
-        || tracing::subscriber::with_default(listener.clone(), || simulate(seed, &listener));
+        || tracing::subscriber::with_default(subscriber.clone(), || simulate(seed, &subscriber));
     let report = catch_unwind(AssertUnwindSafe(simulate)).map_err(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str);
         Violation(format!("panic: {}", message.or(panic.downcast_ref().copied()).unwrap_or("?")))
     })??;
-    let rare_paths = listener.rare_paths().into_iter().map(|path| (path, 1)).collect();
+    let rare_paths = subscriber.rare_paths().into_iter().map(|path| (path, 1)).collect();
     let report = Report { rare_paths, ..report };
     // Peers make up for a lost log, so nothing else would show that Kore itself had lost one.
-    let harms = [Fault::DamagedDisk, Fault::OldDisk, Fault::OldDiskTrap, Fault::MisplacedTrust];
+    let disk_faults =
+        [Fault::DamagedDisk, Fault::OldDisk, Fault::OldDiskTrap, Fault::MisplacedTrust];
     require!(
-        harms.iter().any(|harm| report.faults.contains_key(harm))
+        disk_faults.iter().any(|damage| report.faults.contains_key(damage))
             || !report.rare_paths.contains_key("damage left a log without its truncation point"),
         "a log was lost, though no disk was harmed"
     );
     Ok(report)
 }
 
-fn simulate(seed: u64, listener: &Listener) -> Judgement<Report> {
-    let mut chance = Chance::new(seed);
-    let mut shape = Shape::draw(&mut chance);
-    let mut churn = Chance::new(!seed);
+fn simulate(seed: u64, subscriber: &TraceSubscriber) -> Judgement<Report> {
+    let mut rng = SimRng::new(seed);
+    let mut shape = Shape::draw(&mut rng);
+    let mut churn = SimRng::new(!seed);
     if churn.percent(CHURN_PERCENT) {
         shape = shape.with_churn(&mut churn);
     }
     // Next to two clocks that have jumped, one that is slightly wrong would be followed, as it may.
     shape.clock_jumps = !shape.wrong_clock && churn.percent(CLOCK_JUMPS_PERCENT);
-    shape.confuses_nodes = Chance::new(seed.rotate_left(16) ^ 2).percent(CONFUSED_NODES_PERCENT);
-    let mut world = World::new(shape, chance.bits())?;
+    shape.has_identity_faults =
+        SimRng::new(seed.rotate_left(16) ^ 2).percent(IDENTITY_FAULTS_PERCENT);
+    let mut world = World::new(shape, rng.bits())?;
     info!("{shape:?}");
-    let mut traffic = Traffic::new(chance.fork(), shape.settings.id_window);
-    let mut nemesis = Nemesis::new(chance.fork(), &world.cluster);
-    let mut luck = Chance::new(seed.rotate_left(32) ^ 1);
-    let mut consumers = luck.percent(GROUPS_PERCENT).then(|| Consumers::new(luck));
-    let end = world.now() + STORM;
+    let mut traffic = Traffic::new(rng.fork(), shape.settings.id_window);
+    let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
+    let mut group_rng = SimRng::new(seed.rotate_left(32) ^ 1);
+    let mut consumers = group_rng.percent(GROUPS_PERCENT).then(|| Consumers::new(group_rng));
+    let end = world.now() + FAULT_PHASE;
     while world.now() < end {
         world.step()?;
         traffic.act(&mut world)?;
         consumers.iter_mut().for_each(|consumers| consumers.act(&mut world));
         nemesis.act(&mut world, &mut traffic);
     }
-    nemesis.retire(&mut world.cluster);
-    if shape.replicas() >= 3 && chance.percent(50) {
+    nemesis.finish(&mut world.cluster);
+    if shape.replicas() >= 3 && rng.percent(50) {
         world.recover()?;
         let can_replace = shape.churns && world.cluster.map().control.replicas.len() >= 3;
-        traffic.surge(&mut world);
-        traffic.run_for(chance.micros(100..10_000), &mut world)?;
-        nemesis.cripple_one(&mut world.cluster);
-        traffic.run_for(AFTERSHOCK, &mut world)?;
+        traffic.start_burst(&mut world);
+        traffic.run_for(rng.micros(100..10_000), &mut world)?;
+        nemesis.inflict_lasting_fault(&mut world.cluster);
+        traffic.run_for(LAST_FAULT_PHASE, &mut world)?;
         world.check_available()?;
         if can_replace {
             world.check_replaced()?;
@@ -116,18 +118,19 @@ fn simulate(seed: u64, listener: &Listener) -> Judgement<Report> {
     // Cluster time can fall behind by the length of a stop, but only if neither an uptime nor a peer
     // measured it, and the wall clocks were wrong.
     if nemesis.inflicted.contains_key(&Fault::ClockJump)
-        && listener.rare_paths().contains("no peer could tell a rebooted node the time")
+        && subscriber.rare_paths().contains("no peer could tell a rebooted node the time")
     {
         world.history.slowest_clock = world.history.slowest_clock.max(world.cluster.last_reboot);
     }
-    world.settle()?;
+    world.recover_and_judge()?;
     let commits = world.history.commits() as u64;
-    let is_torn = listener.rare_paths().contains("a home had lost the record of a committed batch");
+    let is_torn =
+        subscriber.rare_paths().contains("a home had lost the record of a committed batch");
     require!(!is_torn, "a batch was aborted after its events were placed");
     // A lone node has nobody to show it that its disk is old, so no operator would be asked.
-    if world.cluster.map().nodes().count() > 1 && chance.percent(MISPLACED_TRUST_PERCENT) {
+    if world.cluster.map().nodes().count() > 1 && rng.percent(MISPLACED_TRUST_PERCENT) {
         *nemesis.inflicted.entry(Fault::MisplacedTrust).or_default() += 1;
-        misplaced_trust::play(&mut world, &mut traffic, &mut chance)?;
+        misplaced_trust::play(&mut world, &mut traffic, &mut rng)?;
     }
     Ok(Report {
         runs: 1,

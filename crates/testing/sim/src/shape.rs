@@ -6,14 +6,14 @@ use kore_control::ClusterSettings;
 use kore_node::TICK;
 
 use crate::HostId;
-use crate::chance::Chance;
+use crate::rng::SimRng;
 use crate::workload::FOR_EVER;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
     pub settings: ClusterSettings,
     /// The other nodes join, and partitions are placed once they have.
-    pub founders: u32,
+    pub initial_nodes: u32,
     pub clients: usize,
     /// Workers go by the clock, so fewer ticks only make their timers coarser, and a run cheaper.
     pub tick: Duration,
@@ -28,15 +28,15 @@ pub struct Shape {
     /// Whether clients confirm their gets themselves.
     pub fast_gets: bool,
     /// Whether workers do the urgent part of a turn first, as the server's do.
-    pub hurries: bool,
+    pub finishes_leaders_first: bool,
     /// Whether partitions keep going from shard to shard.
-    pub is_restless: bool,
+    pub migrates_partitions: bool,
     /// Whether one node's wall clock may go wrong.
     pub wrong_clock: bool,
     /// Whether most or all wall clocks may jump, by a minute or more.
     pub clock_jumps: bool,
     /// Whether volumes are mounted late, nodes are cloned and addresses are swapped.
-    pub confuses_nodes: bool,
+    pub has_identity_faults: bool,
     /// Whether nodes come and go, and the planner runs.
     pub churns: bool,
     /// Machines that are off until the operator adds them.
@@ -54,7 +54,7 @@ impl Shape {
                 id_window: FOR_EVER,
                 ..ClusterSettings::default()
             },
-            founders: nodes,
+            initial_nodes: nodes,
             clients: 1,
             tick: TICK,
             segment_bytes: 64 << 10,
@@ -66,56 +66,56 @@ impl Shape {
             queued_bytes: 128 << 20,
             hot_batches_per_second: u32::MAX,
             fast_gets: false,
-            hurries: false,
-            is_restless: false,
+            finishes_leaders_first: false,
+            migrates_partitions: false,
             wrong_clock: false,
             clock_jumps: false,
-            confuses_nodes: false,
+            has_identity_faults: false,
             churns: false,
             spares: 0,
             racks: 1,
         }
     }
 
-    pub(crate) fn draw(chance: &mut Chance) -> Self {
-        let nodes = chance.pick(&[1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7]);
-        let short_window = chance.millis(1000..8000).as_millis() as u64;
+    pub(crate) fn draw(rng: &mut SimRng) -> Self {
+        let nodes = rng.pick(&[1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7]);
+        let short_window = rng.millis(1000..8000).as_millis() as u64;
         let settings = ClusterSettings {
             nodes,
-            partitions: chance.pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 6, 7, 8]),
-            replicas: chance.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5]),
-            id_window: chance.pick(&[FOR_EVER, Duration::from_millis(short_window)]),
+            partitions: rng.pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 6, 7, 8]),
+            replicas: rng.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5]),
+            id_window: rng.pick(&[FOR_EVER, Duration::from_millis(short_window)]),
             ..ClusterSettings::default()
         };
         Self {
             settings,
-            founders: chance.pick(&[1, 3, 3, nodes, nodes, nodes, nodes, nodes]).min(nodes),
-            clients: chance.within(1..=4),
-            tick: TICK * chance.pick(&[1, 2, 2, 2, 4, 4, 5, 5]),
-            segment_bytes: 4096 << chance.within(0..6),
-            log_cache_bytes: chance.pick(&[0, 300, 4000, 1 << 20]),
+            initial_nodes: rng.pick(&[1, 3, 3, nodes, nodes, nodes, nodes, nodes]).min(nodes),
+            clients: rng.within(1..=4),
+            tick: TICK * rng.pick(&[1, 2, 2, 2, 4, 4, 5, 5]),
+            segment_bytes: 4096 << rng.within(0..6),
+            log_cache_bytes: rng.pick(&[0, 300, 4000, 1 << 20]),
             // An idle node fills the least of these in a few seconds.
-            log_bytes: chance.pick(&[16 << 10, 64 << 10, 64 << 10, 256 << 10, 1 << 20, 1 << 30]),
-            slice_bytes: chance.pick(&[60, 200, 1000, 256 << 10]),
-            scrubs_log: chance.percent(50),
+            log_bytes: rng.pick(&[16 << 10, 64 << 10, 64 << 10, 256 << 10, 1 << 20, 1 << 30]),
+            slice_bytes: rng.pick(&[60, 200, 1000, 256 << 10]),
+            scrubs_log: rng.percent(50),
             // It takes two sound clocks to outvote a wrong one.
-            wrong_clock: nodes >= 3 && chance.percent(30),
-            jobs_per_iteration: chance.pick(&[1, 2, 128, 128]),
-            hot_batches_per_second: chance.pick(&[1, 1, 20, u32::MAX]),
-            is_restless: chance.percent(40),
-            hurries: chance.percent(75),
-            fast_gets: chance.percent(70),
+            wrong_clock: nodes >= 3 && rng.percent(30),
+            jobs_per_iteration: rng.pick(&[1, 2, 128, 128]),
+            hot_batches_per_second: rng.pick(&[1, 1, 20, u32::MAX]),
+            migrates_partitions: rng.percent(40),
+            finishes_leaders_first: rng.percent(75),
+            fast_gets: rng.percent(70),
             ..Self::plain(nodes, settings.partitions)
         }
     }
 
-    pub(crate) fn with_churn(self, chance: &mut Chance) -> Self {
-        let replace_after = chance.millis(1000..4000);
+    pub(crate) fn with_churn(self, rng: &mut SimRng) -> Self {
+        let replace_after = rng.millis(1000..4000);
         Self {
             settings: ClusterSettings { replace_after, ..self.settings },
             churns: true,
-            spares: chance.within(1..=3),
-            racks: chance.pick(&[1, 1, 2, 3]),
+            spares: rng.within(1..=3),
+            racks: rng.pick(&[1, 1, 2, 3]),
             // The sound clocks might be the ones to leave.
             wrong_clock: false,
             ..self
@@ -132,7 +132,8 @@ impl Shape {
 
     /// How many nodes may have forgotten something at once: a minority of every group.
     pub(crate) fn forgetful_max(&self) -> usize {
-        let control = if self.founders >= 5 && !self.churns { 5 } else { self.founders.min(3) };
+        let control =
+            if self.initial_nodes >= 5 && !self.churns { 5 } else { self.initial_nodes.min(3) };
         (self.replicas().min(control) as usize - 1) / 2
     }
 }

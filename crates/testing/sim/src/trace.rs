@@ -12,21 +12,21 @@ use tracing::{Event, Level, Metadata, Subscriber, span};
 use crate::{HostId, Time};
 
 thread_local! {
-    static SCENE: Cell<(Time, Option<HostId>)> = const { Cell::new((Time::ZERO, None)) };
+    static CURRENT: Cell<(Time, Option<HostId>)> = const { Cell::new((Time::ZERO, None)) };
 }
 
 /// Says when and where the events that follow take place.
-pub fn set_scene(time: Time, host: Option<HostId>) {
-    SCENE.set((time, host));
+pub fn set_trace_context(time: Time, host: Option<HostId>) {
+    CURRENT.set((time, host));
 }
 
-pub struct Listener {
+pub struct TraceSubscriber {
     /// Events up to this level are printed.
     level: Option<Level>,
     rare_paths: Mutex<BTreeSet<String>>,
 }
 
-impl Listener {
+impl TraceSubscriber {
     pub fn new(level: Option<Level>) -> Self {
         Self { level, rare_paths: Mutex::default() }
     }
@@ -36,7 +36,7 @@ impl Listener {
     }
 }
 
-impl Subscriber for Listener {
+impl Subscriber for TraceSubscriber {
     fn enabled(&self, metadata: &Metadata) -> bool {
         metadata.target() == "rare" || self.level.is_some_and(|level| *metadata.level() <= level)
     }
@@ -50,7 +50,7 @@ impl Subscriber for Listener {
             };
         });
         if self.level.is_some() {
-            let (time, host) = SCENE.get();
+            let (time, host) = CURRENT.get();
             let place = host.map(|host| host.to_string()).unwrap_or_default();
             let _ = writeln!(std::io::stdout(), "{:10.6} {place:1} {text}", time.as_secs_f64());
         }

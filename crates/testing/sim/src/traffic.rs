@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use kore_model::{Request, Response};
 
-use crate::chance::Chance;
+use crate::rng::SimRng;
 use crate::oracle::{Judgement, OperationId};
 use crate::workload::Workload;
-use crate::world::{CallId, News};
+use crate::world::{CallId, WorldEvent};
 use crate::{Time, World};
 
 /// No new call begins while this many are open, which keeps a history easy to put in order.
@@ -18,7 +18,7 @@ const OPEN_CALLS_MAX: usize = 24;
 const RECENT_MAX: usize = 32;
 
 pub struct Traffic {
-    chance: Chance,
+    rng: SimRng,
     workload: Workload,
     next: Time,
     left_in_burst: u32,
@@ -29,11 +29,11 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn new(mut chance: Chance, id_window: Duration) -> Self {
+    pub fn new(mut rng: SimRng, id_window: Duration) -> Self {
         Self {
-            workload: Workload::new(chance.fork(), id_window),
-            burst_max: chance.pick(&[2, 6, 12, 20]),
-            chance,
+            workload: Workload::new(rng.fork(), id_window),
+            burst_max: rng.pick(&[2, 6, 12, 20]),
+            rng,
             next: Time::ZERO,
             left_in_burst: 0,
             calls: BTreeMap::new(),
@@ -42,7 +42,7 @@ impl Traffic {
     }
 
     /// Starts a burst now, for a fault to fall into.
-    pub fn surge(&mut self, world: &mut World) {
+    pub fn start_burst(&mut self, world: &mut World) {
         (self.next, self.left_in_burst) = (world.now(), self.burst_max.max(6));
         world.set_timer(self.next);
     }
@@ -58,28 +58,28 @@ impl Traffic {
 
     /// Follows every step of the world.
     pub fn act(&mut self, world: &mut World) -> Judgement {
-        for index in 0..world.news.len() {
-            match &world.news[index] {
-                &News::Answered(_, id, ref response) => {
+        for index in 0..world.step_events.len() {
+            match &world.step_events[index] {
+                &WorldEvent::Answered(_, id, ref response) => {
                     self.workload.learn(&world.history[id], response);
-                    if matches!(response, Response::Final(Ok(_))) && self.chance.percent(10) {
+                    if matches!(response, Response::Final(Ok(_))) && self.rng.percent(10) {
                         self.look_at(id, world);
                     }
                 }
-                &News::Published(host, id) => {
+                &WorldEvent::Published(host, id) => {
                     // Or its versions may never be known, and the oracle has more orders to try.
-                    if !world.history.has_verdict(id) && !world.is_under_way(id) {
+                    if !world.history.has_final_outcome(id) && !world.is_under_way(id) {
                         world.send_copy(host, id, Duration::from_secs(3));
                     }
-                    if self.chance.percent(15) {
+                    if self.rng.percent(15) {
                         self.look_at(id, world);
                     }
                 }
-                News::Finished(call, response) => {
+                WorldEvent::Finished(call, response) => {
                     let is_unknown = matches!(response, Response::Unknown(_));
                     if let Some(id) = self.calls.remove(call)
                         && is_unknown
-                        && self.chance.percent(60)
+                        && self.rng.percent(60)
                     {
                         self.call(id, world);
                     }
@@ -98,10 +98,10 @@ impl Traffic {
     fn plan_next(&mut self, world: &mut World) {
         let gap = if let Some(left) = self.left_in_burst.checked_sub(1) {
             self.left_in_burst = left;
-            self.chance.micros(5..2000)
+            self.rng.micros(5..2000)
         } else {
-            self.left_in_burst = self.chance.within(0..self.burst_max);
-            Duration::from_millis(self.chance.within(0..25 * u64::from(self.burst_max)))
+            self.left_in_burst = self.rng.within(0..self.burst_max);
+            Duration::from_millis(self.rng.within(0..25 * u64::from(self.burst_max)))
         };
         self.next = world.now() + gap;
         world.set_timer(self.next);
@@ -109,13 +109,13 @@ impl Traffic {
 
     fn ask(&mut self, world: &mut World) {
         let (catalog, now) = (&world.cluster.map().catalog, world.now());
-        let id = match self.chance.within(0..100) {
+        let id = match self.rng.within(0..100) {
             0 if world.open_calls() < OPEN_CALLS_MAX => {
                 let (change, client) = (self.workload.change(), self.client(world));
-                world.begin_amendment(client, change, Duration::from_secs(2));
+                world.begin_alter_cluster(client, change, Duration::from_secs(2));
                 return;
             }
-            0..10 if !self.recent.is_empty() => self.chance.pick(self.recent.make_contiguous()),
+            0..10 if !self.recent.is_empty() => self.rng.pick(self.recent.make_contiguous()),
             _ if world.open_calls() >= OPEN_CALLS_MAX => return,
             _ => {
                 let request = self.workload.request(world.history.next_id(), catalog, now);
@@ -126,7 +126,7 @@ impl Traffic {
             }
         };
         self.call(id, world);
-        if self.chance.percent(8) {
+        if self.rng.percent(8) {
             self.send_to_claimants(id, world);
         }
     }
@@ -140,7 +140,7 @@ impl Traffic {
                 world.cluster.map().catalog.stream(&append.stream).ok()?.partition_of(append);
             Some(Request::EndOffset { stream: append.stream.clone(), partition })
         });
-        if let Some(read) = self.chance.pick_if_any(&gets.chain(ends).collect::<Vec<_>>()) {
+        if let Some(read) = self.rng.pick_if_any(&gets.chain(ends).collect::<Vec<_>>()) {
             let id = world.history.begin(read);
             self.send_to_claimants(id, world);
         }
@@ -151,7 +151,7 @@ impl Traffic {
     fn send_to_claimants(&mut self, id: OperationId, world: &mut World) {
         if let Ok(partition) = world.cluster.map().catalog.route(&world.history[id]) {
             for host in world.cluster.leaders(partition.into()) {
-                world.send_copy(host, id, self.chance.millis(20..3000));
+                world.send_copy(host, id, self.rng.millis(20..3000));
             }
             if let get @ Request::Get(_) = world.history[id].clone() {
                 // Every host is asked, so whatever could confirm a stale row does.
@@ -165,29 +165,29 @@ impl Traffic {
                     partition,
                     &leaders,
                     &hosts,
-                    self.chance.millis(20..3000),
+                    self.rng.millis(20..3000),
                 );
             }
         }
         let Request::Batch(batch) = &world.history[id] else { return };
         let catalog = &world.cluster.map().catalog;
         let participants: Vec<_> = batch.keys().map(|key| catalog.partition_of_row(key)).collect();
-        if let Some(coordinator) = self.chance.pick_if_any(&participants) {
+        if let Some(coordinator) = self.rng.pick_if_any(&participants) {
             for host in world.cluster.leaders(coordinator.into()) {
-                world.send_remote_copy(host, id, coordinator, self.chance.millis(20..3000));
+                world.send_remote_copy(host, id, coordinator, self.rng.millis(20..3000));
             }
         }
     }
 
     fn call(&mut self, id: OperationId, world: &mut World) {
         if world.open_calls() < OPEN_CALLS_MAX {
-            let millis = self.chance.pick(&[3, 40, 300, 300, 1000, 1000, 1000, 3000]);
+            let millis = self.rng.pick(&[3, 40, 300, 300, 1000, 1000, 1000, 3000]);
             let call = world.begin_call(self.client(world), id, Duration::from_millis(millis));
             self.calls.insert(call, id);
         }
     }
 
     fn client(&mut self, world: &World) -> usize {
-        self.chance.within(0..world.cluster.shape().clients)
+        self.rng.within(0..world.cluster.shape().clients)
     }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{Batch, Catalog, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::{CheckpointCursor, LocalReplicaStatus};
-use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, Parcel, Shape, TABLE, World};
+use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, Packet, Shape, TABLE, World};
 
 const GROUP: GroupId = GroupId::Partition(PartitionId(0));
 const LOG_BYTES: u64 = 64 << 10;
@@ -36,7 +36,7 @@ fn a_sender_that_dies_halfway_is_replaced() -> Judgement {
     let mut story = Story::with_b_far_behind()?;
     story.world.cluster.start(story.b);
     story.write_until(Story::has_half)?;
-    let (sender, _) = story.pieces.borrow()[0];
+    let (sender, _) = story.chunks.borrow()[0];
     assert_eq!(story.world.cluster.host_of(sender), story.c, "the leader is spared");
 
     // Writes wait from here on, as B does not count until it has its state.
@@ -89,7 +89,7 @@ fn nothing_commits_on_the_strength_of_a_follower_that_is_restoring() -> Judgemen
     story.world.cluster.wipe_disk(leader);
     story.world.cluster.network.heal();
     story.read_all()?;
-    story.world.settle()
+    story.world.recover_and_judge()
 }
 
 /// C helped to commit a write that B skipped, and never heard that it was committed. B may be long
@@ -97,11 +97,11 @@ fn nothing_commits_on_the_strength_of_a_follower_that_is_restoring() -> Judgemen
 ///
 /// A checkpoint that comes by chance would hide a missing one, so it is told with several seeds.
 #[test]
-fn a_skip_keeps_what_was_acknowledged_but_not_applied() -> Judgement {
-    (0..16).try_for_each(|seed| c_skips_in_its_turn(Story::of(1, seed)?))
+fn installing_a_snapshot_keeps_what_was_acknowledged_but_not_applied() -> Judgement {
+    (0..16).try_for_each(|seed| c_installs_a_snapshot_too(Story::of(1, seed)?))
 }
 
-fn c_skips_in_its_turn(mut story: Story) -> Judgement {
+fn c_installs_a_snapshot_too(mut story: Story) -> Judgement {
     let Story { leader, b, c, .. } = story;
     story.keep_entries_from(b);
     story.write(ROWS - 1)?;
@@ -109,8 +109,8 @@ fn c_skips_in_its_turn(mut story: Story) -> Judgement {
     story.run_until("C has applied them", |story| story.replica(c).keys as usize == ROWS - 1)?;
     story.write(1)?;
     let node = story.world.cluster[c].node();
-    story.world.cluster.network.intercept(move |Parcel { to, envelope, .. }| {
-        if envelope.group() == GROUP && Some(*to) == node { Fate::Drop } else { Fate::Pass }
+    story.world.cluster.network.intercept(move |Packet { to, envelope, .. }| {
+        if envelope.group() == GROUP && Some(*to) == node { Delivery::Drop } else { Delivery::Pass }
     });
     story.run_until("B is whole", Story::b_is_whole)?;
     story.write(ROWS)?;
@@ -124,7 +124,7 @@ fn c_skips_in_its_turn(mut story: Story) -> Judgement {
     story.world.cluster.cut_power(c);
     story.world.cluster.start(c);
     assert_eq!(story.replica(c).keys as usize, ROWS);
-    story.world.settle()
+    story.world.recover_and_judge()
 }
 
 /// The node's log serves its other groups too, and they go on.
@@ -135,9 +135,9 @@ fn a_transfer_that_nobody_serves_does_not_pin_the_log() -> Judgement {
     story.world.cluster.kill(b);
     story.write(ROWS)?;
     story.world.cluster.start(b);
-    story.world.cluster.network.intercept(|Parcel { envelope, .. }| {
+    story.world.cluster.network.intercept(|Packet { envelope, .. }| {
         let is_cut = envelope.group() == GROUP && envelope.snapshot_chunk_end().is_some();
-        if is_cut { Fate::Drop } else { Fate::Pass }
+        if is_cut { Delivery::Drop } else { Delivery::Pass }
     });
     story.run_until("B has skipped", |story| story.replica(b).restoring)?;
     story.write(3)?;
@@ -162,7 +162,7 @@ fn a_transfer_that_nobody_serves_does_not_pin_the_log() -> Judgement {
 }
 
 #[test]
-fn a_replica_that_died_while_restoring_lets_the_other_skip() -> Judgement {
+fn a_replica_that_died_while_restoring_lets_the_other_install_a_snapshot() -> Judgement {
     let mut story = Story::with_c_far_behind_and_b_restoring()?;
     story.world.cluster.kill(story.b);
     story.world.cluster.network.heal();
@@ -171,12 +171,13 @@ fn a_replica_that_died_while_restoring_lets_the_other_skip() -> Judgement {
 
     story.run_until("C is whole", |story| story.replica(story.c).keys as usize == ROWS)?;
     story.write(1)?;
-    story.world.settle()
+    story.world.recover_and_judge()
 }
 
 /// B answers its leader, but has no room to fetch a checkpoint.
 #[test]
-fn a_replica_that_cannot_finish_restoring_lets_the_other_skip_in_the_end() -> Judgement {
+fn a_replica_that_cannot_finish_restoring_lets_the_other_install_a_snapshot_in_the_end() -> Judgement
+{
     let mut story = Story::with_c_far_behind_and_b_restoring()?;
     story.world.cluster.set_at_disk_limit(story.b, true);
     story.world.cluster.network.heal();
@@ -185,7 +186,7 @@ fn a_replica_that_cannot_finish_restoring_lets_the_other_skip_in_the_end() -> Ju
 
     story.run_until("C is whole", |story| story.replica(story.c).keys as usize == ROWS)?;
     story.write(1)?;
-    story.world.settle()
+    story.world.recover_and_judge()
 }
 
 struct Story {
@@ -197,7 +198,7 @@ struct Story {
     /// How many writes there have been.
     writes: usize,
     /// Who sent each piece of a checkpoint, and where it ended.
-    pieces: Rc<RefCell<Vec<(NodeId, CheckpointCursor)>>>,
+    chunks: Rc<RefCell<Vec<(NodeId, CheckpointCursor)>>>,
 }
 
 impl Story {
@@ -212,17 +213,17 @@ impl Story {
         world.run_for(10 * A_MOMENT)?;
         let leader = world.cluster.leaders(GROUP)[0];
         let [b, c] = [1, 2].map(|next| HostId((leader.0 + next) % 3));
-        Ok(Self { world, partitions, leader, b, c, writes: 0, pieces: Rc::default() })
+        Ok(Self { world, partitions, leader, b, c, writes: 0, chunks: Rc::default() })
     }
 
     fn with_b_far_behind() -> Judgement<Self> {
         let mut story = Self::new()?;
         story.world.cluster.kill(story.b);
         story.write(ROWS)?;
-        let pieces = story.pieces.clone();
-        story.world.cluster.network.intercept(move |Parcel { from, envelope, .. }| {
-            pieces.borrow_mut().extend(envelope.snapshot_chunk_end().map(|end| (*from, end)));
-            Fate::Pass
+        let chunks = story.chunks.clone();
+        story.world.cluster.network.intercept(move |Packet { from, envelope, .. }| {
+            chunks.borrow_mut().extend(envelope.snapshot_chunk_end().map(|end| (*from, end)));
+            Delivery::Pass
         });
         Ok(story)
     }
@@ -244,9 +245,13 @@ impl Story {
     /// The host hears nothing of the partition, and no transfer gets anywhere.
     fn keep_entries_from(&mut self, host: HostId) {
         let node = self.world.cluster[host].node();
-        self.world.cluster.network.intercept(move |Parcel { from, to, envelope }| {
+        self.world.cluster.network.intercept(move |Packet { from, to, envelope }| {
             let is_cut = envelope.group() == GROUP && [Some(*from), Some(*to)].contains(&node);
-            if is_cut || envelope.snapshot_chunk_end().is_some() { Fate::Drop } else { Fate::Pass }
+            if is_cut || envelope.snapshot_chunk_end().is_some() {
+                Delivery::Drop
+            } else {
+                Delivery::Pass
+            }
         });
     }
 
@@ -260,7 +265,7 @@ impl Story {
     fn try_to_put(&mut self, key: Key) -> Judgement<Response> {
         let name = self.world.history.next_id().label(0);
         let batch = Batch::new().with_id(RequestId::chosen(name, FOR_EVER));
-        self.world.call(Request::Batch(batch.put(key, value(self.writes))), PATIENCE)
+        self.world.call(Request::Batch(batch.put(key, value(self.writes))), CALL_TIMEOUT)
     }
 
     fn write(&mut self, count: usize) -> Judgement {
@@ -273,7 +278,7 @@ impl Story {
     }
 
     fn write_until(&mut self, is_done: fn(&mut Self) -> bool) -> Judgement {
-        let deadline = self.world.now() + 6 * PATIENCE;
+        let deadline = self.world.now() + 6 * CALL_TIMEOUT;
         while !is_done(self) {
             assert!(self.world.now() < deadline, "B does not catch up");
             self.write(1)?;
@@ -283,7 +288,7 @@ impl Story {
     }
 
     fn run_until(&mut self, what: &str, holds: impl Fn(&mut Self) -> bool) -> Judgement {
-        let deadline = self.world.now() + 6 * PATIENCE;
+        let deadline = self.world.now() + 6 * CALL_TIMEOUT;
         while !holds(self) {
             assert!(self.world.now() < deadline, "it never happened that {what}");
             self.world.run_for(Duration::from_millis(10))?;
@@ -293,7 +298,7 @@ impl Story {
 
     fn read_all(&mut self) -> Judgement {
         for row in self.writes - ROWS..self.writes {
-            match self.world.call(Request::Get(self.key(row)), 6 * PATIENCE)? {
+            match self.world.call(Request::Get(self.key(row)), 6 * CALL_TIMEOUT)? {
                 Response::Row(Some(found)) => assert_eq!(found.value, value(row)),
                 response => panic!("row {row} is lost: {response:?}"),
             }
@@ -308,12 +313,12 @@ impl Story {
         self.world.cluster.kill(self.leader);
         self.world.cluster.network.heal();
         self.read_all()?;
-        self.world.settle()
+        self.world.recover_and_judge()
     }
 
     fn has_half(&mut self) -> bool {
         let half = (ROWS * ROW_BYTES / 2) as u64;
-        self.pieces.borrow().last().is_some_and(|(_, end)| end.offset > half)
+        self.chunks.borrow().last().is_some_and(|(_, end)| end.offset > half)
     }
 
     fn b_is_whole(&mut self) -> bool {
@@ -323,8 +328,8 @@ impl Story {
 
     /// How many times a checkpoint has been sent from its start.
     fn passes(&self) -> usize {
-        let pieces = self.pieces.borrow();
-        1 + pieces.windows(2).filter(|pair| pair[1].1.offset < pair[0].1.offset).count()
+        let chunks = self.chunks.borrow();
+        1 + chunks.windows(2).filter(|pair| pair[1].1.offset < pair[0].1.offset).count()
     }
 
     fn replica(&mut self, host: HostId) -> LocalReplicaStatus {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use kore_model::{
     Batch, ClockState, Key, GeneratedId, PartitionId, NotAttempted, Request, RequestId, Response,
 };
-use kore_sim::{Cluster, HostId, Judgement, PATIENCE, Shape, TABLE, World, wall_clock};
+use kore_sim::{Cluster, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World, wall_clock};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -73,7 +73,7 @@ fn a_node_takes_no_lead_while_its_clocks_show_a_time_before_the_reboot() -> Judg
 
 /// "From the future" says that nothing was written, which of this batch would be false.
 #[test]
-fn an_id_that_was_dated_by_the_wrong_clocks_keeps_its_verdict() -> Judgement {
+fn an_id_that_was_dated_by_the_wrong_clocks_keeps_its_outcome() -> Judgement {
     let mut world = with_a_key()?;
     set_clocks(&mut world, 3, HOUR_MS);
     world.run_for(SECOND)?;
@@ -84,7 +84,7 @@ fn an_id_that_was_dated_by_the_wrong_clocks_keeps_its_verdict() -> Judgement {
         world.history.begin(Request::Batch(Batch { home: Some(PartitionId(0)), ..batch }));
     let mut answers = Vec::new();
     for _ in 0..2 {
-        let call = world.begin_call(0, operation, PATIENCE);
+        let call = world.begin_call(0, operation, CALL_TIMEOUT);
         answers.push(world.finish(call)?);
         set_clocks(&mut world, 3, 0);
         world.run_for(SECOND)?;
@@ -106,7 +106,7 @@ fn a_remote_coordinator_calls_no_id_from_the_future() -> Judgement {
     let id = RequestId::Generated(GeneratedId::new(wall_clock(world.now() + HOUR), home, 0));
     let batch = Batch::new().put(key.unwrap(), "once").with_id(id);
     let operation = world.history.begin(Request::Batch(Batch { home: Some(home), ..batch }));
-    let call = world.begin_call(0, operation, PATIENCE);
+    let call = world.begin_call(0, operation, CALL_TIMEOUT);
     assert!(matches!(world.finish(call)?, Response::Final(Ok(_))));
 
     set_clocks(&mut world, 3, 0);
@@ -201,7 +201,7 @@ fn jump(wrong: usize, error_ms: i64, meanwhile: fn(&mut World) -> Judgement) -> 
     world.run_for(3 * SECOND)?;
     assert!(has(&mut world, "before")? && has(&mut world, "during")?);
     keeps_time(&mut world)?;
-    world.settle()
+    world.recover_and_judge()
 }
 
 /// A key that is put now lives for its TTL, and not much longer.
@@ -238,20 +238,20 @@ fn put(world: &mut World, name: &'static str, ttl: Duration) -> Judgement {
     let minted = GeneratedId::new(wall_clock(world.now()), PartitionId(0), 0);
     let batch = Batch::new().put_with_ttl(Key::new(TABLE, name), name, ttl);
     let response =
-        world.call(Request::Batch(batch.with_id(RequestId::Generated(minted))), PATIENCE)?;
+        world.call(Request::Batch(batch.with_id(RequestId::Generated(minted))), CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     Ok(())
 }
 
 fn has(world: &mut World, name: &'static str) -> Judgement<bool> {
-    match world.call(Request::Get(Key::new(TABLE, name)), PATIENCE)? {
+    match world.call(Request::Get(Key::new(TABLE, name)), CALL_TIMEOUT)? {
         Response::Row(row) => Ok(row.is_some()),
         other => panic!("{other:?}"),
     }
 }
 
 #[test]
-fn such_an_id_keeps_its_verdict_away_from_home_too_and_a_new_one_is_refused() -> Judgement {
+fn such_an_id_keeps_its_outcome_away_from_home_too_and_a_new_one_is_refused() -> Judgement {
     let mut world = with_a_key()?;
     set_clocks(&mut world, 3, HOUR_MS);
     world.run_for(SECOND)?;
@@ -263,7 +263,7 @@ fn such_an_id_keeps_its_verdict_away_from_home_too_and_a_new_one_is_refused() ->
     });
     let mut answers = Vec::new();
     for operation in [sent, sent, unsent] {
-        let call = world.begin_call(0, operation, PATIENCE);
+        let call = world.begin_call(0, operation, CALL_TIMEOUT);
         answers.push(world.finish(call)?);
         set_clocks(&mut world, 3, 0);
         world.run_for(SECOND)?;
@@ -272,5 +272,5 @@ fn such_an_id_keeps_its_verdict_away_from_home_too_and_a_new_one_is_refused() ->
     assert_eq!(answers[0], answers[1]);
     assert_eq!(answers[2], Response::NotAttempted(kore_model::Invalid::IdFromFuture.into()));
     assert!(!has(&mut world, "paid1")?);
-    world.settle()
+    world.recover_and_judge()
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
-use kore_sim::{FOR_EVER, HostId, Judgement, PATIENCE, Shape, TABLE, World};
+use kore_sim::{FOR_EVER, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
 
 const HOSTS: [HostId; 3] = [HostId(0), HostId(1), HostId(2)];
 const A_WHILE: Duration = Duration::from_secs(5);
@@ -21,11 +21,11 @@ fn a_leader_that_cannot_read_back_an_entry_sends_a_checkpoint() -> Judgement {
     world.cluster.start(follower);
     world.run_for(A_WHILE)?;
     assert_eq!(world.cluster[leader].incarnation(), run);
-    world.settle()
+    world.recover_and_judge()
 }
 
 #[test]
-fn damage_to_every_copy_is_mended_from_memory() -> Judgement {
+fn damage_to_every_copy_is_repaired_from_memory() -> Judgement {
     let mut world = world()?;
     write(&mut world)?;
     for host in HOSTS {
@@ -38,7 +38,7 @@ fn damage_to_every_copy_is_mended_from_memory() -> Judgement {
         world.cluster.cut_power(host);
         assert!(!world.cluster.copy_disk(host).shows_damage());
     }
-    world.settle()
+    world.recover_and_judge()
 }
 
 fn world() -> Judgement<World> {
@@ -50,7 +50,7 @@ fn write(world: &mut World) -> Judgement {
         let label = world.history.next_id().label(0);
         let batch = Batch::new().put(Key::new(TABLE, format!("row/{row}")), label.clone());
         let batch = batch.with_id(RequestId::chosen(label, FOR_EVER));
-        let response = world.call(Request::Batch(batch), PATIENCE)?;
+        let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
         assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     }
     world.run_for(A_WHILE)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
-use kore_sim::{FOR_EVER, HostId, Judgement, PATIENCE, Shape, TABLE, World};
+use kore_sim::{FOR_EVER, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
@@ -35,7 +35,7 @@ fn put_at(world: &mut World, leader: HostId) -> Judgement<Bytes> {
     let label = world.history.next_id().label(0);
     let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
     let put = Request::Batch(batch.put(Key::new(TABLE, "key"), label.clone()));
-    let response = world.ask(leader, put, PATIENCE)?;
+    let response = world.ask(leader, put, CALL_TIMEOUT)?;
     assert!(matches!(response, Some(Response::Final(Ok(_)))), "{response:?}");
     Ok(label)
 }
@@ -95,7 +95,7 @@ fn a_leader_needs_no_word_from_its_followers_but_its_client_does() -> Judgement 
     assert_eq!(confirmed(&mut world, A, &[])?, None);
     assert_eq!(confirmed(&mut world, A, &[C])?, Some(value.clone()));
     assert_eq!(value_of(Some(world.call(get(), A_MOMENT)?)), Some(value));
-    world.settle()
+    world.recover_and_judge()
 }
 
 #[test]
@@ -105,8 +105,8 @@ fn a_frozen_leader_that_was_deposed_is_not_confirmed() -> Judgement {
     let value = put_without_a(&mut world)?;
     wake_a_unconfirmed(&mut world, &[B, C])?;
     // The library still believes in A too.
-    assert_eq!(value_of(Some(world.call(get(), PATIENCE)?)), Some(value));
-    world.settle()
+    assert_eq!(value_of(Some(world.call(get(), CALL_TIMEOUT)?)), Some(value));
+    world.recover_and_judge()
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn a_follower_that_missed_the_election_is_too_few_of_five() -> Judgement {
     assert_eq!(term(&mut world, B), term(&mut world, A));
     let all: Vec<_> = world.cluster.hosts().collect();
     wake_a_unconfirmed(&mut world, &all)?;
-    world.settle()
+    world.recover_and_judge()
 }
 
 #[test]
@@ -135,7 +135,7 @@ fn a_follower_with_an_old_disk_reports_no_term() -> Judgement {
     world.cluster.network.heal();
     assert_eq!(term(&mut world, B), term(&mut world, A));
     wake_a_unconfirmed(&mut world, &[B])?;
-    world.settle()
+    world.recover_and_judge()
 }
 
 /// A's clone and C go on without B, which stays in A's term.
@@ -156,7 +156,7 @@ fn a_fenced_leader_is_not_confirmed_by_a_follower_that_has_met_its_clone() -> Ju
     put_without_a(&mut world)?;
     assert_eq!(term(&mut world, B), term(&mut world, A));
     wake_a_unconfirmed(&mut world, &[B])?;
-    world.settle()
+    world.recover_and_judge()
 }
 
 #[test]
@@ -166,5 +166,5 @@ fn a_get_does_not_wait_long_for_a_frozen_follower() -> Judgement {
     for _ in 0..20 {
         assert_eq!(value_of(Some(world.call(get(), A_MOMENT)?)), Some(value.clone()));
     }
-    world.settle()
+    world.recover_and_judge()
 }

@@ -12,7 +12,7 @@ use kore_model::{
     PartitionCommit, Append, Batch, Event, Generation, Name, Offset, PartitionId, OffsetCommit,
     AbortReason, RequestId, Response, CommittedOffset, StreamPartition,
 };
-use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, STREAM, Shape, World};
+use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, STREAM, Shape, World};
 
 const GROUP: &str = "g";
 const FIRST: StreamPartition = StreamPartition(0);
@@ -45,7 +45,7 @@ impl Story {
     }
 
     fn reply(&mut self, caller: GroupCaller) -> Judgement<GroupResult> {
-        Ok(self.wait(caller, 2 * PATIENCE)?.expect("a reply comes"))
+        Ok(self.wait(caller, 2 * CALL_TIMEOUT)?.expect("a reply comes"))
     }
 
     fn ask(&mut self, request: GroupRequest) -> Judgement<GroupResult> {
@@ -53,8 +53,8 @@ impl Story {
         self.reply(caller)
     }
 
-    fn position(&mut self) -> Judgement<Option<Offset>> {
-        match self.ask(GroupRequest::FetchOffsets(Some(vec![lane()])))? {
+    fn committed_offset(&mut self) -> Judgement<Option<Offset>> {
+        match self.ask(GroupRequest::FetchOffsets(Some(vec![partition_ref()])))? {
             Ok(GroupResponse::Offsets(saved)) => Ok(saved.first().map(|(_, saved)| saved.offset)),
             other => panic!("{other:?}"),
         }
@@ -80,12 +80,12 @@ impl Story {
         let home = StreamPartition((self.partition().0 + 1) % 3);
         let (coordinator, world) = (self.coordinator(), &mut self.0);
         let (from, home_group) = (world.cluster[coordinator].node(), PartitionId(home.0).into());
-        world.cluster.network.intercept(move |parcel| {
-            let is_vote = Some(parcel.from) == from && parcel.envelope.group() == home_group;
-            if is_vote && parcel.envelope.commit_message().is_some() {
-                Fate::Drop
+        world.cluster.network.intercept(move |packet| {
+            let is_vote = Some(packet.from) == from && packet.envelope.group() == home_group;
+            if is_vote && packet.envelope.commit_message().is_some() {
+                Delivery::Drop
             } else {
-                Fate::Pass
+                Delivery::Pass
             }
         });
         let label = world.history.next_id().label(0);
@@ -107,7 +107,7 @@ impl Story {
             .commit_offsets(progress)
             .with_id(RequestId::chosen(label, FOR_EVER));
         let operation = world.history.begin(kore_model::Request::Batch(batch));
-        world.begin_call(0, operation, PATIENCE);
+        world.begin_call(0, operation, CALL_TIMEOUT);
         world.run_for(Duration::from_millis(50))
     }
 
@@ -116,7 +116,7 @@ impl Story {
         let callers = ["a", "b"].map(|instance| self.send(GroupRequest::Join(join(instance))));
         let (a, b) = (self.joined(callers[0])?, self.joined(callers[1])?);
         assert_eq!((&b.leader, a.members.len(), b.members.len()), (&a.member, 2, 0));
-        let pair = [credentials(&a, "a"), credentials(&b, "b")];
+        let pair = [identity(&a, "a"), identity(&b, "b")];
         let follower = self.send(sync(&pair[1], None));
         assert_eq!(self.wait(follower, Duration::from_secs(1))?, None);
         assert!(self.ask(sync(&pair[0], Some(&pair[0])))?.is_ok() && self.reply(follower)?.is_ok());
@@ -124,7 +124,7 @@ impl Story {
     }
 }
 
-fn lane() -> StreamPartitionRef {
+fn partition_ref() -> StreamPartitionRef {
     StreamPartitionRef { stream: STREAM.into(), partition: FIRST }
 }
 
@@ -154,7 +154,7 @@ fn join(instance: &str) -> JoinGroup {
     }
 }
 
-fn credentials(joined: &JoinGroupResult, instance: &str) -> MemberIdentity {
+fn identity(joined: &JoinGroupResult, instance: &str) -> MemberIdentity {
     let (member, generation) = (joined.member.clone(), joined.generation);
     MemberIdentity { member, instance: Some(instance.into()), generation }
 }
@@ -163,7 +163,7 @@ fn sync(by: &MemberIdentity, holder: Option<&MemberIdentity>) -> GroupRequest {
     let share = |holder: &MemberIdentity| MemberAssignment {
         member: holder.member.clone(),
         assignment: vec![0].into(),
-        partitions: vec![lane()],
+        partitions: vec![partition_ref()],
     };
     let assignments = holder.map(share).into_iter().collect();
     GroupRequest::Sync(SyncGroup {
@@ -174,15 +174,15 @@ fn sync(by: &MemberIdentity, holder: Option<&MemberIdentity>) -> GroupRequest {
     })
 }
 
-fn save(by: Option<&MemberIdentity>, offset: u64) -> GroupRequest {
+fn commit_offset(by: Option<&MemberIdentity>, offset: u64) -> GroupRequest {
     GroupRequest::CommitOffsets {
         identity: by.cloned(),
-        offsets: vec![(lane(), CommittedOffset::at(Offset(offset)))],
+        offsets: vec![(partition_ref(), CommittedOffset::at(Offset(offset)))],
     }
 }
 
 #[test]
-fn an_heir_is_told_only_once_the_batch_in_flight_has_ended() -> Judgement {
+fn a_new_owner_is_told_only_once_the_batch_in_flight_has_ended() -> Judgement {
     let mut story = Story::new()?;
     story.strand_a_batch()?;
     story.send(GroupRequest::Leave { member: "old".into(), instance: None });
@@ -191,27 +191,27 @@ fn an_heir_is_told_only_once_the_batch_in_flight_has_ended() -> Judgement {
     assert_eq!(story.wait(heir, Duration::from_secs(1))?, None);
     story.0.cluster.network.heal();
     assert!(story.reply(heir)?.is_ok());
-    assert_eq!(story.position()?, Some(Offset(7)));
-    story.0.settle()
+    assert_eq!(story.committed_offset()?, Some(Offset(7)));
+    story.0.recover_and_judge()
 }
 
 #[test]
-fn a_deposed_coordinator_neither_saves_nor_reads() -> Judgement {
+fn a_deposed_coordinator_neither_commits_nor_fetches_offsets() -> Judgement {
     let mut story = Story::new()?;
-    assert_eq!(story.position()?, None);
+    assert_eq!(story.committed_offset()?, None);
     let old = story.coordinator();
     story.0.cluster.pause(old);
     story.0.run_for(Duration::from_secs(3))?;
     let [holder, _] = story.stable_pair()?;
-    assert_eq!(story.ask(save(Some(&holder), 7))?, Ok(GroupResponse::Done));
+    assert_eq!(story.ask(commit_offset(Some(&holder), 7))?, Ok(GroupResponse::Done));
 
-    let stale = [GroupRequest::FetchOffsets(None), save(None, 1)]
+    let stale = [GroupRequest::FetchOffsets(None), commit_offset(None, 1)]
         .map(|it| story.0.ask_group(old, GROUP.into(), it));
     story.0.cluster.resume(old);
     assert!(story.reply(stale[0])?.is_err() && story.reply(stale[1])?.is_err());
     story.0.run_for(Duration::from_secs(2))?;
-    assert_eq!(story.position()?, Some(Offset(7)));
-    story.0.settle()
+    assert_eq!(story.committed_offset()?, Some(Offset(7)));
+    story.0.recover_and_judge()
 }
 
 #[test]
@@ -221,10 +221,10 @@ fn kafka_members_outlive_their_coordinator_with_no_rebalance() -> Judgement {
     story.0.cluster.cut_power(story.coordinator());
     story.0.run_for(Duration::from_secs(3))?;
     assert_eq!(story.ask(GroupRequest::ClassicHeartbeat(other))?, Ok(GroupResponse::Done));
-    assert_eq!(story.ask(save(Some(&holder), 7))?, Ok(GroupResponse::Done));
+    assert_eq!(story.ask(commit_offset(Some(&holder), 7))?, Ok(GroupResponse::Done));
     assert_eq!(story.ask(heartbeat("native"))?, Err(GroupError::Incompatible));
-    assert_eq!(story.ask(save(None, 0))?, Err(GroupError::NotEmpty));
-    story.0.settle()
+    assert_eq!(story.ask(commit_offset(None, 0))?, Err(GroupError::NotEmpty));
+    story.0.recover_and_judge()
 }
 
 #[test]
@@ -234,15 +234,15 @@ fn a_static_member_comes_back_unnoticed_and_its_old_self_is_shut_out() -> Judgem
     let caller = story.send(GroupRequest::Join(join("a")));
     let back = story.joined(caller)?;
     assert!(back.skip_assignment && back.generation == old.generation);
-    let synced = story.ask(sync(&credentials(&back, "a"), None))?;
+    let synced = story.ask(sync(&identity(&back, "a"), None))?;
     assert!(matches!(synced, Ok(GroupResponse::Synced(it)) if it.assignment == vec![0]));
     assert_eq!(story.ask(GroupRequest::ClassicHeartbeat(other))?, Ok(GroupResponse::Done));
-    assert_eq!(story.ask(save(Some(&old), 7))?, Err(GroupError::InstanceReplaced));
-    story.0.settle()
+    assert_eq!(story.ask(commit_offset(Some(&old), 7))?, Err(GroupError::InstanceReplaced));
+    story.0.recover_and_judge()
 }
 
 #[test]
-fn a_member_saves_while_others_join_and_not_after() -> Judgement {
+fn a_member_commits_offsets_while_others_join_and_not_after() -> Judgement {
     let mut story = Story::new()?;
     let [holder, other] = story.stable_pair()?;
     story.ask(GroupRequest::Leave { member: "".into(), instance: other.instance })?.unwrap();
@@ -250,25 +250,25 @@ fn a_member_saves_while_others_join_and_not_after() -> Judgement {
         story.ask(GroupRequest::ClassicHeartbeat(holder.clone()))?,
         Err(GroupError::Rebalancing)
     );
-    assert_eq!(story.ask(save(Some(&holder), 7))?, Ok(GroupResponse::Done));
+    assert_eq!(story.ask(commit_offset(Some(&holder), 7))?, Ok(GroupResponse::Done));
     let caller =
         story.send(GroupRequest::Join(JoinGroup { member: holder.member.clone(), ..join("a") }));
-    let next = credentials(&story.joined(caller)?, "a");
-    assert_eq!(story.ask(save(Some(&holder), 8))?, Err(GroupError::StaleGeneration));
-    assert_eq!(story.ask(save(Some(&next), 8))?, Err(GroupError::Rebalancing));
+    let next = identity(&story.joined(caller)?, "a");
+    assert_eq!(story.ask(commit_offset(Some(&holder), 8))?, Err(GroupError::StaleGeneration));
+    assert_eq!(story.ask(commit_offset(Some(&next), 8))?, Err(GroupError::Rebalancing));
     assert_eq!(story.state()?, Ok((GroupState::Assigning, 1)));
-    story.0.settle()
+    story.0.recover_and_judge()
 }
 
 #[test]
-fn a_group_left_with_no_members_stays_only_if_it_has_a_position() -> Judgement {
+fn a_group_left_with_no_members_stays_only_if_it_has_a_committed_offset() -> Judgement {
     for (saves, fate) in
         [(false, Err(GroupError::UnknownGroup)), (true, Ok((GroupState::Empty, 0)))]
     {
         let mut story = Story::new()?;
         let [holder, _] = story.stable_pair()?;
         if saves {
-            story.ask(save(Some(&holder), 0))?.unwrap();
+            story.ask(commit_offset(Some(&holder), 0))?.unwrap();
         }
         story.0.run_for(Duration::from_secs(70))?;
         assert_eq!(story.state()?, fate);
@@ -290,12 +290,12 @@ fn a_group_that_waits_for_a_stuck_batch_holds_up_no_other() -> Judgement {
         story.0.run_for(then).and(reply)
     };
     assert!(matches!(ask(heartbeat("silent"), SESSION + Duration::from_secs(1))?, Some(Ok(_))));
-    assert_eq!(ask(save(None, 0), Duration::ZERO)?, Some(Ok(GroupResponse::Done)));
-    story.0.settle()
+    assert_eq!(ask(commit_offset(None, 0), Duration::ZERO)?, Some(Ok(GroupResponse::Done)));
+    story.0.recover_and_judge()
 }
 
 #[test]
-fn a_kafka_member_saves_in_a_batch_for_as_long_as_it_holds_the_partition() -> Judgement {
+fn a_kafka_member_commits_offsets_in_a_batch_for_as_long_as_it_owns_the_partition() -> Judgement {
     let mut story = Story::new()?;
     let [holder, other] = story.stable_pair()?;
     let commit = |story: &mut Story, by: &MemberIdentity, to| {
@@ -314,7 +314,7 @@ fn a_kafka_member_saves_in_a_batch_for_as_long_as_it_holds_the_partition() -> Ju
         let id = RequestId::chosen(to.to_string().into(), FOR_EVER);
         story.0.call(
             kore_model::Request::Batch(Batch::new().commit_offsets(progress).with_id(id)),
-            PATIENCE,
+            CALL_TIMEOUT,
         )
     };
     let fenced = Response::Final(Err(AbortReason::Fenced { index: 0 }));
@@ -322,6 +322,6 @@ fn a_kafka_member_saves_in_a_batch_for_as_long_as_it_holds_the_partition() -> Ju
     assert_eq!(commit(&mut story, &other, 2)?, fenced);
     story.ask(GroupRequest::Leave { member: holder.member.clone(), instance: None })?.unwrap();
     assert_eq!(commit(&mut story, &holder, 3)?, fenced);
-    assert_eq!(story.position()?, Some(Offset(1)));
-    story.0.settle()
+    assert_eq!(story.committed_offset()?, Some(Offset(1)));
+    story.0.recover_and_judge()
 }

@@ -6,7 +6,7 @@ use kore_control::{MetadataChange, GroupId, NodeState};
 use kore_health::{ProblemCause, Health, assess, own_problems};
 use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::WorkerStatus;
-use kore_sim::{FOR_EVER, HostId, Judgement, PATIENCE, Shape, TABLE, World, wall_clock};
+use kore_sim::{FOR_EVER, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World, wall_clock};
 use kore_wire::{NodeStatus, ReplicaStatus, pb};
 
 const A: HostId = HostId(0);
@@ -106,9 +106,9 @@ fn a_voter_that_is_leaving_still_counts() -> Judgement {
     let (leaver, newcomer) = (node(&world, C), HostId(3));
     // So that the newcomer never gets the log, and the move stays under way.
     world.cluster.set_at_disk_limit(newcomer, true);
-    world.amend(
+    world.alter_cluster(
         MetadataChange::SetNodeState { node: leaver, state: NodeState::Draining },
-        PATIENCE,
+        CALL_TIMEOUT,
     )?;
     world.expect("the move begins", |it| !it.cluster.map().partitions[0].leaving.is_empty())?;
     recovers(&mut world)?;
@@ -155,7 +155,7 @@ fn put(world: &mut World) -> Judgement {
     let name = format!("{:?}", world.now());
     let id = RequestId::chosen(name.clone().into(), FOR_EVER);
     let batch = Batch::new().put(Key::new(TABLE, name), "value").with_id(id);
-    let response = world.call(Request::Batch(batch), PATIENCE)?;
+    let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     Ok(())
 }

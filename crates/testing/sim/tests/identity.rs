@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kore_control::GroupId;
 use kore_model::{Batch, Expect, Key, NodeId, PartitionId, Request, RequestId, Response};
-use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, Party, Shape, TABLE, World};
+use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, Endpoint, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
@@ -23,7 +23,7 @@ fn wins(response: Option<Response>) -> bool {
 }
 
 fn commit(world: &mut World, key: &'static str) -> Judgement {
-    assert!(wins(Some(world.call(claim(world, key), PATIENCE)?)), "{key} was not committed");
+    assert!(wins(Some(world.call(claim(world, key), CALL_TIMEOUT)?)), "{key} was not committed");
     Ok(())
 }
 
@@ -42,7 +42,7 @@ fn two_nodes_that_boot_without_their_volumes_retire_nobody() -> Judgement {
     }
     world.run_for(A_WHILE)?;
     assert_eq!(members(&world), [1, 2, 3, 4, 5]);
-    world.settle()
+    world.recover_and_judge()
 }
 
 /// The replacement votes when it vanishes, and B restarts with no attestor, so must not wait for it.
@@ -57,7 +57,7 @@ fn a_disk_that_was_replaced_takes_its_place_back() -> Judgement {
     commit(&mut world, "meanwhile")?;
 
     world.cluster.cut_power(B);
-    world.settle()?;
+    world.recover_and_judge()?;
     assert_eq!(world.cluster[A].node(), Some(NodeId(1)));
     assert_eq!(members(&world), [1, 2, 3]);
     Ok(())
@@ -92,7 +92,7 @@ fn a_claim_has_one_winner_though_a_node_is_cloned() -> Judgement {
             winners += u32::from(wins(world.ask(leader, claim(&world, "claim"), A_WHILE)?));
         }
         assert_eq!(winners, 1);
-        world.settle()?;
+        world.recover_and_judge()?;
     }
     Ok(())
 }
@@ -101,16 +101,16 @@ fn a_claim_has_one_winner_though_a_node_is_cloned() -> Judgement {
 fn service_returns_once_dns_has_caught_up_with_swapped_addresses() -> Judgement {
     let mut world = World::new(Shape::plain(3, 3), 0)?;
     commit(&mut world, "before")?;
-    for party in [A.into(), B.into(), C.into(), Party::Client(0)] {
-        world.cluster.network.misdirect(party, A, B);
-        world.cluster.network.misdirect(party, B, A);
+    for endpoint in [A.into(), B.into(), C.into(), Endpoint::Client(0)] {
+        world.cluster.network.misdirect(endpoint, A, B);
+        world.cluster.network.misdirect(endpoint, B, A);
     }
     for host in [A, B] {
         world.cluster.kill(host);
         world.cluster.start(host);
     }
     world.call(claim(&world, "meanwhile"), Duration::from_secs(3))?;
-    world.settle()?;
+    world.recover_and_judge()?;
     assert_eq!(members(&world), [1, 2, 3]);
     Ok(())
 }
@@ -139,8 +139,8 @@ fn an_attestor_of_the_original_does_not_excuse_what_a_clone_has_done() -> Judgem
     world.run_for(Duration::from_millis(300))?;
     world.cluster.network.heal();
     world.cluster.start(A);
-    assert!(!wins(Some(world.call(claim(&world, "claim"), PATIENCE)?)));
-    world.settle()
+    assert!(!wins(Some(world.call(claim(&world, "claim"), CALL_TIMEOUT)?)));
+    world.recover_and_judge()
 }
 
 /// B and C both see A end, and each then finds a different copy of its final disk at its address.
@@ -164,7 +164,7 @@ fn two_copies_of_a_killed_node_do_not_both_serve() -> Judgement {
         winners += u32::from(wins(world.ask(leader, claim(&world, "claim"), A_WHILE)?));
     }
     assert_eq!(winners, 1);
-    world.settle()
+    world.recover_and_judge()
 }
 
 /// One copy commits with one peer, which is then killed in sight of the other peer.
@@ -178,9 +178,9 @@ fn a_second_copy_is_not_attested_once_the_attestor_of_the_first_has_died() -> Ju
     let clone = world.cluster.start_clone(A);
     world.cluster.network.misdirect(C, A, clone);
     world.cluster.network.cut(B, clone);
-    world.cluster.network.intercept(|parcel| match parcel.envelope.group() {
-        GroupId::Partition(_) if parcel.to == NodeId(2) => Fate::Drop,
-        _ => Fate::Pass,
+    world.cluster.network.intercept(|packet| match packet.envelope.group() {
+        GroupId::Partition(_) if packet.to == NodeId(2) => Delivery::Drop,
+        _ => Delivery::Pass,
     });
     world.run_for(2 * A_WHILE)?;
     let leader = world.cluster.leaders(P0)[0];
@@ -190,6 +190,6 @@ fn a_second_copy_is_not_attested_once_the_attestor_of_the_first_has_died() -> Ju
     world.cluster.destroy_clone();
     world.cluster.network.heal();
     world.cluster.start(A);
-    assert!(!wins(Some(world.call(claim(&world, "claim"), PATIENCE)?)));
-    world.settle()
+    assert!(!wins(Some(world.call(claim(&world, "claim"), CALL_TIMEOUT)?)));
+    world.recover_and_judge()
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kore_model::{Batch, Catalog, Key, PartitionId, NotAttempted, Request, RequestId, Response, limits};
-use kore_sim::{FOR_EVER, HostId, Judgement, PATIENCE, Shape, TABLE, World};
+use kore_sim::{FOR_EVER, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
 
 const HOME: PartitionId = PartitionId(0);
 const LATE: PartitionId = PartitionId(1);
@@ -46,10 +46,10 @@ fn settled(nodes: u32) -> Judgement<World> {
 fn ask_a_crowded_home(world: &mut World, after: Duration) -> Judgement<Option<Response>> {
     for nth in 0..17 {
         let operation = world.history.begin(put(nth));
-        world.send_copy(A, operation, PATIENCE);
+        world.send_copy(A, operation, CALL_TIMEOUT);
     }
     world.run_for(after)?;
-    world.ask(A, put(17), PATIENCE)
+    world.ask(A, put(17), CALL_TIMEOUT)
 }
 
 fn put(nth: usize) -> Request {

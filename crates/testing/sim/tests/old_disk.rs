@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{Batch, Event, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::LocalReplicaStatus;
-use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, STREAM, Shape, TABLE, World};
+use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, STREAM, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
@@ -57,7 +57,7 @@ fn an_empty_disk_while_the_third_was_lagging() -> Judgement {
 
 /// C saw A's run end where the copy ends, but missed the whole of the next run.
 #[test]
-fn an_attestor_of_an_earlier_run_does_not_attest() -> Judgement {
+fn an_attestor_of_an_earlier_incarnation_does_not_attest() -> Judgement {
     let mut world = an_order_that_is_pending()?;
     world.cluster.kill(A);
     let copy = world.cluster.copy_disk(A);
@@ -77,16 +77,16 @@ fn an_attestor_of_an_earlier_run_does_not_attest() -> Judgement {
 #[test]
 fn an_attestor_that_missed_the_last_heartbeats_does_not_attest() -> Judgement {
     let mut world = an_order_that_is_pending()?;
-    world.cluster.network.intercept(|parcel| {
-        let is_missed = parcel.envelope.group() != GroupId::Control
-            || (parcel.from == NODE_A && parcel.envelope.is_heartbeat());
-        if parcel.to == NODE_C && is_missed { Fate::Drop } else { Fate::Pass }
+    world.cluster.network.intercept(|packet| {
+        let is_missed = packet.envelope.group() != GroupId::Control
+            || (packet.from == NODE_A && packet.envelope.is_heartbeat());
+        if packet.to == NODE_C && is_missed { Delivery::Drop } else { Delivery::Pass }
     });
     let copy = world.cluster.copy_disk(A);
     commit(&mut world, "paid")?;
     world.run_for(A_MOMENT)?;
     world.expect("A has a line to C again", |world| {
-        world.cluster[A].process().is_some_and(|a| a.has_line_to(NODE_C))
+        world.cluster[A].process().is_some_and(|a| a.has_connection_to(NODE_C))
     })?;
 
     world.cluster.put_back(A, &copy);
@@ -96,7 +96,7 @@ fn an_attestor_that_missed_the_last_heartbeats_does_not_attest() -> Judgement {
 /// Two nodes that hold no replica saw A's run end, and lose sight of it only for as long as its next
 /// run takes to help with a write.
 #[test]
-fn a_run_cannot_come_and_go_while_an_attestor_is_not_watching() -> Judgement {
+fn an_incarnation_cannot_come_and_go_while_an_attestor_is_not_watching() -> Judgement {
     let mut world = World::new(Shape::plain(5, 1), 0)?;
     commit(&mut world, "pending")?;
     world.run_for(3 * A_MOMENT)?;
@@ -121,11 +121,11 @@ fn a_copy_that_is_younger_than_the_last_heartbeat_is_not_attested() -> Judgement
     lagging(&mut world);
     // The first write after this may wait for an election.
     commit(&mut world, "due")?;
-    let earlier = world.cluster[A].beats;
-    world.expect("A sends a heartbeat", |world| world.cluster[A].beats > earlier)?;
-    let (copy, beats) = (world.cluster.copy_disk(A), world.cluster[A].beats);
+    let earlier = world.cluster[A].heartbeats;
+    world.expect("A sends a heartbeat", |world| world.cluster[A].heartbeats > earlier)?;
+    let (copy, heartbeats) = (world.cluster.copy_disk(A), world.cluster[A].heartbeats);
     commit(&mut world, "paid")?;
-    assert_eq!(world.cluster[A].beats, beats);
+    assert_eq!(world.cluster[A].heartbeats, heartbeats);
 
     world.cluster.put_back(A, &copy);
     only_b_knows(world)
@@ -169,8 +169,8 @@ fn the_write_moves(loss: Loss) -> Judgement {
 
     // B catches up, so the leader may forget.
     world.cluster.network.cut(a, b);
-    world.cluster.network.mend_one_way(leader.into(), b.into());
-    world.cluster.network.mend_one_way(b.into(), leader.into());
+    world.cluster.network.restore_one_way(leader.into(), b.into());
+    world.cluster.network.restore_one_way(b.into(), leader.into());
     world.run_for(2 * A_MOMENT)?;
     assert_eq!(replica(&mut world, b).applied_index, paid);
     match loss {
@@ -180,12 +180,12 @@ fn the_write_moves(loss: Loss) -> Judgement {
     world.cluster.network.heal();
     world.cluster.isolate(b);
     world.cluster.start(leader);
-    let response = world.call(Request::Get(order()), PATIENCE)?;
+    let response = world.call(Request::Get(order()), CALL_TIMEOUT)?;
     assert!(!matches!(response, Response::Row(_)), "only B knows, yet: {response:?}");
 
     world.cluster.network.heal();
     assert_eq!(status(&mut world)?, "paid");
-    world.settle()
+    world.recover_and_judge()
 }
 
 #[test]
@@ -200,7 +200,7 @@ fn a_restart_while_another_node_is_down_needs_no_operator() -> Judgement {
 
     assert_eq!(status(&mut world)?, "paid");
     commit(&mut world, "shipped")?;
-    world.settle()
+    world.recover_and_judge()
 }
 
 #[test]
@@ -214,7 +214,7 @@ fn nor_does_one_after_both_were_killed_together() -> Judgement {
 
     assert_eq!(status(&mut world)?, "paid");
     commit(&mut world, "shipped")?;
-    world.settle()
+    world.recover_and_judge()
 }
 
 /// Whichever of the two is the attestor that A has named, and however long after A it is killed.
@@ -260,7 +260,7 @@ fn a_restart_waits_for_a_named_attestor_that_fell_silent_after_the_kill() -> Jud
     world.cluster.start(A);
     nothing_is_answered(&mut world)?;
     assert!(world.cluster.status(A).iter().all(|replica| replica.waiting_for == [NODE_C]));
-    world.settle()
+    world.recover_and_judge()
 }
 
 /// A power cut leaves no attestor, so this time somebody has to say that the disk is sound.
@@ -277,7 +277,7 @@ fn a_power_cut_while_another_node_is_down_waits_for_an_operator() -> Judgement {
 
     world.cluster.trust_disk(A);
     assert_eq!(status(&mut world)?, "paid");
-    world.settle()
+    world.recover_and_judge()
 }
 
 enum Loss {
@@ -310,7 +310,7 @@ fn only_b_knows(mut world: World) -> Judgement {
 
     world.cluster.start(B);
     assert_eq!(status(&mut world)?, "paid");
-    world.settle()
+    world.recover_and_judge()
 }
 
 fn cut_off(world: &mut World) {
@@ -329,9 +329,9 @@ fn paused(world: &mut World) {
 
 /// It hears every heartbeat, and none of its partition's entries.
 fn lagging(world: &mut World) {
-    world.cluster.network.intercept(|parcel| match parcel.envelope.group() {
-        GroupId::Partition(_) if parcel.to == NODE_C => Fate::Drop,
-        _ => Fate::Pass,
+    world.cluster.network.intercept(|packet| match packet.envelope.group() {
+        GroupId::Partition(_) if packet.to == NODE_C => Delivery::Drop,
+        _ => Delivery::Pass,
     });
 }
 
@@ -364,13 +364,13 @@ fn update(world: &World, status: &'static str) -> Request {
 }
 
 fn commit(world: &mut World, status: &'static str) -> Judgement {
-    let response = world.call(update(world, status), PATIENCE)?;
+    let response = world.call(update(world, status), CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Final(Ok(_))), "{status}: {response:?}");
     Ok(())
 }
 
 fn status(world: &mut World) -> Judgement<Bytes> {
-    match world.call(Request::Get(order()), PATIENCE)? {
+    match world.call(Request::Get(order()), CALL_TIMEOUT)? {
         Response::Row(Some(row)) => Ok(row.value),
         response => panic!("the order has no status: {response:?}"),
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kore_control::GroupId;
 use kore_model::{Batch, Key, PartitionId, NotAttempted, Request, RequestId, Response};
-use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, Shape, TABLE, World};
+use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
 
 const PARTITIONS: u32 = 24;
 const QUEUED_BYTES: usize = 256 << 10;
@@ -26,14 +26,14 @@ fn while_every_disk_hangs() -> Judgement {
 fn while_no_vote_arrives() -> Judgement {
     for homes in [PARTITIONS, 1] {
         let mut world = cluster()?;
-        world.cluster.network.intercept(|parcel| match parcel.envelope.group() {
-            GroupId::Partition(PartitionId(1)) => Fate::Drop,
-            _ => Fate::Pass,
+        world.cluster.network.intercept(|packet| match packet.envelope.group() {
+            GroupId::Partition(PartitionId(1)) => Delivery::Drop,
+            _ => Delivery::Pass,
         });
         flood(&mut world, homes)?;
         if homes == 1 {
             for home in (3..PARTITIONS).step_by(3) {
-                let response = world.call(batch(&world, home, home, 10), PATIENCE)?;
+                let response = world.call(batch(&world, home, home, 10), CALL_TIMEOUT)?;
                 assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
             }
         }
@@ -55,7 +55,7 @@ fn flood(world: &mut World, homes: u32) -> Judgement {
     let operations: Vec<_> = homes
         .map(|home| {
             let operation = world.history.begin(batch(world, home, 1, VALUE_BYTES));
-            world.send_copy(HostId(0), operation, PATIENCE);
+            world.send_copy(HostId(0), operation, CALL_TIMEOUT);
             operation
         })
         .collect();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{Batch, Bottleneck, Key, PartitionId, Request, RequestId, Response};
-use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, Shape, TABLE, World};
+use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const PARTITIONS: u32 = 20;
@@ -174,7 +174,7 @@ fn time_to_commit(world: &mut World, keys: &[&'static str]) -> Judgement<Duratio
     let (name, began) = (world.history.next_id().label(0), world.now());
     let put = |batch: Batch, key: &&'static str| batch.put(Key::new(TABLE, *key), name.clone());
     let batch = keys.iter().fold(Batch::new(), put).with_id(RequestId::chosen(name, FOR_EVER));
-    let response = world.call(Request::Batch(batch), PATIENCE)?;
+    let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     Ok(world.now() - began)
 }
@@ -191,17 +191,17 @@ fn a_returning_follower_is_sent_its_backlog_at_a_pace_and_then_gets_its_leaders(
         let value = Bytes::from(vec![0; 100 << 10]);
         let batch = Batch::new().put(Key::new(TABLE, format!("{}", nth % 30)), value);
         let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
-        world.call(Request::Batch(batch.with_id(id)), PATIENCE)?;
+        world.call(Request::Batch(batch.with_id(id)), CALL_TIMEOUT)?;
     }
     world.run_for(SOON)?;
 
     let sent = Rc::new(Cell::new(0));
     let (count, mut bytes) = (sent.clone(), Vec::new());
-    world.cluster.network.intercept(move |parcel| {
+    world.cluster.network.intercept(move |packet| {
         bytes.clear();
-        parcel.envelope.encode(&mut bytes);
+        packet.envelope.encode(&mut bytes);
         count.set(count.get() + bytes.len());
-        Fate::Pass
+        Delivery::Pass
     });
     world.cluster.start(A);
     let mut most = 0;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kore_control::{MetadataChange, GroupId, NodeState};
 use kore_model::{Batch, Event, Key, PartitionId, Request, RequestId, Response, Row};
 
-use kore_sim::{DiskCopy, FOR_EVER, HostId, Judgement, PATIENCE, STREAM, Shape, TABLE, World};
+use kore_sim::{DiskCopy, FOR_EVER, HostId, Judgement, CALL_TIMEOUT, STREAM, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
@@ -117,15 +117,15 @@ fn old_and_new_replicas_that_both_form_majorities_come_to_agree() -> Judgement {
         let copies = Vec::from_iter(trusted.iter().map(|&it| (it, world.cluster.copy_disk(it))));
         let leavers = [A, B].map(|host| world.cluster[host].node().expect("it is a founder"));
         for node in leavers {
-            world.amend(
+            world.alter_cluster(
                 MetadataChange::SetNodeState { node, state: NodeState::Draining },
-                PATIENCE,
+                CALL_TIMEOUT,
             )?;
         }
         let has_moved = |world: &mut World| {
             leavers.iter().all(|node| !world.cluster.map().holders().contains(node))
         };
-        assert!(world.run_until(6 * PATIENCE, has_moved)?);
+        assert!(world.run_until(6 * CALL_TIMEOUT, has_moved)?);
         write(&mut world, "moved", 5)?;
 
         for other in world.cluster.hosts().filter(|it| !side.contains(it)) {
@@ -149,7 +149,11 @@ fn old_and_new_replicas_that_both_form_majorities_come_to_agree() -> Judgement {
         // Where the old side has a control leader, this decides whose map wins.
         if seed % 2 == 0 {
             let leader = world.cluster.leaders(GroupId::Control)[0];
-            world.cluster.amend(leader, seed, MetadataChange::CreateTable { name: "cut".into() });
+            world.cluster.alter_cluster(
+                leader,
+                seed,
+                MetadataChange::CreateTable { name: "cut".into() },
+            );
         }
         world.run_for(10 * A_MOMENT)?;
         world.converge()?;
@@ -161,7 +165,7 @@ fn old_and_new_replicas_that_both_form_majorities_come_to_agree() -> Judgement {
 #[test]
 fn a_lone_control_voter_on_an_old_disk_gives_out_no_version_twice() -> Judgement {
     for hears_b in [false, true] {
-        let mut world = world_of(Shape { founders: 1, ..Shape::plain(2, 1) }, 0)?;
+        let mut world = world_of(Shape { initial_nodes: 1, ..Shape::plain(2, 1) }, 0)?;
         assert_eq!(world.cluster.map().control.holders().count(), 1);
         let copy = world.cluster.copy_disk(A);
         (0..3).try_for_each(|table| create(&mut world, &format!("earlier-{table}")))?;
@@ -174,7 +178,7 @@ fn a_lone_control_voter_on_an_old_disk_gives_out_no_version_twice() -> Judgement
         world.cluster.start(A);
         world.expect("A leads", |it| it.cluster.leaders(GroupId::Control) == [A])?;
         world.run_for(A_MOMENT)?;
-        world.cluster.amend(A, 1, MetadataChange::CreateTable { name: "later".into() });
+        world.cluster.alter_cluster(A, 1, MetadataChange::CreateTable { name: "later".into() });
         world.run_for(A_MOMENT)?;
         world.converge()?;
 
@@ -255,13 +259,13 @@ fn a_lone_node_takes_writes_wherever_damage_cut_its_log() -> Judgement {
 
         // A node that has lost its record of the time first waits ten seconds for a peer's.
         let serves = |world: &mut World| world.cluster.status(A).iter().all(|it| it.serving);
-        assert!(world.run_until(2 * PATIENCE, serves)?, "at {place}, it does not serve");
+        assert!(world.run_until(2 * CALL_TIMEOUT, serves)?, "at {place}, it does not serve");
         create(&mut world, "new")?;
         let (key, id) = (Key::new("new", "k"), RequestId::chosen("again".into(), FOR_EVER));
         let put = Request::Batch(Batch::new().with_id(id).put(key.clone(), "v"));
-        let response = world.call(put, PATIENCE)?;
+        let response = world.call(put, CALL_TIMEOUT)?;
         assert!(matches!(response, Response::Final(Ok(_))), "at {place}: {response:?}");
-        let response = world.call(Request::Get(key), PATIENCE)?;
+        let response = world.call(Request::Get(key), CALL_TIMEOUT)?;
         assert!(matches!(response, Response::Row(Some(_))), "at {place}: {response:?}");
     }
     assert!(cuts >= 16, "only {cuts} logs were cut");
@@ -279,8 +283,8 @@ fn events_that_are_newer_than_the_log_are_dropped() -> Judgement {
     trust(&mut world, [A, C])?;
     assert_eq!(row(&mut world)?.value, "first");
     world.run_for(A_MOMENT)?;
-    let lane = (world.cluster.map().catalog.streams[STREAM].id, PartitionId(0));
-    assert_eq!(world.cluster.stored(A, lane).1.0, 3);
+    let stream_partition = (world.cluster.map().catalog.streams[STREAM].id, PartitionId(0));
+    assert_eq!(world.cluster.stored(A, stream_partition).1.0, 3);
 
     write(&mut world, "kept", 1)?;
     world.converge()
@@ -389,21 +393,22 @@ fn write(world: &mut World, value: &'static str, times: usize) -> Judgement {
         let id = RequestId::chosen(label.clone(), FOR_EVER);
         let event = Event::new("k".repeat(500), label);
         let batch = Batch::new().with_id(id).put(key(), value).append(STREAM, event);
-        let response = world.call(Request::Batch(batch), PATIENCE)?;
+        let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
         assert!(matches!(response, Response::Final(Ok(_))), "{value}: {response:?}");
     }
     Ok(())
 }
 
 fn row(world: &mut World) -> Judgement<Row> {
-    match world.call(Request::Get(key()), PATIENCE)? {
+    match world.call(Request::Get(key()), CALL_TIMEOUT)? {
         Response::Row(Some(row)) => Ok(row),
         response => panic!("the key has no value: {response:?}"),
     }
 }
 
 fn create(world: &mut World, name: &str) -> Judgement {
-    let response = world.amend(MetadataChange::CreateTable { name: name.into() }, PATIENCE)?;
+    let response =
+        world.alter_cluster(MetadataChange::CreateTable { name: name.into() }, CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Changed { .. }), "{name}: {response:?}");
     Ok(())
 }

@@ -5,12 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
-use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, Shape, TABLE, World};
+use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
 
 const NODES: u32 = 8;
 const A: HostId = HostId(0);
 /// When the first of the timers goes off that make up for a lost message.
-const REMINDER: Duration = Duration::from_millis(100);
+const RESEND_TIMEOUT: Duration = Duration::from_millis(100);
 const LONG: Duration = Duration::from_secs(10);
 
 #[test]
@@ -33,9 +33,9 @@ fn a_coordinator_elsewhere_does_not_wait_for_a_timer_when_a_participant_is_kille
                 routing_key: Some(keys[0].bytes.clone()),
                 keep: FOR_EVER,
             };
-            let response = world.ask(home, Request::Batch(batch.with_id(id)), PATIENCE)?;
+            let response = world.ask(home, Request::Batch(batch.with_id(id)), CALL_TIMEOUT)?;
             assert!(matches!(response, Some(Response::Final(Ok(_)))), "{response:?}");
-            slow += u32::from(world.now() - began >= REMINDER);
+            slow += u32::from(world.now() - began >= RESEND_TIMEOUT);
         }
     }
     assert_eq!(slow, 0);
@@ -48,11 +48,11 @@ fn an_idle_cluster_tells_nobody() -> Judgement {
     world.run_for(LONG)?;
     let (map, told) = (world.cluster.map().clone(), Rc::new(Cell::new(0)));
     let count = told.clone();
-    world.cluster.network.intercept(move |parcel| {
-        let group = parcel.envelope.group();
-        let is_stranger = !map.placement(group).unwrap().is_held_by(parcel.to);
+    world.cluster.network.intercept(move |packet| {
+        let group = packet.envelope.group();
+        let is_stranger = !map.placement(group).unwrap().is_held_by(packet.to);
         count.set(count.get() + u32::from(group.partition().is_some() && is_stranger));
-        Fate::Pass
+        Delivery::Pass
     });
     world.cluster.kill(A);
     world.run_for(LONG)?;

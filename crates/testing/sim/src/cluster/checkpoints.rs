@@ -12,7 +12,7 @@ use super::disk::RETRY_PAUSE;
 use super::{Cluster, Due, HostId, Process};
 
 pub(super) enum Task {
-    Save { fresh: bool, blocks: Vec<Bytes>, seal: Option<BTreeMap<StreamId, Offset>> },
+    Write { fresh: bool, blocks: Vec<Bytes>, end_offsets: Option<BTreeMap<StreamId, Offset>> },
     Read { to: NodeId, from: Option<CheckpointCursor>, max_bytes: usize },
     Remove,
 }
@@ -30,10 +30,10 @@ impl Checkpointer {
     fn work(&self, events: &EventStore) -> Result<Option<SnapshotChunk>, Error> {
         let Some(&(partition, ref task)) = self.tasks.front() else { return Ok(None) };
         match *task {
-            Task::Save { fresh, ref blocks, ref seal } => {
-                let mut streams = seal.iter().flat_map(BTreeMap::keys);
+            Task::Write { fresh, ref blocks, ref end_offsets } => {
+                let mut streams = end_offsets.iter().flat_map(BTreeMap::keys);
                 streams.try_for_each(|&stream| events.sync(stream, partition))?;
-                self.files.save(partition, fresh, blocks, seal.is_some()).map(|()| None)
+                self.files.save(partition, fresh, blocks, end_offsets.is_some()).map(|()| None)
             }
             Task::Read { from, max_bytes, .. } => {
                 let from = from
@@ -69,7 +69,7 @@ impl Cluster {
     }
 
     pub(super) fn finish_task(&mut self, host: HostId) {
-        self.mend(host);
+        self.fill_holes(host);
         let is_hung = self[host].is_disk_hung;
         let process = self.running(host);
         let retry = Due::Checkpointed(host, process.incarnation);
@@ -78,10 +78,10 @@ impl Cluster {
         } else {
             process.checkpointer.work(&process.events)
         };
-        let (piece, is_lost) = match done {
-            Ok(piece) => (piece, false),
+        let (chunk, is_lost) = match done {
+            Ok(chunk) => (chunk, false),
             Err(error) if error.is_damage() => (None, true),
-            Err(Error::Full) => return self.agenda.after(RETRY_PAUSE, retry),
+            Err(Error::Full) => return self.schedule.after(RETRY_PAUSE, retry),
             Err(error) => {
                 // The thread has met its end, and is not there to be interrupted.
                 process.checkpointer.tasks.clear();
@@ -92,9 +92,9 @@ impl Cluster {
         let (worker, has_more) =
             (process.worker_of(partition.into()), !process.checkpointer.tasks.is_empty());
         let answer = match task {
-            Task::Save { .. } => Some(Input::CheckpointWritten { partition }),
+            Task::Write { .. } => Some(Input::CheckpointWritten { partition }),
             Task::Read { to, from, .. } => {
-                Some(Input::CheckpointRead { partition, to, from, chunk: piece })
+                Some(Input::CheckpointRead { partition, to, from, chunk })
             }
             Task::Remove => None,
         };
@@ -119,7 +119,7 @@ impl Cluster {
     /// The task under way gets no further than a few steps, which may be all that it needs.
     pub(super) fn interrupt_task(&mut self, host: HostId, process: &Process) {
         if !process.checkpointer.tasks.is_empty() {
-            let steps = self.chance.within(0..8);
+            let steps = self.rng.within(0..8);
             self[host].disk.resume();
             self[host].disk.halt_after(steps);
             let _nobody_hears = process.checkpointer.work(&process.events);
@@ -128,6 +128,6 @@ impl Cluster {
 
     fn begin_task(&mut self, host: HostId) {
         let (delay, incarnation) = (self.sync_time(host), self.running(host).incarnation);
-        self.agenda.after(delay, Due::Checkpointed(host, incarnation));
+        self.schedule.after(delay, Due::Checkpointed(host, incarnation));
     }
 }

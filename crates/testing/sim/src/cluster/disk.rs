@@ -11,7 +11,7 @@ use kore_node::{DiskState, Input, WalSpan, WorkerId};
 use kore_storage::{Error, WalHealth, Wal, WalConfig};
 use tracing::info;
 
-use super::{Cluster, Due, HostId, Sight};
+use super::{Cluster, Due, HostId, Observation};
 
 /// Between tries on a disk that is full or hung.
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -89,7 +89,7 @@ impl Cluster {
             .unwrap_or_default();
         let (process, input) = (self.running(host), Box::new(Input::Read { group, ticket, spans }));
         let due = Due::Input(host, process.incarnation, process.worker_of(group), input);
-        self.agenda.after(delay, due);
+        self.schedule.after(delay, due);
     }
 
     /// One pass of what a node does in the background.
@@ -107,8 +107,8 @@ impl Cluster {
             log.flushing = Some(log.chunks.len());
             let due = Due::Flushed(host, process.incarnation);
             let delay = self.sync_time(host);
-            self.agenda.after(delay, due);
-            self.sights.push_back(Sight::Flushing(host));
+            self.schedule.after(delay, due);
+            self.observations.push_back(Observation::Flushing(host));
         }
     }
 
@@ -116,7 +116,7 @@ impl Cluster {
         let is_hung = self[host].is_disk_hung;
         let retry = Due::Flushed(host, self.running(host).incarnation);
         if is_hung || self.running(host).is_paused {
-            return self.agenda.after(RETRY_PAUSE, retry);
+            return self.schedule.after(RETRY_PAUSE, retry);
         }
         match self.flush(host) {
             Ok(()) => {
@@ -126,14 +126,14 @@ impl Cluster {
             }
             Err(Error::Full) => {
                 self.report_space(host, true);
-                self.agenda.after(RETRY_PAUSE, retry);
+                self.schedule.after(RETRY_PAUSE, retry);
             }
             Err(error) => self.halt(host, &error),
         }
     }
 
     fn flush(&mut self, host: HostId) -> Result<(), Error> {
-        let prepares = self.chance.percent(10);
+        let prepares = self.rng.percent(10);
         let log = &mut self.running(host).log;
         if prepares {
             log.wal.preallocator().trim(log.needs.iter().copied().min().unwrap_or(0))?;
@@ -162,10 +162,10 @@ impl Cluster {
     /// chunks that have come since may be in a flush that overlaps it, and gets there first.
     pub(super) fn interrupt_flush(&mut self, host: HostId, log: &mut Log) {
         let Some(count) = log.flushing else { return };
-        let overlaps = self.chance.percent(50);
-        let anywhere = self.chance.within(0..20);
-        let steps = self.chance.pick(&[0, 1, 1, 1, 2, anywhere]);
-        let for_overlap = if overlaps { self.chance.pick(&[0, 2]) } else { 0 };
+        let overlaps = self.rng.percent(50);
+        let anywhere = self.rng.within(0..20);
+        let steps = self.rng.pick(&[0, 1, 1, 1, 2, anywhere]);
+        let for_overlap = if overlaps { self.rng.pick(&[0, 2]) } else { 0 };
         self[host].disk.halt_after(steps + for_overlap);
         let (first, second) = log.chunks.split_at(count);
         let Ok(mut first) = log.wal.begin(first) else { return };
@@ -203,6 +203,6 @@ impl Cluster {
     }
 
     pub(super) fn sync_time(&mut self, host: HostId) -> Duration {
-        self.chance.micros(self[host].sync_micros.clone())
+        self.rng.micros(self[host].sync_micros.clone())
     }
 }

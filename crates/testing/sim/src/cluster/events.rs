@@ -44,10 +44,10 @@ pub(super) fn follow(store: &EventStore, effect: &Effect) {
         Effect::EventsEpoch { partition, epoch } => store.set_epoch(partition, epoch),
         Effect::Discard { partition } => {
             store.set_epoch(partition, 0);
-            store.remove(|_, carrier| carrier == partition);
+            store.remove(|_, raft_partition| raft_partition == partition);
         }
         Effect::Unpublish { stream, partition } => {
-            store.remove(|id, carrier| (id, carrier) == (stream, partition));
+            store.remove(|id, raft_partition| (id, raft_partition) == (stream, partition));
         }
         Effect::Time { now, skipped } => {
             let age = skipped.stretch(Retention::default().age, now);
@@ -59,7 +59,7 @@ pub(super) fn follow(store: &EventStore, effect: &Effect) {
 
 impl Cluster {
     /// Fills the host's holes, as far as running hosts can.
-    pub(crate) fn mend(&self, host: HostId) {
+    pub(crate) fn fill_holes(&self, host: HostId) {
         let Some(Process { events: ours, map, .. }) = self[host].process() else { return };
         // As the server does. A replica that skipped the drop of a stream is never told of it.
         let is_named = |id| map.catalog.streams.values().any(|stream| stream.id == id);
@@ -79,15 +79,21 @@ impl Cluster {
     }
 
     /// The partitions of which the host lacks some events, or has yet to sync them.
-    pub(super) fn short_of_history(&self, host: HostId) -> Vec<PartitionId> {
+    pub(super) fn partitions_missing_events(&self, host: HostId) -> Vec<PartitionId> {
         let missing = self.store(host).into_iter().flat_map(EventStore::missing_events);
         missing.filter(|&(_, events)| events > 0).map(|(partition, _)| partition).collect()
     }
 
     /// The record batches that the host has from offset 0 up to its first hole, and their end.
-    pub fn stored(&self, host: HostId, lane: (StreamId, PartitionId)) -> (Vec<u8>, Offset) {
+    pub fn stored(
+        &self,
+        host: HostId,
+        stream_partition: (StreamId, PartitionId),
+    ) -> (Vec<u8>, Offset) {
         let (mut all, mut end) = (Vec::new(), Offset(0));
-        while let Some((bytes, next)) = self.store(host).and_then(|store| page(store, lane, end)) {
+        while let Some((bytes, next)) =
+            self.store(host).and_then(|store| page(store, stream_partition, end))
+        {
             all.extend(bytes);
             end = next;
         }

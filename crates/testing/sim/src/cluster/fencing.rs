@@ -25,16 +25,16 @@ impl Cluster {
         let (clone, volume) = (self.clone_host(), self.copy_volume(of));
         info!("{clone} is a clone of {of}");
         self.put_volume(clone, volume);
-        self.unshelve(clone);
+        self.put_in_service(clone);
         clone
     }
 
     pub fn destroy_clone(&mut self) {
         let clone = self.clone_host();
-        if !self[clone].is_shelved() {
+        if !self[clone].is_out_of_service() {
             self.network.forget_routes_to(clone);
             self.wipe_disk(clone);
-            self.shelve(clone);
+            self.take_out_of_service(clone);
         }
     }
 
@@ -59,7 +59,7 @@ impl Cluster {
             // It would be told to stop, but a clone that stays is the harder test.
             EpochOrder::Newer => {}
             EpochOrder::Fenced(later) if self.network.joins(host.into(), other.into()) => {
-                self.agenda.after(Duration::ZERO, Due::Fenced(other, epoch.incarnation, later));
+                self.schedule.after(Duration::ZERO, Due::Fenced(other, epoch.incarnation, later));
             }
             EpochOrder::Fenced(_) => {}
         }
@@ -71,6 +71,6 @@ impl Cluster {
         let node = self.running(host).node;
         self[host].epochs.raise(node, later);
         self.kill(host);
-        self.agenda.after(RESTART_DELAY, Due::Start(host));
+        self.schedule.after(RESTART_DELAY, Due::Start(host));
     }
 }

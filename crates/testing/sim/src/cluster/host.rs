@@ -11,7 +11,7 @@ use kore_storage::MemoryDisk;
 use tracing::info;
 
 use super::joining::Volume;
-use super::{Cluster, HostId, Process, Sight};
+use super::{Cluster, HostId, Process, Observation};
 use crate::wall_clock;
 
 /// How long a sound disk takes to sync, in microseconds.
@@ -25,22 +25,22 @@ pub struct Host {
     pub is_disk_hung: bool,
     pub disk: MemoryDisk,
     pub events_disk: MemoryDisk,
-    pub(super) life: Life,
+    pub(super) state: HostState,
     pub(super) disk_id: DiskId,
     /// The node's ID and first map, once the disk has joined.
     pub(super) identity: Option<(NodeId, ClusterMap)>,
     pub(super) epochs: Epochs,
     pub(super) unmounted: Option<Volume>,
     /// How many rounds of heartbeats its system workers have sent, all told.
-    pub beats: u64,
+    pub heartbeats: u64,
     /// How many of those it had sent when it first knew cluster time.
-    pub(super) beats_without_time: Option<u64>,
+    pub(super) heartbeats_without_time: Option<u64>,
     pub(super) power_cuts: u64,
 }
 
-pub(super) enum Life {
+pub(super) enum HostState {
     /// Off, and not to be started: a spare, or dead for all that anybody knows.
-    Shelved,
+    OutOfService,
     /// The machine answers nothing at all.
     Off,
     /// The machine refuses connections.
@@ -61,31 +61,31 @@ impl Host {
             is_disk_hung: false,
             disk: MemoryDisk::new(),
             events_disk: MemoryDisk::new(),
-            life: Life::Idle,
+            state: HostState::Idle,
             disk_id,
             identity: None,
             epochs: Epochs::default(),
             unmounted: None,
-            beats: 0,
-            beats_without_time: None,
+            heartbeats: 0,
+            heartbeats_without_time: None,
             power_cuts: 0,
         }
     }
 
     pub fn process(&self) -> Option<&Process> {
-        if let Life::Running(process) = &self.life { Some(process) } else { None }
+        if let HostState::Running(process) = &self.state { Some(process) } else { None }
     }
 
-    pub(super) fn boot(&self, run: Incarnation) -> Boot {
-        Boot { id: self.power_cuts, uptime: Duration::ZERO, at: monotonic_origin(run) }
+    pub(super) fn boot(&self, incarnation: Incarnation) -> Boot {
+        Boot { id: self.power_cuts, uptime: Duration::ZERO, at: monotonic_origin(incarnation) }
     }
 
     pub fn has_power(&self) -> bool {
-        !matches!(self.life, Life::Shelved | Life::Off)
+        !matches!(self.state, HostState::OutOfService | HostState::Off)
     }
 
-    pub fn is_shelved(&self) -> bool {
-        matches!(self.life, Life::Shelved)
+    pub fn is_out_of_service(&self) -> bool {
+        matches!(self.state, HostState::OutOfService)
     }
 
     pub fn has_unmounted_volume(&self) -> bool {
@@ -97,10 +97,10 @@ impl Host {
     }
 
     pub fn incarnation(&self) -> Option<Incarnation> {
-        match &self.life {
-            Life::Shelved | Life::Off | Life::Idle => None,
-            Life::Joining { incarnation, .. } => Some(*incarnation),
-            Life::Running(process) => Some(process.incarnation),
+        match &self.state {
+            HostState::OutOfService | HostState::Off | HostState::Idle => None,
+            HostState::Joining { incarnation, .. } => Some(*incarnation),
+            HostState::Running(process) => Some(process.incarnation),
         }
     }
 }
@@ -109,20 +109,21 @@ impl Cluster {
     pub fn set_clock(&mut self, host: HostId, error_ms: i64) {
         self[host].clock_error_ms = error_ms;
         let behind = u64::try_from(-error_ms).map(Duration::from_millis);
-        self.sights.extend(behind.map(Sight::ClockSetBack));
+        self.observations.extend(behind.map(Observation::ClockSetBack));
     }
 
     /// Whether every host has synced cluster time to its disk. Until then the clocks are believed.
     pub fn has_saved_time(&self) -> bool {
-        let has_saved = |it: &Host| it.beats_without_time.is_some_and(|then| it.beats > then + 1);
+        let has_saved =
+            |it: &Host| it.heartbeats_without_time.is_some_and(|then| it.heartbeats > then + 1);
         self.hosts().all(|host| has_saved(&self[host]))
     }
 
     /// Powers the host up and starts its process, unless it has one.
     pub fn start(&mut self, host: HostId) {
-        if self[host].incarnation().is_none() && !self[host].is_shelved() {
+        if self[host].incarnation().is_none() && !self[host].is_out_of_service() {
             info!("{host} starts");
-            self[host].life = Life::Idle;
+            self[host].state = HostState::Idle;
             match self[host].identity {
                 Some(_) => self.boot(host, DiskState::Intact),
                 None => self.begin_joining(host),
@@ -134,33 +135,33 @@ impl Cluster {
     pub fn kill(&mut self, host: HostId) {
         if self[host].has_power() {
             info!("{host} is killed");
-            self.stop(host, Life::Idle);
+            self.stop(host, HostState::Idle);
             self[host].disk.resume();
         }
     }
 
     /// Nobody is told, and whatever was not synced may be lost or torn.
     pub fn cut_power(&mut self, host: HostId) {
-        if !self[host].is_shelved() {
+        if !self[host].is_out_of_service() {
             info!("{host} loses power");
-            self.stop(host, Life::Off);
+            self.stop(host, HostState::Off);
             self[host].power_cuts += 1;
-            let luck = self.chance.bits();
-            self[host].disk.crash(luck);
-            self[host].events_disk.crash(luck);
+            let seed = self.rng.bits();
+            self[host].disk.crash(seed);
+            self[host].events_disk.crash(seed);
         }
     }
 
-    pub fn shelve(&mut self, host: HostId) {
+    pub fn take_out_of_service(&mut self, host: HostId) {
         self.cut_power(host);
         info!("{host} is taken out of service");
-        self[host].life = Life::Shelved;
+        self[host].state = HostState::OutOfService;
     }
 
     /// It comes back with whatever its disk holds.
-    pub fn unshelve(&mut self, host: HostId) {
+    pub fn put_in_service(&mut self, host: HostId) {
         info!("{host} is put in service");
-        self[host].life = Life::Off;
+        self[host].state = HostState::Off;
         self.start(host);
     }
 
@@ -170,17 +171,17 @@ impl Cluster {
             let is_removed = |node| self.map.is_retired(node) && !self.map.is_replaced(node);
             if self[host].node().is_some_and(is_removed) {
                 self.wipe_disk(host);
-                self.shelve(host);
+                self.take_out_of_service(host);
             }
         }
     }
 
-    fn stop(&mut self, host: HostId, after: Life) {
-        if let Life::Running(mut process) = std::mem::replace(&mut self[host].life, after) {
+    fn stop(&mut self, host: HostId, after: HostState) {
+        if let HostState::Running(mut process) = std::mem::replace(&mut self[host].state, after) {
             self.interrupt_flush(host, &mut process.log);
             self.interrupt_task(host, &process);
-            self.close_lines(host, &process);
-            self.sights.push_back(Sight::Stopped(host));
+            self.close_connections(host, &process);
+            self.observations.push_back(Observation::Stopped(host));
         }
     }
 
@@ -192,6 +193,6 @@ impl Cluster {
 }
 
 /// What a run's monotonic clock would have shown when the simulation began.
-fn monotonic_origin(run: Incarnation) -> Instant {
-    Instant(run.0 >> 30)
+fn monotonic_origin(incarnation: Incarnation) -> Instant {
+    Instant(incarnation.0 >> 30)
 }

@@ -9,10 +9,10 @@ use kore_node::{DiskState, Epochs, Incarnation};
 use kore_storage::MemoryDisk;
 use tracing::info;
 
-use super::host::Life;
+use super::host::HostState;
 use super::{Cluster, Due, HostId};
 
-const PAUSE: Duration = Duration::from_millis(150);
+const RETRY_PERIOD: Duration = Duration::from_millis(150);
 
 /// All that a data directory holds, while it is not mounted.
 #[derive(Clone)]
@@ -66,7 +66,7 @@ impl Cluster {
     fn take_volume(&mut self, host: HostId) -> Volume {
         self.kill(host);
         info!("{host} gets an empty disk");
-        let disk_id = DiskId(self.chance.bits());
+        let disk_id = DiskId(self.rng.bits());
         let host = &mut self[host];
         Volume {
             disk: replace(&mut host.disk, MemoryDisk::new()),
@@ -79,25 +79,25 @@ impl Cluster {
 
     pub(super) fn begin_joining(&mut self, host: HostId) {
         // A process knows its disk to be new only if it is the first to run on it.
-        let disk = self.chance.pick(&[DiskState::New, DiskState::New, DiskState::Intact]);
-        let incarnation = Incarnation(self.chance.bits());
-        self[host].life = Life::Joining { incarnation, disk };
-        self.agenda.after(Duration::ZERO, Due::Join(host, incarnation));
+        let disk = self.rng.pick(&[DiskState::New, DiskState::New, DiskState::Intact]);
+        let incarnation = Incarnation(self.rng.bits());
+        self[host].state = HostState::Joining { incarnation, disk };
+        self.schedule.after(Duration::ZERO, Due::Join(host, incarnation));
     }
 
     /// Adopts a peer's map if that has our disk, and else asks to be admitted.
     pub(super) fn try_to_join(&mut self, host: HostId) {
-        let Life::Joining { incarnation, disk } = self[host].life else { return };
+        let HostState::Joining { incarnation, disk } = self[host].state else { return };
         if let Some(map) = self.newest_map_in_reach(host) {
             if let Some(node) = map.node_with_disk(self[host].disk_id) {
                 info!("{host} joins as node {node}");
                 self[host].identity = Some((node, map));
-                self[host].life = Life::Idle;
+                self[host].state = HostState::Idle;
                 return self.boot(host, disk);
             }
             self.seek_admission(host, &map);
         }
-        self.agenda.after(PAUSE, Due::Join(host, incarnation));
+        self.schedule.after(RETRY_PERIOD, Due::Join(host, incarnation));
     }
 
     /// A process whose node has been replaced asks, now and then, for its place back.
@@ -105,7 +105,7 @@ impl Cluster {
         let node = self.running(host).node;
         if self.map.is_replaced(node)
             && host != self.clone_host()
-            && self.chance.percent(10)
+            && self.rng.percent(10)
             && let Some(map) = self.newest_map_in_reach(host).filter(|map| map.is_replaced(node))
         {
             self.seek_admission(host, &map);
@@ -115,13 +115,13 @@ impl Cluster {
     fn seek_admission(&mut self, host: HostId, map: &ClusterMap) {
         let me = ClusterMember::new(self[host].disk_id, host.to_string(), self.shape.rack(host));
         let nodes = map.nodes_to_poll(&me.address).into_iter();
-        let survey: ReplicaReports =
+        let reports: ReplicaReports =
             nodes.filter_map(|node| Some((node, self.ask(host, node)?))).collect();
-        match map.admission(me, &survey) {
+        match map.admission(me, &reports) {
             Ok(change) => {
-                let token = self.chance.bits();
+                let token = self.rng.bits();
                 for peer in self.peers_in_reach(host) {
-                    self.amend(peer, token, change.clone());
+                    self.alter_cluster(peer, token, change.clone());
                 }
             }
             Err(why) => info!("{host} is not admitted: {why}"),

@@ -7,7 +7,7 @@ mod checkpoints;
 mod disk;
 mod events;
 mod fencing;
-mod forgetting;
+mod disk_faults;
 mod host;
 mod joining;
 mod network;
@@ -25,15 +25,15 @@ use kore_model::{Event, NodeId, Offset, PartitionId, Response, StreamId, Timesta
 use kore_node::{Caller, DiskState, Epoch, Incarnation, Input, Job, WorkerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use forgetting::{DiskCopy, Harm};
+pub use disk_faults::{DiskCopy, DiskDamage};
 pub use host::{Host, SYNC_MICROS};
-pub use network::{Fate, Network, Parcel, Party, Weather};
+pub use network::{Delivery, Network, Packet, Endpoint, NetworkConditions};
 pub use process::Process;
 
-use self::host::Life;
-use crate::agenda::Agenda;
-use crate::chance::Chance;
-use crate::trace::set_scene;
+use self::host::HostState;
+use crate::schedule::Schedule;
+use crate::rng::SimRng;
+use crate::trace::set_trace_context;
 use crate::{Shape, Time};
 
 /// A machine, shown as a letter. It keeps its address when it loses its disk and its node ID.
@@ -46,11 +46,11 @@ pub struct Cluster {
     /// When a process last started on a host that had lost power. No stop so far was longer.
     pub(crate) last_reboot: Time,
     pub network: Network,
-    pub(crate) agenda: Agenda<Due>,
+    pub(crate) schedule: Schedule<Due>,
     /// What the outside has yet to be shown.
-    pub(crate) sights: VecDeque<Sight>,
+    pub(crate) observations: VecDeque<Observation>,
     shape: Shape,
-    chance: Chance,
+    rng: SimRng,
     hosts: Vec<Host>,
     /// The newest that any node has had.
     map: Arc<ClusterMap>,
@@ -72,12 +72,12 @@ pub(crate) enum Due {
     Fenced(HostId, Incarnation, Epoch),
     Start(HostId),
     /// For whichever process of its node runs on the host when it arrives.
-    Arrival(HostId, Box<Parcel>),
+    Arrival(HostId, Box<Packet>),
 }
 
 /// What can be seen of a cluster from outside.
 #[derive(Debug)]
-pub enum Sight {
+pub enum Observation {
     Replied {
         host: HostId,
         caller: Caller,
@@ -85,7 +85,7 @@ pub enum Sight {
     },
     Published {
         host: HostId,
-        lane: (StreamId, PartitionId),
+        stream_partition: (StreamId, PartitionId),
         first: Offset,
         stamp: Timestamp,
         events: Vec<Event>,
@@ -105,41 +105,41 @@ pub enum Sight {
 }
 
 impl Cluster {
-    pub(crate) fn found(shape: Shape, mut chance: Chance) -> Self {
+    pub(crate) fn bootstrap(shape: Shape, mut rng: SimRng) -> Self {
         let mut hosts: Vec<_> = (0..shape.settings.nodes + shape.spares)
-            .map(|_| Host::new(DiskId(chance.bits())))
+            .map(|_| Host::new(DiskId(rng.bits())))
             .collect();
         // For clones.
         hosts.push(Host::new(DiskId(0)));
         hosts[shape.settings.nodes as usize..]
             .iter_mut()
-            .for_each(|host| host.life = Life::Shelved);
-        let founders = &mut hosts[..shape.founders as usize];
+            .for_each(|host| host.state = HostState::OutOfService);
+        let initial_nodes = &mut hosts[..shape.initial_nodes as usize];
         let addresses = (0..).map(HostId);
-        let disks = founders
+        let disks = initial_nodes
             .iter()
             .zip(addresses)
             .map(|(host, at)| ClusterMember::new(host.disk_id, at.to_string(), shape.rack(at)))
             .collect();
-        let map = ClusterMap::bootstrap(ClusterId(chance.bits()), shape.settings, disks);
-        for (host, (node, _)) in founders.iter_mut().zip(map.nodes()) {
+        let map = ClusterMap::bootstrap(ClusterId(rng.bits()), shape.settings, disks);
+        for (host, (node, _)) in initial_nodes.iter_mut().zip(map.nodes()) {
             host.identity = Some((node, map.clone()));
         }
         let mut cluster = Self {
             has_lost_writes: false,
             last_reboot: Time::ZERO,
             network: Network::default(),
-            agenda: Agenda::new(),
-            sights: VecDeque::new(),
+            schedule: Schedule::new(),
+            observations: VecDeque::new(),
             shape,
-            chance,
+            rng,
             hosts,
             map: Arc::new(map),
             last_caller: Caller(0),
             hash: 0,
         };
         for host in cluster.hosts() {
-            cluster[host].clock_error_ms = cluster.chance.within(-5..=5);
+            cluster[host].clock_error_ms = cluster.rng.within(-5..=5);
             match cluster[host].identity {
                 Some(_) => cluster.boot(host, DiskState::New),
                 None => cluster.begin_joining(host),
@@ -149,7 +149,7 @@ impl Cluster {
     }
 
     pub fn now(&self) -> Time {
-        self.agenda.now()
+        self.schedule.now()
     }
 
     pub fn shape(&self) -> &Shape {
@@ -159,11 +159,11 @@ impl Cluster {
     /// Those that are in service, running or not.
     pub fn hosts(&self) -> impl Iterator<Item = HostId> + Clone + use<> {
         let all = (0..self.hosts.len()).map(HostId);
-        all.filter(|&host| !self[host].is_shelved()).collect::<Vec<_>>().into_iter()
+        all.filter(|&host| !self[host].is_out_of_service()).collect::<Vec<_>>().into_iter()
     }
 
-    pub fn shelved(&self) -> impl Iterator<Item = HostId> {
-        (0..self.clone_host().0).map(HostId).filter(|&host| self[host].is_shelved())
+    pub fn out_of_service(&self) -> impl Iterator<Item = HostId> {
+        (0..self.clone_host().0).map(HostId).filter(|&host| self[host].is_out_of_service())
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {
@@ -182,7 +182,7 @@ impl Cluster {
     }
 
     /// Where the node's address leads for this party, which may be to another host.
-    pub fn reached(&self, by: impl Into<Party>, node: NodeId) -> HostId {
+    pub fn reached(&self, by: impl Into<Endpoint>, node: NodeId) -> HostId {
         self.network.resolve(by.into(), self.host_of(node))
     }
 
@@ -205,9 +205,9 @@ impl Cluster {
 
     /// Does the next thing that is due.
     pub(crate) fn step(&mut self) {
-        let Some(due) = self.agenda.pop() else { return };
+        let Some(due) = self.schedule.pop() else { return };
         let (host, incarnation) = match due {
-            Due::Arrival(host, parcel) => return self.deliver_at(host, *parcel),
+            Due::Arrival(host, packet) => return self.deliver_at(host, *packet),
             Due::Start(host) => return self.start(host),
             Due::Tick(host, incarnation)
             | Due::Wake(host, incarnation, _)
@@ -221,7 +221,7 @@ impl Cluster {
         if self[host].incarnation() != Some(incarnation) {
             return;
         }
-        set_scene(self.now(), Some(host));
+        set_trace_context(self.now(), Some(host));
         match due {
             Due::Tick(..) => self.tick(host),
             Due::Wake(.., worker) => self.wake(host, worker),
@@ -233,12 +233,12 @@ impl Cluster {
             Due::Fenced(.., later) => self.stop_fenced(host, later),
             Due::Arrival(..) | Due::Start(_) => unreachable!("these are for no one process"),
         }
-        set_scene(self.now(), None);
+        set_trace_context(self.now(), None);
     }
 
     fn running(&mut self, host: HostId) -> &mut Process {
-        match &mut self[host].life {
-            Life::Running(process) => process,
+        match &mut self[host].state {
+            HostState::Running(process) => process,
             _ => panic!("{host} has no process"),
         }
     }

@@ -13,22 +13,22 @@ use kore_model::NodeId;
 use kore_node::{Envelope, Incarnation, Input, LinkEvent, Urgency, WorkerId};
 use tracing::trace;
 
-use super::host::Life;
+use super::host::HostState;
 use super::{Cluster, Due, HostId, Process};
 use crate::Time;
-use crate::chance::Chance;
+use crate::rng::SimRng;
 
 /// How long the far host takes to accept or refuse a connection.
-const DIAL: Duration = Duration::from_micros(200);
+const DIAL_TIME: Duration = Duration::from_micros(200);
 
 #[derive(Clone, Copy, Debug, From, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Party {
+pub enum Endpoint {
     Host(HostId),
     Client(usize),
 }
 
 #[derive(Clone, Debug)]
-pub struct Weather {
+pub struct NetworkConditions {
     pub latency_micros: Range<u64>,
     pub loss_percent: u32,
     pub repeat_percent: u32,
@@ -38,7 +38,7 @@ pub struct Weather {
 
 /// An envelope on its way.
 #[derive(Clone, Debug)]
-pub struct Parcel {
+pub struct Packet {
     pub from: NodeId,
     pub to: NodeId,
     pub envelope: Envelope,
@@ -46,7 +46,7 @@ pub struct Parcel {
 
 /// What a script wants done with a parcel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
+pub enum Delivery {
     Pass,
     Drop,
     /// Put it in [`Network::held`], for [`Cluster::deliver`].
@@ -55,75 +55,75 @@ pub enum Fate {
     Copy,
 }
 
-type Rule = Box<dyn FnMut(&Parcel) -> Fate>;
+type Rule = Box<dyn FnMut(&Packet) -> Delivery>;
 
 #[derive(Default)]
 pub struct Network {
-    pub weather: Weather,
-    pub held: Vec<Parcel>,
+    pub conditions: NetworkConditions,
+    pub held: Vec<Packet>,
     /// Added to whatever these hosts send to their peers.
     pub delays: BTreeMap<HostId, Duration>,
     /// From, to.
-    cuts: BTreeSet<(Party, Party)>,
+    cuts: BTreeSet<(Endpoint, Endpoint)>,
     /// For a party and a host, the other host to which that one's address leads.
-    wrong_routes: BTreeMap<(Party, HostId), HostId>,
+    wrong_routes: BTreeMap<(Endpoint, HostId), HostId>,
     rule: Option<Rule>,
 }
 
 /// A system worker's connection to one process of a peer.
-pub(super) struct Line {
+pub(super) struct SystemConnection {
     host: HostId,
     far_end: Incarnation,
     last_arrival: Time,
     had_heartbeat: bool,
 }
 
-impl Default for Weather {
+impl Default for NetworkConditions {
     fn default() -> Self {
         Self { latency_micros: 50..400, loss_percent: 0, repeat_percent: 0, straggler_percent: 0 }
     }
 }
 
-impl Weather {
-    pub(crate) fn delay(&self, chance: &mut Chance) -> Duration {
-        if chance.percent(self.straggler_percent) {
-            chance.millis(10..3000)
+impl NetworkConditions {
+    pub(crate) fn delay(&self, rng: &mut SimRng) -> Duration {
+        if rng.percent(self.straggler_percent) {
+            rng.millis(10..3000)
         } else {
-            chance.micros(self.latency_micros.clone())
+            rng.micros(self.latency_micros.clone())
         }
     }
 }
 
 impl Network {
-    pub fn cut_one_way(&mut self, from: impl Into<Party>, to: impl Into<Party>) {
+    pub fn cut_one_way(&mut self, from: impl Into<Endpoint>, to: impl Into<Endpoint>) {
         self.cuts.insert((from.into(), to.into()));
     }
 
-    pub fn cut(&mut self, one: impl Into<Party> + Copy, other: impl Into<Party> + Copy) {
+    pub fn cut(&mut self, one: impl Into<Endpoint> + Copy, other: impl Into<Endpoint> + Copy) {
         self.cut_one_way(one, other);
         self.cut_one_way(other, one);
     }
 
-    pub fn mend_one_way(&mut self, from: Party, to: Party) {
+    pub fn restore_one_way(&mut self, from: Endpoint, to: Endpoint) {
         self.cuts.remove(&(from, to));
     }
 
-    /// From now on, `party` gets to `host` when it dials the address of `meant`, as with DNS that is
+    /// From now on, `endpoint` gets to `host` when it dials the address of `meant`, as with DNS that is
     /// out of date. If the two are the same, the address is right again.
-    pub fn misdirect(&mut self, party: impl Into<Party>, meant: HostId, host: HostId) {
-        self.wrong_routes.insert((party.into(), meant), host);
+    pub fn misdirect(&mut self, endpoint: impl Into<Endpoint>, meant: HostId, host: HostId) {
+        self.wrong_routes.insert((endpoint.into(), meant), host);
     }
 
     pub(super) fn forget_routes_to(&mut self, host: HostId) {
         self.wrong_routes.retain(|_, to| *to != host);
     }
 
-    pub(super) fn resolve(&self, party: Party, meant: HostId) -> HostId {
-        self.wrong_routes.get(&(party, meant)).copied().unwrap_or(meant)
+    pub(super) fn resolve(&self, endpoint: Endpoint, meant: HostId) -> HostId {
+        self.wrong_routes.get(&(endpoint, meant)).copied().unwrap_or(meant)
     }
 
     /// Lets `rule` choose the fate of every parcel from now on.
-    pub fn intercept(&mut self, rule: impl FnMut(&Parcel) -> Fate + 'static) {
+    pub fn intercept(&mut self, rule: impl FnMut(&Packet) -> Delivery + 'static) {
         self.rule = Some(Box::new(rule));
     }
 
@@ -132,24 +132,24 @@ impl Network {
         *self = Self { held: std::mem::take(&mut self.held), ..Self::default() };
     }
 
-    pub fn reaches(&self, from: Party, to: Party) -> bool {
+    pub fn reaches(&self, from: Endpoint, to: Endpoint) -> bool {
         !self.cuts.contains(&(from, to))
     }
 
-    pub fn joins(&self, one: Party, other: Party) -> bool {
+    pub fn joins(&self, one: Endpoint, other: Endpoint) -> bool {
         self.reaches(one, other) && self.reaches(other, one)
     }
 
-    fn delay_from(&self, host: HostId, chance: &mut Chance) -> Duration {
-        self.weather.delay(chance) + self.delays.get(&host).copied().unwrap_or_default()
+    fn delay_from(&self, host: HostId, rng: &mut SimRng) -> Duration {
+        self.conditions.delay(rng) + self.delays.get(&host).copied().unwrap_or_default()
     }
 
-    fn lets_pass(&mut self, parcel: &Parcel) -> bool {
-        let fate = self.rule.as_mut().map_or(Fate::Pass, |rule| rule(parcel));
-        if matches!(fate, Fate::Hold | Fate::Copy) {
-            self.held.push(parcel.clone());
+    fn lets_pass(&mut self, packet: &Packet) -> bool {
+        let delivery = self.rule.as_mut().map_or(Delivery::Pass, |rule| rule(packet));
+        if matches!(delivery, Delivery::Hold | Delivery::Copy) {
+            self.held.push(packet.clone());
         }
-        matches!(fate, Fate::Pass | Fate::Copy)
+        matches!(delivery, Delivery::Pass | Delivery::Copy)
     }
 }
 
@@ -160,11 +160,11 @@ impl Cluster {
     }
 
     /// Hands a parcel to its node now, if that is running.
-    pub fn deliver(&mut self, parcel: Parcel) {
-        self.deliver_at(self.host_of(parcel.to), parcel);
+    pub fn deliver(&mut self, packet: Packet) {
+        self.deliver_at(self.host_of(packet.to), packet);
     }
 
-    pub(super) fn deliver_at(&mut self, host: HostId, Parcel { from, to, envelope }: Parcel) {
+    pub(super) fn deliver_at(&mut self, host: HostId, Packet { from, to, envelope }: Packet) {
         if let Some(process) = self[host].process().filter(|process| process.node == to) {
             self.post(host, process.worker_of(envelope.group()), Input::Peer { from, envelope });
         }
@@ -173,33 +173,34 @@ impl Cluster {
     pub(super) fn send(&mut self, host: HostId, sender: WorkerId, to: NodeId, envelope: Envelope) {
         let from = self.running(host).node;
         assert_ne!(from, to, "a node sends nothing to itself");
-        let parcel = Parcel { from, to, envelope: self.through_bytes(&envelope) };
+        let packet = Packet { from, to, envelope: self.through_bytes(&envelope) };
         let peer = self.reached(host, to);
-        let passes = self.network.lets_pass(&parcel)
+        let passes = self.network.lets_pass(&packet)
             && self.network.reaches(host.into(), peer.into())
-            && !self.chance.percent(self.network.weather.loss_percent)
+            && !self.rng.percent(self.network.conditions.loss_percent)
             && match self[peer].process() {
                 Some(process) if process.node == to => self.shake_hands(host, peer),
                 // No handshake could be made, so a shard's envelope cannot wait for a clone.
                 _ => {
                     peer == self.host_of(to)
-                        && (sender == WorkerId::SYSTEM || self[self.clone_host()].is_shelved())
+                        && (sender == WorkerId::SYSTEM
+                            || self[self.clone_host()].is_out_of_service())
                 }
             };
         trace!("{} node {to} {envelope:?}", if passes { "->" } else { "-x" });
         if sender == WorkerId::SYSTEM {
-            self.send_on_line(host, parcel, passes);
+            self.send_on_connection(host, packet, passes);
         } else if passes {
-            if self.chance.percent(self.network.weather.repeat_percent) {
-                let delay = self.chance.micros(50..3_000_000);
-                self.agenda.after(delay, Due::Arrival(peer, Box::new(parcel.clone())));
+            if self.rng.percent(self.network.conditions.repeat_percent) {
+                let delay = self.rng.micros(50..3_000_000);
+                self.schedule.after(delay, Due::Arrival(peer, Box::new(packet.clone())));
             }
-            let mut delay = self.network.delay_from(host, &mut self.chance);
+            let mut delay = self.network.delay_from(host, &mut self.rng);
             // A busy server holds these for a packet that is going anyway.
-            if parcel.envelope.urgency() != Urgency::Now {
-                delay += self.chance.micros(50..5_000);
+            if packet.envelope.urgency() != Urgency::Now {
+                delay += self.rng.micros(50..5_000);
             }
-            self.agenda.after(delay, Due::Arrival(peer, Box::new(parcel)));
+            self.schedule.after(delay, Due::Arrival(peer, Box::new(packet)));
         }
     }
 
@@ -210,78 +211,102 @@ impl Cluster {
         Envelope::decode(&bytes).expect("an envelope survives its encoding")
     }
 
-    fn send_on_line(&mut self, host: HostId, parcel: Parcel, passes: bool) {
-        let (group, Parcel { from, to, envelope }) = (parcel.envelope.group(), parcel);
+    fn send_on_connection(&mut self, host: HostId, packet: Packet, passes: bool) {
+        let (group, Packet { from, to, envelope }) = (packet.envelope.group(), packet);
         let (peer, incarnation) = (self.reached(host, to), self.running(host).incarnation);
-        let line = self.running(host).lines.remove(&to);
+        let connection = self.running(host).connections.remove(&to);
         if !passes {
-            return line.into_iter().for_each(|line| self.break_line(from, incarnation, &line));
+            return connection
+                .into_iter()
+                .for_each(|connection| self.break_connection(from, incarnation, &connection));
         }
-        let link = match &self[peer].life {
-            Life::Shelved | Life::Off => return,
-            Life::Idle => LinkEvent::Refused { dialled: self.clocks(host).instant },
-            Life::Joining { .. } => LinkEvent::EmptyDisk,
-            Life::Running(process) if process.node != to && self.map.is_replaced(process.node) => {
+        let link = match &self[peer].state {
+            HostState::OutOfService | HostState::Off => return,
+            HostState::Idle => LinkEvent::Refused { dialled: self.clocks(host).instant },
+            HostState::Joining { .. } => LinkEvent::EmptyDisk,
+            HostState::Running(process)
+                if process.node != to && self.map.is_replaced(process.node) =>
+            {
                 LinkEvent::EmptyDisk
             }
-            Life::Running(process) if process.node != to => return,
-            Life::Running(process) => {
+            HostState::Running(process) if process.node != to => return,
+            HostState::Running(process) => {
                 let (far_end, is_paused) = (process.incarnation, process.is_paused);
-                let line = line.filter(|line| line.far_end == far_end);
+                let connection = connection.filter(|connection| connection.far_end == far_end);
                 // A new line needs a handshake.
-                if line.is_none() && (is_paused || !self.network.reaches(peer.into(), host.into()))
+                if connection.is_none()
+                    && (is_paused || !self.network.reaches(peer.into(), host.into()))
                 {
                     return;
                 }
-                let earliest = line.as_ref().map_or(Time::ZERO, |line| line.last_arrival);
+                let earliest =
+                    connection.as_ref().map_or(Time::ZERO, |connection| connection.last_arrival);
                 let arrival =
-                    earliest.max(self.now() + self.network.delay_from(host, &mut self.chance));
-                let had_heartbeat =
-                    envelope.is_heartbeat() || line.as_ref().is_some_and(|line| line.had_heartbeat);
-                self.running(host)
-                    .lines
-                    .insert(to, Line { host: peer, far_end, last_arrival: arrival, had_heartbeat });
+                    earliest.max(self.now() + self.network.delay_from(host, &mut self.rng));
+                let had_heartbeat = envelope.is_heartbeat()
+                    || connection.as_ref().is_some_and(|connection| connection.had_heartbeat);
+                self.running(host).connections.insert(
+                    to,
+                    SystemConnection { host: peer, far_end, last_arrival: arrival, had_heartbeat },
+                );
                 let input = Box::new(Input::Peer { from, envelope });
                 let worker = self.running(peer).worker_of(group);
-                self.agenda.at(arrival, Due::Input(peer, far_end, worker, input));
-                let None = line else { return };
+                self.schedule.at(arrival, Due::Input(peer, far_end, worker, input));
+                let None = connection else { return };
                 LinkEvent::Reached(far_end)
             }
         };
         if self.network.reaches(peer.into(), host.into()) {
-            self.tell(host, incarnation, self.now() + DIAL, to, link);
+            self.report_link_event(host, incarnation, self.now() + DIAL_TIME, to, link);
         }
     }
 
     /// The host's process has ended.
-    pub(super) fn close_lines(&mut self, host: HostId, process: &Process) {
-        for line in process.lines.values() {
-            let peer = line.host;
-            let is_orderly = line.had_heartbeat
+    pub(super) fn close_connections(&mut self, host: HostId, process: &Process) {
+        for connection in process.connections.values() {
+            let peer = connection.host;
+            let is_orderly = connection.had_heartbeat
                 && self[host].has_power()
                 && self.network.reaches(host.into(), peer.into())
-                && !self.chance.percent(self.network.weather.loss_percent);
+                && !self.rng.percent(self.network.conditions.loss_percent);
             if is_orderly {
-                let arrival = self.now() + self.network.weather.delay(&mut self.chance);
+                let arrival = self.now() + self.network.conditions.delay(&mut self.rng);
                 let link = LinkEvent::Ended {
                     incarnation: process.incarnation,
                     flushed: process.log.flushed,
                 };
-                self.tell(peer, line.far_end, arrival.max(line.last_arrival), process.node, link);
+                self.report_link_event(
+                    peer,
+                    connection.far_end,
+                    arrival.max(connection.last_arrival),
+                    process.node,
+                    link,
+                );
             } else {
-                self.break_line(process.node, process.incarnation, line);
+                self.break_connection(process.node, process.incarnation, connection);
             }
         }
     }
 
-    fn break_line(&mut self, from: NodeId, incarnation: Incarnation, line: &Line) {
-        if self.chance.percent(70) {
-            let at = self.now().max(line.last_arrival) + self.chance.millis(1..4000);
-            self.tell(line.host, line.far_end, at, from, LinkEvent::Broken(incarnation));
+    fn break_connection(
+        &mut self,
+        from: NodeId,
+        incarnation: Incarnation,
+        connection: &SystemConnection,
+    ) {
+        if self.rng.percent(70) {
+            let at = self.now().max(connection.last_arrival) + self.rng.millis(1..4000);
+            self.report_link_event(
+                connection.host,
+                connection.far_end,
+                at,
+                from,
+                LinkEvent::Broken(incarnation),
+            );
         }
     }
 
-    fn tell(
+    fn report_link_event(
         &mut self,
         host: HostId,
         process: Incarnation,
@@ -291,6 +316,6 @@ impl Cluster {
     ) {
         trace!("{host} will hear {link:?} of node {peer} at {at:?}");
         let input = Box::new(Input::Link { peer, link });
-        self.agenda.at(at, Due::Input(host, process, WorkerId::SYSTEM, input));
+        self.schedule.at(at, Due::Input(host, process, WorkerId::SYSTEM, input));
     }
 }

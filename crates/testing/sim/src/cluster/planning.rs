@@ -16,33 +16,36 @@ use tracing::info;
 use super::{Cluster, Due, HostId};
 
 const PERIOD: Duration = Duration::from_millis(250);
-const PATIENCE: Duration = Duration::from_secs(1);
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Planning {
     planner: Planner,
-    round: Option<Round>,
+    round: Option<PlanningRound>,
 }
 
-struct Round {
+struct PlanningRound {
     map: Arc<ClusterMap>,
     unasked: Vec<NodeId>,
-    survey: ReplicaReports,
+    reports: ReplicaReports,
 }
 
 impl Cluster {
     /// Gives an amendment to the host's process, which must be running. Nobody hears the answer.
-    pub fn amend(&mut self, host: HostId, token: u64, change: MetadataChange) {
-        let caller =
-            self.submit(host, Job::alter_cluster(MetadataProposal { token, change }), PATIENCE);
-        self.running(host).unheeded.insert(caller);
+    pub fn alter_cluster(&mut self, host: HostId, token: u64, change: MetadataChange) {
+        let caller = self.submit(
+            host,
+            Job::alter_cluster(MetadataProposal { token, change }),
+            PROPOSAL_TIMEOUT,
+        );
+        self.running(host).unawaited.insert(caller);
     }
 
     pub(super) fn plan(&mut self, host: HostId) {
         let process = self.running(host);
         let next = Due::Plan(host, process.incarnation);
         if process.is_paused {
-            return self.agenda.after(PERIOD, next);
+            return self.schedule.after(PERIOD, next);
         }
         let Some(mut round) = process.planning.round.take() else {
             if process.term_led(GroupId::Control).is_none() {
@@ -51,25 +54,25 @@ impl Cluster {
                 let map = process.map.clone();
                 let unasked = map.nodes().map(|(node, _)| node).collect();
                 process.planning.round =
-                    Some(Round { map, unasked, survey: ReplicaReports::new() });
+                    Some(PlanningRound { map, unasked, reports: ReplicaReports::new() });
             }
-            return self.agenda.after(PERIOD, next);
+            return self.schedule.after(PERIOD, next);
         };
         if let Some(node) = round.unasked.pop() {
-            round.survey.extend(self.ask(host, node).map(|conditions| (node, conditions)));
+            round.reports.extend(self.ask(host, node).map(|reports| (node, reports)));
             self.running(host).planning.round = Some(round);
         } else {
             let now = self.clocks(host);
             let known = self.running(host).time;
             let time = known.map_or(now.wall, |(time, at)| time + (self.now() - at));
             let planner = &mut self.running(host).planning.planner;
-            for change in planner.plan(now.instant, time, &round.map, &round.survey) {
+            for change in planner.plan(now.instant, time, &round.map, &round.reports) {
                 info!("plans {change:?}");
-                let token = self.chance.bits();
-                self.amend(host, token, change);
+                let token = self.rng.bits();
+                self.alter_cluster(host, token, change);
             }
         }
-        self.agenda.after(self.chance.micros(100..100_000), next);
+        self.schedule.after(self.rng.micros(100..100_000), next);
     }
 
     pub(super) fn ask(
@@ -81,12 +84,12 @@ impl Cluster {
         let answers = self[host].process().is_some_and(|it| it.node == node && !it.is_paused)
             && self.network.joins(asker.into(), host.into());
         // The server fills holes all the time, and a move has to wait for it.
-        if answers && self.chance.percent(20) {
-            self.mend(host);
+        if answers && self.rng.percent(20) {
+            self.fill_holes(host);
         }
-        let short = self.short_of_history(host);
+        let short = self.partitions_missing_events(host);
         let is_demoted = self.slowness(host).is_some();
-        let condition = |replica: LocalReplicaStatus| ReplicaReport {
+        let report = |replica: LocalReplicaStatus| ReplicaReport {
             is_demoted,
             leads: replica.leader == Some(node),
             moves: replica.moves,
@@ -98,6 +101,6 @@ impl Cluster {
             requests: replica.requests * 1000,
             voters: replica.voters,
         };
-        answers.then(|| self.status(host).into_iter().map(|it| (it.group, condition(it))).collect())
+        answers.then(|| self.status(host).into_iter().map(|it| (it.group, report(it))).collect())
     }
 }

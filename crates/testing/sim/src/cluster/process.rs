@@ -17,10 +17,10 @@ use tracing::{debug, info};
 
 use super::checkpoints::{Checkpointer, Task};
 use super::disk::Log;
-use super::host::Life;
-use super::network::Line;
+use super::host::HostState;
+use super::network::SystemConnection;
 use super::planning::Planning;
-use super::{Cluster, Due, HostId, Sight, events};
+use super::{Cluster, Due, HostId, Observation, events};
 use crate::Time;
 use crate::oracle::SKEW;
 use crate::wall_clock;
@@ -39,12 +39,12 @@ pub struct Process {
     pub(super) checkpointer: Checkpointer,
     pub(super) events: EventStore,
     /// The system worker's connections.
-    pub(super) lines: BTreeMap<NodeId, Line>,
+    pub(super) connections: BTreeMap<NodeId, SystemConnection>,
     pub(super) planning: Planning,
     /// Amendments from those who watch the map, and ignore the replies.
-    pub(super) unheeded: BTreeSet<Caller>,
+    pub(super) unawaited: BTreeSet<Caller>,
     threads: Vec<Thread>,
-    ceded: BTreeMap<GroupId, WorkerId>,
+    migrated: BTreeMap<GroupId, WorkerId>,
     leaders: BTreeMap<GroupId, Leadership>,
 }
 
@@ -62,8 +62,8 @@ impl Process {
     }
 
     /// Whether its system worker has a connection to the peer that has lost nothing.
-    pub fn has_line_to(&self, peer: NodeId) -> bool {
-        self.lines.contains_key(&peer)
+    pub fn has_connection_to(&self, peer: NodeId) -> bool {
+        self.connections.contains_key(&peer)
     }
 
     pub fn describe(&self, known_version: u64) -> ClusterDescription {
@@ -78,7 +78,7 @@ impl Process {
     }
 
     pub(super) fn worker_of(&self, group: GroupId) -> WorkerId {
-        self.ceded.get(&group).copied().unwrap_or(WorkerId::of(group, self.threads.len() - 1))
+        self.migrated.get(&group).copied().unwrap_or(WorkerId::of(group, self.threads.len() - 1))
     }
 
     pub(super) fn workers(&self) -> impl Iterator<Item = WorkerId> + use<> {
@@ -89,24 +89,24 @@ impl Process {
 impl Cluster {
     /// As `SIGSTOP` does: clocks and sockets go on, and inputs pile up.
     pub fn pause(&mut self, host: HostId) {
-        if let Life::Running(process) = &mut self[host].life {
+        if let HostState::Running(process) = &mut self[host].state {
             info!("{host} is paused");
             process.is_paused = true;
         }
     }
 
     pub fn resume(&mut self, host: HostId) {
-        if let Life::Running(process) = &mut self[host].life
+        if let HostState::Running(process) = &mut self[host].state
             && take(&mut process.is_paused)
         {
             info!("{host} resumes");
-            process.workers().for_each(|worker| self.rouse(host, worker));
+            process.workers().for_each(|worker| self.schedule_wake(host, worker));
         }
     }
 
     /// As `SIGTERM` does, but it is for the caller to end the process.
     pub fn begin_stopping(&mut self, host: HostId) {
-        if let Life::Running(process) = &mut self[host].life {
+        if let HostState::Running(process) = &mut self[host].state {
             info!("{host} is told to stop");
             process.is_stopping = true;
             process.workers().for_each(|worker| self.post(host, worker, Input::Stopping));
@@ -116,8 +116,8 @@ impl Cluster {
     /// One of the host's threads gets no core for a while, and the others run on.
     pub fn stall_a_worker(&mut self, host: HostId, span: Duration) {
         let until = self.now() + span;
-        if let Life::Running(process) = &mut self.hosts[host.0].life {
-            let worker = self.chance.within(0..process.threads.len());
+        if let HostState::Running(process) = &mut self.hosts[host.0].state {
+            let worker = self.rng.within(0..process.threads.len());
             info!("worker {worker} of {host} stalls");
             process.threads[worker].stalled_until = until;
         }
@@ -125,15 +125,15 @@ impl Cluster {
 
     /// The process comes to its disk limit, or is below it again. The next process starts below.
     pub fn set_at_disk_limit(&mut self, host: HostId, is_at: bool) {
-        if matches!(self[host].life, Life::Running(_)) {
+        if matches!(self[host].state, HostState::Running(_)) {
             let workers = self.running(host).workers();
             workers.for_each(|worker| self.post(host, worker, Input::AtDiskLimit(is_at)));
         }
     }
 
     /// The process comes near a limit, or clear of it. The next process starts clear.
-    pub fn set_short_of(&mut self, host: HostId, resource: Option<Resource>) {
-        if matches!(self[host].life, Life::Running(_)) {
+    pub fn set_near_limit(&mut self, host: HostId, resource: Option<Resource>) {
+        if matches!(self[host].state, HostState::Running(_)) {
             self.post(host, WorkerId::SYSTEM, Input::NearLimit(resource));
         }
     }
@@ -156,7 +156,7 @@ impl Cluster {
 
     pub fn worker_statuses(&mut self, host: HostId) -> Vec<WorkerStatus> {
         let (now, mut effects) = (self.clocks(host), Vec::new());
-        if let Life::Running(process) = &mut self[host].life {
+        if let HostState::Running(process) = &mut self[host].state {
             for thread in &mut process.threads {
                 thread.worker.step(now, Input::Status { caller: Caller(0) }, &mut effects);
             }
@@ -183,7 +183,7 @@ impl Cluster {
         let Some((mut log, chunks)) = self.open_log(host) else { return };
         let Some((checkpointer, files)) = self.open_checkpoints(host) else { return };
         let (node, map) = self[host].identity.clone().expect("only a member boots");
-        let incarnation = Incarnation(self.chance.bits());
+        let incarnation = Incarnation(self.rng.bits());
         let wall = self.clocks(host).wall;
         let epoch = self[host].epochs.begin(node, incarnation, wall);
         let config = NodeConfig {
@@ -192,15 +192,15 @@ impl Cluster {
             previous: self[host].epochs.previous(node),
             boot: Some(self[host].boot(incarnation)),
             disk: log.state().unwrap_or(if_intact),
-            shards: self.chance.pick(&[1, 1, 2, 3]),
-            seed: self.chance.bits(),
+            shards: self.rng.pick(&[1, 1, 2, 3]),
+            seed: self.rng.bits(),
             log_cache_bytes: self.shape.log_cache_bytes,
             log_bytes: self.shape.log_bytes,
             slice_bytes: self.shape.slice_bytes,
             jobs_per_iteration: self.shape.jobs_per_iteration,
             queued_bytes: self.shape.queued_bytes,
             hot_batches_per_second: self.shape.hot_batches_per_second,
-            transfer_bytes_per_second: self.chance.pick(&[100 << 10, 100 << 20]),
+            transfer_bytes_per_second: self.rng.pick(&[100 << 10, 100 << 20]),
         };
         if self[host].power_cuts > 0 {
             self.last_reboot = self.now();
@@ -236,26 +236,26 @@ impl Cluster {
             log,
             checkpointer,
             events: events::open(&self[host].events_disk),
-            lines: BTreeMap::new(),
+            connections: BTreeMap::new(),
             planning: Planning::default(),
-            unheeded: BTreeSet::new(),
+            unawaited: BTreeSet::new(),
             threads: threads.collect(),
-            ceded: BTreeMap::new(),
+            migrated: BTreeMap::new(),
             leaders: BTreeMap::new(),
         };
         let workers = process.workers();
-        self[host].life = Life::Running(Box::new(process));
-        self.carry_out(host, WorkerId::SYSTEM, effects);
-        workers.for_each(|worker| self.rouse(host, worker));
-        self.agenda.after(self.shape.tick, Due::Tick(host, config.incarnation));
+        self[host].state = HostState::Running(Box::new(process));
+        self.run_effects(host, WorkerId::SYSTEM, effects);
+        workers.for_each(|worker| self.schedule_wake(host, worker));
+        self.schedule.after(self.shape.tick, Due::Tick(host, config.incarnation));
         if self.shape.churns {
-            self.agenda.after(self.shape.tick, Due::Plan(host, config.incarnation));
+            self.schedule.after(self.shape.tick, Due::Plan(host, config.incarnation));
         }
     }
 
     pub(super) fn post(&mut self, host: HostId, worker: WorkerId, input: Input) {
         self.running(host).threads[worker.0].inbox.push(input);
-        self.rouse(host, worker);
+        self.schedule_wake(host, worker);
     }
 
     pub(super) fn tick(&mut self, host: HostId) {
@@ -266,36 +266,36 @@ impl Cluster {
             workers.for_each(|worker| self.post(host, worker, Input::Tick));
             self.reclaim(host);
         }
-        if self.shape.is_restless && self.chance.percent(20) {
+        if self.shape.migrates_partitions && self.rng.percent(20) {
             let shards = 1..self.running(host).threads.len();
-            let [from, to] = [(); 2].map(|()| WorkerId(self.chance.within(shards.clone())));
+            let [from, to] = [(); 2].map(|()| WorkerId(self.rng.within(shards.clone())));
             self.post(host, from, Input::MigrateOut { to, is_overloaded: true });
         }
-        self.agenda.after(period, next);
+        self.schedule.after(period, next);
     }
 
     /// A thread is mostly quick to wake, and now and then kept waiting for a core.
-    fn rouse(&mut self, host: HostId, worker: WorkerId) {
+    fn schedule_wake(&mut self, host: HostId, worker: WorkerId) {
         let process = self.running(host);
         if !std::mem::replace(&mut process.threads[worker.0].is_waking, true) {
             let due = Due::Wake(host, process.incarnation, worker);
-            let micros = if self.chance.within(0..500) == 0 { 1000..40_000 } else { 4..128 };
-            self.agenda.after(self.chance.micros(micros), due);
+            let micros = if self.rng.within(0..500) == 0 { 1000..40_000 } else { 4..128 };
+            self.schedule.after(self.rng.micros(micros), due);
         }
     }
 
     pub(super) fn wake(&mut self, host: HostId, worker: WorkerId) {
         let (now, mut effects) = (self.clocks(host), Vec::new());
-        let (time, is_hurried) = (self.now(), self.shape.hurries);
+        let (time, finishes_leaders_first) = (self.now(), self.shape.finishes_leaders_first);
         let process = self.running(host);
         let thread = &mut process.threads[worker.0];
         if time < thread.stalled_until {
             let (until, due) = (thread.stalled_until, Due::Wake(host, process.incarnation, worker));
-            return self.agenda.at(until, due);
+            return self.schedule.at(until, due);
         }
         thread.is_waking = false;
         if !process.is_paused {
-            if is_hurried {
+            if finishes_leaders_first {
                 let is_urgent =
                     |it: &mut Input| !matches!(it, Input::Tick | Input::MigrateOut { .. });
                 for input in thread.inbox.extract_if(.., is_urgent) {
@@ -307,22 +307,26 @@ impl Cluster {
                 thread.worker.step(now, input, &mut effects);
             }
             thread.worker.finish(now, &mut effects);
-            let beats = |it: &Effect| matches!(it, Effect::Send { envelope, .. } if envelope.is_heartbeat());
-            self[host].beats += u64::from(effects.iter().any(beats));
-            self.carry_out(host, worker, effects);
+            let heartbeats = |it: &Effect| matches!(it, Effect::Send { envelope, .. } if envelope.is_heartbeat());
+            self[host].heartbeats += u64::from(effects.iter().any(heartbeats));
+            self.run_effects(host, worker, effects);
         }
     }
 
-    fn carry_out(&mut self, host: HostId, worker: WorkerId, effects: Vec<Effect>) {
+    fn run_effects(&mut self, host: HostId, worker: WorkerId, effects: Vec<Effect>) {
         for effect in effects {
-            let Life::Running(process) = &mut self.hosts[host.0].life else { return };
+            let HostState::Running(process) = &mut self.hosts[host.0].state else { return };
             events::follow(&process.events, &effect);
             match effect {
                 Effect::Reply { caller, mut response } => {
-                    if !process.unheeded.remove(&caller) {
+                    if !process.unawaited.remove(&caller) {
                         let own = process.epoch;
                         self[host].epochs.name_processes(own, &mut response);
-                        self.sights.push_back(Sight::Replied { host, caller, response });
+                        self.observations.push_back(Observation::Replied {
+                            host,
+                            caller,
+                            response,
+                        });
                     }
                 }
                 Effect::Status { .. } => panic!("{host} gave its status unasked"),
@@ -334,8 +338,8 @@ impl Cluster {
                 Effect::SendLocal { to, envelope } => self.post(host, to, Input::Local(envelope)),
                 Effect::Migrate { partition, to, migration } => {
                     // Or else all that is for it must be passed on.
-                    if self.chance.percent(70) {
-                        process.ceded.insert(partition.into(), to);
+                    if self.rng.percent(70) {
+                        process.migrated.insert(partition.into(), to);
                     }
                     self.post(host, to, Input::MigrateIn(migration));
                 }
@@ -343,8 +347,8 @@ impl Cluster {
                 Effect::Write(chunk) => self.write(host, worker, chunk),
                 Effect::Read { group, ticket, spans } => self.read(host, group, ticket, &spans),
                 Effect::Trim { before } => process.log.needs[worker.0] = before,
-                Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets: seal } => {
-                    self.queue(host, partition, Task::Save { fresh, blocks, seal });
+                Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets } => {
+                    self.queue(host, partition, Task::Write { fresh, blocks, end_offsets });
                 }
                 Effect::ReadCheckpoint { partition, to, from, max_bytes } => {
                     self.queue(host, partition, Task::Read { to, from, max_bytes });
@@ -352,29 +356,43 @@ impl Cluster {
                 Effect::Discard { partition } => {
                     self.queue(host, partition, Task::Remove);
                     let next_offsets = BTreeMap::new();
-                    self.sights.push_back(Sight::Resumed { host, partition, next_offsets });
+                    self.observations.push_back(Observation::Resumed {
+                        host,
+                        partition,
+                        next_offsets,
+                    });
                 }
                 Effect::Resume { partition, next_offsets }
                 | Effect::Truncate { partition, next_offsets } => {
-                    self.sights.push_back(Sight::Resumed { host, partition, next_offsets });
+                    self.observations.push_back(Observation::Resumed {
+                        host,
+                        partition,
+                        next_offsets,
+                    });
                 }
-                Effect::Hot(partition) => self.sights.push_back(Sight::Hot(partition)),
+                Effect::Hot(partition) => self.observations.push_back(Observation::Hot(partition)),
                 Effect::Clocks(status) => process.clocks = status,
                 Effect::Time { now: time, .. } => {
-                    let (now, beats) = (self.now(), self[host].beats);
+                    let (now, heartbeats) = (self.now(), self[host].heartbeats);
                     self.running(host).time = Some((time, now));
-                    self[host].beats_without_time.get_or_insert(beats);
-                    self.mend(host);
+                    self[host].heartbeats_without_time.get_or_insert(heartbeats);
+                    self.fill_holes(host);
                     self.scrub(host);
-                    if self.shape.scrubs_log && self.chance.percent(20) {
+                    if self.shape.scrubs_log && self.rng.percent(20) {
                         self.scrub_log(host);
                     }
                     let truth = wall_clock(self.now()) + SKEW;
                     assert!(time <= truth, "{host} says that {time} has come, at {truth}");
                 }
                 Effect::Publish { stream, partition, first, time: stamp, events } => {
-                    let lane = (stream, partition);
-                    self.sights.push_back(Sight::Published { host, lane, first, stamp, events });
+                    let stream_partition = (stream, partition);
+                    self.observations.push_back(Observation::Published {
+                        host,
+                        stream_partition,
+                        first,
+                        stamp,
+                        events,
+                    });
                 }
                 Effect::Unpublish { stream, partition } => {
                     let is_named = self.map.catalog.streams.values().any(|s| s.id == stream);
@@ -389,7 +407,7 @@ impl Cluster {
                     process.leaders.insert(group, Leadership { group, leader, term });
                     if leader == Some(process.node) {
                         info!("leads {group} in term {term}");
-                        self.sights.push_back(Sight::Elected(host));
+                        self.observations.push_back(Observation::Elected(host));
                     }
                 }
                 Effect::EventsEpoch { .. }
@@ -403,7 +421,7 @@ impl Cluster {
     fn compare_maps(&mut self, map: Arc<ClusterMap>) {
         if map.version > self.map.version {
             self.map = map.clone();
-            self.sights.push_back(Sight::Mapped(map));
+            self.observations.push_back(Observation::Mapped(map));
         } else if map.version == self.map.version {
             assert_eq!(map, self.map, "two maps of one version differ");
         }

@@ -9,13 +9,13 @@ use kore_model::group::{
 };
 use kore_model::{Generation, Name, Offset, CommittedOffset, StreamPartition};
 
-use super::{Fate, SESSION_TIMEOUT, Thread, lane, partitions};
+use super::{MemberFaults, SESSION_TIMEOUT, Thread, partition_ref, partitions};
 use crate::World;
 
 const GROUP: &str = "audit";
 
 #[derive(Default)]
-pub struct Classic {
+pub struct ClassicMember {
     member: Name,
     instance: Option<Name>,
     generation: Generation,
@@ -36,7 +36,7 @@ enum Stage {
     Saving(BTreeMap<StreamPartition, Offset>),
 }
 
-impl Classic {
+impl ClassicMember {
     pub fn new(instance: Option<Name>) -> Self {
         Self { instance, ..Self::default() }
     }
@@ -45,37 +45,44 @@ impl Classic {
         self.saved.get(&partition) >= Some(&end)
     }
 
-    pub fn act(&mut self, fate: &mut Fate, world: &mut World) {
+    pub fn act(&mut self, faults: &mut MemberFaults, world: &mut World) {
         let Some(reply) = self.thread.wake(world) else { return };
         let (stage, request) = match (take(&mut self.stage), reply) {
-            (Stage::Outside, _) => (Stage::Joining, Some(GroupRequest::Join(self.join(fate)))),
+            (Stage::Outside, _) => (Stage::Joining, Some(GroupRequest::Join(self.join(faults)))),
             (Stage::Joining, Some(Ok(GroupResponse::Joined(joined)))) => {
                 (Stage::Syncing, Some(GroupRequest::Sync(self.sync(joined, world))))
             }
             (Stage::Syncing, Some(Ok(GroupResponse::Synced(synced)))) => {
                 let held: Vec<_> =
                     synced.assignment.iter().map(|&p| StreamPartition(p.into())).collect();
-                let request =
-                    GroupRequest::FetchOffsets(Some(held.iter().copied().map(lane).collect()));
+                let request = GroupRequest::FetchOffsets(Some(
+                    held.iter().copied().map(partition_ref).collect(),
+                ));
                 (Stage::Placing(held), Some(request))
             }
             (Stage::Placing(held), Some(Ok(GroupResponse::Offsets(saved)))) => {
                 self.saved = held.into_iter().map(|partition| (partition, Offset(0))).collect();
-                self.saved.extend(saved.into_iter().map(|(lane, it)| (lane.partition, it.offset)));
+                self.saved.extend(
+                    saved
+                        .into_iter()
+                        .map(|(stream_partition, it)| (stream_partition.partition, it.offset)),
+                );
                 (Stage::Consuming, None)
             }
-            (Stage::Consuming, _) if fate.chance.percent(50) => {
-                (Stage::Beating, Some(GroupRequest::ClassicHeartbeat(self.credentials())))
+            (Stage::Consuming, _) if faults.rng.percent(50) => {
+                (Stage::Beating, Some(GroupRequest::ClassicHeartbeat(self.identity())))
             }
             (Stage::Consuming, _) => {
                 let ends: BTreeMap<_, _> =
                     self.saved.keys().map(|&p| (p, world.end_of(p))).collect();
-                let positions =
-                    ends.iter().map(|(&p, &end)| (lane(p), CommittedOffset::at(end))).collect();
+                let positions = ends
+                    .iter()
+                    .map(|(&p, &end)| (partition_ref(p), CommittedOffset::at(end)))
+                    .collect();
                 (
                     Stage::Saving(ends),
                     Some(GroupRequest::CommitOffsets {
-                        identity: Some(self.credentials()),
+                        identity: Some(self.identity()),
                         offsets: positions,
                     }),
                 )
@@ -102,36 +109,36 @@ impl Classic {
         };
         self.stage = stage;
         match request {
-            Some(request) => self.thread.ask(GROUP, request, fate, world),
-            None => self.rest(fate, world),
+            Some(request) => self.thread.ask(GROUP, request, faults, world),
+            None => self.rest(faults, world),
         }
     }
 
-    fn rest(&mut self, fate: &mut Fate, world: &mut World) {
+    fn rest(&mut self, faults: &mut MemberFaults, world: &mut World) {
         if matches!(self.stage, Stage::Outside) {
             self.saved.clear();
         }
-        let is_unlucky = fate.is_unlucky() && fate.chance.percent(30);
-        if is_unlucky && fate.chance.percent(50) {
-            if fate.chance.percent(50) {
+        let is_unlucky = faults.is_unlucky() && faults.rng.percent(30);
+        if is_unlucky && faults.rng.percent(50) {
+            if faults.rng.percent(50) {
                 let leave = GroupRequest::Leave {
                     member: self.member.clone(),
                     instance: self.instance.clone(),
                 };
-                self.thread.ask(GROUP, leave, fate, world);
+                self.thread.ask(GROUP, leave, faults, world);
             }
             *self = Self::new(self.instance.take());
         }
         self.thread
-            .sleep(if is_unlucky { fate.pause() } else { fate.chance.millis(30..250) }, world);
+            .sleep(if is_unlucky { faults.pause() } else { faults.rng.millis(30..250) }, world);
     }
 
-    fn credentials(&self) -> MemberIdentity {
+    fn identity(&self) -> MemberIdentity {
         let (member, instance) = (self.member.clone(), self.instance.clone());
         MemberIdentity { member, instance, generation: self.generation }
     }
 
-    fn join(&self, fate: &mut Fate) -> JoinGroup {
+    fn join(&self, faults: &mut MemberFaults) -> JoinGroup {
         JoinGroup {
             member: self.member.clone(),
             instance: self.instance.clone(),
@@ -143,8 +150,8 @@ impl Classic {
                 name: "roundrobin".into(),
                 metadata: Default::default(),
             }],
-            needs_id: fate.chance.percent(80),
-            can_skip_assignment: fate.chance.percent(50),
+            needs_id: faults.rng.percent(80),
+            can_skip_assignment: faults.rng.percent(50),
         }
     }
 
@@ -158,12 +165,12 @@ impl Classic {
                     .filter(move |p| (p.0 + joined.generation.0) as usize % sharers == rank)
             };
             let assignment = held().map(|partition| partition.0 as u8).collect();
-            MemberAssignment { member, assignment, partitions: held().map(lane).collect() }
+            MemberAssignment { member, assignment, partitions: held().map(partition_ref).collect() }
         };
         let assignments =
             joined.members.into_iter().map(|it| it.member).enumerate().map(share).collect();
         SyncGroup {
-            identity: self.credentials(),
+            identity: self.identity(),
             protocol_type: None,
             protocol: Some(joined.protocol),
             assignments,

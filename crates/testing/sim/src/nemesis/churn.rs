@@ -34,22 +34,22 @@ impl Nemesis {
             Fault::Drain => node.map(set(NodeState::Draining)),
             Fault::Remove => node.map(set(NodeState::Removing)),
             Fault::Undrain => {
-                self.chance.pick_if_any(&leaving).map(|(node, _)| node).map(set(NodeState::Active))
+                self.rng.pick_if_any(&leaving).map(|(node, _)| node).map(set(NodeState::Active))
             }
             Fault::ChooseVoters => {
                 let mut voters: Vec<_> = active.iter().map(|(node, _)| *node).collect();
-                let size = self.chance.pick(&[0, 3, 3, 5]);
+                let size = self.rng.pick(&[0, 3, 3, 5]);
                 while voters.len() > size {
-                    voters.remove(self.chance.within(0..voters.len()));
+                    voters.remove(self.rng.within(0..voters.len()));
                 }
                 Some(MetadataChange::ChooseVoters(voters))
             }
             Fault::AddNode => {
-                let spare = self.chance.pick_if_any(&cluster.shelved().collect::<Vec<_>>());
-                return spare.into_iter().for_each(|host| cluster.unshelve(host));
+                let spare = self.rng.pick_if_any(&cluster.out_of_service().collect::<Vec<_>>());
+                return spare.into_iter().for_each(|host| cluster.put_in_service(host));
             }
             Fault::Death if cluster.hosts().filter(is_active).count() > 1 => {
-                return cluster.shelve(victim);
+                return cluster.take_out_of_service(victim);
             }
             _ => {
                 cluster.begin_stopping(victim);
@@ -60,7 +60,7 @@ impl Nemesis {
         };
         if let Some((&leader, change)) = cluster.leaders(GroupId::Control).first().zip(change) {
             info!("the operator asks for {change:?}");
-            cluster.amend(leader, self.chance.bits(), change);
+            cluster.alter_cluster(leader, self.rng.bits(), change);
         }
     }
 }

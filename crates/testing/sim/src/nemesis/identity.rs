@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Nemesis;
-use crate::{Cluster, HostId, Party};
+use crate::{Cluster, HostId, Endpoint};
 
 impl Nemesis {
     /// One host, or two at once, boots with an empty directory and has its volume mounted later.
@@ -15,10 +15,12 @@ impl Nemesis {
     ) {
         // If replicas moved meanwhile, one group could come to depend on both empty directories.
         let other = Some(self.victim(cluster)).filter(|_| !cluster.shape().churns);
-        for host in self.amnesia.unmount(cluster, victim, other) {
+        for host in self.data_loss.unmount(cluster, victim, other) {
             self.keep_down(host, span / 20);
-            let mounted_after = span.mul_f64(self.chance.within(0.1..2.0));
-            self.then(mounted_after, move |nemesis, cluster| nemesis.amnesia.mount(cluster, host));
+            let mounted_after = span.mul_f64(self.rng.within(0.1..2.0));
+            self.then(mounted_after, move |nemesis, cluster| {
+                nemesis.data_loss.mount(cluster, host)
+            });
         }
     }
 
@@ -26,9 +28,9 @@ impl Nemesis {
     /// changes its mind a few times. Often the two sides then lose touch.
     pub(super) fn clone_node(&mut self, cluster: &mut Cluster, victim: HostId, span: Duration) {
         let peers: Vec<_> = cluster.hosts().filter(|&host| host != victim).collect();
-        let Some(loyal) = self.chance.pick_if_any(&peers) else { return };
-        let is_killed = cluster[victim].process().is_none() || self.chance.percent(40);
-        let Some(clone) = self.amnesia.start_clone(cluster, victim, is_killed) else { return };
+        let Some(loyal) = self.rng.pick_if_any(&peers) else { return };
+        let is_killed = cluster[victim].process().is_none() || self.rng.percent(40);
+        let Some(clone) = self.data_loss.start_clone(cluster, victim, is_killed) else { return };
         if is_killed {
             return self.start_two_copies(cluster, [victim, clone], peers, span);
         }
@@ -37,22 +39,22 @@ impl Nemesis {
         }
         // The original is not told that it is fenced until this ends.
         let cuts = peers.iter().flat_map(|&peer| [(peer, victim), (victim, peer)]);
-        let apart = span.mul_f64(self.chance.within(0.1..1.0));
+        let apart = span.mul_f64(self.rng.within(0.1..1.0));
         self.cut(cluster, cuts.collect(), apart);
         self.then(apart, move |nemesis, cluster| {
             cluster.network.misdirect(loyal, victim, victim);
-            if nemesis.chance.percent(70) {
+            if nemesis.rng.percent(70) {
                 let rest = peers.into_iter().chain([clone]).filter(|&host| host != loyal);
                 let cuts =
                     rest.flat_map(|it| [(it, loyal), (loyal, it), (it, victim), (victim, it)]);
                 nemesis.cut(cluster, cuts.collect(), span);
             }
-            if nemesis.chance.percent(30) {
+            if nemesis.rng.percent(30) {
                 nemesis.stop(cluster, loyal, Cluster::kill, span / 20);
             }
         });
         self.then(apart + span, move |nemesis, cluster| {
-            nemesis.amnesia.destroy_clone(cluster, victim);
+            nemesis.data_loss.destroy_clone(cluster, victim);
         });
     }
 
@@ -66,7 +68,7 @@ impl Nemesis {
     ) {
         peers.retain(|&peer| peer != clone);
         let (mut near, mut far) = (vec![victim], vec![clone]);
-        let first = self.chance.within(0..2);
+        let first = self.rng.within(0..2);
         for (number, peer) in (first..).zip(peers) {
             if number % 2 == 0 {
                 near.push(peer);
@@ -84,7 +86,7 @@ impl Nemesis {
             let cuts = pairs.flat_map(|(one, other)| [(one, other), (other, one)]);
             nemesis.cut(cluster, cuts.collect(), span);
         });
-        self.then(span, move |nemesis, cluster| nemesis.amnesia.destroy_clone(cluster, victim));
+        self.then(span, move |nemesis, cluster| nemesis.data_loss.destroy_clone(cluster, victim));
     }
 
     /// Two hosts swap their IP addresses, and each party's DNS catches up in its own time.
@@ -93,14 +95,14 @@ impl Nemesis {
         if [one, other].contains(&cluster.clone_host()) {
             return;
         }
-        let clients = (0..cluster.shape().clients).map(Party::Client);
-        for party in cluster.hosts().map(Party::Host).chain(clients) {
-            cluster.network.misdirect(party, one, other);
-            cluster.network.misdirect(party, other, one);
-            let late = span.mul_f64(self.chance.within(0.0..1.0));
+        let clients = (0..cluster.shape().clients).map(Endpoint::Client);
+        for endpoint in cluster.hosts().map(Endpoint::Host).chain(clients) {
+            cluster.network.misdirect(endpoint, one, other);
+            cluster.network.misdirect(endpoint, other, one);
+            let late = span.mul_f64(self.rng.within(0.0..1.0));
             self.undo(late, move |cluster| {
-                cluster.network.misdirect(party, one, one);
-                cluster.network.misdirect(party, other, other);
+                cluster.network.misdirect(endpoint, one, one);
+                cluster.network.misdirect(endpoint, other, other);
             });
         }
     }

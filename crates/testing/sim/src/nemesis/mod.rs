@@ -4,10 +4,10 @@
 //! something and not yet caught up, and one clock at most is wrong by less than a minute. Anything
 //! else may overlap.
 
-mod amnesia;
+mod data_loss;
 mod churn;
 mod identity;
-mod plots;
+mod scenarios;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,14 +15,14 @@ use std::time::Duration;
 use kore_model::{PartitionId, Resource};
 use tracing::info;
 
-use self::amnesia::Amnesia;
+use self::data_loss::DataLoss;
 use self::churn::CHURN;
-use crate::agenda::Agenda;
-use crate::chance::Chance;
+use crate::schedule::Schedule;
+use crate::rng::SimRng;
 use crate::cluster::SYNC_MICROS;
 use crate::traffic::Traffic;
-use crate::world::News;
-use crate::{Cluster, HostId, Party, Time, Weather, World};
+use crate::world::WorldEvent;
+use crate::{Cluster, HostId, Endpoint, Time, NetworkConditions, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
@@ -37,7 +37,7 @@ pub enum Fault {
     CutPair,
     CutSome,
     CutClient,
-    BadWeather,
+    BadNetwork,
     WrongClock,
     ClockJump,
     SlowDisk,
@@ -49,8 +49,8 @@ pub enum Fault {
     OldDisk,
     EmptyDisk,
     OldDiskTrap,
-    LostLetters,
-    UndeadLeader,
+    LostTxnMessages,
+    DeposedLeader,
     NoVolume,
     ClonedNode,
     SwappedAddresses,
@@ -78,7 +78,7 @@ const FAULTS: [Fault; 24] = {
         CutSome,
         StallWorker,
         CutClient,
-        BadWeather,
+        BadNetwork,
         WrongClock,
         SlowDisk,
         HungDisk,
@@ -89,57 +89,57 @@ const FAULTS: [Fault; 24] = {
         OldDisk,
         EmptyDisk,
         OldDiskTrap,
-        LostLetters,
-        UndeadLeader,
+        LostTxnMessages,
+        DeposedLeader,
     ]
 };
 
 /// An ambush that nobody walks into is given up after this long.
-const AMBUSH_PATIENCE: Duration = Duration::from_millis(500);
+const TRIGGER_TIMEOUT: Duration = Duration::from_millis(500);
 /// How often halted processes are started again, and forgetful ones looked at.
-const ROUNDS: Duration = Duration::from_millis(200);
+const CHECK_PERIOD: Duration = Duration::from_millis(200);
 
 pub struct Nemesis {
     pub inflicted: BTreeMap<Fault, u64>,
-    chance: Chance,
+    rng: SimRng,
     mix: Vec<Fault>,
     mean_gap_ms: u64,
-    agenda: Agenda<Move>,
-    ambush: Option<Ambush>,
+    schedule: Schedule<NemesisStep>,
+    triggered: Option<TriggeredFault>,
     /// The one host whose clock may go wrong.
     bad_clock: HostId,
-    amnesia: Amnesia,
-    /// Those that are down until a [`Move::Start`].
+    data_loss: DataLoss,
+    /// Those that are down until a [`NemesisStep::Start`].
     kept_down: Vec<HostId>,
 }
 
 type Stop = fn(&mut Cluster, HostId);
 type Act = Box<dyn FnOnce(&mut Nemesis, &mut Cluster)>;
 
-enum Move {
+enum NemesisStep {
     Plan,
-    Rounds,
+    Check,
     Start(HostId),
     Act(Act),
 }
 
 /// A fault that waits for the middle of something, and strikes whoever is doing it.
-struct Ambush {
+struct TriggeredFault {
     fault: Fault,
-    trigger: fn(&News) -> Option<HostId>,
-    spare: u32,
+    trigger: fn(&WorldEvent) -> Option<HostId>,
+    skips: u32,
     until: Time,
 }
 
-const TRIGGERS: [fn(&News) -> Option<HostId>; 4] = [
-    |news| if let News::Flushing(host) = news { Some(*host) } else { None },
-    |news| if let News::Published(host, _) = news { Some(*host) } else { None },
-    |news| if let News::Answered(host, ..) = news { Some(*host) } else { None },
-    |news| if let News::Elected(host) = news { Some(*host) } else { None },
+const TRIGGERS: [fn(&WorldEvent) -> Option<HostId>; 4] = [
+    |event| if let WorldEvent::Flushing(host) = event { Some(*host) } else { None },
+    |event| if let WorldEvent::Published(host, _) = event { Some(*host) } else { None },
+    |event| if let WorldEvent::Answered(host, ..) = event { Some(*host) } else { None },
+    |event| if let WorldEvent::Elected(host) = event { Some(*host) } else { None },
 ];
 
 impl Nemesis {
-    pub fn new(mut chance: Chance, cluster: &Cluster) -> Self {
+    pub fn new(mut rng: SimRng, cluster: &Cluster) -> Self {
         let shape = cluster.shape();
         let is_fair = |fault: &Fault| match fault {
             Fault::WrongClock => shape.wrong_clock,
@@ -148,10 +148,10 @@ impl Nemesis {
             Fault::OldDiskTrap => shape.forgetful_max() == 1,
             _ => true,
         };
-        let mut mix = chance.mix(&FAULTS.into_iter().filter(is_fair).collect::<Vec<_>>());
+        let mut mix = rng.mix(&FAULTS.into_iter().filter(is_fair).collect::<Vec<_>>());
         mix.extend([Fault::WrongClock; 4].into_iter().filter(is_fair));
         mix.extend([Fault::ClockJump; 4].into_iter().filter(|_| shape.clock_jumps));
-        if shape.confuses_nodes {
+        if shape.has_identity_faults {
             // About a third of all that happens.
             let faults = [Fault::NoVolume, Fault::ClonedNode, Fault::SwappedAddresses];
             let faults: Vec<_> = faults.into_iter().filter(is_fair).collect();
@@ -160,104 +160,108 @@ impl Nemesis {
         if shape.churns {
             // About half of all that happens.
             let churn =
-                [chance.mix(&CHURN), vec![Fault::AddNode, Fault::Drain, Fault::Remove]].concat();
+                [rng.mix(&CHURN), vec![Fault::AddNode, Fault::Drain, Fault::Remove]].concat();
             mix.extend(churn.repeat(mix.len().div_ceil(churn.len())));
         }
-        let mut agenda = Agenda::new();
-        agenda.at(cluster.now() + chance.millis(10..1000), Move::Plan);
-        agenda.at(cluster.now(), Move::Rounds);
+        let mut schedule = Schedule::new();
+        schedule.at(cluster.now() + rng.millis(10..1000), NemesisStep::Plan);
+        schedule.at(cluster.now(), NemesisStep::Check);
         Self {
             inflicted: BTreeMap::new(),
-            mean_gap_ms: chance.pick(&[400, 1000, 1000, 2000, 3000])
+            mean_gap_ms: rng.pick(&[400, 1000, 1000, 2000, 3000])
                 / if shape.churns { 2 } else { 1 },
-            bad_clock: HostId(chance.within(0..cluster.hosts().count())),
-            amnesia: Amnesia::new(chance.fork()),
-            chance,
+            bad_clock: HostId(rng.within(0..cluster.hosts().count())),
+            data_loss: DataLoss::new(rng.fork()),
+            rng,
             mix,
-            agenda,
-            ambush: None,
+            schedule,
+            triggered: None,
             kept_down: Vec::new(),
         }
     }
 
     /// Follows every step of the world.
     pub fn act(&mut self, world: &mut World, traffic: &mut Traffic) {
-        self.agenda.skip_to(world.now());
-        self.spring_ambush(world);
-        if self.agenda.next_due() > world.now() {
+        self.schedule.skip_to(world.now());
+        self.check_trigger(world);
+        if self.schedule.next_due() > world.now() {
             return;
         }
         let cluster = &mut world.cluster;
-        match self.agenda.pop().expect("a move is due") {
-            Move::Plan => self.plan(world, traffic),
-            Move::Rounds => self.make_rounds(cluster),
-            Move::Start(host) => self.start(cluster, host),
-            Move::Act(act) => act(self, cluster),
+        match self.schedule.pop().expect("a move is due") {
+            NemesisStep::Plan => self.plan(world, traffic),
+            NemesisStep::Check => self.check_hosts(cluster),
+            NemesisStep::Start(host) => self.start(cluster, host),
+            NemesisStep::Act(act) => act(self, cluster),
         }
-        world.set_timer(self.agenda.next_due());
+        world.set_timer(self.schedule.next_due());
     }
 
     /// Stops, and leaves no damage that has yet to be met.
-    pub fn retire(&mut self, cluster: &mut Cluster) {
-        self.amnesia.retire(cluster);
+    pub fn finish(&mut self, cluster: &mut Cluster) {
+        self.data_loss.finish(cluster);
     }
 
     /// A fault of one node, which lasts until the world is healed.
-    pub fn cripple_one(&mut self, cluster: &mut Cluster) {
+    pub fn inflict_lasting_fault(&mut self, cluster: &mut Cluster) {
         use Fault::*;
         let faults = [Kill, PowerCut, Pause, Isolate, CutOneWay, CutPair, HungDisk, FullDisk];
-        let (fault, victim) = (self.chance.pick(&faults), self.victim(cluster));
+        let (fault, victim) = (self.rng.pick(&faults), self.victim(cluster));
         info!("the next fault lasts");
         self.inflict(fault, victim, cluster);
     }
 
     fn plan(&mut self, world: &mut World, traffic: &mut Traffic) {
         // Faults come in clumps, for a second one to hit the recovery from the first.
-        let gap = if self.chance.percent(30) {
-            self.chance.millis(1..600)
+        let gap = if self.rng.percent(30) {
+            self.rng.millis(1..600)
         } else {
-            Duration::from_millis(self.chance.within(0..2 * self.mean_gap_ms))
+            Duration::from_millis(self.rng.within(0..2 * self.mean_gap_ms))
         };
-        self.agenda.after(gap, Move::Plan);
-        let fault = self.chance.pick(&self.mix);
-        if self.ambush.is_none() && self.chance.percent(60) {
-            let (trigger, spare) =
-                (self.chance.pick(&TRIGGERS), self.chance.pick(&[0, 0, 1, 3, 7]));
-            self.ambush =
-                Some(Ambush { fault, trigger, spare, until: world.now() + AMBUSH_PATIENCE });
-            traffic.surge(world);
+        self.schedule.after(gap, NemesisStep::Plan);
+        let fault = self.rng.pick(&self.mix);
+        if self.triggered.is_none() && self.rng.percent(60) {
+            let (trigger, skips) = (self.rng.pick(&TRIGGERS), self.rng.pick(&[0, 0, 1, 3, 7]));
+            self.triggered = Some(TriggeredFault {
+                fault,
+                trigger,
+                skips,
+                until: world.now() + TRIGGER_TIMEOUT,
+            });
+            traffic.start_burst(world);
         } else {
             let victim = self.victim(&world.cluster);
             self.inflict(fault, victim, &mut world.cluster);
         }
     }
 
-    fn spring_ambush(&mut self, world: &mut World) {
-        let Some(ambush) = &mut self.ambush else { return };
-        let (fault, culprit) = (ambush.fault, world.news.iter().find_map(ambush.trigger));
-        if culprit.is_some() && ambush.spare > 0 {
-            ambush.spare -= 1;
-        } else if culprit.is_some() || world.now() > ambush.until {
-            self.ambush = None;
-            let culprit = culprit.filter(|_| self.chance.percent(80));
-            let victim = culprit.unwrap_or_else(|| self.victim(&world.cluster));
+    fn check_trigger(&mut self, world: &mut World) {
+        let Some(triggered) = &mut self.triggered else { return };
+        let (fault, trigger_host) =
+            (triggered.fault, world.step_events.iter().find_map(triggered.trigger));
+        if trigger_host.is_some() && triggered.skips > 0 {
+            triggered.skips -= 1;
+        } else if trigger_host.is_some() || world.now() > triggered.until {
+            self.triggered = None;
+            let trigger_host = trigger_host.filter(|_| self.rng.percent(80));
+            let victim = trigger_host.unwrap_or_else(|| self.victim(&world.cluster));
             self.inflict(fault, victim, &mut world.cluster);
-            world.set_timer(self.agenda.next_due());
+            world.set_timer(self.schedule.next_due());
         }
     }
 
     /// A leader, more often than not.
     fn victim(&mut self, cluster: &Cluster) -> HostId {
-        let partition = PartitionId(self.chance.within(0..cluster.shape().settings.partitions));
+        let partition = PartitionId(self.rng.within(0..cluster.shape().settings.partitions));
         let leader = cluster.leaders(partition.into()).first().copied();
-        let anyone = self.chance.pick(&cluster.hosts().collect::<Vec<_>>());
-        leader.filter(|_| self.chance.percent(60)).unwrap_or(anyone)
+        let anyone = self.rng.pick(&cluster.hosts().collect::<Vec<_>>());
+        leader.filter(|_| self.rng.percent(60)).unwrap_or(anyone)
     }
 
     fn inflict(&mut self, fault: Fault, victim: HostId, cluster: &mut Cluster) {
-        let span = match self.chance.percent(25) {
-            true => self.chance.millis(1..200),
-            false => self.chance.millis(200..5000),
+        let span = match self.rng.percent(25) {
+            true => self.rng.millis(1..200),
+            false => self.rng.millis(200..5000),
         };
         info!("fault: {fault:?} at {victim} for {span:?}");
         let others = cluster.hosts().filter(move |&host| host != victim);
@@ -276,7 +280,7 @@ impl Nemesis {
                 self.cut(cluster, cuts.collect(), span);
             }
             Fault::CutOneWay => {
-                let is_deaf = self.chance.percent(50);
+                let is_deaf = self.rng.percent(50);
                 let cuts =
                     others.map(|other| if is_deaf { (other, victim) } else { (victim, other) });
                 self.cut(cluster, cuts.collect(), span);
@@ -291,39 +295,39 @@ impl Nemesis {
                 let mut cuts = Vec::new();
                 for (one, other) in pairs {
                     let both = [(one, other), (other, one)];
-                    cuts.extend(
-                        &both[self.chance.pick(&[0..0, 0..0, 0..0, 0..2, 0..2, 0..1, 1..2])],
-                    );
+                    cuts.extend(&both[self.rng.pick(&[0..0, 0..0, 0..0, 0..2, 0..2, 0..1, 1..2])]);
                 }
                 self.cut(cluster, cuts, span);
             }
             Fault::CutClient => {
-                let client = Party::Client(self.chance.within(0..cluster.shape().clients));
-                let cut = self.chance.pick(&[(client, victim.into()), (victim.into(), client)]);
+                let client = Endpoint::Client(self.rng.within(0..cluster.shape().clients));
+                let cut = self.rng.pick(&[(client, victim.into()), (victim.into(), client)]);
                 self.cut(cluster, vec![cut], span);
             }
-            Fault::BadWeather => {
-                cluster.network.weather = Weather {
-                    latency_micros: 50..self.chance.pick(&[400, 5000, 50_000]),
-                    loss_percent: self.chance.pick(&[0, 2, 10, 30]),
-                    repeat_percent: self.chance.pick(&[0, 10, 60]),
-                    straggler_percent: self.chance.pick(&[0, 2, 15]),
+            Fault::BadNetwork => {
+                cluster.network.conditions = NetworkConditions {
+                    latency_micros: 50..self.rng.pick(&[400, 5000, 50_000]),
+                    loss_percent: self.rng.pick(&[0, 2, 10, 30]),
+                    repeat_percent: self.rng.pick(&[0, 10, 60]),
+                    straggler_percent: self.rng.pick(&[0, 2, 15]),
                 };
-                info!("{:?}", cluster.network.weather);
-                self.undo(2 * span, |cluster| cluster.network.weather = Weather::default());
+                info!("{:?}", cluster.network.conditions);
+                self.undo(2 * span, |cluster| {
+                    cluster.network.conditions = NetworkConditions::default()
+                });
             }
             Fault::WrongClock => {
-                let (host, error) = (self.bad_clock, self.chance.millis(100..200_000_000));
-                let error = self.chance.pick(&[error, error.min(2 * span)]).as_millis() as i64;
-                cluster.set_clock(host, error * self.chance.pick(&[1, 1, -1]));
+                let (host, error) = (self.bad_clock, self.rng.millis(100..200_000_000));
+                let error = self.rng.pick(&[error, error.min(2 * span)]).as_millis() as i64;
+                cluster.set_clock(host, error * self.rng.pick(&[1, 1, -1]));
                 info!("{host}'s clock is {} ms ahead", cluster[host].clock_error_ms);
-                let span = span * self.chance.pick(&[1, 10]);
+                let span = span * self.rng.pick(&[1, 10]);
                 self.undo(span, move |cluster| cluster[host].clock_error_ms = 0);
             }
             Fault::ClockJump if !cluster.has_saved_time() => return info!("no time is known yet"),
             Fault::ClockJump => self.jump_clocks(cluster, victim, span),
             Fault::SlowDisk => {
-                cluster[victim].sync_micros = 2000..self.chance.pick(&[20_000, 400_000]);
+                cluster[victim].sync_micros = 2000..self.rng.pick(&[20_000, 400_000]);
                 self.undo(span, move |cluster| cluster[victim].sync_micros = SYNC_MICROS);
             }
             Fault::HungDisk => {
@@ -334,32 +338,32 @@ impl Nemesis {
                 cluster[victim].disk.set_full(true);
                 self.undo(span, move |cluster| cluster[victim].disk.set_full(false));
             }
-            Fault::NearLimit if self.chance.percent(50) => {
-                cluster.set_short_of(victim, Some(Resource::Disk));
+            Fault::NearLimit if self.rng.percent(50) => {
+                cluster.set_near_limit(victim, Some(Resource::Disk));
                 cluster.set_at_disk_limit(victim, true);
                 self.undo(span, move |cluster| {
                     cluster.set_at_disk_limit(victim, false);
-                    cluster.set_short_of(victim, None);
+                    cluster.set_near_limit(victim, None);
                 });
             }
             Fault::NearLimit => {
-                cluster.set_short_of(victim, Some(Resource::Memory));
-                self.undo(span, move |cluster| cluster.set_short_of(victim, None));
+                cluster.set_near_limit(victim, Some(Resource::Memory));
+                self.undo(span, move |cluster| cluster.set_near_limit(victim, None));
             }
-            Fault::FailingDisk if self.chance.percent(50) => cluster[victim].disk.fail_next_sync(),
+            Fault::FailingDisk if self.rng.percent(50) => cluster[victim].disk.fail_next_sync(),
             Fault::FailingDisk => cluster[victim].disk.fail_next_write(),
             Fault::DamagedDisk | Fault::OldDisk | Fault::EmptyDisk => {
                 let forgetful = match fault {
-                    Fault::DamagedDisk => self.amnesia.damage(cluster, victim),
-                    Fault::OldDisk => self.amnesia.put_back_a_copy(cluster),
-                    _ => self.amnesia.wipe(cluster, victim),
+                    Fault::DamagedDisk => self.data_loss.damage(cluster, victim),
+                    Fault::OldDisk => self.data_loss.put_back_a_copy(cluster),
+                    _ => self.data_loss.wipe(cluster, victim),
                 };
                 let Some(host) = forgetful else { return info!("that is outside the promise") };
                 self.keep_down(host, span);
             }
-            Fault::OldDiskTrap => self.set_trap(cluster),
-            Fault::LostLetters => self.lose_letters(cluster, 2 * span),
-            Fault::UndeadLeader => self.raise_undead(cluster),
+            Fault::OldDiskTrap => self.begin_old_disk_trap(cluster),
+            Fault::LostTxnMessages => self.lose_txn_messages(cluster, 2 * span),
+            Fault::DeposedLeader => self.wake_deposed_leader(cluster),
             Fault::NoVolume => self.boot_without_volume(cluster, victim, span),
             Fault::ClonedNode => self.clone_node(cluster, victim, span),
             Fault::SwappedAddresses => self.swap_addresses(cluster, victim, span),
@@ -380,19 +384,19 @@ impl Nemesis {
     }
 
     fn then(&mut self, after: Duration, act: impl FnOnce(&mut Self, &mut Cluster) + 'static) {
-        self.agenda.after(after, Move::Act(Box::new(act)));
+        self.schedule.after(after, NemesisStep::Act(Box::new(act)));
     }
 
     fn cut<P>(&mut self, cluster: &mut Cluster, cuts: Vec<(P, P)>, span: Duration)
     where
-        P: Into<Party> + Copy + std::fmt::Debug + 'static,
+        P: Into<Endpoint> + Copy + std::fmt::Debug + 'static,
     {
         info!("cut: {cuts:?}");
         cuts.iter().for_each(|&(from, to)| cluster.network.cut_one_way(from, to));
         self.undo(span, move |cluster| {
             info!("mended: {cuts:?}");
             cuts.iter()
-                .for_each(|&(from, to)| cluster.network.mend_one_way(from.into(), to.into()));
+                .for_each(|&(from, to)| cluster.network.restore_one_way(from.into(), to.into()));
         });
     }
 
@@ -403,28 +407,28 @@ impl Nemesis {
 
     fn keep_down(&mut self, host: HostId, span: Duration) {
         self.kept_down.push(host);
-        self.agenda.after(span, Move::Start(host));
+        self.schedule.after(span, NemesisStep::Start(host));
     }
 
     /// All of them, or most.
     fn stop_many(&mut self, cluster: &mut Cluster, first: HostId, how: Stop, span: Duration) {
         let count = cluster.hosts().count();
-        for next in 0..self.chance.pick(&[count, count / 2 + 1]) {
-            let span = span.mul_f64(self.chance.within(0.1..1.0));
+        for next in 0..self.rng.pick(&[count, count / 2 + 1]) {
+            let span = span.mul_f64(self.rng.within(0.1..1.0));
             self.stop(cluster, HostId((first.0 + next) % count), how, span);
         }
     }
 
     /// Most clocks or all take their time from one bad source.
     fn jump_clocks(&mut self, cluster: &mut Cluster, first: HostId, span: Duration) {
-        let most = self.chance.pick(&[600_000, 3_000_000_000]);
-        let error = self.chance.within(60_000..most) * self.chance.pick(&[1, 1, -1]);
+        let most = self.rng.pick(&[600_000, 3_000_000_000]);
+        let error = self.rng.within(60_000..most) * self.rng.pick(&[1, 1, -1]);
         let hosts: Vec<_> = cluster.hosts().collect();
-        let count = self.chance.pick(&[hosts.len(), hosts.len() / 2 + 1]);
+        let count = self.rng.pick(&[hosts.len(), hosts.len() / 2 + 1]);
         for &host in hosts.iter().cycle().skip(first.0).take(count) {
             info!("{host}'s clock jumps to {error} ms ahead");
             cluster[host].clock_error_ms = error;
-            let span = span.mul_f64(self.chance.within(0.5..3.0));
+            let span = span.mul_f64(self.rng.within(0.5..3.0));
             self.undo(span, move |cluster| cluster[host].clock_error_ms = 0);
         }
     }
@@ -432,28 +436,28 @@ impl Nemesis {
     /// Now and then the power fails again in the middle of recovering the log.
     fn start(&mut self, cluster: &mut Cluster, host: HostId) {
         self.kept_down.retain(|&down| down != host);
-        if cluster[host].incarnation().is_none() && self.chance.percent(10) {
-            cluster[host].disk.halt_after(self.chance.within(0..16));
+        if cluster[host].incarnation().is_none() && self.rng.percent(10) {
+            cluster[host].disk.halt_after(self.rng.within(0..16));
             cluster.start(host);
             cluster.cut_power(host);
         }
         cluster.start(host);
     }
 
-    fn make_rounds(&mut self, cluster: &mut Cluster) {
-        self.agenda.after(ROUNDS, Move::Rounds);
+    fn check_hosts(&mut self, cluster: &mut Cluster) {
+        self.schedule.after(CHECK_PERIOD, NemesisStep::Check);
         cluster
             .hosts()
             .filter(|host| !self.kept_down.contains(host))
             .for_each(|host| cluster.start(host));
-        self.amnesia.review(cluster);
+        self.data_loss.review(cluster);
         // Until then it runs on, as a node does that has not heard of its removal.
-        if cluster.shape().churns && self.chance.percent(10) {
+        if cluster.shape().churns && self.rng.percent(10) {
             cluster.clear_away_retired();
         }
-        if self.mix.contains(&Fault::OldDisk) && self.chance.percent(15) {
+        if self.mix.contains(&Fault::OldDisk) && self.rng.percent(15) {
             let host = self.victim(cluster);
-            self.amnesia.copy_disk(cluster, host);
+            self.data_loss.copy_disk(cluster, host);
         }
     }
 }

@@ -24,7 +24,7 @@ pub fn check(history: &History) -> Judgement {
     }
     for (id, operation) in history.each() {
         if let Some(batch @ Batch { id: Some(request_id), .. }) = operation.batch() {
-            check_fate(history, id, operation, batch)?;
+            check_outcome(history, id, operation, batch)?;
             check_age(history, id, operation, request_id)?;
             check_reuse(id, operation, &sharing[request_id])?;
         }
@@ -33,10 +33,10 @@ pub fn check(history: &History) -> Judgement {
 }
 
 fn is_decided(operation: &Operation) -> bool {
-    operation.verdict.is_some() || operation.committed_by().is_some()
+    operation.final_outcome.is_some() || operation.committed_by().is_some()
 }
 
-fn check_fate(
+fn check_outcome(
     history: &History,
     id: OperationId,
     operation: &Operation,
@@ -47,10 +47,10 @@ fn check_fate(
         require!(began, "{id} committed, though every copy until then was refused");
         require!(operation.calls_unrefused > 0, "{id} committed, and its caller heard \"refused\"");
     }
-    if let Some((at, Err(rejection))) = &operation.verdict {
+    if let Some((at, Err(reason))) = &operation.final_outcome {
         require!(operation.committed_by().is_none(), "{id} was rejected, and was published");
-        let doomed = names(batch).any(|name| history.is_doomed(name, *at));
-        require!(*rejection != AbortReason::Dropped || doomed, "nothing of {id} was dropped");
+        let dropped_at = names(batch).any(|name| history.is_drop_requested(name, *at));
+        require!(*reason != AbortReason::Dropped || dropped_at, "nothing of {id} was dropped");
     }
     Ok(())
 }

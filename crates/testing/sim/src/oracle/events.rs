@@ -10,13 +10,13 @@ use kore_model::{
     Row, StreamPartition, Version, WriteResult,
 };
 
-use super::history::{Lane, Operation};
+use super::history::{StreamPartitionKey, Operation};
 use super::{History, Judgement, OperationId, Violation, require};
 use crate::Time;
 
 pub fn check(history: &History) -> Judgement {
     let visible = first_sightings(history);
-    let mut by_key: BTreeMap<(&Key, Lane), Vec<(Version, Offset)>> = BTreeMap::new();
+    let mut by_key: BTreeMap<(&Key, StreamPartitionKey), Vec<(Version, Offset)>> = BTreeMap::new();
     for (id, operation) in history.each() {
         for end in ends_seen(operation) {
             check_end(history, &visible, id, end)?;
@@ -28,16 +28,22 @@ pub fn check(history: &History) -> Judgement {
         let written = operation.receipt().map_or(&[][..], |receipt| &receipt.writes);
         for (write, written) in batch.writes.iter().zip(written) {
             if let WriteResult::Version(version) = *written {
-                for &(lane, offset) in &places {
-                    by_key.entry((&write.key, lane)).or_default().push((version, offset));
+                for &(stream_partition, offset) in &places {
+                    by_key
+                        .entry((&write.key, stream_partition))
+                        .or_default()
+                        .push((version, offset));
                 }
             }
         }
     }
-    for ((key, lane), mut events) in by_key {
+    for ((key, stream_partition), mut events) in by_key {
         events.sort_unstable();
         let crossed = events.windows(2).find(|pair| pair[0].1 > pair[1].1);
-        require!(crossed.is_none(), "{lane:?} is not in the order of {key:?}: {crossed:?}");
+        require!(
+            crossed.is_none(),
+            "{stream_partition:?} is not in the order of {key:?}: {crossed:?}"
+        );
     }
     check_real_time(history)
 }
@@ -48,10 +54,11 @@ fn check_whole(
     id: OperationId,
     operation: &Operation,
     batch: &Batch,
-) -> Judgement<Vec<(Lane, Offset)>> {
-    let mut places: Vec<(Lane, Offset)> = Vec::new();
+) -> Judgement<Vec<(StreamPartitionKey, Offset)>> {
+    let mut places: Vec<(StreamPartitionKey, Offset)> = Vec::new();
     for (part, append) in batch.events.iter().enumerate() {
-        let Some((lane, (offset, _))) = history.lane_of(append).zip(operation.published[part])
+        let Some((stream_partition, (offset, _))) =
+            history.stream_partition_of(append).zip(operation.published[part])
         else {
             return Err(Violation(format!("{id} committed without its event {part}")));
         };
@@ -59,14 +66,15 @@ fn check_whole(
         let told = operation.receipt().map(|receipt| receipt.events.get(part));
         let truthful = told.is_none_or(|told| told == Some(&EventOffset { partition, offset }));
         require!(truthful, "{id} was told {told:?}, but its event {part} is at {offset}");
-        let in_order = places.iter().all(|&(other, earlier)| other != lane || earlier < offset);
-        require!(in_order, "the events of {id} are out of order in {lane:?}");
-        places.push((lane, offset));
+        let in_order =
+            places.iter().all(|&(other, earlier)| other != stream_partition || earlier < offset);
+        require!(in_order, "the events of {id} are out of order in {stream_partition:?}");
+        places.push((stream_partition, offset));
     }
     for condition in &batch.conditions {
         if let Condition::NextOffset { stream, partition, offset } = condition {
-            let lane = lane(history, stream, *partition);
-            let first = places.iter().find(|(other, _)| Some(*other) == lane);
+            let stream_partition = stream_partition(history, stream, *partition);
+            let first = places.iter().find(|(other, _)| Some(*other) == stream_partition);
             let kept = first.is_none_or(|(_, first)| first == offset);
             require!(kept, "{id} expected offset {offset}, and landed at {first:?}");
         }
@@ -76,13 +84,13 @@ fn check_whole(
 
 /// A batch that was acknowledged before another began comes first.
 fn check_real_time(history: &History) -> Judgement {
-    for (lane, events) in &history.lanes {
+    for (stream_partition, events) in &history.stream_partitions {
         let mut latest_start = (Time::ZERO, OperationId(0));
         for event in events {
             let operation = &history.operations[event.by.0];
             let (began, ahead) = latest_start;
-            let overtaken = operation.verdict.as_ref().is_some_and(|(at, _)| *at < began);
-            require!(!overtaken, "{ahead} overtook {} in {lane:?}", event.by);
+            let overtaken = operation.final_outcome.as_ref().is_some_and(|(at, _)| *at < began);
+            require!(!overtaken, "{ahead} overtook {} in {stream_partition:?}", event.by);
             latest_start = latest_start.max((operation.began().unwrap_or_default(), event.by));
         }
     }
@@ -107,12 +115,12 @@ fn ends_seen(operation: &Operation) -> Vec<End<'_>> {
             }
         }
     }
-    if let (Some(batch), Some(from), Some((to, verdict))) =
-        (operation.batch(), operation.began(), &operation.verdict)
+    if let (Some(batch), Some(from), Some((to, final_outcome))) =
+        (operation.batch(), operation.began(), &operation.final_outcome)
     {
         for (index, condition) in batch.conditions.iter().enumerate() {
             let Condition::NextOffset { stream, partition, offset } = condition else { continue };
-            let offset = match verdict {
+            let offset = match final_outcome {
                 Ok(_) => *offset,
                 Err(AbortReason::ConditionFailed {
                     condition,
@@ -128,19 +136,23 @@ fn ends_seen(operation: &Operation) -> Vec<End<'_>> {
 
 /// An end covers every batch of which anything had been seen, and only what was published.
 fn check_end(history: &History, visible: &[Time], id: OperationId, end: End) -> Judgement {
-    if history.is_doomed(end.stream, end.to) {
+    if history.is_drop_requested(end.stream, end.to) {
         return Ok(());
     }
-    let lane = lane(history, end.stream, end.partition);
-    let events = lane.and_then(|lane| history.lanes.get(&lane)).map_or(&[][..], Vec::as_slice);
+    let stream_partition = stream_partition(history, end.stream, end.partition);
+    let events = stream_partition
+        .and_then(|stream_partition| history.stream_partitions.get(&stream_partition))
+        .map_or(&[][..], Vec::as_slice);
     let offset = end.offset;
     let Some((covered, beyond)) = events.split_at_checked(offset.0 as usize) else {
-        return Err(Violation(format!("{id} saw {lane:?} reach {offset}, and it never did")));
+        return Err(Violation(format!(
+            "{id} saw {stream_partition:?} reach {offset}, and it never did"
+        )));
     };
     let missed = beyond.iter().find(|event| visible[event.by.0] < end.from).map(|event| event.by);
-    require!(missed.is_none(), "{id} saw {lane:?} end at {offset}, without {missed:?}");
+    require!(missed.is_none(), "{id} saw {stream_partition:?} end at {offset}, without {missed:?}");
     let real = covered.last().is_none_or(|event| event.at <= end.to);
-    require!(real, "{id} saw {lane:?} reach {offset} before any replica had");
+    require!(real, "{id} saw {stream_partition:?} reach {offset} before any replica had");
     Ok(())
 }
 
@@ -164,7 +176,11 @@ fn first_sightings(history: &History) -> Vec<Time> {
     visible
 }
 
-fn lane(history: &History, stream: &Name, partition: StreamPartition) -> Option<Lane> {
+fn stream_partition(
+    history: &History,
+    stream: &Name,
+    partition: StreamPartition,
+) -> Option<StreamPartitionKey> {
     let stream = history.catalog.streams.get(stream)?;
     Some((stream.id, history.catalog.raft_partition(stream, partition).ok()?))
 }

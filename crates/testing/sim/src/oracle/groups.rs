@@ -30,9 +30,9 @@ struct Exchange {
 
 /// What happened to one group's position in one partition.
 #[derive(Default)]
-struct Story<'a> {
+struct OffsetHistory<'a> {
     grants: Vec<Grant<'a>>,
-    moves: Vec<Move>,
+    moves: Vec<OffsetMove>,
     reads: Vec<Read>,
     consumed: Vec<Range<u64>>,
 }
@@ -40,14 +40,14 @@ struct Story<'a> {
 #[derive(Debug)]
 struct Grant<'a> {
     /// A static member goes by its instance.
-    holder: &'a Name,
+    owner: &'a Name,
     generation: Generation,
     told: Time,
 }
 
 /// One that may have taken effect.
 #[derive(Debug)]
-struct Move {
+struct OffsetMove {
     generation: Generation,
     to: Offset,
     began: Time,
@@ -60,7 +60,7 @@ struct Read {
     during: Range<Time>,
 }
 
-type Stories<'a> = BTreeMap<(&'a Name, StreamPartition), Story<'a>>;
+type OffsetHistories<'a> = BTreeMap<(&'a Name, StreamPartition), OffsetHistory<'a>>;
 
 impl GroupHistory {
     pub fn begin(&mut self, group: Name, request: GroupRequest) -> GroupCaller {
@@ -86,41 +86,43 @@ impl GroupHistory {
 }
 
 pub fn check(history: &History) -> Judgement {
-    let mut stories = Stories::new();
-    history.groups.exchanges.iter().for_each(|exchange| exchange.tell(&mut stories));
-    tell_batches(history, &mut stories);
-    for ((group, partition), story) in stories {
-        story.check().map_err(|why| super::Violation(format!("{group} in {partition}: {why}")))?;
+    let mut histories = OffsetHistories::new();
+    history.groups.exchanges.iter().for_each(|exchange| exchange.record_in(&mut histories));
+    record_batches(history, &mut histories);
+    for ((group, partition), offset_history) in histories {
+        offset_history
+            .check()
+            .map_err(|why| super::Violation(format!("{group} in {partition}: {why}")))?;
     }
     Ok(())
 }
 
 impl Exchange {
-    fn tell<'a>(&'a self, stories: &mut Stories<'a>) {
+    fn record_in<'a>(&'a self, histories: &mut OffsetHistories<'a>) {
         let (told, reply) = self
             .reply
             .as_ref()
             .map_or((Time::MAX, &Err(GroupError::UnknownOutcome)), |it| (it.0, &it.1));
-        let mut add = |partition, to: &dyn Fn(&mut Story<'a>)| {
-            to(stories.entry((&self.group, partition)).or_default())
+        let mut add = |partition, to: &dyn Fn(&mut OffsetHistory<'a>)| {
+            to(histories.entry((&self.group, partition)).or_default())
         };
         match (&self.request, reply) {
             (GroupRequest::Heartbeat(beat), Ok(GroupResponse::Assigned(assignment))) => {
                 for (&partition, &generation) in &assignment.partitions {
                     add(partition, &|it| {
-                        it.grants.push(Grant { holder: &beat.member, generation, told })
+                        it.grants.push(Grant { owner: &beat.member, generation, told })
                     });
                 }
             }
             // The members write a partition as one byte.
             (GroupRequest::Sync(sync), Ok(GroupResponse::Synced(synced))) => {
-                let (holder, generation) = (
+                let (owner, generation) = (
                     sync.identity.instance.as_ref().unwrap_or(&sync.identity.member),
                     sync.identity.generation,
                 );
                 for &partition in &synced.assignment {
                     add(StreamPartition(partition.into()), &|it| {
-                        it.grants.push(Grant { holder, generation, told })
+                        it.grants.push(Grant { owner, generation, told })
                     });
                 }
             }
@@ -130,17 +132,27 @@ impl Exchange {
             ) => {
                 let (generation, began, acknowledged) =
                     (by.generation, self.arrived, reply.is_ok().then_some(told));
-                for (lane, saved) in offsets {
-                    add(lane.partition, &|it| {
-                        it.moves.push(Move { generation, to: saved.offset, began, acknowledged })
+                for (stream_partition, saved) in offsets {
+                    add(stream_partition.partition, &|it| {
+                        it.moves.push(OffsetMove {
+                            generation,
+                            to: saved.offset,
+                            began,
+                            acknowledged,
+                        })
                     });
                 }
             }
-            (GroupRequest::FetchOffsets(Some(lanes)), Ok(GroupResponse::Offsets(saved))) => {
-                for lane in lanes {
-                    let found =
-                        saved.iter().find(|it| it.0 == *lane).map_or(Offset(0), |it| it.1.offset);
-                    add(lane.partition, &|it| {
+            (
+                GroupRequest::FetchOffsets(Some(stream_partitions)),
+                Ok(GroupResponse::Offsets(saved)),
+            ) => {
+                for stream_partition in stream_partitions {
+                    let found = saved
+                        .iter()
+                        .find(|it| it.0 == *stream_partition)
+                        .map_or(Offset(0), |it| it.1.offset);
+                    add(stream_partition.partition, &|it| {
                         it.reads.push(Read { found, during: self.arrived..told })
                     });
                 }
@@ -151,7 +163,7 @@ impl Exchange {
 }
 
 /// Each has an event, so by now it is known whether it committed.
-fn tell_batches<'a>(history: &'a History, stories: &mut Stories<'a>) {
+fn record_batches<'a>(history: &'a History, histories: &mut OffsetHistories<'a>) {
     for (id, operation) in history.each() {
         let Some(progress) = operation.batch().and_then(|it| it.offset_commits.first()) else {
             continue;
@@ -159,30 +171,31 @@ fn tell_batches<'a>(history: &'a History, stories: &mut Stories<'a>) {
         let (group, began) = (&progress.group, operation.began().unwrap_or_default());
         if let acknowledged @ Some(_) = operation.committed_by() {
             for advance in &progress.partitions {
-                let moved = Move {
+                let moved = OffsetMove {
                     generation: advance.generation,
                     to: advance.offset,
                     began,
                     acknowledged,
                 };
-                stories.entry((group, advance.partition)).or_default().moves.push(moved);
+                histories.entry((group, advance.partition)).or_default().moves.push(moved);
             }
             for (_, partition, offsets) in history.groups.consumed.iter().filter(|it| it.0 == id) {
-                stories.entry((group, *partition)).or_default().consumed.push(offsets.clone());
+                histories.entry((group, *partition)).or_default().consumed.push(offsets.clone());
             }
         } else if let Some((at, Err(AbortReason::OffsetMoved { index: position, found }))) =
-            operation.verdict
+            operation.final_outcome
         {
-            let story = stories.entry((group, progress.partitions[position as usize].partition));
-            story.or_default().reads.push(Read { found, during: began..at });
+            let offset_history =
+                histories.entry((group, progress.partitions[position as usize].partition));
+            offset_history.or_default().reads.push(Read { found, during: began..at });
         }
     }
 }
 
-impl Story<'_> {
+impl OffsetHistory<'_> {
     fn check(mut self) -> Judgement {
         self.grants.sort_by_key(|grant| (grant.generation, grant.told));
-        self.grants.dedup_by_key(|grant| (grant.generation, grant.holder));
+        self.grants.dedup_by_key(|grant| (grant.generation, grant.owner));
         let shared = self.grants.windows(2).find(|pair| pair[0].generation == pair[1].generation);
         require!(shared.is_none(), "two held it in one generation: {shared:?}");
         self.reads.iter().try_for_each(|read| self.check_read(read))?;
@@ -207,7 +220,7 @@ impl Story<'_> {
 
     fn check_read(&self, read: &Read) -> Judgement {
         let Read { found, during } = read;
-        let is_source = |moved: &Move| moved.to == *found && moved.began < during.end;
+        let is_source = |moved: &OffsetMove| moved.to == *found && moved.began < during.end;
         require!(*found == Offset(0) || self.moves.iter().any(is_source), "nobody saved {read:?}");
         let earlier =
             self.reads.iter().find(|it| it.during.end < during.start && it.found > *found);

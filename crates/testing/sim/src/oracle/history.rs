@@ -25,15 +25,15 @@ pub struct OperationId(pub usize);
 pub struct CopyId(pub OperationId, usize);
 
 /// A stream partition, by the log that carries it.
-pub(super) type Lane = (StreamId, PartitionId);
+pub(super) type StreamPartitionKey = (StreamId, PartitionId);
 
 pub struct History {
     pub(super) operations: Vec<Operation>,
-    pub(super) lanes: BTreeMap<Lane, Vec<Published>>,
+    pub(super) stream_partitions: BTreeMap<StreamPartitionKey, Vec<Published>>,
     /// Every table and stream that there has been. A run never uses a name twice.
     pub(super) catalog: Catalog,
     /// When somebody first asked for each name to be dropped.
-    pub(super) doomed: BTreeMap<Name, Time>,
+    pub(super) dropped_at: BTreeMap<Name, Time>,
     pub(super) shape: Shape,
     pub groups: GroupHistory,
     /// The furthest that any clock has been set back.
@@ -44,7 +44,7 @@ pub(super) struct Operation {
     pub request: Request,
     pub copies: Vec<Arrival>,
     /// The first verdict that any copy got.
-    pub verdict: Option<(Time, FinalOutcome)>,
+    pub final_outcome: Option<(Time, FinalOutcome)>,
     /// For each of its events, where and when it was first published.
     pub published: Vec<Option<(Offset, Time)>>,
     /// Calls that have not told their caller "refused".
@@ -91,7 +91,7 @@ impl Operation {
     }
 
     pub fn receipt(&self) -> Option<&Receipt> {
-        self.verdict.as_ref()?.1.as_ref().ok()
+        self.final_outcome.as_ref()?.1.as_ref().ok()
     }
 
     /// The earliest that it can have taken effect, since a refused copy changes nothing.
@@ -104,7 +104,8 @@ impl Operation {
 
     /// When it was first acknowledged or published, if it committed.
     pub fn committed_by(&self) -> Option<Time> {
-        let acknowledged = self.verdict.iter().filter(|(_, verdict)| verdict.is_ok());
+        let acknowledged =
+            self.final_outcome.iter().filter(|(_, final_outcome)| final_outcome.is_ok());
         let published = self.published.iter().flatten().map(|&(_, at)| at);
         acknowledged.map(|&(at, _)| at).chain(published).min()
     }
@@ -122,9 +123,9 @@ impl History {
     pub fn new(shape: &Shape) -> Self {
         Self {
             operations: Vec::new(),
-            lanes: BTreeMap::new(),
+            stream_partitions: BTreeMap::new(),
             catalog: Catalog::new(shape.settings.partitions),
-            doomed: BTreeMap::new(),
+            dropped_at: BTreeMap::new(),
             shape: *shape,
             groups: GroupHistory::default(),
             slowest_clock: Duration::ZERO,
@@ -142,7 +143,7 @@ impl History {
         self.operations.push(Operation {
             request,
             copies: Vec::new(),
-            verdict: None,
+            final_outcome: None,
             published: vec![None; events],
             calls_unrefused: 0,
             spent: 0,
@@ -169,11 +170,15 @@ impl History {
     pub fn answered(&mut self, CopyId(id, copy): CopyId, at: Time, answer: &Response) -> Judgement {
         let operation = &mut self.operations[id.0];
         operation.copies[copy].answer = Some((at, answer.clone()));
-        if let Response::Final(verdict) = answer
+        if let Response::Final(final_outcome) = answer
             && operation.is_once()
         {
-            let (_, first) = operation.verdict.get_or_insert_with(|| (at, verdict.clone()));
-            require!(first == verdict, "retries of {id} disagree: {first:?}, then {verdict:?}");
+            let (_, first) =
+                operation.final_outcome.get_or_insert_with(|| (at, final_outcome.clone()));
+            require!(
+                first == final_outcome,
+                "retries of {id} disagree: {first:?}, then {final_outcome:?}"
+            );
         }
         Ok(())
     }
@@ -181,25 +186,28 @@ impl History {
     /// Some replica publishes an event. It has published all those before it.
     pub fn published(
         &mut self,
-        lane: (StreamId, PartitionId),
+        stream_partition: (StreamId, PartitionId),
         offset: Offset,
         stamp: Timestamp,
         event: &Event,
         at: Time,
     ) -> Judgement<Option<OperationId>> {
-        let events = self.lanes.entry(lane).or_default();
+        let events = self.stream_partitions.entry(stream_partition).or_default();
         if let Some(first) = events.get(offset.0 as usize) {
             let (was, is) = ((&first.event, first.stamp), (event, stamp));
-            require!(was == is, "{lane:?} at {offset} was {was:?}, and is now {is:?}");
+            require!(was == is, "{stream_partition:?} at {offset} was {was:?}, and is now {is:?}");
             return Ok(None);
         }
-        let invented = || Violation(format!("nobody sent {event:?} to {lane:?}"));
+        let invented = || Violation(format!("nobody sent {event:?} to {stream_partition:?}"));
         let (by, part) =
             event.value.as_deref().and_then(OperationId::of_label).ok_or_else(invented)?;
         events.push(Published { event: event.clone(), stamp, by, at });
         let sent = self.operations.get(by.0).and_then(|sent| sent.batch()?.events.get(part));
         let sent = sent.filter(|sent| sent.event == *event).ok_or_else(invented)?;
-        require!(self.lane_of(sent) == Some(lane), "{event:?} strayed to {lane:?}");
+        require!(
+            self.stream_partition_of(sent) == Some(stream_partition),
+            "{event:?} strayed to {stream_partition:?}"
+        );
         let earlier = self.operations[by.0].published[part].replace((offset, at));
         require!(earlier.is_none(), "{by} was applied twice: {event:?} is again at {offset}");
         Ok(Some(by))
@@ -209,7 +217,7 @@ impl History {
     /// and only a new copy can change that.
     pub fn came_to_rest(&mut self) {
         for operation in &mut self.operations {
-            if operation.verdict.is_none() && operation.published.first() == Some(&None) {
+            if operation.final_outcome.is_none() && operation.published.first() == Some(&None) {
                 operation.spent = operation.copies.len();
             }
         }
@@ -220,12 +228,12 @@ impl History {
         self.catalog.streams.extend(catalog.streams.clone());
     }
 
-    pub fn doom(&mut self, name: Name, at: Time) {
-        self.doomed.entry(name).or_insert(at);
+    pub fn note_drop(&mut self, name: Name, at: Time) {
+        self.dropped_at.entry(name).or_insert(at);
     }
 
-    pub fn has_verdict(&self, id: OperationId) -> bool {
-        self.operations[id.0].verdict.is_some()
+    pub fn has_final_outcome(&self, id: OperationId) -> bool {
+        self.operations[id.0].final_outcome.is_some()
     }
 
     pub fn last_answer(&self, id: OperationId) -> Option<&Response> {
@@ -240,7 +248,9 @@ impl History {
 
     /// How many events each stream partition has had, on any replica.
     pub fn ends(&self) -> impl Iterator<Item = ((StreamId, PartitionId), u64)> {
-        self.lanes.iter().map(|(&lane, events)| (lane, events.len() as u64))
+        self.stream_partitions
+            .iter()
+            .map(|(&stream_partition, events)| (stream_partition, events.len() as u64))
     }
 
     /// How many batches that change something are known to have committed.
@@ -251,7 +261,7 @@ impl History {
     /// The batches that reached a node, and whose verdict no node has given.
     pub fn unsettled(&self) -> impl Iterator<Item = OperationId> {
         self.each()
-            .filter(|(_, op)| op.is_once() && op.verdict.is_none() && op.began().is_some())
+            .filter(|(_, op)| op.is_once() && op.final_outcome.is_none() && op.began().is_some())
             .map(|(id, _)| id)
     }
 
@@ -259,11 +269,14 @@ impl History {
         self.operations.iter().enumerate().map(|(id, operation)| (OperationId(id), operation))
     }
 
-    pub(super) fn is_doomed(&self, name: &Name, by: Time) -> bool {
-        self.doomed.get(name).is_some_and(|&at| at < by)
+    pub(super) fn is_drop_requested(&self, name: &Name, by: Time) -> bool {
+        self.dropped_at.get(name).is_some_and(|&at| at < by)
     }
 
-    pub(super) fn lane_of(&self, append: &kore_model::Append) -> Option<Lane> {
+    pub(super) fn stream_partition_of(
+        &self,
+        append: &kore_model::Append,
+    ) -> Option<StreamPartitionKey> {
         let stream: &StreamInfo = self.catalog.streams.get(&append.stream)?;
         Some((stream.id, self.catalog.raft_partition(stream, stream.partition_of(append)).ok()?))
     }

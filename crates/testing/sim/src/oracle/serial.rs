@@ -180,7 +180,7 @@ impl<'a> Search<'a> {
                     return None;
                 }
                 let mortal = cell.mortal_from.is_some_and(|from| from <= transaction.to)
-                    || self.history.is_doomed(&touch.key.table, transaction.to);
+                    || self.history.is_drop_requested(&touch.key.table, transaction.to);
                 let born = transaction.began.saturating_sub(SKEW);
                 let expired = || mortal.then(|| Cell::default().after(touch, born))?;
                 cell.after(touch, born).or_else(expired)
@@ -197,8 +197,9 @@ impl<'a> Search<'a> {
     }
 
     fn explain(&self, prefix: &Prefix, exhausted: bool) -> Violation {
-        let verdict = if exhausted { "there is no" } else { "the search gave up on a" };
-        let mut text = format!("{verdict} serial order. The longest stops short of the first of:");
+        let final_outcome = if exhausted { "there is no" } else { "the search gave up on a" };
+        let mut text =
+            format!("{final_outcome} serial order. The longest stops short of the first of:");
         for &open in prefix.open.iter().take(3) {
             let Transaction { id, from, to, touches, .. } = &self.transactions[open];
             let _ = write!(text, "\n  {id}, from {from:?} to {to:?}");

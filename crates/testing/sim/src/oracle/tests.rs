@@ -46,8 +46,8 @@ impl Story {
     }
 
     fn publish(&mut self, offset: u64, by: OperationId, at: u64) -> Judgement {
-        let (lane, at) = ((StreamId(1), PartitionId(0)), Time::from_millis(at));
-        self.0.published(lane, Offset(offset), Timestamp(0), &event(by), at).map(drop)
+        let (stream_partition, at) = ((StreamId(1), PartitionId(0)), Time::from_millis(at));
+        self.0.published(stream_partition, Offset(offset), Timestamp(0), &event(by), at).map(drop)
     }
 
     fn is_sound(&self) -> bool {

@@ -50,8 +50,8 @@ pub fn all(history: &History) -> Judgement<Vec<Transaction<'_>>> {
             let from = operation.began().unwrap_or_default();
             if let Some(to) = operation.committed_by() {
                 all.push(span(from, to).committed(batch, operation.receipt())?);
-            } else if let Some((to, Err(rejection))) = &operation.verdict {
-                all.push(span(from, *to).rejected(batch, rejection)?);
+            } else if let Some((to, Err(reason))) = &operation.final_outcome {
+                all.push(span(from, *to).aborted(batch, reason)?);
             }
             continue;
         }
@@ -63,8 +63,8 @@ pub fn all(history: &History) -> Judgement<Vec<Transaction<'_>>> {
                 (Request::Batch(batch), Response::Final(Ok(receipt))) => {
                     read = read.committed(batch, Some(receipt))?;
                 }
-                (Request::Batch(batch), Response::Final(Err(rejection))) => {
-                    read = read.rejected(batch, rejection)?;
+                (Request::Batch(batch), Response::Final(Err(reason))) => {
+                    read = read.aborted(batch, reason)?;
                 }
                 (Request::EndOffset { .. }, Response::Offset(_))
                 | (_, Response::NotAttempted(_) | Response::Unknown(_)) => continue,
@@ -119,12 +119,12 @@ impl<'a> Transaction<'a> {
     }
 
     /// A rejection is a read of whatever it blames.
-    fn rejected(mut self, batch: &'a Batch, rejection: &'a AbortReason) -> Judgement<Self> {
+    fn aborted(mut self, batch: &'a Batch, reason: &'a AbortReason) -> Judgement<Self> {
         let add = |write: u32| match batch.writes.get(write as usize) {
             Some(kore_model::Write { key, mutation: Mutation::Add(add) }) => Some((key, *add)),
             _ => None,
         };
-        let blamed = match *rejection {
+        let blamed = match *reason {
             AbortReason::ConditionFailed { condition, ref found } => {
                 match (batch.conditions.get(condition as usize), found) {
                     (Some(Condition::NextOffset { offset, .. }), FoundState::NextOffset(found))
@@ -157,7 +157,7 @@ impl<'a> Transaction<'a> {
             | AbortReason::OffsetMoved { .. } => None,
             AbortReason::Dropped => return Ok(self),
         };
-        require!(blamed.is_some(), "{} was rejected for no reason: {rejection}", self.id);
+        require!(blamed.is_some(), "{} was rejected for no reason: {reason}", self.id);
         if let Some((key, seen)) = blamed {
             self.touch(key).seen = seen;
         }

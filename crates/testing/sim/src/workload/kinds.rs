@@ -2,7 +2,7 @@
 
 use kore_model::{Add, Mutation, Condition, Expect, Key, Name, Request};
 
-use super::draft::Draft;
+use super::batch_builder::BatchBuilder;
 use super::{STREAM, TABLE};
 use crate::Time;
 
@@ -44,12 +44,12 @@ pub const KINDS: [Kind; 14] = {
     ]
 };
 
-impl Draft<'_> {
+impl BatchBuilder<'_> {
     pub fn request(mut self, kind: Kind, now: Time) -> Request {
         match kind {
             Kind::Get => return Request::Get(self.any_key()),
             Kind::EndOffset => {
-                let (stream, partition) = self.lane();
+                let (stream, partition) = self.stream_partition();
                 return Request::EndOffset { stream, partition };
             }
             Kind::OrderUpdate => self.order_update(),
@@ -59,7 +59,7 @@ impl Draft<'_> {
             Kind::AppendAtOffset => self.append_at_offset(),
             Kind::Count => self.count(),
             Kind::CountNearOverflow => self.count_near_overflow(),
-            Kind::Tally if self.chance().percent(30) => {
+            Kind::Tally if self.rng().percent(30) => {
                 return Request::Get(self.key_among("tally", 1));
             }
             Kind::Tally => self.tally(),
@@ -73,7 +73,7 @@ impl Draft<'_> {
 
     /// Tollgate's main job: claim an idempotency key, move an order on, and tell the merchant.
     fn order_update(&mut self) {
-        if self.chance().percent(50) {
+        if self.rng().percent(50) {
             let claim = self.key_among("claim", 16);
             self.expect(claim.clone(), Expect::Absent);
             self.put_for_a_while(claim);
@@ -86,60 +86,60 @@ impl Draft<'_> {
     }
 
     fn transfer(&mut self) {
-        let amount = self.chance().within(1..100);
+        let amount = self.rng().within(1..100);
         let (from, to) = (self.key("account"), self.key("account"));
         let floor = Some(-150);
         self.write(from, Mutation::Add(Add { delta: -amount, floor, ceiling: None }));
-        let ceiling = self.chance().pick(&[None, Some(300)]);
+        let ceiling = self.rng().pick(&[None, Some(300)]);
         self.write(to, Mutation::Add(Add { delta: amount, floor: None, ceiling }));
     }
 
     fn audit(&mut self) {
-        let kind = self.chance().pick(&["account", "order", "count"]);
+        let kind = self.rng().pick(&["account", "order", "count"]);
         let keys =
             (0..self.workload.keys_of_a_kind).map(|n| Key::new(TABLE, format!("{kind}/{n}")));
         self.batch.reads.extend(keys);
     }
 
     fn fan_out(&mut self) {
-        for _ in 0..self.chance().within(0..3) {
+        for _ in 0..self.rng().within(0..3) {
             let order = self.key("order");
             self.put_or_delete(order);
         }
-        for _ in 0..self.chance().within(1..5) {
-            let (stream, partition) = self.lane();
+        for _ in 0..self.rng().within(1..5) {
+            let (stream, partition) = self.stream_partition();
             self.append(stream, Some(partition), None);
         }
     }
 
     fn append_at_offset(&mut self) {
-        if self.chance().percent(40) {
+        if self.rng().percent(40) {
             self.fan_out();
         }
-        let lane = self.lane();
-        let offset = self.workload.next_offsets.get(&lane).copied().unwrap_or_default();
-        let (stream, partition) = lane.clone();
+        let stream_partition = self.stream_partition();
+        let offset = self.workload.next_offsets.get(&stream_partition).copied().unwrap_or_default();
+        let (stream, partition) = stream_partition.clone();
         self.batch.conditions.push(Condition::NextOffset { stream, partition, offset });
-        self.append(lane.0, Some(lane.1), None);
+        self.append(stream_partition.0, Some(stream_partition.1), None);
     }
 
     fn count(&mut self) {
-        for _ in 0..self.chance().within(1..3) {
-            let (key, delta) = (self.key("count"), self.chance().within(-999_999..=999_999));
+        for _ in 0..self.rng().within(1..3) {
+            let (key, delta) = (self.key("count"), self.rng().within(-999_999..=999_999));
             self.write(key, Mutation::Add(Add::unbounded(delta)));
         }
     }
 
     fn count_near_overflow(&mut self) {
         let key = self.key_among("huge", 1);
-        let delta = self.chance().within(-300..1000);
-        let change = match self.chance().within(0..20) {
+        let delta = self.rng().within(-300..1000);
+        let change = match self.rng().within(0..20) {
             0..4 => Mutation::Put { value: (i64::MAX - 1000).to_string().into(), ttl: None },
             4 => Mutation::Put { value: self.id.label(0), ttl: None },
             5..7 => Mutation::Add(Add { delta, floor: Some(0), ceiling: None }),
             _ => Mutation::Add(Add::unbounded(delta)),
         };
-        if self.chance().percent(70) {
+        if self.rng().percent(70) {
             self.count();
         }
         self.write(key, change);
@@ -147,27 +147,27 @@ impl Draft<'_> {
 
     /// Many homes add to one counter, so that several adds are pending on it at once.
     fn tally(&mut self) {
-        let (key, delta) = (self.key_among("tally", 1), self.chance().within(1..=999_999));
+        let (key, delta) = (self.key_among("tally", 1), self.rng().within(1..=999_999));
         self.write(key, Mutation::Add(Add::unbounded(delta)));
-        let (stream, partition) = self.lane();
+        let (stream, partition) = self.stream_partition();
         self.append(stream, Some(partition), None);
     }
 
     /// A counter that expires, and is drawn on from afar just as it does.
     fn quota(&mut self) {
-        let (key, delta) = (self.key_among("quota", 1), -self.chance().within(1..100));
-        let change = match self.chance().percent(30) {
-            true => Mutation::Put { value: "1000".into(), ttl: Some(self.chance().millis(1..200)) },
+        let (key, delta) = (self.key_among("quota", 1), -self.rng().within(1..100));
+        let change = match self.rng().percent(30) {
+            true => Mutation::Put { value: "1000".into(), ttl: Some(self.rng().millis(1..200)) },
             false => Mutation::Add(Add { delta, floor: Some(0), ceiling: None }),
         };
         self.write(key, change);
-        let (stream, partition) = self.lane();
+        let (stream, partition) = self.stream_partition();
         self.append(stream, Some(partition), None);
     }
 
     fn lease(&mut self) {
         let lease = self.key("lease");
-        if self.chance().percent(70) {
+        if self.rng().percent(70) {
             self.expect_as_last_seen(lease.clone());
         }
         self.put_for_a_while(lease);
@@ -175,9 +175,9 @@ impl Draft<'_> {
 
     /// Conditions and reads on keys that the batch does not write are what show write skew.
     fn anything(&mut self) {
-        for _ in 0..self.chance().within(1..6) {
+        for _ in 0..self.rng().within(1..6) {
             let (order, any) = (self.key("order"), self.any_key());
-            match self.chance().within(0..8) {
+            match self.rng().within(0..8) {
                 0 => self.expect_as_last_seen(order),
                 1 => self.expect(any, Expect::Present),
                 2 | 3 => self.batch.reads.push(any),

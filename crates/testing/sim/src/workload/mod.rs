@@ -1,6 +1,6 @@
 //! What the clients ask for: few keys and many kinds of batch, so that everything collides.
 
-mod draft;
+mod batch_builder;
 mod kinds;
 
 use std::collections::BTreeMap;
@@ -13,10 +13,10 @@ use kore_model::{
     RequestId, Response, Retention, Row, StreamPartition, Version, WriteResult,
 };
 
-use self::draft::Draft;
+use self::batch_builder::BatchBuilder;
 use self::kinds::{KINDS, Kind};
 use crate::Time;
-use crate::chance::Chance;
+use crate::rng::SimRng;
 use crate::oracle::OperationId;
 
 pub const TABLE: &str = "state";
@@ -29,7 +29,7 @@ pub const NARROW_STREAM: &str = "ledger";
 pub const FOR_EVER: Duration = Duration::from_secs(24 * 3600);
 
 pub struct Workload {
-    chance: Chance,
+    rng: SimRng,
     mix: Vec<Kind>,
     keys_of_a_kind: u32,
     id_window: Duration,
@@ -43,13 +43,13 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(mut chance: Chance, id_window: Duration) -> Self {
-        let mut mix = chance.mix(&KINDS);
+    pub fn new(mut rng: SimRng, id_window: Duration) -> Self {
+        let mut mix = rng.mix(&KINDS);
         mix.push(Kind::OrderUpdate);
         Self {
             mix,
-            keys_of_a_kind: chance.pick(&[1, 2, 3, 5, 12]),
-            chance,
+            keys_of_a_kind: rng.pick(&[1, 2, 3, 5, 12]),
+            rng,
             id_window,
             versions: BTreeMap::new(),
             values: BTreeMap::new(),
@@ -80,8 +80,8 @@ impl Workload {
     }
 
     pub fn request(&mut self, id: OperationId, catalog: &Catalog, now: Time) -> Request {
-        let kind = self.chance.pick(&self.mix);
-        Draft { workload: self, catalog, id, batch: Batch::new() }.request(kind, now)
+        let kind = self.rng.pick(&self.mix);
+        BatchBuilder { workload: self, catalog, id, batch: Batch::new() }.request(kind, now)
     }
 
     pub fn learn(&mut self, request: &Request, answer: &Response) {

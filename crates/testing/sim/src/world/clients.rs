@@ -16,17 +16,17 @@ use tracing::debug;
 
 use super::groups::GroupDue;
 use super::reads::Reader;
-use super::{News, OpenJob, World};
-use crate::agenda::Agenda;
-use crate::chance::Chance;
+use super::{WorldEvent, OpenJob, World};
+use crate::schedule::Schedule;
+use crate::rng::SimRng;
 use crate::oracle::{Judgement, OperationId, require};
-use crate::trace::set_scene;
-use crate::{HostId, Party, Shape, Time, wall_clock};
+use crate::trace::set_trace_context;
+use crate::{HostId, Endpoint, Shape, Time, wall_clock};
 
 /// How late a call may finish: the library reviews its calls a few milliseconds apart.
 const LATENESS_MAX: Duration = Duration::from_millis(10);
 /// Between looks at whether a paused node can answer a survey yet.
-const SURVEY_PAUSE: Duration = Duration::from_millis(50);
+const DESCRIBE_RETRY_PERIOD: Duration = Duration::from_millis(50);
 /// More than a run uses.
 const NODE_IDS_MAX: u32 = 32;
 
@@ -34,7 +34,7 @@ const NODE_IDS_MAX: u32 = 32;
 pub struct CallId(u64);
 
 pub(super) struct Clients {
-    pub agenda: Agenda<Due>,
+    pub schedule: Schedule<Due>,
     all: Vec<Client>,
     calls: BTreeMap<CallId, Call>,
     /// Numbers calls and connections.
@@ -79,22 +79,22 @@ pub(super) enum Due {
     Timer,
     Alarm(usize),
     Submit(usize, Box<Input<CallId>>),
-    AtNode(Route, Incarnation, Question),
+    AtNode(Route, Incarnation, ClientRequest),
     AtClient(Route, Box<Input<CallId>>),
     Groups(Box<GroupDue>),
 }
 
-pub(super) enum Question {
+pub(super) enum ClientRequest {
     Call { number: u64, operation: OperationId, options: CallOptions, sent: Time },
     Term { number: u64, partition: PartitionId },
     AlterCluster { number: u64, proposal: MetadataProposal, timeout: Duration },
-    Survey { known_version: u64 },
+    Describe { known_version: u64 },
 }
 
 impl Clients {
-    pub fn new(shape: &Shape, map: &Arc<ClusterMap>, chance: &mut Chance) -> Self {
+    pub fn new(shape: &Shape, map: &Arc<ClusterMap>, rng: &mut SimRng) -> Self {
         let client = |_| Client {
-            dispatcher: Dispatcher::new(map.clone(), chance.bits()),
+            dispatcher: Dispatcher::new(map.clone(), rng.bits()),
             connections: BTreeMap::new(),
             alarm: None,
         };
@@ -105,12 +105,12 @@ impl Clients {
                 dispatcher.step(Instant(0), input, &mut Vec::new());
             }
         }
-        Self { agenda: Agenda::new(), all, calls: BTreeMap::new(), last_number: 0 }
+        Self { schedule: Schedule::new(), all, calls: BTreeMap::new(), last_number: 0 }
     }
 
     pub fn check_deadlines(&self) -> Judgement {
         for Call { operation, deadline, .. } in self.calls.values() {
-            let late = self.agenda.now().saturating_sub(*deadline);
+            let late = self.schedule.now().saturating_sub(*deadline);
             require!(late < LATENESS_MAX, "a call of {operation:?} outlived its deadline");
         }
         Ok(())
@@ -129,7 +129,7 @@ impl World {
 
     /// Makes sure of a step at `time`, even if every process is down.
     pub(crate) fn set_timer(&mut self, time: Time) {
-        self.clients.agenda.at(time, Due::Timer);
+        self.clients.schedule.at(time, Due::Timer);
     }
 
     pub(crate) fn check_deadlines(&self) -> Judgement {
@@ -147,14 +147,14 @@ impl World {
         let (waiter, now) = (CallId(self.clients.last_number), self.now());
         self.clients.calls.insert(waiter, Call { client, operation, deadline: now + timeout });
         let input = Input::Submit { waiter, task, timeout, wall: wall_clock(now) };
-        self.clients.agenda.at(now, Due::Submit(client, Box::new(input)));
+        self.clients.schedule.at(now, Due::Submit(client, Box::new(input)));
         waiter
     }
 
     pub(super) fn step_clients(&mut self) -> Judgement {
-        let Some(due) = self.clients.agenda.pop() else { return Ok(()) };
-        self.cluster.agenda.skip_to(self.clients.agenda.now());
-        set_scene(self.now(), None);
+        let Some(due) = self.clients.schedule.pop() else { return Ok(()) };
+        self.cluster.schedule.skip_to(self.clients.schedule.now());
+        set_trace_context(self.now(), None);
         match due {
             Due::Timer => {}
             Due::Groups(due) => self.step_groups(*due),
@@ -180,8 +180,8 @@ impl World {
                         _ => None,
                     };
                     self.dispatch(route.client, *input);
-                    let row = self.news.iter().find_map(|news| match news {
-                        News::Finished(_, row @ Response::Row(_)) => Some(row.clone()),
+                    let row = self.step_events.iter().find_map(|event| match event {
+                        WorldEvent::Finished(_, row @ Response::Row(_)) => Some(row.clone()),
                         _ => None,
                     });
                     if let Some((reader, row)) = reader.zip(row) {
@@ -205,9 +205,9 @@ impl World {
     /// Most clients hear of it, as if with their next answers.
     pub(super) fn announce_hot(&mut self, partition: PartitionId) {
         for client in 0..self.clients.all.len() {
-            if self.chance.percent(70) {
-                let delay = self.chance.millis(1..50);
-                self.clients.agenda.after(
+            if self.rng.percent(70) {
+                let delay = self.rng.millis(1..50);
+                self.clients.schedule.after(
                     delay,
                     Due::Submit(client, Input::HotPartitions(vec![partition]).into()),
                 );
@@ -224,7 +224,7 @@ impl World {
         }
         let micros = if self.cluster[host].has_power() { 50..400 } else { 100_000..4_000_000 };
         for route in routes {
-            let delay = self.chance.micros(micros.clone());
+            let delay = self.rng.micros(micros.clone());
             self.break_connection(route, delay);
         }
     }
@@ -236,7 +236,7 @@ impl World {
         let wanted = dispatcher.next_timer().map(|at| at - Instant(0));
         if let Some(wanted) = wanted.filter(|&wanted| alarm.is_none_or(|set| wanted < set)) {
             *alarm = Some(wanted);
-            self.clients.agenda.at(wanted, Due::Alarm(client));
+            self.clients.schedule.at(wanted, Due::Alarm(client));
         }
         // Those that finish go last: until then, their copies can be told by their requests.
         effects.sort_by_key(|effect| matches!(effect, Effect::Finish { .. }));
@@ -254,18 +254,18 @@ impl World {
                 self.send(
                     client,
                     node,
-                    Question::Call { number, operation, options, sent: self.now() },
+                    ClientRequest::Call { number, operation, options, sent: self.now() },
                 );
             }
             Effect::AskTerm { node, correlation_id: number, partition } => {
-                self.send(client, node, Question::Term { number, partition });
+                self.send(client, node, ClientRequest::Term { number, partition });
             }
-            Effect::AlterCluster { node, correlation_id: number, request: amend } => {
-                let (proposal, timeout) = (amend.proposal, amend.options.timeout);
-                self.send(client, node, Question::AlterCluster { number, proposal, timeout });
+            Effect::AlterCluster { node, correlation_id: number, request: alter_cluster } => {
+                let (proposal, timeout) = (alter_cluster.proposal, alter_cluster.options.timeout);
+                self.send(client, node, ClientRequest::AlterCluster { number, proposal, timeout });
             }
             Effect::RefreshMetadata { node, known_version } => {
-                self.send(client, node, Question::Survey { known_version });
+                self.send(client, node, ClientRequest::Describe { known_version });
             }
             Effect::Disconnect(node) => drop(self.clients.all[client].connections.remove(&node)),
             Effect::Finish { waiter, response, .. } => {
@@ -276,23 +276,23 @@ impl World {
                         self.history.refused(operation);
                     }
                 }
-                self.news.push(News::Finished(waiter, response));
+                self.step_events.push(WorldEvent::Finished(waiter, response));
             }
         }
     }
 
-    fn send(&mut self, client: usize, node: NodeId, question: Question) {
+    fn send(&mut self, client: usize, node: NodeId, question: ClientRequest) {
         let route = self.connect(client, node);
-        let (from, to) = (Party::Client(client), self.cluster.host_of(node).into());
+        let (from, to) = (Endpoint::Client(client), self.cluster.host_of(node).into());
         if let Some((arrival, far_end)) = self.carry(route, from, to) {
-            self.clients.agenda.at(arrival, Due::AtNode(route, far_end, question));
+            self.clients.schedule.at(arrival, Due::AtNode(route, far_end, question));
         }
     }
 
     fn send_back(&mut self, route: Route, input: Input<CallId>) {
-        let (from, to) = (self.cluster.host_of(route.node).into(), Party::Client(route.client));
+        let (from, to) = (self.cluster.host_of(route.node).into(), Endpoint::Client(route.client));
         if let Some((arrival, _)) = self.carry(route, from, to) {
-            self.clients.agenda.at(arrival, Due::AtClient(route, Box::new(input)));
+            self.clients.schedule.at(arrival, Due::AtClient(route, Box::new(input)));
         }
     }
 
@@ -304,9 +304,9 @@ impl World {
         let (number, host) = (self.clients.last_number, self.cluster.host_of(node));
         let route = Route { client, node, connection: number };
         let answers = self.cluster[host].has_power()
-            && self.cluster.network.joins(Party::Client(client), host.into());
+            && self.cluster.network.joins(Endpoint::Client(client), host.into());
         // Any other node closes the connection. Clones are asked directly, as any leader is.
-        let is_misdirected = self.cluster.reached(Party::Client(client), node) != host;
+        let is_misdirected = self.cluster.reached(Endpoint::Client(client), node) != host;
         let far_end = self.cluster[host]
             .process()
             .filter(|_| answers && !is_misdirected)
@@ -315,20 +315,22 @@ impl World {
         self.clients.all[client].connections.insert(node, connection);
         if far_end.is_none() {
             let delay = Duration::from_micros(if answers { 300 } else { 1_000_000 });
-            self.clients.agenda.after(delay, Due::AtClient(route, Input::Unreachable(node).into()));
+            self.clients
+                .schedule
+                .after(delay, Due::AtClient(route, Input::Unreachable(node).into()));
         }
         route
     }
 
     /// When something sent now arrives, if it does.
-    fn carry(&mut self, route: Route, from: Party, to: Party) -> Option<(Time, Incarnation)> {
+    fn carry(&mut self, route: Route, from: Endpoint, to: Endpoint) -> Option<(Time, Incarnation)> {
         let network = &self.cluster.network;
-        if !network.reaches(from, to) || self.chance.percent(network.weather.loss_percent / 2) {
-            let delay = self.chance.millis(1..3000);
+        if !network.reaches(from, to) || self.rng.percent(network.conditions.loss_percent / 2) {
+            let delay = self.rng.millis(1..3000);
             self.break_connection(route, delay);
             return None;
         }
-        let arrival = self.now() + network.weather.delay(&mut self.chance);
+        let arrival = self.now() + network.conditions.delay(&mut self.rng);
         let connection = self.clients.connection(route)?;
         connection.last_arrival = connection.last_arrival.max(arrival);
         Some((connection.last_arrival, connection.far_end?))
@@ -337,28 +339,28 @@ impl World {
     fn break_connection(&mut self, route: Route, noticed_after: Duration) {
         if self.clients.connection(route).and_then(|c| c.far_end.take()).is_some() {
             let broken = Due::AtClient(route, Input::Broken(route.node).into());
-            self.clients.agenda.after(noticed_after, broken);
+            self.clients.schedule.after(noticed_after, broken);
         }
     }
 
-    fn receive(&mut self, route: Route, incarnation: Incarnation, question: Question) {
+    fn receive(&mut self, route: Route, incarnation: Incarnation, question: ClientRequest) {
         let host = self.cluster.host_of(route.node);
         let Some(process) = self.cluster[host].process().filter(|p| p.incarnation == incarnation)
         else {
             return;
         };
         match question {
-            Question::Call { number, operation, options, sent } if options.unconfirmed => {
+            ClientRequest::Call { number, operation, options, sent } if options.unconfirmed => {
                 let (reader, path) =
                     (Reader::Library(route.client, number), ReturnPath(route, number));
                 self.admit_unconfirmed(host, operation, sent, options.timeout, reader, Some(path));
             }
-            Question::Term { number, partition } => {
+            ClientRequest::Term { number, partition } => {
                 let (reader, path) =
                     (Reader::Library(route.client, number), ReturnPath(route, number));
                 self.ask_term(host, partition, reader, Some(path));
             }
-            Question::Call {
+            ClientRequest::Call {
                 number,
                 operation,
                 options: CallOptions { timeout, coordinator, .. },
@@ -366,15 +368,17 @@ impl World {
             } => {
                 self.admit(host, operation, coordinator, timeout, Some(ReturnPath(route, number)));
             }
-            Question::AlterCluster { number, proposal, timeout } => {
+            ClientRequest::AlterCluster { number, proposal, timeout } => {
                 let caller = self.cluster.submit(host, Job::alter_cluster(proposal), timeout);
                 let reply_to = Some(ReturnPath(route, number));
                 self.jobs.insert(caller, OpenJob { reply_to, ..OpenJob::at(host) });
             }
-            Question::Survey { .. } if process.is_paused => {
-                self.clients.agenda.after(SURVEY_PAUSE, Due::AtNode(route, incarnation, question));
+            ClientRequest::Describe { .. } if process.is_paused => {
+                self.clients
+                    .schedule
+                    .after(DESCRIBE_RETRY_PERIOD, Due::AtNode(route, incarnation, question));
             }
-            Question::Survey { known_version } => {
+            ClientRequest::Describe { known_version } => {
                 let description = process.describe(known_version);
                 self.send_back(route, Input::Described { node: route.node, description });
             }

@@ -13,8 +13,8 @@ use kore_node::{Incarnation, Job};
 use tracing::debug;
 
 use super::clients::Due;
-use super::{News, OpenJob, World};
-use crate::{HostId, Party};
+use super::{WorldEvent, OpenJob, World};
+use crate::{HostId, Endpoint};
 
 pub(super) enum GroupDue {
     AtCoordinator(HostId, Incarnation, Input),
@@ -26,25 +26,29 @@ impl World {
     pub fn ask_group(&mut self, host: HostId, group: Name, request: GroupRequest) -> GroupCaller {
         debug!("{host} is asked of {group}: {request:?}");
         let caller = self.history.groups.begin(group.clone(), request.clone());
-        if let Some(delay) = self.transit(Party::Client(0), host.into()) {
-            self.tell_coordinator(host, delay, Input::Request { caller, group, request });
+        if let Some(delay) = self.transit(Endpoint::Client(0), host.into()) {
+            self.post_to_coordinator(host, delay, Input::Request { caller, group, request });
         }
         caller
     }
 
-    pub(super) fn tell_coordinator(&mut self, host: HostId, delay: Duration, input: Input) {
+    pub(super) fn post_to_coordinator(&mut self, host: HostId, delay: Duration, input: Input) {
         if let Some(process) = self.cluster[host].process() {
             let due = GroupDue::AtCoordinator(host, process.incarnation, input);
-            self.clients.agenda.after(delay, Due::Groups(due.into()));
+            self.clients.schedule.after(delay, Due::Groups(due.into()));
         }
     }
 
     pub(super) fn step_groups(&mut self, due: GroupDue) {
         match due {
-            GroupDue::AtMember(caller, reply) => self.news.push(News::Replied(caller, reply)),
+            GroupDue::AtMember(caller, reply) => {
+                self.step_events.push(WorldEvent::Replied(caller, reply))
+            }
             GroupDue::AtCoordinator(host, incarnation, input) => {
                 match self.cluster[host].process().filter(|it| it.incarnation == incarnation) {
-                    Some(process) if process.is_paused => self.tell_coordinator(host, TICK, input),
+                    Some(process) if process.is_paused => {
+                        self.post_to_coordinator(host, TICK, input)
+                    }
                     Some(_) => self.coordinate(host, input),
                     None => {}
                 }
@@ -55,18 +59,19 @@ impl World {
     fn coordinate(&mut self, host: HostId, input: Input) {
         let now = self.now();
         if matches!(input, Input::Tick) || !self.coordinators.contains_key(&host) {
-            self.tell_coordinator(host, TICK, Input::Tick);
+            self.post_to_coordinator(host, TICK, Input::Tick);
         }
         if let Input::Request { caller, .. } = input {
             self.history.groups.arrived(caller, now);
         }
         let process = self.cluster[host].process().expect("it is running");
         let term_led = |partition: PartitionId| {
-            let refusal = NotAttempted::NotLeader { partition: Some(partition), leader: None };
-            process.term_led(partition.into()).ok_or(refusal)
+            let not_attempted =
+                NotAttempted::NotLeader { partition: Some(partition), leader: None };
+            process.term_led(partition.into()).ok_or(not_attempted)
         };
         let coordinator = self.coordinators.entry(host);
-        let coordinator = coordinator.or_insert_with(|| GroupCoordinator::new(self.chance.bits()));
+        let coordinator = coordinator.or_insert_with(|| GroupCoordinator::new(self.rng.bits()));
         let mut effects = Vec::new();
         coordinator.step(
             &CoordinatorView { map: &process.map, term_led: &term_led },
@@ -83,9 +88,9 @@ impl World {
                 Effect::Reply(caller, reply) => {
                     debug!("{host} replies to {caller:?}: {reply:?}");
                     self.history.groups.replied(caller, now, reply.clone());
-                    if let Some(delay) = self.transit(host.into(), Party::Client(0)) {
+                    if let Some(delay) = self.transit(host.into(), Endpoint::Client(0)) {
                         let due = GroupDue::AtMember(caller, reply);
-                        self.clients.agenda.after(delay, Due::Groups(due.into()));
+                        self.clients.schedule.after(delay, Due::Groups(due.into()));
                     }
                 }
             }
@@ -93,10 +98,10 @@ impl World {
     }
 
     /// How long something sent now takes, if it arrives.
-    fn transit(&mut self, from: Party, to: Party) -> Option<Duration> {
+    fn transit(&mut self, from: Endpoint, to: Endpoint) -> Option<Duration> {
         let network = &self.cluster.network;
         let arrives =
-            network.reaches(from, to) && !self.chance.percent(network.weather.loss_percent / 2);
-        arrives.then(|| network.weather.delay(&mut self.chance))
+            network.reaches(from, to) && !self.rng.percent(network.conditions.loss_percent / 2);
+        arrives.then(|| network.conditions.delay(&mut self.rng))
     }
 }

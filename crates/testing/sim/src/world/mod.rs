@@ -5,7 +5,7 @@
 mod clients;
 mod groups;
 mod reads;
-mod settling;
+mod liveness;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,22 +22,22 @@ pub use clients::CallId;
 
 use self::clients::{Clients, ReturnPath};
 use self::reads::{Reader, UnconfirmedReads};
-use crate::chance::Chance;
-use crate::cluster::Sight;
+use crate::rng::SimRng;
+use crate::cluster::Observation;
 use crate::oracle::{CopyId, History, Judgement, OperationId, Violation, require};
-use crate::trace::set_scene;
+use crate::trace::set_trace_context;
 use crate::workload::{STREAM, Workload};
 use crate::{Cluster, HostId, Shape, Time};
 
 /// Ample for a cluster that is able to answer.
-pub const PATIENCE: Duration = Duration::from_secs(10);
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct World {
     pub cluster: Cluster,
     pub history: History,
     /// What the last step showed.
-    pub(crate) news: Vec<News>,
-    chance: Chance,
+    pub(crate) step_events: Vec<WorldEvent>,
+    rng: SimRng,
     clients: Clients,
     /// Of the processes that have been asked about a group.
     coordinators: BTreeMap<HostId, GroupCoordinator>,
@@ -57,7 +57,7 @@ struct OpenJob {
     reader: Option<Reader>,
 }
 
-pub(crate) enum News {
+pub(crate) enum WorldEvent {
     /// A node answered a copy of this operation. The answer may yet be lost.
     Answered(HostId, OperationId, Response),
     /// The first replica has published one of this operation's events.
@@ -78,22 +78,22 @@ impl OpenJob {
 impl World {
     /// Founds a cluster, and runs it until it has the table and the streams of the workload.
     pub fn new(shape: Shape, seed: u64) -> Judgement<Self> {
-        set_scene(Time::ZERO, None);
-        let (mut chance, settings) = (Chance::new(seed), shape.settings);
-        let cluster = Cluster::found(shape, chance.fork());
+        set_trace_context(Time::ZERO, None);
+        let (mut rng, settings) = (SimRng::new(seed), shape.settings);
+        let cluster = Cluster::bootstrap(shape, rng.fork());
         let mut world = Self {
             history: History::new(&shape),
-            news: Vec::new(),
-            clients: Clients::new(&shape, cluster.map(), &mut chance),
+            step_events: Vec::new(),
+            clients: Clients::new(&shape, cluster.map(), &mut rng),
             coordinators: BTreeMap::new(),
             jobs: BTreeMap::new(),
             unconfirmed: UnconfirmedReads::default(),
             published: vec![BTreeMap::new(); cluster.clone_host().0 + 1],
             cluster,
-            chance,
+            rng,
         };
         for change in Workload::names(settings.partitions) {
-            let response = world.amend(change, PATIENCE)?;
+            let response = world.alter_cluster(change, CALL_TIMEOUT)?;
             require!(matches!(response, Response::Changed { .. }), "no names: {response:?}");
         }
         world.expect("every node has the names", |world| {
@@ -111,18 +111,18 @@ impl World {
 
     /// Does the next thing that is due, in the cluster or among its clients.
     pub fn step(&mut self) -> Judgement {
-        self.news.clear();
+        self.step_events.clear();
         // Whatever a fault showed comes first, as it may have ended a process.
-        if self.cluster.sights.is_empty() {
-            if self.clients.agenda.next_due() < self.cluster.agenda.next_due() {
+        if self.cluster.observations.is_empty() {
+            if self.clients.schedule.next_due() < self.cluster.schedule.next_due() {
                 self.step_clients()?;
             } else {
                 self.cluster.step();
-                self.clients.agenda.skip_to(self.now());
+                self.clients.schedule.skip_to(self.now());
             }
         }
-        while let Some(sight) = self.cluster.sights.pop_front() {
-            self.see(sight)?;
+        while let Some(observation) = self.cluster.observations.pop_front() {
+            self.see(observation)?;
         }
         Ok(())
     }
@@ -150,7 +150,7 @@ impl World {
 
     /// Runs until `holds`, which must come soon.
     pub fn expect(&mut self, what: &str, holds: impl FnMut(&mut Self) -> bool) -> Judgement {
-        require!(self.run_until(PATIENCE, holds)?, "it never happened that {what}");
+        require!(self.run_until(CALL_TIMEOUT, holds)?, "it never happened that {what}");
         Ok(())
     }
 
@@ -165,8 +165,8 @@ impl World {
     pub fn finish(&mut self, call: CallId) -> Judgement<Response> {
         loop {
             self.step()?;
-            for news in &self.news {
-                if let News::Finished(finished, response) = news
+            for event in &self.step_events {
+                if let WorldEvent::Finished(finished, response) = event
                     && *finished == call
                 {
                     return Ok(response.clone());
@@ -208,22 +208,26 @@ impl World {
         self.admit(host, operation, Some(coordinator), timeout, None);
     }
 
-    pub fn amend(&mut self, change: MetadataChange, timeout: Duration) -> Judgement<Response> {
-        let call = self.begin_amendment(0, change, timeout);
+    pub fn alter_cluster(
+        &mut self,
+        change: MetadataChange,
+        timeout: Duration,
+    ) -> Judgement<Response> {
+        let call = self.begin_alter_cluster(0, change, timeout);
         self.finish(call)
     }
 
-    pub fn begin_amendment(
+    pub fn begin_alter_cluster(
         &mut self,
         client: usize,
         change: MetadataChange,
         timeout: Duration,
     ) -> CallId {
         if let MetadataChange::DropTable { name } | MetadataChange::DropStream { name } = &change {
-            self.history.doom(name.clone(), self.now());
+            self.history.note_drop(name.clone(), self.now());
         }
         debug!("client {client} asks for {change:?}");
-        let proposal = MetadataProposal { token: self.chance.bits(), change };
+        let proposal = MetadataProposal { token: self.rng.bits(), change };
         self.submit(client, ClientTask::AlterCluster(proposal), None, timeout)
     }
 
@@ -246,8 +250,11 @@ impl World {
 
     /// How far any replica has published this partition of [`STREAM`].
     pub fn end_of(&self, partition: StreamPartition) -> Offset {
-        let lane = (self.cluster.map().catalog.streams[STREAM].id, PartitionId(partition.0));
-        Offset(self.history.ends().find(|(it, _)| *it == lane).map_or(0, |(_, end)| end))
+        let stream_partition =
+            (self.cluster.map().catalog.streams[STREAM].id, PartitionId(partition.0));
+        Offset(
+            self.history.ends().find(|(it, _)| *it == stream_partition).map_or(0, |(_, end)| end),
+        )
     }
 
     /// What a node's edge does with a request.
@@ -274,10 +281,10 @@ impl World {
         }
     }
 
-    fn see(&mut self, sight: Sight) -> Judgement {
+    fn see(&mut self, observation: Observation) -> Judgement {
         let now = self.now();
-        match sight {
-            Sight::Replied { host, caller, response } => {
+        match observation {
+            Observation::Replied { host, caller, response } => {
                 let unasked = || Violation(format!("{host} replied twice: {response:?}"));
                 let job = self.jobs.remove(&caller).ok_or_else(unasked)?;
                 self.collect_evidence(&job, &response)?;
@@ -285,12 +292,12 @@ impl World {
                 if let Some(copy) = job.copy.filter(|_| is_final && !self.cluster.has_lost_writes) {
                     debug!("{host} answers {}: {response:?}", copy.0);
                     self.history.answered(copy, now, &response)?;
-                    self.news.push(News::Answered(host, copy.0, response.clone()));
+                    self.step_events.push(WorldEvent::Answered(host, copy.0, response.clone()));
                 }
                 match job.tag {
                     Some(tag) => {
-                        let delay = self.chance.micros(10..5000);
-                        self.tell_coordinator(
+                        let delay = self.rng.micros(10..5000);
+                        self.post_to_coordinator(
                             host,
                             delay,
                             kore_groups::Input::BatchDone(tag, response),
@@ -299,40 +306,50 @@ impl World {
                     None => self.answer(job.reply_to, response),
                 }
             }
-            Sight::Published { host, lane, first, stamp, events } => {
-                let next = self.published[host.0].entry(lane).or_default();
-                require!(first == *next, "{host} published {lane:?} from {first}, not {next}");
+            Observation::Published { host, stream_partition, first, stamp, events } => {
+                let next = self.published[host.0].entry(stream_partition).or_default();
+                require!(
+                    first == *next,
+                    "{host} published {stream_partition:?} from {first}, not {next}"
+                );
                 if self.cluster.has_lost_writes {
                     next.0 += events.len() as u64;
                     return Ok(());
                 }
                 for event in &events {
-                    if let Some(by) = self.history.published(lane, *next, stamp, event, now)? {
-                        debug!("{host} publishes an event of {by} at {next} of {lane:?}");
-                        self.news.push(News::Published(host, by));
+                    if let Some(by) =
+                        self.history.published(stream_partition, *next, stamp, event, now)?
+                    {
+                        debug!(
+                            "{host} publishes an event of {by} at {next} of {stream_partition:?}"
+                        );
+                        self.step_events.push(WorldEvent::Published(host, by));
                     }
                     next.0 += 1;
                 }
             }
-            Sight::Resumed { host, partition, next_offsets } => {
+            Observation::Resumed { host, partition, next_offsets } => {
                 let published = &mut self.published[host.0];
                 published.retain(|(_, other), _| *other != partition);
                 for (stream, next) in next_offsets {
-                    let known = self.history.ends().find(|(lane, _)| *lane == (stream, partition));
+                    let known = self
+                        .history
+                        .ends()
+                        .find(|(stream_partition, _)| *stream_partition == (stream, partition));
                     let end = known.map_or(0, |(_, end)| end);
                     let is_known = next.0 <= end || self.cluster.has_lost_writes;
                     require!(is_known, "{host} resumed {stream} of {partition} past its end");
                     published.insert((stream, partition), next);
                 }
             }
-            Sight::Mapped(map) => self.history.named(&map.catalog),
-            Sight::ClockSetBack(by) => {
+            Observation::Mapped(map) => self.history.named(&map.catalog),
+            Observation::ClockSetBack(by) => {
                 self.history.slowest_clock = by.max(self.history.slowest_clock)
             }
-            Sight::Hot(partition) => self.announce_hot(partition),
-            Sight::Flushing(host) => self.news.push(News::Flushing(host)),
-            Sight::Elected(host) => self.news.push(News::Elected(host)),
-            Sight::Stopped(host) => {
+            Observation::Hot(partition) => self.announce_hot(partition),
+            Observation::Flushing(host) => self.step_events.push(WorldEvent::Flushing(host)),
+            Observation::Elected(host) => self.step_events.push(WorldEvent::Elected(host)),
+            Observation::Stopped(host) => {
                 self.published[host.0].clear();
                 self.jobs.retain(|_, job| job.host != host);
                 self.coordinators.remove(&host);

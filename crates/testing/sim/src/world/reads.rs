@@ -9,7 +9,7 @@ use kore_node::Job;
 use tracing::debug;
 
 use super::clients::ReturnPath;
-use super::{News, OpenJob, World};
+use super::{WorldEvent, OpenJob, World};
 use crate::oracle::{CopyId, Judgement, OperationId, Violation, require};
 use crate::{HostId, Time};
 
@@ -134,7 +134,7 @@ impl World {
             let response = Response::Row(read.row);
             debug!("{host}'s answer to {} is confirmed: {response:?}", copy.0);
             self.history.answered(copy, at, &response)?;
-            self.news.push(News::Answered(host, copy.0, response));
+            self.step_events.push(WorldEvent::Answered(host, copy.0, response));
         }
         Ok(())
     }

@@ -19,7 +19,7 @@ pub struct DiskCopy {
 }
 
 #[derive(Clone, Debug)]
-pub enum Harm {
+pub enum DiskDamage {
     FlipBit {
         path: String,
         bit: u64,
@@ -38,7 +38,7 @@ pub enum Harm {
     },
 }
 
-impl Harm {
+impl DiskDamage {
     pub fn inflict(&self, disk: &MemoryDisk) {
         match self {
             Self::FlipBit { path, bit } => disk.flip_bit(path, *bit),
@@ -50,9 +50,9 @@ impl Harm {
 }
 
 impl DiskCopy {
-    pub fn harmed(self, harm: &Harm) -> Self {
+    pub fn damaged(self, damage: &DiskDamage) -> Self {
         let disk = self.disk.copy();
-        harm.inflict(&disk);
+        damage.inflict(&disk);
         Self { disk, ..self }
     }
 
@@ -113,8 +113,8 @@ impl Cluster {
     }
 
     /// Damages one of them. A process that runs finds that at once.
-    pub fn harm_events(&mut self, host: HostId, harm: &Harm) {
-        harm.inflict(&self[host].events_disk);
+    pub fn damage_events(&mut self, host: HostId, damage: &DiskDamage) {
+        damage.inflict(&self[host].events_disk);
         if let Some(process) = self[host].process() {
             events::scrub(&process.events);
         }

@@ -15,17 +15,17 @@ use super::World;
 use crate::cluster::SYNC_MICROS;
 use crate::oracle::{Judgement, OperationId, Violation, require};
 use crate::workload::{FOR_EVER, NARROW_STREAM, STREAM, TABLE};
-use crate::{HostId, PATIENCE, Process, wall_clock};
+use crate::{HostId, CALL_TIMEOUT, Process, wall_clock};
 
 /// For each stage of recovery. It covers stragglers, and a wrong clock's return to trust.
-const RECOVERY: Duration = Duration::from_secs(30);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(100);
 /// How long after its time a row may still be there, in a cluster that is well.
 const EXPIRY_LAG_MAX: Duration = Duration::from_secs(5);
 
 impl World {
     /// Recovers, learns all that is still unknown, and judges the history.
-    pub fn settle(&mut self) -> Judgement {
+    pub fn recover_and_judge(&mut self) -> Judgement {
         self.recover()?;
         self.history.came_to_rest();
         self.ask_again()?;
@@ -60,18 +60,22 @@ impl World {
         for (name, stream) in map.catalog.streams.iter().filter(|(it, _)| *it == STREAM) {
             for partition in (0..stream.partitions).map(StreamPartition) {
                 let id = self.history.begin(Request::EndOffset { stream: name.clone(), partition });
-                let end = self.insist(id, |response| matches!(response, Response::Offset(_)))?;
-                let carrier =
+                let end =
+                    self.retry_until(id, |response| matches!(response, Response::Offset(_)))?;
+                let raft_partition =
                     map.catalog.raft_partition(stream, partition).expect("the stream has it");
                 // The planner may have begun a move since the cluster was at rest, and a newcomer
                 // has nothing yet.
                 let [at_rest, now] =
-                    [&map, self.cluster.map()].map(|it| &it.partitions[carrier.0 as usize]);
+                    [&map, self.cluster.map()].map(|it| &it.partitions[raft_partition.0 as usize]);
                 let holder = at_rest.replicas.iter().copied().find(|&node| now.is_held_by(node));
                 let holder = holder.unwrap_or(now.replicas[0]);
                 let (_, stored) =
-                    self.cluster.stored(self.cluster.host_of(holder), (stream.id, carrier));
-                require!(end == Response::Offset(stored), "{carrier} stores {stored} of {end:?}");
+                    self.cluster.stored(self.cluster.host_of(holder), (stream.id, raft_partition));
+                require!(
+                    end == Response::Offset(stored),
+                    "{raft_partition} stores {stored} of {end:?}"
+                );
             }
         }
         // The newest map that there has been may have been lost with the only disk that had it.
@@ -81,7 +85,7 @@ impl World {
         let name = Name::from(format!("after-{}", map.version));
         let change = MetadataChange::CreateTable { name: name.clone() };
         self.poll("a new table reaches every node", |world| {
-            world.amend(change.clone(), PATIENCE)?;
+            world.alter_cluster(change.clone(), CALL_TIMEOUT)?;
             let cluster = &world.cluster;
             let mut maps = cluster.hosts().filter_map(|host| cluster[host].process());
             let has_it = |it: &Process| {
@@ -121,18 +125,18 @@ impl World {
         cluster.destroy_clone();
         cluster
             .hosts()
-            .chain(cluster.shelved())
+            .chain(cluster.out_of_service())
             .collect::<Vec<_>>()
             .into_iter()
             .for_each(|host| cluster.mount(host));
         cluster.clear_away_retired();
-        for id in cluster.shelved().collect::<Vec<_>>() {
+        for id in cluster.out_of_service().collect::<Vec<_>>() {
             // One that has been replaced may stay dead.
             let map = cluster.map();
             let is_missed =
                 |node| map.members[&node].is_available() || map.holders().contains(&node);
             if map.nodes().any(|(node, _)| cluster.host_of(node) == id && is_missed(node)) {
-                cluster.unshelve(id);
+                cluster.put_in_service(id);
             }
         }
         for id in cluster.hosts() {
@@ -144,7 +148,7 @@ impl World {
             host.clock_error_ms = host.clock_error_ms.clamp(-5, 5);
             host.disk.set_full(false);
             host.disk.resume();
-            cluster.set_short_of(id, None);
+            cluster.set_near_limit(id, None);
             cluster.set_at_disk_limit(id, false);
             cluster.resume(id);
             cluster.start(id);
@@ -153,7 +157,7 @@ impl World {
 
     /// Runs until `check` passes.
     fn poll(&mut self, what: &str, mut check: impl FnMut(&mut Self) -> Judgement) -> Judgement {
-        let deadline = self.now() + RECOVERY;
+        let deadline = self.now() + RECOVERY_TIMEOUT;
         while let Err(why) = check(self) {
             require!(self.now() < deadline, "it never happened that {what}: {why}");
             self.run_for(POLL)?;
@@ -162,8 +166,12 @@ impl World {
     }
 
     /// Sends an operation until `is_answer` accepts what comes back.
-    fn insist(&mut self, id: OperationId, is_answer: fn(&Response) -> bool) -> Judgement<Response> {
-        let deadline = self.now() + RECOVERY;
+    fn retry_until(
+        &mut self,
+        id: OperationId,
+        is_answer: fn(&Response) -> bool,
+    ) -> Judgement<Response> {
+        let deadline = self.now() + RECOVERY_TIMEOUT;
         loop {
             let call = self.begin_call(0, id, Duration::from_secs(3));
             let response = self.finish(call)?;
@@ -188,13 +196,13 @@ impl World {
             event: Event { value: Some(id.label(partition as usize)), ..Event::default() },
         }));
         self.history.begin(Request::Batch(batch));
-        self.insist(id, |response| matches!(response, Response::Final(Ok(_)))).map(drop)
+        self.retry_until(id, |response| matches!(response, Response::Final(Ok(_)))).map(drop)
     }
 
     /// Every batch of unknown outcome gets its verdict, unless its ID is too old or is another's.
     fn ask_again(&mut self) -> Judgement {
         for id in self.history.unsettled().collect::<Vec<_>>() {
-            self.insist(id, |response| {
+            self.retry_until(id, |response| {
                 matches!(
                     response,
                     Response::Final(_)
@@ -221,7 +229,8 @@ impl World {
         let deadline = self.now() + EXPIRY_LAG_MAX;
         loop {
             let id = self.history.begin(Request::Batch(reads.clone()));
-            let response = self.insist(id, |response| matches!(response, Response::Final(_)))?;
+            let response =
+                self.retry_until(id, |response| matches!(response, Response::Final(_)))?;
             let Response::Final(Ok(receipt)) = response else { return Ok(()) };
             let mut expiries = receipt.reads.iter().flatten().filter_map(|row| row.expires);
             let Some(overdue) = expiries.find(|&at| at + EXPIRY_LAG_MAX < wall_clock(self.now()))
@@ -249,11 +258,11 @@ impl World {
             let room = map.nodes().filter(|(_, member)| member.is_available()).count();
             let is_draining = wanted.iter().any(|it| map.members[it].state != NodeState::Active);
             require!(!is_draining || room < wanted.len(), "{group} has not left a draining node");
-            let essence = |r: &LocalReplicaStatus| {
+            let fingerprint = |r: &LocalReplicaStatus| {
                 (r.leader, r.applied_index, r.keys, r.request_ids, r.bytes)
             };
             let is_at_rest = |(_, replica): &(HostId, LocalReplicaStatus)| {
-                essence(replica) == essence(&replicas[0].1)
+                fingerprint(replica) == fingerprint(&replicas[0].1)
                     && replica.leader.is_some()
                     && replica.applied_index == replica.last_index
                     && replica.voters.iter().collect::<BTreeSet<_>>() == wanted
@@ -273,17 +282,26 @@ impl World {
             false => self.history.ends().collect(),
             true => self.published_ends(&groups),
         };
-        for (lane @ (stream, partition), end) in ends {
+        for (stream_partition @ (stream, partition), end) in ends {
             let is_named = map.catalog.streams.values().any(|named| named.id == stream);
             let mut first_copy = None;
             for (host, _) in groups[&partition.into()].iter().filter(|_| is_named) {
-                self.cluster.mend(*host);
-                let (copy, Offset(stored)) = self.cluster.stored(*host, lane);
-                require!(stored == end, "{host} stores {stored} of the {end} events of {lane:?}");
+                self.cluster.fill_holes(*host);
+                let (copy, Offset(stored)) = self.cluster.stored(*host, stream_partition);
+                require!(
+                    stored == end,
+                    "{host} stores {stored} of the {end} events of {stream_partition:?}"
+                );
                 let first = first_copy.get_or_insert_with(|| copy.clone());
-                require!(*first == copy, "{host} stores other events of {lane:?} than its peers");
-                let next = self.published[host.0].get(&lane).map_or(0, |next| next.0);
-                require!(next == end, "{host} has {next} of the {end} events of {lane:?}");
+                require!(
+                    *first == copy,
+                    "{host} stores other events of {stream_partition:?} than its peers"
+                );
+                let next = self.published[host.0].get(&stream_partition).map_or(0, |next| next.0);
+                require!(
+                    next == end,
+                    "{host} has {next} of the {end} events of {stream_partition:?}"
+                );
             }
         }
         require!(self.jobs.is_empty(), "{} jobs have had no reply", self.jobs.len());
@@ -301,8 +319,13 @@ impl World {
         let mut ends = Vec::new();
         for (group, replicas) in groups {
             let published = &self.published[replicas[0].0.0];
-            for lane in streams().filter_map(|stream| Some((stream.id, group.partition()?))) {
-                ends.push((lane, published.get(&lane).map_or(0, |next| next.0)));
+            for stream_partition in
+                streams().filter_map(|stream| Some((stream.id, group.partition()?)))
+            {
+                ends.push((
+                    stream_partition,
+                    published.get(&stream_partition).map_or(0, |next| next.0),
+                ));
             }
         }
         ends

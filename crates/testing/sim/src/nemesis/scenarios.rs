@@ -8,40 +8,41 @@ use kore_control::GroupId;
 use kore_model::PartitionId;
 
 use super::{Nemesis, Stop};
-use crate::{Cluster, Fate, HostId};
+use crate::{Cluster, Delivery, HostId};
 
 impl Nemesis {
     /// One replica misses what two others commit. Of those, one forgets it and one goes away.
-    pub(super) fn set_trap(&mut self, cluster: &mut Cluster) {
-        let partition = self.chance.within(0..cluster.shape().settings.partitions);
+    pub(super) fn begin_old_disk_trap(&mut self, cluster: &mut Cluster) {
+        let partition = self.rng.within(0..cluster.shape().settings.partitions);
         let replicas = cluster.map().partitions[partition as usize].replicas.iter();
         let mut cast: Vec<_> = replicas.map(|&node| cluster.host_of(node)).collect();
-        cast.rotate_left(self.chance.within(0..3));
+        cast.rotate_left(self.rng.within(0..3));
         let [forgets, knows, misses] = cast[..] else { return };
         // A copy of a disk at rest has the very mark that an attestor heard last.
-        let at_rest = self.chance.percent(50);
+        let at_rest = self.rng.percent(50);
         if at_rest {
             self.stop(cluster, forgets, Cluster::kill, Duration::from_millis(400));
         }
         self.then(Duration::from_millis(300), move |nemesis, cluster| {
-            nemesis.amnesia.copy_disk(cluster, forgets);
-            let (span, apart) = match (at_rest, nemesis.chance.percent(50)) {
+            nemesis.data_loss.copy_disk(cluster, forgets);
+            let (span, apart) = match (at_rest, nemesis.rng.percent(50)) {
                 (true, _) => (2500..4000, vec![knows, forgets]),
                 (false, true) => (300..800, vec![knows, forgets]),
                 (false, false) => (300..2000, vec![knows]),
             };
             let cuts = apart.into_iter().flat_map(|other| [(misses, other), (other, misses)]);
-            let span = nemesis.chance.millis(span);
+            let span = nemesis.rng.millis(span);
             nemesis.cut(cluster, cuts.collect(), span);
-            nemesis
-                .then(span, move |nemesis, cluster| nemesis.spring_trap(cluster, forgets, knows));
+            nemesis.then(span, move |nemesis, cluster| {
+                nemesis.finish_old_disk_trap(cluster, forgets, knows)
+            });
         });
     }
 
-    fn spring_trap(&mut self, cluster: &mut Cluster, forgets: HostId, knows: HostId) {
-        if self.amnesia.put_back_its_copy(cluster, forgets).is_some() {
-            let how = self.chance.pick(&[Cluster::kill as Stop, Cluster::cut_power]);
-            let (soon, late) = (self.chance.millis(1..500), self.chance.millis(4000..6000));
+    fn finish_old_disk_trap(&mut self, cluster: &mut Cluster, forgets: HostId, knows: HostId) {
+        if self.data_loss.put_back_its_copy(cluster, forgets).is_some() {
+            let how = self.rng.pick(&[Cluster::kill as Stop, Cluster::cut_power]);
+            let (soon, late) = (self.rng.millis(1..500), self.rng.millis(4000..6000));
             self.keep_down(forgets, soon);
             self.stop(cluster, knows, how, late);
         }
@@ -49,37 +50,37 @@ impl Nemesis {
 
     /// Loses many of the messages between leaders, while every log goes on committing. So intents
     /// linger, and overtake each other.
-    pub(super) fn lose_letters(&mut self, cluster: &mut Cluster, span: Duration) {
+    pub(super) fn lose_txn_messages(&mut self, cluster: &mut Cluster, span: Duration) {
         self.intercept(cluster, None, span);
     }
 
     /// A leader sleeps through its replacement. It wakes to hear from all but its own followers.
-    pub(super) fn raise_undead(&mut self, cluster: &mut Cluster) {
-        let partition = PartitionId(self.chance.within(0..cluster.shape().settings.partitions));
+    pub(super) fn wake_deposed_leader(&mut self, cluster: &mut Cluster) {
+        let partition = PartitionId(self.rng.within(0..cluster.shape().settings.partitions));
         let Some(&host) = cluster.leaders(partition.into()).first() else { return };
-        let sleep = self.chance.millis(1000..2000);
+        let sleep = self.rng.millis(1000..2000);
         cluster.pause(host);
         self.undo(sleep, move |cluster| cluster.resume(host));
         self.intercept(cluster, Some((partition.into(), host)), sleep + Duration::from_secs(2));
     }
 
-    /// Loses some letters, and all else that the `outcast` replica sends or is sent.
+    /// Loses some letters, and all else that the `isolated` replica sends or is sent.
     fn intercept(
         &mut self,
         cluster: &mut Cluster,
-        outcast: Option<(GroupId, HostId)>,
+        isolated: Option<(GroupId, HostId)>,
         span: Duration,
     ) {
-        let outcast = outcast.and_then(|(group, host)| Some((group, cluster[host].node()?)));
-        let (mut chance, percent) = (self.chance.fork(), self.chance.pick(&[20, 40]));
-        cluster.network.intercept(move |parcel| {
-            let group = parcel.envelope.group();
-            let is_lost = match parcel.envelope.commit_message() {
-                Some(_) => chance.percent(percent),
-                None => [parcel.from, parcel.to].iter().any(|&end| outcast == Some((group, end))),
+        let isolated = isolated.and_then(|(group, host)| Some((group, cluster[host].node()?)));
+        let (mut rng, percent) = (self.rng.fork(), self.rng.pick(&[20, 40]));
+        cluster.network.intercept(move |packet| {
+            let group = packet.envelope.group();
+            let is_lost = match packet.envelope.commit_message() {
+                Some(_) => rng.percent(percent),
+                None => [packet.from, packet.to].iter().any(|&end| isolated == Some((group, end))),
             };
-            if is_lost { Fate::Drop } else { Fate::Pass }
+            if is_lost { Delivery::Drop } else { Delivery::Pass }
         });
-        self.undo(span, |cluster| cluster.network.intercept(|_| Fate::Pass));
+        self.undo(span, |cluster| cluster.network.intercept(|_| Delivery::Pass));
     }
 }

@@ -16,7 +16,7 @@ pub fn wall_clock(time: Time) -> Timestamp {
     Timestamp(1_800_000_000_000) + time
 }
 
-pub(crate) struct Agenda<T> {
+pub(crate) struct Schedule<T> {
     now: Time,
     /// Nanoseconds, a number that breaks ties in the order of planning, and an index of `items`.
     due: BinaryHeap<Reverse<(u64, u64, usize)>>,
@@ -25,7 +25,7 @@ pub(crate) struct Agenda<T> {
     planned: u64,
 }
 
-impl<T> Agenda<T> {
+impl<T> Schedule<T> {
     pub fn new() -> Self {
         Self {
             now: Time::ZERO,

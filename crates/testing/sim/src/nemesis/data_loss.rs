@@ -8,14 +8,14 @@ use kore_control::GroupId;
 use kore_node::Incarnation;
 use tracing::info;
 
-use crate::chance::Chance;
-use crate::{Cluster, DiskCopy, Harm, HostId};
+use crate::rng::SimRng;
+use crate::{Cluster, DiskCopy, DiskDamage, HostId};
 
 /// The first heartbeat after a write may follow an earlier sync. The second cannot.
-const BEATS_TO_SYNC: u64 = 2;
+const HEARTBEATS_TO_SYNC: u64 = 2;
 
-pub struct Amnesia {
-    chance: Chance,
+pub struct DataLoss {
+    rng: SimRng,
     copies: BTreeMap<HostId, DiskCopy>,
     forgetful: BTreeMap<HostId, Loss>,
     /// The host that has a clone. Each of the two lacks what the other does.
@@ -24,16 +24,16 @@ pub struct Amnesia {
 
 struct Loss {
     /// The end of each group's longest log at the time.
-    marks: BTreeMap<GroupId, u64>,
+    log_ends: BTreeMap<GroupId, u64>,
     /// A process that runs on, with damage that it has not met.
-    unaware: Option<Incarnation>,
+    unnoticed_by: Option<Incarnation>,
     /// The process that has caught up, and its count of heartbeats when it had.
     caught_up: Option<(Option<Incarnation>, u64)>,
 }
 
-impl Amnesia {
-    pub fn new(chance: Chance) -> Self {
-        Self { chance, copies: BTreeMap::new(), forgetful: BTreeMap::new(), cloned: None }
+impl DataLoss {
+    pub fn new(rng: SimRng) -> Self {
+        Self { rng, copies: BTreeMap::new(), forgetful: BTreeMap::new(), cloned: None }
     }
 
     pub fn copy_disk(&mut self, cluster: &Cluster, host: HostId) {
@@ -42,7 +42,7 @@ impl Amnesia {
     }
 
     pub fn put_back_a_copy(&mut self, cluster: &mut Cluster) -> Option<HostId> {
-        let host = self.chance.pick_if_any(&self.copies.keys().copied().collect::<Vec<_>>())?;
+        let host = self.rng.pick_if_any(&self.copies.keys().copied().collect::<Vec<_>>())?;
         self.put_back_its_copy(cluster, host)
     }
 
@@ -108,24 +108,24 @@ impl Amnesia {
     pub fn damage(&mut self, cluster: &mut Cluster, host: HostId) -> Option<HostId> {
         let mut files = cluster[host].disk.files();
         files.retain(|(_, size)| *size > 0);
-        let (path, size) = self.chance.pick_if_any(&files)?;
+        let (path, size) = self.rng.pick_if_any(&files)?;
         let is_scrubbed = path.starts_with("checkpoints/");
-        let harm = match self.chance.within(0..7) {
-            0 => Harm::Delete { path },
-            1 => Harm::Truncate { path, size: self.chance.within(0..size) },
-            2..5 => Harm::FlipBit { path, bit: self.chance.within(0..8 * size) },
-            _ => Harm::BadSector { path, byte: self.chance.within(0..size) },
+        let damage = match self.rng.within(0..7) {
+            0 => DiskDamage::Delete { path },
+            1 => DiskDamage::Truncate { path, size: self.rng.within(0..size) },
+            2..5 => DiskDamage::FlipBit { path, bit: self.rng.within(0..8 * size) },
+            _ => DiskDamage::BadSector { path, byte: self.rng.within(0..size) },
         };
-        info!("{harm:?}");
-        let harmed = cluster.copy_disk(host).harmed(&harm);
-        if !(is_scrubbed || harmed.shows_damage()) || self.chance.percent(60) {
-            self.put_back(cluster, host, &harmed)?;
+        info!("{damage:?}");
+        let damaged = cluster.copy_disk(host).damaged(&damage);
+        if !(is_scrubbed || damaged.shows_damage()) || self.rng.percent(60) {
+            self.put_back(cluster, host, &damaged)?;
         } else {
             let loss = self.allow(cluster, host)?;
-            harm.inflict(&cluster[host].disk);
-            self.forgetful.insert(host, Loss { unaware: cluster[host].incarnation(), ..loss });
+            damage.inflict(&cluster[host].disk);
+            self.forgetful.insert(host, Loss { unnoticed_by: cluster[host].incarnation(), ..loss });
         }
-        if self.chance.percent(50) {
+        if self.rng.percent(50) {
             self.damage_events(cluster, host);
         }
         Some(host)
@@ -135,16 +135,16 @@ impl Amnesia {
     fn damage_events(&mut self, cluster: &mut Cluster, host: HostId) {
         let mut files = cluster.event_files(host);
         files.retain(|(_, size)| *size > 0);
-        let Some((path, size)) = self.chance.pick_if_any(&files) else { return };
-        let (anywhere, from_end) = (self.chance.within(0..size), self.chance.within(1..1024));
+        let Some((path, size)) = self.rng.pick_if_any(&files) else { return };
+        let (anywhere, from_end) = (self.rng.within(0..size), self.rng.within(1..1024));
         let last = size.saturating_sub(from_end);
-        let byte = self.chance.pick(&[0, anywhere, last, last, last]);
-        let harm = match self.chance.percent(70) {
-            true => Harm::BadSector { path, byte },
-            false => Harm::FlipBit { path, bit: 8 * byte },
+        let byte = self.rng.pick(&[0, anywhere, last, last, last]);
+        let damage = match self.rng.percent(70) {
+            true => DiskDamage::BadSector { path, byte },
+            false => DiskDamage::FlipBit { path, bit: 8 * byte },
         };
-        info!("{harm:?}");
-        cluster.harm_events(host, &harm);
+        info!("{damage:?}");
+        cluster.damage_events(host, &damage);
     }
 
     /// Strikes off those that have caught up. The unaware find out sooner or later.
@@ -154,21 +154,21 @@ impl Amnesia {
                 return true;
             }
             if !loss.is_unnoticed(cluster, host) {
-                let is_made_good = loss.is_made_good(cluster, host);
-                if is_made_good {
+                let is_repaired = loss.is_repaired(cluster, host);
+                if is_repaired {
                     // One in unused space could be met later, when it is another's turn to forget.
                     cluster[host].disk.remap_bad_sectors();
                 }
-                return !is_made_good;
+                return !is_repaired;
             }
-            if self.chance.percent(20) {
+            if self.rng.percent(20) {
                 cluster.kill(host);
             }
             true
         });
     }
 
-    pub fn retire(&self, cluster: &mut Cluster) {
+    pub fn finish(&self, cluster: &mut Cluster) {
         for (&host, loss) in &self.forgetful {
             if loss.is_unnoticed(cluster, host) {
                 cluster.kill(host);
@@ -186,38 +186,38 @@ impl Amnesia {
 
     fn allow(&self, cluster: &mut Cluster, host: HostId) -> Option<Loss> {
         let has_room = self.forgetful.len() < cluster.shape().forgetful_max();
-        let is_in_service = !cluster[host].is_shelved() && host != cluster.clone_host();
+        let is_in_service = !cluster[host].is_out_of_service() && host != cluster.clone_host();
         (has_room && !self.forgetful.contains_key(&host) && is_in_service)
             .then(|| Loss::of_now(cluster))
     }
 
     fn stop(&mut self, cluster: &mut Cluster, host: HostId) {
-        if self.chance.percent(70) { cluster.kill(host) } else { cluster.cut_power(host) }
+        if self.rng.percent(70) { cluster.kill(host) } else { cluster.cut_power(host) }
     }
 }
 
 impl Loss {
     fn of_now(cluster: &mut Cluster) -> Self {
-        let mut marks = BTreeMap::new();
+        let mut log_ends = BTreeMap::new();
         for replica in cluster.hosts().flat_map(|host| cluster.status(host)) {
-            let mark: &mut u64 = marks.entry(replica.group).or_default();
-            *mark = replica.last_index.max(*mark);
+            let log_end: &mut u64 = log_ends.entry(replica.group).or_default();
+            *log_end = replica.last_index.max(*log_end);
         }
-        Self { marks, unaware: None, caught_up: None }
+        Self { log_ends, unnoticed_by: None, caught_up: None }
     }
 
     fn is_unnoticed(&self, cluster: &Cluster, host: HostId) -> bool {
-        self.unaware.is_some() && self.unaware == cluster[host].incarnation()
+        self.unnoticed_by.is_some() && self.unnoticed_by == cluster[host].incarnation()
     }
 
     /// Whether the host has caught up, and its disk has too.
-    fn is_made_good(&mut self, cluster: &mut Cluster, host: HostId) -> bool {
-        let (process, beats) = (cluster[host].incarnation(), cluster[host].beats);
+    fn is_repaired(&mut self, cluster: &mut Cluster, host: HostId) -> bool {
+        let (process, heartbeats) = (cluster[host].incarnation(), cluster[host].heartbeats);
         self.caught_up.take_if(|(caught_up, _)| *caught_up != process);
         if self.caught_up.is_none() && self.has_caught_up(cluster, host) {
-            self.caught_up = Some((process, beats));
+            self.caught_up = Some((process, heartbeats));
         }
-        self.caught_up.is_some_and(|(_, then)| beats >= then + BEATS_TO_SYNC)
+        self.caught_up.is_some_and(|(_, then)| heartbeats >= then + HEARTBEATS_TO_SYNC)
     }
 
     /// Whether the host votes in all its groups, and has as much as anybody had when it forgot.
@@ -246,7 +246,7 @@ impl Loss {
                     && replica.waiting_for.is_empty()
                     && !replica.restoring
                     && replica.voters.contains(&node)
-                    && self.marks.get(&replica.group).is_none_or(|&at| replica.applied_index >= at)
+                    && self.log_ends.get(&replica.group).is_none_or(|&at| replica.applied_index >= at)
             })
     }
 }

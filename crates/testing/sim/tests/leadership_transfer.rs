@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
-use kore_sim::{Cluster, FOR_EVER, HostId, Judgement, PATIENCE, Shape, TABLE, World};
+use kore_sim::{Cluster, FOR_EVER, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
@@ -12,22 +12,22 @@ const B: HostId = HostId(1);
 /// Less than the shortest election timeout.
 const AT_ONCE: Duration = Duration::from_millis(500);
 /// When the first of the timers goes off that make up for a lost message.
-const REMINDER: Duration = Duration::from_millis(100);
+const RESEND_TIMEOUT: Duration = Duration::from_millis(100);
 /// Longer than the replica that should lead takes to get the lead back.
 const LONG: Duration = Duration::from_secs(10);
 
 #[test]
-fn a_node_that_is_stopping_hands_over_for_good() -> Judgement {
-    a_makes_way(|cluster| cluster.begin_stopping(A))
+fn a_node_that_is_stopping_transfers_its_leadership_for_good() -> Judgement {
+    a_transfers_its_leadership(|cluster| cluster.begin_stopping(A))
 }
 
 #[test]
-fn a_node_whose_disk_is_full_hands_over_until_it_has_room() -> Judgement {
-    a_makes_way(|cluster| cluster[A].disk.set_full(true))
+fn a_node_whose_disk_is_full_transfers_its_leadership_until_it_has_room() -> Judgement {
+    a_transfers_its_leadership(|cluster| cluster[A].disk.set_full(true))
 }
 
 #[test]
-fn no_batch_waits_for_a_timer_when_a_node_hands_over() -> Judgement {
+fn no_batch_waits_for_a_timer_during_a_leadership_transfer() -> Judgement {
     for seed in 0..20 {
         let mut world = World::new(Shape { clients: 4, ..Shape::plain(3, 12) }, seed)?;
         world.run_for(LONG)?;
@@ -37,7 +37,7 @@ fn no_batch_waits_for_a_timer_when_a_node_hands_over() -> Judgement {
                 world.cluster.begin_stopping(A);
             }
             let operation = world.history.begin(three_keys(world.history.next_id().label(0)));
-            world.begin_call(nth % 4, operation, PATIENCE);
+            world.begin_call(nth % 4, operation, CALL_TIMEOUT);
             open.push((operation, world.now()));
             world.run_for(Duration::from_micros(500))?;
             open.retain(|&(operation, began)| {
@@ -45,7 +45,7 @@ fn no_batch_waits_for_a_timer_when_a_node_hands_over() -> Judgement {
                 !matches!(world.history.last_answer(operation), Some(Response::Final(_)))
             });
         }
-        assert!(slowest < REMINDER, "with seed {seed} a batch took {slowest:?}");
+        assert!(slowest < RESEND_TIMEOUT, "with seed {seed} a batch took {slowest:?}");
         assert!((0..12).all(|p| world.cluster.leaders(PartitionId(p).into()) != [A]));
     }
     Ok(())
@@ -57,7 +57,7 @@ fn three_keys(name: Bytes) -> Request {
     Request::Batch(batch.with_id(RequestId::chosen(name, FOR_EVER)))
 }
 
-fn a_makes_way(trouble: fn(&mut Cluster)) -> Judgement {
+fn a_transfers_its_leadership(trouble: fn(&mut Cluster)) -> Judgement {
     let leads =
         |host| move |world: &mut World| world.cluster.leaders(PartitionId(0).into()) == [host];
     let mut world = World::new(Shape { segment_bytes: 4096, ..Shape::plain(3, 1) }, 0)?;
@@ -66,6 +66,6 @@ fn a_makes_way(trouble: fn(&mut Cluster)) -> Judgement {
     trouble(&mut world.cluster);
     assert!(world.run_until(AT_ONCE, leads(B))?);
     assert!(!world.run_until(LONG, leads(A))?);
-    world.settle()?;
+    world.recover_and_judge()?;
     world.expect("A leads again", leads(A))
 }

@@ -9,25 +9,25 @@ use kore_model::{
 };
 
 use super::{FOR_EVER, NARROW_STREAM, STREAM, TABLE, Workload};
-use crate::chance::Chance;
+use crate::rng::SimRng;
 use crate::oracle::OperationId;
 use crate::{Time, wall_clock};
 
 /// A batch in the making, with all that its parts are drawn from.
-pub struct Draft<'a> {
+pub struct BatchBuilder<'a> {
     pub workload: &'a mut Workload,
     pub catalog: &'a Catalog,
     pub id: OperationId,
     pub batch: Batch,
 }
 
-impl Draft<'_> {
+impl BatchBuilder<'_> {
     pub fn finish(mut self, now: Time) -> Batch {
         let partitions = self.catalog.partitions;
-        if self.chance().percent(15) {
-            self.batch.home = Some(PartitionId(self.chance().within(0..partitions)));
+        if self.rng().percent(15) {
+            self.batch.home = Some(PartitionId(self.rng().within(0..partitions)));
         }
-        if self.batch.is_read_only() && self.chance().percent(90) {
+        if self.batch.is_read_only() && self.rng().percent(90) {
             return self.batch;
         }
         let id = self.request_id(now);
@@ -56,23 +56,23 @@ impl Draft<'_> {
 
     fn request_id(&mut self, now: Time) -> RequestId {
         let home = self.catalog.home(&self.batch).expect("the batch has a part");
-        let Workload { chance, recent_ids, id_window, .. } = self.workload;
-        let anywhere = PartitionId(chance.within(0..self.catalog.partitions));
-        let (created, partition) = match chance.within(0..100) {
-            0..3 if !recent_ids.is_empty() => return chance.pick(recent_ids),
+        let Workload { rng, recent_ids, id_window, .. } = self.workload;
+        let anywhere = PartitionId(rng.within(0..self.catalog.partitions));
+        let (created, partition) = match rng.within(0..100) {
+            0..3 if !recent_ids.is_empty() => return rng.pick(recent_ids),
             0..25 => return RequestId::chosen(self.id.label(0), FOR_EVER),
             25..28 => {
-                let age = *id_window + chance.millis(1..20_000) - Duration::from_millis(500);
+                let age = *id_window + rng.millis(1..20_000) - Duration::from_millis(500);
                 (Timestamp(wall_clock(now).0 - age.as_millis() as u64), home)
             }
             28..40 => (wall_clock(now), anywhere),
             _ => (wall_clock(now), home),
         };
-        RequestId::Generated(GeneratedId::new(created, partition, chance.bits()))
+        RequestId::Generated(GeneratedId::new(created, partition, rng.bits()))
     }
 
-    pub fn chance(&mut self) -> &mut Chance {
-        &mut self.workload.chance
+    pub fn rng(&mut self) -> &mut SimRng {
+        &mut self.workload.rng
     }
 
     pub fn key(&mut self, kind: &str) -> Key {
@@ -80,19 +80,19 @@ impl Draft<'_> {
     }
 
     pub fn key_among(&mut self, kind: &str, count: u32) -> Key {
-        Key::new(TABLE, format!("{kind}/{}", self.chance().within(0..count)))
+        Key::new(TABLE, format!("{kind}/{}", self.rng().within(0..count)))
     }
 
     pub fn any_key(&mut self) -> Key {
         let kind =
-            self.chance().pick(&["order", "order", "claim", "lease", "account", "count", "huge"]);
+            self.rng().pick(&["order", "order", "claim", "lease", "account", "count", "huge"]);
         self.key(kind)
     }
 
-    pub fn lane(&mut self) -> (Name, StreamPartition) {
-        let stream = Name::from(self.chance().pick(&[STREAM, NARROW_STREAM]));
+    pub fn stream_partition(&mut self) -> (Name, StreamPartition) {
+        let stream = Name::from(self.rng().pick(&[STREAM, NARROW_STREAM]));
         let partitions = self.catalog.streams[&stream].partitions;
-        (stream, StreamPartition(self.chance().within(0..partitions)))
+        (stream, StreamPartition(self.rng().within(0..partitions)))
     }
 
     pub fn expect(&mut self, key: Key, expect: Expect) {
@@ -100,8 +100,8 @@ impl Draft<'_> {
     }
 
     pub fn expect_as_last_seen(&mut self, key: Key) {
-        let Workload { chance, versions, values, .. } = self.workload;
-        let by_value = values.get(&key).filter(|_| chance.percent(15)).cloned().map(Expect::Value);
+        let Workload { rng, versions, values, .. } = self.workload;
+        let by_value = values.get(&key).filter(|_| rng.percent(15)).cloned().map(Expect::Value);
         let by_version = versions.get(&key).copied().map(Expect::Version);
         self.expect(key, by_value.or(by_version).unwrap_or(Expect::Absent));
     }
@@ -117,19 +117,19 @@ impl Draft<'_> {
     }
 
     pub fn put_for_a_while(&mut self, key: Key) {
-        let ttl = Some(Duration::from_millis(self.chance().pick(&[1, 50, 300, 1500, 4000])));
+        let ttl = Some(Duration::from_millis(self.rng().pick(&[1, 50, 300, 1500, 4000])));
         self.write(key, Mutation::Put { value: self.id.label(self.batch.writes.len()), ttl });
     }
 
     pub fn put_or_delete(&mut self, key: Key) {
-        if self.chance().percent(20) { self.write(key, Mutation::Delete) } else { self.put(key) }
+        if self.rng().percent(20) { self.write(key, Mutation::Delete) } else { self.put(key) }
     }
 
     pub fn append(&mut self, stream: Name, partition: Option<StreamPartition>, key: Option<Bytes>) {
         let mut event =
             Event { key, value: Some(self.id.label(self.batch.events.len())), ..Event::default() };
-        if self.chance().percent(5) {
-            let padding = vec![b'.'; self.chance().within(0..3000)];
+        if self.rng().percent(5) {
+            let padding = vec![b'.'; self.rng().within(0..3000)];
             event.headers.push(Header { name: "padding".into(), value: Some(padding.into()) });
         }
         self.batch.events.push(Append { stream, partition, event });
