@@ -31,7 +31,7 @@ pub enum Error {
     #[error("cannot keep the audit log in {}: {cause}", dir.display())]
     AuditLog { dir: PathBuf, cause: io::Error },
     #[error("this data directory cannot be used: {0}")]
-    Misfit(Misfit),
+    IdentityMismatch(IdentityMismatch),
     #[error(
         "the data directory holds data ({found}) but no identity file that says whose. Do not \
          delete it, as it may be the only copy. Restore `identity` from a backup, or move the \
@@ -68,7 +68,7 @@ pub enum Error {
 
 /// Why a node that has an identity must not start.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Misfit {
+pub enum IdentityMismatch {
     #[error("it belongs to cluster {ours}, and the seeds to cluster {theirs}")]
     OtherCluster { ours: ClusterId, theirs: ClusterId },
     #[error(

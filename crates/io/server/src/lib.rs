@@ -47,13 +47,13 @@ mod startup;
 mod worker;
 
 pub use startup::flags::{LogFormat, ServeArgs};
-pub use error::{Error, Misfit};
+pub use error::{Error, IdentityMismatch};
 use error::halt;
 pub use startup::run;
 
 /// What the server decodes by itself, for the fuzzers.
 pub mod formats {
     pub use crate::startup::identity::Identity;
-    pub use crate::shared::peer_frames::{Frames, put as put_frame};
-    pub use crate::peer::handshake::{Answer, Hello, MAGIC as PEER_MAGIC};
+    pub use crate::shared::peer_frames::{FrameReader, put as put_frame};
+    pub use crate::peer::handshake::{HelloResponse, Hello, MAGIC as PEER_MAGIC};
 }

@@ -5,7 +5,7 @@ use std::io;
 use futures::executor::block_on;
 use kore_control::{MetadataChange, DiskId, MetadataProposal};
 use kore_node::{Envelope, Epoch, Incarnation};
-use kore_server::formats::{Answer, Frames, Hello, put_frame};
+use kore_server::formats::{HelloResponse, FrameReader, Hello, put_frame};
 
 use crate::batches;
 
@@ -20,8 +20,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         MetadataChange::Join { disk: DiskId(4), address: "newcomer:1".into(), rack: "".into() };
     let hello = Hello::Admit(histories[0].map.cluster, MetadataProposal { token: 1, change });
     let epoch = Epoch { number: 1, incarnation: Incarnation(1) };
-    let welcome = Answer::Welcome { epoch, accepted_before: Some(epoch) };
-    let greetings = [postcard::to_stdvec(&hello), postcard::to_stdvec(&welcome)];
+    let accepted = HelloResponse::Accepted { epoch, accepted_before: Some(epoch) };
+    let greetings = [postcard::to_stdvec(&hello), postcard::to_stdvec(&accepted)];
     let mut bodies: Vec<_> = greetings.into_iter().flatten().collect();
     bodies.extend(histories.iter().flat_map(|rig| &rig.envelopes).map(encode));
     // Most are heartbeats and the like, which differ only in their numbers.
@@ -34,7 +34,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 }
 
 async fn read_frames(mut bytes: &[u8]) -> io::Result<()> {
-    let mut frames = Frames::new(Envelope::BYTES_MAX);
+    let mut frames = FrameReader::new(Envelope::BYTES_MAX);
     while frames.fill(&mut bytes).await? {
         while let Some(body) = frames.take()? {
             read_body(body);
@@ -45,7 +45,7 @@ async fn read_frames(mut bytes: &[u8]) -> io::Result<()> {
 
 fn read_body(body: &[u8]) {
     _ = postcard::from_bytes::<Hello>(body);
-    _ = postcard::from_bytes::<Answer>(body);
+    _ = postcard::from_bytes::<HelloResponse>(body);
     if let Ok(envelope) = Envelope::decode(body) {
         let bytes = encode(&envelope);
         assert_eq!(Envelope::decode(&bytes).as_ref().map(encode), Ok(bytes));

@@ -6,7 +6,7 @@ use kore_wire::pb::{NodeActivity, node_activity};
 use super::Api;
 use super::lag::GroupLag;
 use crate::metrics::hot_keys::{self, SampledKey};
-use crate::metrics::{KINDS, Outcome, REASONS, total, total_distribution};
+use crate::metrics::{KINDS, RequestOutcome, REASONS, total, total_distribution};
 use crate::os::clock;
 
 const HOT_KEYS_MAX: usize = 16;
@@ -15,7 +15,7 @@ impl Api {
     pub(super) async fn activity(&self) -> NodeActivity {
         let lags = self.group_lags().await;
         let count =
-            |kind: usize, outcome: Outcome| total(|it| &it.requests[kind][outcome as usize]);
+            |kind: usize, outcome: RequestOutcome| total(|it| &it.requests[kind][outcome as usize]);
         let (batch, get) = (JobKind::Batch as usize, JobKind::Get as usize);
         let refusals = (0..REASONS.len()).filter(|&reason| REASONS[reason] != "not_leader");
         let hot_key = |(SampledKey { is_event, name, key, routing_key }, requests_per_second)| {
@@ -37,11 +37,13 @@ impl Api {
         };
         NodeActivity {
             uptime_us: clock::instant().0,
-            batches_committed: count(batch, Outcome::Ok),
-            batches_aborted: count(batch, Outcome::Rejected),
-            gets: count(get, Outcome::Ok),
+            batches_committed: count(batch, RequestOutcome::Ok),
+            batches_aborted: count(batch, RequestOutcome::Aborted),
+            gets: count(get, RequestOutcome::Ok),
             requests_not_attempted: refusals.map(|reason| total(|it| &it.refusals[reason])).sum(),
-            requests_unknown: (0..KINDS.len()).map(|kind| count(kind, Outcome::Unknown)).sum(),
+            requests_unknown: (0..KINDS.len())
+                .map(|kind| count(kind, RequestOutcome::Unknown))
+                .sum(),
             batch_durations: total_distribution(|it| &it.latency[batch]).buckets.into(),
             sync_durations: total_distribution(|it| &it.syncs).buckets.into(),
             hot_keys: hot_keys::hottest(HOT_KEYS_MAX).into_iter().map(hot_key).collect(),

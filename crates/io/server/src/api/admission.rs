@@ -7,15 +7,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use kore_tls::MaybeTlsStream;
 use kore_wire::{framed, login, pushes};
 
-use super::Entrance;
+use super::ClientAcceptor;
 use crate::security::{PendingLogin, Principal, Protocol};
-use crate::shared::client_connection::Connection;
-use crate::shared::inbox::Mail;
+use crate::shared::client_connection::ClientConnection;
+use crate::shared::inbox::InboxMessage;
 
 /// A connection that is on its way to the gRPC server's runtime.
 pub(super) type GrpcArrival = (MaybeTlsStream<mio::net::TcpStream>, SocketAddr, PendingLogin);
 
-impl Entrance {
+impl ClientAcceptor {
     /// `first_byte` has yet to be read.
     pub async fn admit(
         &self,
@@ -43,7 +43,7 @@ impl Entrance {
         if is_pipeline {
             let (shards, told) = (node.shards(), node.view.elections());
             let shard = &shards[self.admitted.fetch_add(1, Relaxed) % shards.len()];
-            shard.post_mail(Mail::Client(Connection::new(
+            shard.post_message(InboxMessage::Client(ClientConnection::new(
                 socket.into_mio()?,
                 principal,
                 told,

@@ -15,9 +15,9 @@ use kore_wire::{
 use super::{Api, Room};
 use crate::metrics::{self, hot_keys};
 use crate::os::clock;
-use crate::peer::forwarder::NEW_NAME_PATIENCE;
+use crate::peer::forwarder::NEW_NAME_TIMEOUT;
 use crate::security::{Principal, describe};
-use crate::shared::inbox::Charge;
+use crate::shared::inbox::RequestCost;
 
 impl Api {
     pub(super) async fn call(&self, principal: &Principal, call: Call, room: Room) -> CallResponse {
@@ -25,8 +25,8 @@ impl Api {
         let mut generated_id = None;
         let response = async {
             self.node.auth.authorize_request(principal, &request)?;
-            self.node.auth.charge(principal, room.charge.request_bytes())?;
-            self.respond(principal, &mut request, options, &mut generated_id, room.charge).await
+            self.node.auth.charge(principal, room.cost.request_bytes())?;
+            self.respond(principal, &mut request, options, &mut generated_id, room.cost).await
         };
         let response =
             response.await.inspect_err(metrics::refused).unwrap_or_else(Response::NotAttempted);
@@ -40,7 +40,7 @@ impl Api {
         request: &mut Request,
         CallOptions { timeout, direct, .. }: CallOptions,
         minted: &mut Option<RequestId>,
-        charge: Charge,
+        cost: RequestCost,
     ) -> Result<Response, NotAttempted> {
         let deadline = clock::instant() + timeout;
         let patience = || (deadline - clock::instant()) / 2;
@@ -59,7 +59,7 @@ impl Api {
         }
         owner.make_id_private(request);
         let job = self.forwarder.look_up(patience(), direct, |map| Job::new(map, request)).await?;
-        Ok(match self.node.run(job, charge, deadline).await {
+        Ok(match self.node.run(job, cost, deadline).await {
             Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
                 self.forwarder.client().call(request.clone(), deadline - clock::instant()).await
             }
@@ -160,7 +160,7 @@ impl Api {
         &self,
         principal: &Principal,
         amend: AlterCluster,
-        charge: Charge,
+        cost: RequestCost,
     ) -> Response {
         let change = amend.proposal.change.clone();
         let outcome = |response: &Response| match response {
@@ -170,8 +170,8 @@ impl Api {
         };
         let response = async {
             self.node.auth.check_token(principal)?;
-            self.node.auth.charge(principal, charge.request_bytes())?;
-            let proposal = self.propose(amend, charge);
+            self.node.auth.charge(principal, cost.request_bytes())?;
+            let proposal = self.propose(amend, cost);
             let Some(needed) = Permission::for_change(&change) else {
                 return Ok(proposal.await);
             };
@@ -184,14 +184,14 @@ impl Api {
         response.await.unwrap_or_else(Response::NotAttempted)
     }
 
-    async fn propose(&self, amend: AlterCluster, charge: Charge) -> Response {
+    async fn propose(&self, amend: AlterCluster, cost: RequestCost) -> Response {
         let AlterCluster { mut proposal, options: CallOptions { timeout, direct, .. } } = amend;
         let deadline = clock::instant() + timeout;
         if proposal.token == 0 {
             proposal.token = rand::random_range(1..=u64::MAX);
         }
         let job = Job::alter_cluster(proposal.clone());
-        let response = match self.node.run(job, charge, deadline).await {
+        let response = match self.node.run(job, cost, deadline).await {
             Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
                 self.forwarder.client().alter_cluster(proposal, deadline - clock::instant()).await
             }
@@ -200,7 +200,7 @@ impl Api {
         // So that the caller's next request to this node meets the change.
         if let Response::Changed { map_version } = response {
             let arrival = self.node.view.map_after(map_version.saturating_sub(1));
-            _ = tokio::time::timeout(NEW_NAME_PATIENCE.min(deadline - clock::instant()), arrival)
+            _ = tokio::time::timeout(NEW_NAME_TIMEOUT.min(deadline - clock::instant()), arrival)
                 .await;
         }
         response

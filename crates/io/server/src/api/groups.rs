@@ -19,9 +19,9 @@ use slab::Slab;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::disk::gauges::Gauges;
+use crate::disk::gauges::ResourceGauges;
 use crate::os::clock;
-use crate::shared::inbox::{BUSY, Charge};
+use crate::shared::inbox::{BUSY, RequestCost};
 use crate::shared::node::Node;
 
 /// Each member keeps one call waiting. Further ones are refused as busy.
@@ -35,7 +35,7 @@ const SHORT_NOTE_BYTES: usize = 256;
 
 pub struct Groups {
     node: Arc<Node>,
-    gauges: Arc<Gauges>,
+    gauges: Arc<ResourceGauges>,
     runtime: Handle,
     state: Mutex<State>,
     myself: Weak<Self>,
@@ -51,7 +51,7 @@ struct State {
 impl Groups {
     pub fn new(
         node: Arc<Node>,
-        gauges: Arc<Gauges>,
+        gauges: Arc<ResourceGauges>,
         runtime: Handle,
         memory: &ClientMemory,
     ) -> Arc<Self> {
@@ -101,7 +101,7 @@ impl Groups {
     }
 
     fn step(&self, state: &mut State, input: Input) {
-        let (map, mut effects) = (self.node.view.glance(), Vec::new());
+        let (map, mut effects) = (self.node.view.borrow_map(), Vec::new());
         let view =
             CoordinatorView { map: &map, term_led: &|partition| self.node.term_led(partition) };
         state.coordinator.step(&view, input, &mut effects);
@@ -119,10 +119,10 @@ impl Groups {
     }
 
     async fn run(self: Arc<Self>, tag: GroupBatchTag, batch: Batch) {
-        let (job, charge) =
+        let (job, cost) =
             (Job::for_group_coordinator(tag.partition, &batch), batch.parts() * PART_BYTES);
         let deadline = clock::instant() + GROUP_BATCH_TIMEOUT;
-        let response = self.node.run(job, Charge::of(charge), deadline).await;
+        let response = self.node.run(job, RequestCost::of(cost), deadline).await;
         self.step(&mut self.state.lock(), Input::BatchDone(tag, response));
     }
 

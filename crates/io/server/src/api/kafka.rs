@@ -19,7 +19,7 @@ use super::Api;
 use crate::fanout::notifier::Bell;
 use crate::fanout::pages::Cursor;
 use crate::security::Principal;
-use crate::shared::inbox::Charge;
+use crate::shared::inbox::RequestCost;
 
 /// For a question to another node. Kafka's clients would rather have an old answer than a late one.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -102,7 +102,7 @@ impl BrokerBackend for KafkaHost {
         let options = CallOptions { timeout, direct: false, coordinator: None, unconfirmed: false };
         let response = self
             .0
-            .respond(&Principal::UNCHECKED, &mut request, options, &mut None, Charge::of(size))
+            .respond(&Principal::UNCHECKED, &mut request, options, &mut None, RequestCost::of(size))
             .await;
         response.unwrap_or_else(Response::NotAttempted)
     }
@@ -112,7 +112,7 @@ impl BrokerBackend for KafkaHost {
             MetadataProposal { token: 0, change },
             CallOptions { timeout, direct: false, coordinator: None, unconfirmed: false },
         );
-        self.0.amend(&self.1, AlterCluster { proposal, options }, Charge::of(0)).await
+        self.0.amend(&self.1, AlterCluster { proposal, options }, RequestCost::of(0)).await
     }
 
     async fn call_coordinator(
@@ -198,7 +198,7 @@ impl BrokerBackend for KafkaHost {
     }
 
     fn watch(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Bell {
-        self.0.fanout.bells.hang(stream, partitions)
+        self.0.fanout.notifier.hang(stream, partitions)
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::Api;
 use crate::security::Principal;
-use crate::shared::inbox::Charge;
+use crate::shared::inbox::RequestCost;
 
 const KEEP_MIN: Duration = Duration::from_secs(1);
 /// At most 200 reads a second, on average.
@@ -114,7 +114,7 @@ impl Api {
             unconfirmed: false,
         };
         match self
-            .respond(&Principal::UNCHECKED, &mut request, options, &mut None, Charge::of(0))
+            .respond(&Principal::UNCHECKED, &mut request, options, &mut None, RequestCost::of(0))
             .await
         {
             Ok(Response::Offset(end)) => Some((lane, end)),

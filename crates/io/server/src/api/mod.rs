@@ -38,12 +38,12 @@ use self::grpc_login::{Authenticated, GrpcSocket};
 use self::grpc_memory::{EvictableSocket, MeteredService};
 use self::lag::LagCache;
 use self::service::Service;
-use crate::disk::gauges::Gauges;
+use crate::disk::gauges::ResourceGauges;
 use crate::fanout::Fanout;
 use crate::peer::forwarder::Forwarder;
-use crate::shared::inbox::{BUSY, Charge};
+use crate::shared::inbox::{BUSY, RequestCost};
 use crate::shared::node::Node;
-pub use self::framed::Front;
+pub use self::framed::FramedServer;
 pub use self::groups::Groups;
 pub use self::http::{HttpGateway, HttpSettings};
 pub use self::kafka::KafkaHost;
@@ -69,18 +69,18 @@ pub struct Api {
     pub groups: Arc<Groups>,
     forwarder: Arc<Forwarder>,
     pub fanout: Arc<Fanout>,
-    pub gauges: Arc<Gauges>,
+    pub gauges: Arc<ResourceGauges>,
     lags: LagCache,
 }
 
 /// A request's part of [`TASK_BYTES_MAX`], for as long as it is kept.
 struct Room {
-    charge: Charge,
+    cost: RequestCost,
     _permit: OwnedSemaphorePermit,
 }
 
 /// Takes clients' connections from the door.
-pub struct Entrance {
+pub struct ClientAcceptor {
     api: Arc<Api>,
     admitted: AtomicUsize,
     grpc: mpsc::Sender<GrpcArrival>,
@@ -91,7 +91,7 @@ impl Api {
         node: Arc<Node>,
         forwarder: Arc<Forwarder>,
         fanout: Arc<Fanout>,
-        gauges: Arc<Gauges>,
+        gauges: Arc<ResourceGauges>,
         runtime: Handle,
         memory: ClientMemory,
     ) -> Arc<Self> {
@@ -114,7 +114,7 @@ impl Api {
     }
 
     /// Serves every connection that comes to the entrance.
-    pub fn open(self: Arc<Self>) -> Entrance {
+    pub fn open(self: Arc<Self>) -> ClientAcceptor {
         let service =
             KoreServer::new(Service(self.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
         let node = self.node.clone();
@@ -142,7 +142,7 @@ impl Api {
                 .await
                 .expect("the service has no settings to fail");
         });
-        Entrance { api: self, admitted: 0.into(), grpc }
+        ClientAcceptor { api: self, admitted: 0.into(), grpc }
     }
 
     /// gRPC's health checks, and reflection in both the versions that tools ask for.
@@ -159,9 +159,9 @@ impl Api {
             .add_service(Authenticated::new(node, reflection().build_v1alpha().expect(VALID)))
     }
 
-    fn make_room(&self, charge: Charge) -> Result<Room, NotAttempted> {
-        let permit = self.room.clone().try_acquire_many_owned(charge.0 as u32).map_err(|_| BUSY)?;
-        Ok(Room { charge, _permit: permit })
+    fn make_room(&self, cost: RequestCost) -> Result<Room, NotAttempted> {
+        let permit = self.room.clone().try_acquire_many_owned(cost.0 as u32).map_err(|_| BUSY)?;
+        Ok(Room { cost, _permit: permit })
     }
 }
 

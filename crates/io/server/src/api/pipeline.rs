@@ -12,9 +12,9 @@ use super::{Api, Room};
 use crate::metrics::{self, hot_keys};
 use crate::peer::forwarder::may_be_new_name;
 use crate::security::Principal;
-use crate::shared::inbox::{BUSY, Charge, Offer};
+use crate::shared::inbox::{BUSY, RequestCost, Submission};
 use crate::shared::response_queue::copied_bytes;
-use crate::shared::responses::{Due, Outlet, ReplyTo};
+use crate::shared::responses::{PendingResponse, ResponseSink, ReplyTo};
 
 /// More are refused. Not reading them would let one stuck partition hold up calls to the rest.
 const UNANSWERED_MAX: usize = 1 << 16;
@@ -32,17 +32,17 @@ impl Api {
         self: &Arc<Self>,
         principal: &Principal,
         inquiry: PipelineRequest,
-        charge: Charge,
+        cost: RequestCost,
         unanswered: usize,
         now: Instant,
-        outlet: Outlet,
-    ) -> Option<Offer> {
+        sink: ResponseSink,
+    ) -> Option<Submission> {
         let (number, route) = match inquiry {
             PipelineRequest::Call(call) if unanswered >= UNANSWERED_MAX => {
                 (call.correlation_id, Err(BUSY))
             }
             PipelineRequest::Call(call) => {
-                (call.correlation_id, self.route(principal, call, charge, now))
+                (call.correlation_id, self.route(principal, call, cost, now))
             }
             PipelineRequest::Term { correlation_id: number, .. }
                 if unanswered >= UNANSWERED_MAX =>
@@ -55,7 +55,7 @@ impl Api {
                     .node
                     .auth
                     .check_token(principal)
-                    .and_then(|()| Job::term(&self.node.view.glance(), partition));
+                    .and_then(|()| Job::term(&self.node.view.borrow_map(), partition));
                 let deadline = now + DEFAULT_TIMEOUT;
                 (number, job.map(|job| Route::Worker { job, deadline }).map_err(Into::into))
             }
@@ -64,7 +64,7 @@ impl Api {
             PipelineRequest::Describe { correlation_id: number, known_version } => {
                 match self.node.auth.check_token(principal) {
                     Ok(()) => {
-                        outlet.deliver(Due::Description { number, known_version });
+                        sink.deliver(PendingResponse::Description { number, known_version });
                         return None;
                     }
                     Err(why) => (number, Err(why.into())),
@@ -73,51 +73,51 @@ impl Api {
         };
         match route {
             Ok(Route::Worker { job, deadline }) => {
-                let reply_to = ReplyTo::Pipeline { outlet, number };
-                return Some(Offer { job, charge, deadline, reply_to });
+                let reply_to = ReplyTo::Pipeline { sink, number };
+                return Some(Submission { job, cost, deadline, reply_to });
             }
             Ok(Route::Task(call, room)) => {
                 let (api, principal) = (self.clone(), principal.clone());
                 self.runtime.spawn(async move {
                     let is_read = is_plain_read(&call.request);
                     let answer = api.call(&principal, call, room).await;
-                    outlet.deliver(api.count_copy(answer, is_read));
+                    sink.deliver(api.count_copy(answer, is_read));
                 });
             }
             Err(refusal) => {
                 metrics::refused(&refusal);
-                outlet.deliver(Due::of(number, Response::NotAttempted(refusal)));
+                sink.deliver(PendingResponse::new(number, Response::NotAttempted(refusal)));
             }
         }
         None
     }
 
     /// A forwarded call of a few bytes can bring back megabytes, faster than they are passed on.
-    fn count_copy(&self, mut answer: CallResponse, is_read: bool) -> Due {
+    fn count_copy(&self, mut answer: CallResponse, is_read: bool) -> PendingResponse {
         let bytes = copied_bytes(&answer.response);
         if bytes > UNCOUNTED_BYTES {
             match self.copies.clone().try_acquire_many_owned(bytes as u32) {
-                Ok(permit) => return Due::Copied(Box::new((answer, permit))),
+                Ok(permit) => return PendingResponse::Copied(Box::new((answer, permit))),
                 Err(_) if is_read => answer.response = Response::NotAttempted(BUSY),
                 // It has run, and a retry gets its answer.
                 Err(_) => answer.response = Response::Unknown(UnknownOutcome::Interrupted),
             }
         }
-        Due::Answer(answer)
+        PendingResponse::Call(answer)
     }
 
     fn route(
         &self,
         principal: &Principal,
         mut call: Call,
-        charge: Charge,
+        cost: RequestCost,
         now: Instant,
     ) -> Result<Route, NotAttempted> {
         if call.options.direct {
             self.node.auth.authorize_request(principal, &call.request)?;
-            self.node.auth.charge(principal, charge.request_bytes())?;
+            self.node.auth.charge(principal, cost.request_bytes())?;
             let given_id = principal.make_id_private(&mut call.request);
-            match Job::new(&self.node.view.glance(), &call.request) {
+            match Job::new(&self.node.view.borrow_map(), &call.request) {
                 Ok(job) => {
                     hot_keys::observe(&call.request);
                     let job = job
@@ -133,7 +133,7 @@ impl Api {
                 batch.id = Some(id);
             }
         }
-        Ok(Route::Task(call, self.make_room(charge)?))
+        Ok(Route::Task(call, self.make_room(cost)?))
     }
 }
 

@@ -20,7 +20,7 @@ use super::grpc_login::GrpcCaller;
 use super::stream::PipelineStream;
 use super::{Api, Room};
 use crate::security::Principal;
-use crate::shared::inbox::Charge;
+use crate::shared::inbox::RequestCost;
 
 type Reply<T> = Result<tonic::Response<T>, Status>;
 
@@ -31,7 +31,7 @@ impl Service {
     where
         T: TryFrom<M, Error: Into<NotAttempted>>,
     {
-        let room = self.0.make_room(Charge::of(message.encoded_len()));
+        let room = self.0.make_room(RequestCost::of(message.encoded_len()));
         let admitted = room.and_then(|room| Ok((T::try_from(message).map_err(Into::into)?, room)));
         admitted.inspect_err(crate::metrics::refused)
     }
@@ -142,7 +142,7 @@ impl Kore for Service {
     ) -> Reply<pb::CallResponse> {
         let principal = self.principal(&request)?;
         answer(match self.admit::<_, AlterCluster>(request.into_inner()) {
-            Ok((amend, room)) => self.0.amend(&principal, amend, room.charge).await,
+            Ok((amend, room)) => self.0.amend(&principal, amend, room.cost).await,
             Err(refusal) => Response::NotAttempted(refusal),
         })
     }

@@ -16,9 +16,9 @@ use tonic::{Request, Status, Streaming};
 use super::Api;
 use crate::os::clock;
 use crate::security::Principal;
-use crate::shared::inbox::Charge;
-use crate::shared::response_queue::Dues;
-use crate::shared::responses::Outlet;
+use crate::shared::inbox::RequestCost;
+use crate::shared::response_queue::GrpcResponseQueue;
+use crate::shared::responses::ResponseSink;
 
 /// So that a flood of calls does not keep answers waiting.
 const CALLS_PER_POLL: usize = 256;
@@ -28,7 +28,7 @@ pub struct PipelineStream {
     principal: Principal,
     /// `None` once the client has sent its last.
     calls: Option<Streaming<pb::Call>>,
-    dues: Arc<Dues>,
+    responses: Arc<GrpcResponseQueue>,
     unanswered: usize,
 }
 
@@ -40,22 +40,23 @@ impl PipelineStream {
     ) -> Self {
         let evictor = calls.extensions().get::<Evictor>().expect("every socket has one").clone();
 
-        let dues = Arc::new(Dues::new(&api.memory, evictor));
-        Self { api, principal, calls: Some(calls.into_inner()), dues, unanswered: 0 }
+        let responses = Arc::new(GrpcResponseQueue::new(&api.memory, evictor));
+        Self { api, principal, calls: Some(calls.into_inner()), responses, unanswered: 0 }
     }
 
     fn begin(&mut self, call: pb::Call) {
-        let (charge, outlet) = (Charge::of(call.encoded_len()), Outlet::Stream(self.dues.clone()));
-        let offer = self.api.begin(
+        let (cost, sink) =
+            (RequestCost::of(call.encoded_len()), ResponseSink::Grpc(self.responses.clone()));
+        let submission = self.api.begin(
             &self.principal,
             call.into(),
-            charge,
+            cost,
             self.unanswered,
             clock::instant(),
-            outlet,
+            sink,
         );
-        if let Some(offer) = offer {
-            self.api.node.inbox_of(&offer.job).offer([offer]);
+        if let Some(submission) = submission {
+            self.api.node.inbox_of(&submission.job).submit([submission]);
         }
         self.unanswered += 1;
     }
@@ -65,9 +66,9 @@ impl Stream for PipelineStream {
     type Item = Result<pb::CallResponse, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        if let Some(due) = self.dues.pop(cx.waker()) {
+        if let Some(pending) = self.responses.pop(cx.waker()) {
             self.unanswered -= 1;
-            return Poll::Ready(Some(Ok(due.into_answer(&self.api.node))));
+            return Poll::Ready(Some(Ok(pending.into_proto(&self.api.node))));
         }
         for _ in 0..CALLS_PER_POLL {
             let Some(calls) = &mut self.calls else {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// What a node says when asked who it is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Presence {
+pub struct NodeInfo {
     pub disk: DiskId,
     pub address: String,
     pub rack: String,
@@ -14,7 +14,7 @@ pub struct Presence {
     pub map: Option<ClusterMap>,
 }
 
-impl Presence {
+impl NodeInfo {
     pub fn member(&self) -> ClusterMember {
         ClusterMember::new(self.disk, &self.address, &self.rack)
     }

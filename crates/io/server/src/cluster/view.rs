@@ -16,15 +16,15 @@ use tokio::sync::Notify;
 use crate::os::clock;
 
 /// A client that has missed more elections than this finds out the rest by being refused.
-const NEWS_MAX: usize = 1024;
+const LEADER_UPDATES_MAX: usize = 1024;
 
-pub struct View {
+pub struct LocalView {
     map: ArcSwap<ClusterMap>,
     map_changed: Notify,
     leaders: RwLock<BTreeMap<GroupId, Leadership>>,
     /// The latest elections, and how many there have been in all.
-    news: RwLock<VecDeque<Leadership>>,
-    elections: Elections,
+    leader_updates: RwLock<VecDeque<Leadership>>,
+    elections: ElectionCount,
     changes: AtomicU64,
     /// Cluster time when the process's monotonic clock began, or 0 until it is known.
     time_origin: AtomicU64,
@@ -36,18 +36,18 @@ pub struct View {
 /// Aligned, for it is read with every answer and seldom changes.
 #[derive(Default)]
 #[repr(align(128))]
-struct Elections(AtomicU64);
+struct ElectionCount(AtomicU64);
 
-impl View {
+impl LocalView {
     pub fn new(map: ClusterMap) -> Self {
-        let (map_changed, leaders, news, elections, changes, time) = Default::default();
+        let (map_changed, leaders, leader_updates, elections, changes, time) = Default::default();
         let (time_origin, clocks, slow_nodes) = Default::default();
         let map = ArcSwap::from_pointee(map);
         Self {
             map,
             map_changed,
             leaders,
-            news,
+            leader_updates,
             elections,
             changes,
             time_origin,
@@ -62,7 +62,7 @@ impl View {
     }
 
     /// For the hot path, where threads must not fight over a reference count.
-    pub fn glance(&self) -> Guard<Arc<ClusterMap>> {
+    pub fn borrow_map(&self) -> Guard<Arc<ClusterMap>> {
         self.map.load()
     }
 
@@ -136,17 +136,17 @@ impl View {
         self.leaders.write().insert(leadership.group, leadership);
         self.changes.fetch_add(1, Release);
         if leadership.leader.is_some() {
-            self.add_news(leadership);
+            self.add_leader_update(leadership);
         }
     }
 
     /// Each client hears of the election ahead of its next answer.
-    pub fn add_news(&self, leadership: Leadership) {
-        let mut news = self.news.write();
-        if news.len() == NEWS_MAX {
-            news.pop_front();
+    pub fn add_leader_update(&self, leadership: Leadership) {
+        let mut leader_updates = self.leader_updates.write();
+        if leader_updates.len() == LEADER_UPDATES_MAX {
+            leader_updates.pop_front();
         }
-        news.push_back(leadership);
+        leader_updates.push_back(leadership);
         self.elections.0.fetch_add(1, Relaxed);
     }
 
@@ -154,12 +154,16 @@ impl View {
         self.elections.0.load(Relaxed)
     }
 
-    /// The elections after the first `told`, if there are any. It moves `told` past them.
-    pub fn news(&self, told: &mut u64) -> Option<Vec<Leadership>> {
-        (self.elections() != *told).then(|| {
-            let (news, elections) = (self.news.read(), self.elections());
-            let untold = elections - std::mem::replace(told, elections);
-            news.iter().skip(news.len().saturating_sub(untold as usize)).copied().collect()
+    /// The elections after the first `seen`, if there are any. It moves `seen` past them.
+    pub fn leader_updates_since(&self, seen: &mut u64) -> Option<Vec<Leadership>> {
+        (self.elections() != *seen).then(|| {
+            let (leader_updates, elections) = (self.leader_updates.read(), self.elections());
+            let unseen = elections - std::mem::replace(seen, elections);
+            leader_updates
+                .iter()
+                .skip(leader_updates.len().saturating_sub(unseen as usize))
+                .copied()
+                .collect()
         })
     }
 

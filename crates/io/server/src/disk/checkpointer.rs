@@ -15,10 +15,10 @@ use kore_node::{CheckpointCursor, Input, SnapshotChunk};
 use kore_storage::{Error, CheckpointPosition};
 use tracing::warn;
 
-use super::maintenance::met_full_disk;
-use super::space::{Shortage, Space};
+use super::maintenance::is_disk_full_or_halt;
+use super::space::{SpaceShortage, DiskSpace};
 use crate::halt;
-use crate::os::threads::spawn_chore;
+use crate::os::threads::spawn_background;
 use crate::shared::node::Node;
 
 /// So that one partition's sync does not hold up all the rest.
@@ -28,32 +28,32 @@ const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
 const SCRUB_BYTES: usize = 256 << 10;
 const SCRUB_PAUSE: Duration = Duration::from_millis(100);
 
-pub enum Task {
-    Save { fresh: bool, blocks: Vec<Bytes>, seal: Option<BTreeMap<StreamId, Offset>> },
+pub enum CheckpointTask {
+    Write { fresh: bool, blocks: Vec<Bytes>, seal: Option<BTreeMap<StreamId, Offset>> },
     Read { to: NodeId, from: Option<CheckpointCursor>, max_bytes: usize },
     Remove,
 }
 
 pub struct Checkpointer {
-    queues: Vec<Sender<(PartitionId, Task)>>,
+    queues: Vec<Sender<(PartitionId, CheckpointTask)>>,
 }
 
 impl Checkpointer {
-    pub fn start(node: &Arc<Node>, space: &Arc<Space>) -> Result<Self, crate::Error> {
+    pub fn start(node: &Arc<Node>, space: &Arc<DiskSpace>) -> Result<Self, crate::Error> {
         let mut queues = Vec::new();
         for _ in 0..THREADS {
             let ((queue, tasks), node, space) = (channel(), node.clone(), space.clone());
-            spawn_chore("checkpointer", move || {
+            spawn_background("checkpointer", move || {
                 tasks
                     .into_iter()
-                    .for_each(|(partition, task)| work(partition, task, &node, &space));
+                    .for_each(|(partition, task)| run_task(partition, task, &node, &space));
             })?;
             queues.push(queue);
         }
         Ok(Self { queues })
     }
 
-    pub fn queue(&self, partition: PartitionId, task: Task) {
+    pub fn queue(&self, partition: PartitionId, task: CheckpointTask) {
         // Not by the plain remainder, which would give each shard a single thread.
         let thread = (partition.0 + partition.0 / 7) as usize % THREADS;
         self.queues[thread].send((partition, task)).expect("the threads run until the end");
@@ -76,18 +76,18 @@ pub fn scrub(node: &Node) {
     }
 }
 
-fn work(partition: PartitionId, task: Task, node: &Node, space: &Space) {
-    let answer = match task {
-        Task::Save { fresh, blocks, seal } => {
+fn run_task(partition: PartitionId, task: CheckpointTask, node: &Node, space: &DiskSpace) {
+    let input = match task {
+        CheckpointTask::Write { fresh, blocks, seal } => {
             loop {
                 let mut streams = seal.iter().flat_map(BTreeMap::keys);
                 let synced = streams.try_for_each(|&stream| node.events.sync(stream, partition));
-                let saved = if met_full_disk(synced) {
+                let saved = if is_disk_full_or_halt(synced) {
                     Err(Error::Full)
                 } else {
                     node.checkpoints.save(partition, fresh, &blocks, seal.is_some())
                 };
-                space.report(Shortage::Checkpoints, matches!(saved, Err(Error::Full)));
+                space.report(SpaceShortage::Checkpoints, matches!(saved, Err(Error::Full)));
                 match saved {
                     Ok(()) => break,
                     Err(Error::Full) => sleep(PAUSE_WHEN_FULL),
@@ -96,13 +96,15 @@ fn work(partition: PartitionId, task: Task, node: &Node, space: &Space) {
             }
             Input::CheckpointWritten { partition }
         }
-        Task::Read { to, from, max_bytes } => {
+        CheckpointTask::Read { to, from, max_bytes } => {
             let piece = read(partition, from, max_bytes, node);
             Input::CheckpointRead { partition, to, from, chunk: piece }
         }
-        Task::Remove => return node.checkpoints.remove(partition).unwrap_or_else(|it| halt(it)),
+        CheckpointTask::Remove => {
+            return node.checkpoints.remove(partition).unwrap_or_else(|it| halt(it));
+        }
     };
-    node.inbox(node.worker_of(partition.into())).post([answer]);
+    node.inbox(node.worker_of(partition.into())).post([input]);
 }
 
 fn read(

@@ -6,13 +6,13 @@ use bytes::Bytes;
 use kore_node::WorkerId;
 use parking_lot::{Condvar, Mutex};
 
-use super::flusher::Task;
+use super::flusher::FlushTask;
 
 /// Most of a second at full load. Beyond it the disk has hung, and workers wait for it.
 const BYTES_MAX: usize = 128 << 20;
 
 #[derive(Default)]
-pub struct Chunks {
+pub struct FlushQueue {
     waiting: Mutex<Waiting>,
     arrived: Condvar,
     emptied: Condvar,
@@ -24,15 +24,15 @@ struct Waiting {
     writers: Vec<WorkerId>,
     bytes: usize,
     repaired: bool,
-    synced: Vec<Task>,
+    synced: Vec<FlushTask>,
 }
 
-pub enum Taken {
-    Synced(Box<Task>),
+pub enum FlusherWork {
+    Synced(Box<FlushTask>),
     Chunks { chunks: Vec<Bytes>, writers: Vec<WorkerId>, repaired: bool },
 }
 
-impl Chunks {
+impl FlushQueue {
     /// Takes the chunk's place in the log. It may wait there until [`Self::submit`] is called.
     pub fn write(&self, writer: WorkerId, chunk: Bytes) {
         let mut waiting = self.waiting.lock();
@@ -56,17 +56,17 @@ impl Chunks {
         self.arrived.notify_one();
     }
 
-    pub fn give_back(&self, task: Task) {
+    pub fn return_synced(&self, task: FlushTask) {
         self.waiting.lock().synced.push(task);
         self.arrived.notify_one();
     }
 
     /// Waits for a flush to be given back, or for chunks, which it takes only once they are `due`.
-    pub fn take(&self, due: Option<Instant>) -> Taken {
+    pub fn take(&self, due: Option<Instant>) -> FlusherWork {
         let mut waiting = self.waiting.lock();
         loop {
             if let Some(task) = waiting.synced.pop() {
-                return Taken::Synced(task.into());
+                return FlusherWork::Synced(task.into());
             }
             match due.filter(|_| !waiting.chunks.is_empty() || waiting.repaired) {
                 None => self.arrived.wait(&mut waiting),
@@ -76,6 +76,6 @@ impl Chunks {
         }
         self.emptied.notify_all();
         let Waiting { chunks, writers, repaired, .. } = std::mem::take(&mut *waiting);
-        Taken::Chunks { chunks, writers, repaired }
+        FlusherWork::Chunks { chunks, writers, repaired }
     }
 }

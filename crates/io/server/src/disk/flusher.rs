@@ -17,19 +17,19 @@ use std::time::{Duration, Instant};
 use kore_node::{Input, WorkerId};
 use kore_storage::{Error, Flush, Wal};
 
-use super::flush_queue::{Chunks, Taken};
-use super::maintenance::met_full_disk;
-use super::space::{Shortage, Space};
+use super::flush_queue::{FlushQueue, FlusherWork};
+use super::maintenance::is_disk_full_or_halt;
+use super::space::{SpaceShortage, DiskSpace};
 use crate::os::threads::spawn;
 use crate::peer::Attestors;
-use crate::shared::batching_delay::{Servant, flush_gap};
+use crate::shared::batching_delay::{HelperThread, flush_gap};
 use crate::shared::node::Node;
 use crate::{halt, metrics};
 
 /// How many flushes may be under way at once.
 const SYNCERS: u64 = 4;
 /// A disk that is faster gains less from overlap than the hand-overs cost.
-const SLOW: Duration = Duration::from_millis(1);
+const SLOW_SYNC: Duration = Duration::from_millis(1);
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
 
 /// The flags that concern the flusher.
@@ -42,25 +42,25 @@ pub struct FlusherSettings {
 
 pub struct Flusher {
     wal: Wal,
-    chunks: Arc<Chunks>,
+    queue: Arc<FlushQueue>,
     node: Arc<Node>,
     attestors: Arc<Attestors>,
     device: Device,
-    syncers: Vec<SyncSender<Task>>,
+    syncers: Vec<SyncSender<FlushTask>>,
     /// How many flushes have begun and finished, and those that are synced ahead of their turn.
     begun: u64,
     finished: u64,
-    synced: BTreeMap<u64, Task>,
+    synced: BTreeMap<u64, FlushTask>,
     last_began: Instant,
-    usual_sync: Duration,
+    mean_sync_time: Duration,
     /// How much growth the workers have been told of, and the size that the log is kept to.
-    told: Option<u64>,
+    reported_growth: Option<u64>,
     log_bytes: u64,
     by_worker: Vec<Vec<Input>>,
 }
 
 /// One flush, on its way through a syncer and back.
-pub struct Task {
+pub struct FlushTask {
     number: u64,
     flush: Flush,
     writers: Vec<WorkerId>,
@@ -70,7 +70,7 @@ pub struct Task {
 
 #[derive(Clone)]
 struct Device {
-    space: Arc<Space>,
+    space: Arc<DiskSpace>,
     delay: Duration,
     delay_file: Option<PathBuf>,
 }
@@ -78,25 +78,24 @@ struct Device {
 impl Flusher {
     pub fn start(
         wal: Wal,
-        chunks: Arc<Chunks>,
+        queue: Arc<FlushQueue>,
         node: Arc<Node>,
         attestors: Arc<Attestors>,
-        space: Arc<Space>,
+        space: Arc<DiskSpace>,
         settings: FlusherSettings,
     ) -> Result<(), crate::Error> {
         let device =
             Device { space, delay: settings.fsync_delay, delay_file: settings.fsync_delay_file };
         let start_syncer = |_| {
-            let ((syncer, tasks), device, chunks) =
-                (sync_channel(1), device.clone(), chunks.clone());
-            let work = move || tasks.iter().for_each(|task| chunks.give_back(device.sync(task)));
+            let ((syncer, tasks), device, queue) = (sync_channel(1), device.clone(), queue.clone());
+            let work = move || tasks.iter().for_each(|task| queue.return_synced(device.sync(task)));
             spawn("syncer", work).map(|()| syncer)
         };
         let flusher = Self {
             syncers: (0..SYNCERS).map(start_syncer).collect::<Result<_, _>>()?,
             by_worker: node.inboxes.iter().map(|_| Vec::new()).collect(),
             wal,
-            chunks,
+            queue,
             node,
             attestors,
             device,
@@ -104,8 +103,8 @@ impl Flusher {
             finished: 0,
             synced: BTreeMap::new(),
             last_began: Instant::now(),
-            usual_sync: Duration::ZERO,
-            told: None,
+            mean_sync_time: Duration::ZERO,
+            reported_growth: None,
             log_bytes: settings.log_bytes,
         };
         spawn("flusher", || flusher.run())
@@ -113,60 +112,66 @@ impl Flusher {
 
     fn run(mut self) {
         loop {
-            match self.chunks.take(self.next_beginning()) {
-                Taken::Synced(task) => self.finish_in_turn(*task),
-                Taken::Chunks { chunks, writers, repaired } => {
+            match self.queue.take(self.next_start()) {
+                FlusherWork::Synced(task) => self.finish_in_order(*task),
+                FlusherWork::Chunks { chunks, writers, repaired } => {
                     let (number, took) = (self.begun, Duration::ZERO);
                     (self.begun, self.last_began) = (number + 1, Instant::now());
-                    let flush = self.device.persist(|| self.wal.begin(&chunks));
-                    self.dispatch(Task { number, flush, writers, repaired, took });
+                    let flush = self.device.retry_while_full(|| self.wal.begin(&chunks));
+                    self.dispatch(FlushTask { number, flush, writers, repaired, took });
                 }
             }
         }
     }
 
     /// `None` if another flush must finish first.
-    fn next_beginning(&self) -> Option<Instant> {
+    fn next_start(&self) -> Option<Instant> {
         match self.begun - self.finished {
             0 => Some(self.last_began + flush_gap()),
             under_way if under_way == SYNCERS || !self.wal.may_begin() => None,
-            _ => Some(self.last_began + flush_gap().max(self.usual_sync / SYNCERS as u32)),
+            _ => Some(self.last_began + flush_gap().max(self.mean_sync_time / SYNCERS as u32)),
         }
     }
 
-    fn dispatch(&mut self, task: Task) {
-        if self.usual_sync < SLOW && task.number == self.finished {
-            self.finish_in_turn(self.device.sync(task));
-            Servant::Flusher.nap();
+    fn dispatch(&mut self, task: FlushTask) {
+        if self.mean_sync_time < SLOW_SYNC && task.number == self.finished {
+            self.finish_in_order(self.device.sync(task));
+            HelperThread::Flusher.sleep_when_idle();
         } else {
             self.syncers[(task.number % SYNCERS) as usize].send(task).expect("syncers never end");
         }
     }
 
-    fn finish_in_turn(&mut self, task: Task) {
-        self.usual_sync = (self.usual_sync * 7 + task.took) / 8;
+    fn finish_in_order(&mut self, task: FlushTask) {
+        self.mean_sync_time = (self.mean_sync_time * 7 + task.took) / 8;
         self.synced.insert(task.number, task);
-        while let Some(Task { flush, writers, repaired, .. }) = self.synced.remove(&self.finished) {
+        while let Some(FlushTask { flush, writers, repaired, .. }) =
+            self.synced.remove(&self.finished)
+        {
             self.finished += 1;
             let positions = self.wal.finish(flush);
-            self.device.space.report(Shortage::Log, false);
-            self.tell(writers, positions);
-            while repaired && met_full_disk(self.wal.forget_damage()) {
+            self.device.space.report(SpaceShortage::Log, false);
+            self.notify_workers(writers, positions);
+            while repaired && is_disk_full_or_halt(self.wal.forget_damage()) {
                 sleep(PAUSE_WHEN_FULL);
             }
         }
     }
 
-    fn tell(&mut self, writers: Vec<WorkerId>, positions: Vec<u64>) {
-        positions.last().into_iter().for_each(|&last| self.attestors.tell(last));
+    fn notify_workers(&mut self, writers: Vec<WorkerId>, positions: Vec<u64>) {
+        positions.last().into_iter().for_each(|&last| self.attestors.announce_flush(last));
         for (writer, position) in writers.into_iter().zip(positions) {
             self.by_worker[writer.0].push(Input::Written { position });
         }
-        let (grown, end, has_decayed) =
+        let (grown, end, has_read_failure) =
             (self.wal.bytes_written(), self.wal.end(), self.wal.take_read_failure());
-        if has_decayed || self.told.is_none_or(|told| grown - told >= self.log_bytes / 256) {
-            let bytes = grown - self.told.replace(grown).unwrap_or(0);
-            let bytes = if has_decayed { self.log_bytes } else { bytes };
+        if has_read_failure
+            || self
+                .reported_growth
+                .is_none_or(|reported_growth| grown - reported_growth >= self.log_bytes / 256)
+        {
+            let bytes = grown - self.reported_growth.replace(grown).unwrap_or(0);
+            let bytes = if has_read_failure { self.log_bytes } else { bytes };
             self.by_worker.iter_mut().for_each(|it| it.push(Input::LogGrew { bytes, end }));
         }
         for (inbox, inputs) in self.node.inboxes.iter().zip(&mut self.by_worker) {
@@ -178,14 +183,14 @@ impl Flusher {
 }
 
 impl Device {
-    fn sync(&self, mut task: Task) -> Task {
+    fn sync(&self, mut task: FlushTask) -> FlushTask {
         let began = Instant::now();
         metrics::local(|it| it.syncs_started.add(1));
-        self.persist(|| task.flush.write_and_sync());
+        self.retry_while_full(|| task.flush.write_and_sync());
         sleep(self.delay + self.delay_in_file().unwrap_or_default());
         let took = began.elapsed();
         metrics::local(|it| it.syncs.record(took));
-        Task { took, ..task }
+        FlushTask { took, ..task }
     }
 
     fn delay_in_file(&self) -> Option<Duration> {
@@ -194,11 +199,11 @@ impl Device {
     }
 
     /// Tries until the disk has room.
-    fn persist<T>(&self, mut attempt: impl FnMut() -> Result<T, Error>) -> T {
+    fn retry_while_full<T>(&self, mut attempt: impl FnMut() -> Result<T, Error>) -> T {
         loop {
             match attempt() {
                 Ok(done) => return done,
-                Err(Error::Full) => self.space.report(Shortage::Log, true),
+                Err(Error::Full) => self.space.report(SpaceShortage::Log, true),
                 Err(error) => halt(error),
             }
             sleep(PAUSE_WHEN_FULL);
@@ -213,38 +218,40 @@ mod tests {
     use super::*;
     use crate::peer::Peers;
     use crate::peer::tests::{node, take};
-    use crate::shared::inbox::{Bag, Mail};
+    use crate::shared::inbox::{InboxBatch, InboxMessage};
 
     /// A flusher that runs, on a node whose workers do not.
     struct Fixture {
         disk: MemoryDisk,
         reader: WalReader,
-        chunks: Arc<Chunks>,
+        queue: Arc<FlushQueue>,
         peers: Arc<Peers>,
         log_bytes: u64,
     }
 
     impl Fixture {
         fn start() -> Self {
-            let (disk, chunks, peers) = (MemoryDisk::new(), Arc::default(), node(1, "unused:2"));
+            let (disk, queue, peers) = (MemoryDisk::new(), Arc::default(), node(1, "unused:2"));
             let wal = Wal::open(Arc::new(disk.clone()), WalConfig { segment_bytes: 4096 }).unwrap();
             let (reader, log_bytes) = (wal.reader(), 2 << 30);
             let settings =
                 FlusherSettings { log_bytes, fsync_delay: Duration::ZERO, fsync_delay_file: None };
             let (node, attestors) = (peers.node.clone(), peers.attestors.clone());
-            let space = Arc::new(Space::new(node.clone()));
-            Flusher::start(wal, Arc::clone(&chunks), node, attestors, space, settings).unwrap();
-            Self { disk, reader, chunks, peers, log_bytes }
+            let space = Arc::new(DiskSpace::new(node.clone()));
+            Flusher::start(wal, Arc::clone(&queue), node, attestors, space, settings).unwrap();
+            Self { disk, reader, queue, peers, log_bytes }
         }
 
         /// Writes a chunk for the system worker, and returns all that it is told of that flush.
         fn write(&self) -> Vec<Input> {
-            self.chunks.write(WorkerId::SYSTEM, "vote".into());
-            self.chunks.submit();
-            let mut bag = Bag::default();
-            take(&self.peers, &mut bag, Instant::now() + Duration::from_secs(60));
-            let input = |mail| if let Mail::Input(input) = mail { Some(input) } else { None };
-            bag.mail.into_iter().filter_map(input).collect()
+            self.queue.write(WorkerId::SYSTEM, "vote".into());
+            self.queue.submit();
+            let mut batch = InboxBatch::default();
+            take(&self.peers, &mut batch, Instant::now() + Duration::from_secs(60));
+            let input = |messages| {
+                if let InboxMessage::Input(input) = messages { Some(input) } else { None }
+            };
+            batch.messages.into_iter().filter_map(input).collect()
         }
     }
 
@@ -253,7 +260,7 @@ mod tests {
         let fixture = Fixture::start();
         for _ in 0..20 {
             let Input::Written { position } = fixture.write()[0] else { panic!("not written") };
-            assert_eq!(fixture.peers.attestors.last_told(), position);
+            assert_eq!(fixture.peers.attestors.last_announced(), position);
         }
     }
 

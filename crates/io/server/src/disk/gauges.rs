@@ -17,13 +17,13 @@ use crate::shared::batching_delay;
 use crate::shared::node::Node;
 
 /// Percentages of a limit. The gap keeps the node from changing its mind at every reading.
-const NEAR: u64 = 85;
-const CLEAR: u64 = 80;
+const NEAR_LIMIT_ENTER: u64 = 85;
+const NEAR_LIMIT_LEAVE: u64 = 80;
 /// The same for being *at* the disk's limit. What is left is for checkpoints of what the log holds.
-const AT: u64 = 95;
-const BELOW: u64 = 90;
+const AT_LIMIT_ENTER: u64 = 95;
+const AT_LIMIT_LEAVE: u64 = 90;
 /// Over about this many readings, memory that clients have let go of comes to count again.
-const EXCUSE_READINGS: u64 = 50;
+const EXEMPTION_DECAY_READINGS: u64 = 50;
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(400);
 /// Counting a large directory takes a while, and may have no more than a hundredth of a core.
@@ -31,24 +31,25 @@ const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(400);
 const PAUSE_PER_READING: u32 = 100;
 
 #[derive(Debug, Default)]
-pub struct Gauges(Mutex<Readings>);
+pub struct ResourceGauges(Mutex<GaugeReadings>);
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Readings {
+pub struct GaugeReadings {
     pub memory: ResourceUsage,
     pub disk: ResourceUsage,
     pub at_disk_limit: bool,
 }
 
-impl Gauges {
-    pub fn read(&self) -> Readings {
+impl ResourceGauges {
+    pub fn read(&self) -> GaugeReadings {
         *self.0.lock()
     }
 }
 
-impl Readings {
-    fn note_disk(&mut self, node: &Node, used: u64, limit: u64) {
-        let is_at = used > limit / 100 * if self.at_disk_limit { BELOW } else { AT };
+impl GaugeReadings {
+    fn update_disk_limit(&mut self, node: &Node, used: u64, limit: u64) {
+        let is_at =
+            used > limit / 100 * if self.at_disk_limit { AT_LIMIT_LEAVE } else { AT_LIMIT_ENTER };
         match (std::mem::replace(&mut self.at_disk_limit, is_at), is_at) {
             (false, true) => warn!(used, limit, "at the disk limit, so its replicas fall behind"),
             (true, false) => info!(used, limit, "below the disk limit again"),
@@ -65,38 +66,45 @@ impl Readings {
 
 /// `transient` gives the part of what is measured that clients hold under a budget of its own. It
 /// does not bring the node near its limit, or one client could have everybody's writes refused.
-pub fn watch(
+pub fn monitor(
     node: &Node,
-    gauges: &Gauges,
+    gauges: &ResourceGauges,
     resource: Resource,
     limit: impl Fn() -> u64,
     measure: impl Fn() -> u64,
     transient: impl Fn() -> u64,
 ) {
-    let mut excused: u64 = 0;
+    let mut exempt: u64 = 0;
     loop {
         let before = thread_cpu();
         let used = measure();
         // The allocator takes some seconds to give back what is freed.
-        excused = transient().max(excused - excused.div_ceil(EXCUSE_READINGS));
-        record(node, gauges, resource, used, excused, limit());
+        exempt = transient().max(exempt - exempt.div_ceil(EXEMPTION_DECAY_READINGS));
+        record(node, gauges, resource, used, exempt, limit());
         let least = if batching_delay::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE_MIN };
         sleep(least.max((thread_cpu() - before) * PAUSE_PER_READING));
     }
 }
 
-fn record(node: &Node, gauges: &Gauges, resource: Resource, used: u64, excused: u64, limit: u64) {
+fn record(
+    node: &Node,
+    gauges: &ResourceGauges,
+    resource: Resource,
+    used: u64,
+    exempt: u64,
+    limit: u64,
+) {
     // Held while posting, so that the system worker hears the changes in order.
     let mut readings = gauges.0.lock();
     if resource == Resource::Disk {
-        readings.note_disk(node, used, limit);
+        readings.update_disk_limit(node, used, limit);
     }
     let gauge = match resource {
         Resource::Memory => &mut readings.memory,
         Resource::Disk => &mut readings.disk,
     };
     let was_near = gauge.is_near;
-    let is_near = is_near(used, excused, limit, was_near);
+    let is_near = is_near(used, exempt, limit, was_near);
     *gauge = ResourceUsage { used, limit, is_near };
     match (was_near, is_near) {
         (false, true) => warn!(used, limit, "near the {resource} limit"),
@@ -106,8 +114,9 @@ fn record(node: &Node, gauges: &Gauges, resource: Resource, used: u64, excused: 
     node.inbox(WorkerId::SYSTEM).post([Input::NearLimit(readings.short_of())]);
 }
 
-fn is_near(used: u64, excused: u64, limit: u64, was_near: bool) -> bool {
-    used.saturating_sub(excused) > limit / 100 * if was_near { CLEAR } else { NEAR }
+fn is_near(used: u64, exempt: u64, limit: u64, was_near: bool) -> bool {
+    used.saturating_sub(exempt)
+        > limit / 100 * if was_near { NEAR_LIMIT_LEAVE } else { NEAR_LIMIT_ENTER }
 }
 
 #[cfg(test)]

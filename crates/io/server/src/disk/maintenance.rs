@@ -9,7 +9,7 @@ use kore_storage::{Error, EventStore, WalPreallocator};
 use parking_lot::Mutex;
 use rustix::fs::statvfs;
 
-use super::space::{Shortage, Space};
+use super::space::{SpaceShortage, DiskSpace};
 use crate::halt;
 use crate::shared::batching_delay;
 
@@ -20,16 +20,16 @@ const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(100);
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(250);
 /// A log is busy while its segments last less than this. At full load one lasts a fifth of a second,
 /// and making one takes four syncs of a disk that has its hands full.
-const BRIEF: Duration = Duration::from_secs(1);
+const BUSY_SEGMENT_LIFETIME: Duration = Duration::from_secs(1);
 const SPARES_WHEN_BUSY: u32 = 4;
 /// Or a twentieth of the disk, if that is less.
 const RESERVE_BYTES: u64 = 256 << 20;
 
 /// For each worker, the position before which it needs nothing of the log. They are read at one
 /// instant, since a need may pass from one worker to another.
-pub struct Needs(Mutex<Vec<u64>>);
+pub struct TrimPoints(Mutex<Vec<u64>>);
 
-impl Needs {
+impl TrimPoints {
     pub fn new(workers: usize) -> Self {
         Self(vec![0; workers].into())
     }
@@ -38,35 +38,42 @@ impl Needs {
         self.0.lock()[worker.0] = from;
     }
 
-    fn least(&self) -> u64 {
+    fn lowest(&self) -> u64 {
         self.0.lock().iter().copied().min().unwrap_or(0)
     }
 }
 
-pub fn tend_log(preparer: &WalPreallocator, needs: &Needs, dir: &Path, space: &Space) {
+pub fn maintain_wal(
+    preallocator: &WalPreallocator,
+    trim_points: &TrimPoints,
+    dir: &Path,
+    space: &DiskSpace,
+) {
     let (mut last_made, mut busy_until) = (None, Instant::now());
     loop {
-        met_full_disk(preparer.trim(needs.least()));
+        is_disk_full_or_halt(preallocator.trim(trim_points.lowest()));
         let is_low = is_in_reserve(dir);
-        space.report(Shortage::Reserve, is_low);
+        space.report(SpaceShortage::Reserve, is_low);
         let now = Instant::now();
         let spares = if now < busy_until { SPARES_WHEN_BUSY } else { 1 };
-        let made = if is_low { Err(Error::Full) } else { preparer.preallocate_up_to(spares) };
-        if matches!(made, Ok(true)) && last_made.replace(now).is_some_and(|it| now - it < BRIEF) {
-            busy_until = now + BRIEF;
+        let made = if is_low { Err(Error::Full) } else { preallocator.preallocate_up_to(spares) };
+        if matches!(made, Ok(true))
+            && last_made.replace(now).is_some_and(|it| now - it < BUSY_SEGMENT_LIFETIME)
+        {
+            busy_until = now + BUSY_SEGMENT_LIFETIME;
         }
-        let is_full = met_full_disk(made);
+        let is_full = is_disk_full_or_halt(made);
         if is_full {
-            met_full_disk(preparer.delete_recycled());
+            is_disk_full_or_halt(preallocator.delete_recycled());
         }
         sleep(if is_full { PAUSE_WHEN_FULL } else { pause() });
     }
 }
 
-pub fn sweep_events(events: &EventStore, space: &Space) {
+pub fn flush_events(events: &EventStore, space: &DiskSpace) {
     loop {
-        let is_full = met_full_disk(events.flush_if_due());
-        space.report(Shortage::Events, is_full);
+        let is_full = is_disk_full_or_halt(events.flush_if_due());
+        space.report(SpaceShortage::Events, is_full);
         sleep(if is_full { PAUSE_WHEN_FULL } else { pause() });
     }
 }
@@ -76,7 +83,7 @@ fn pause() -> Duration {
 }
 
 /// Any other error stops the node.
-pub fn met_full_disk<T>(result: Result<T, Error>) -> bool {
+pub fn is_disk_full_or_halt<T>(result: Result<T, Error>) -> bool {
     match result {
         Ok(_) => false,
         Err(Error::Full) => true,
@@ -98,11 +105,11 @@ mod tests {
 
     #[test]
     fn the_log_is_kept_for_the_worker_that_needs_most_of_it() {
-        let needs = Needs::new(3);
-        needs.set(WorkerId(0), 90);
-        needs.set(WorkerId(2), 70);
-        assert_eq!(needs.least(), 0, "a worker that has yet to say needs it all");
-        needs.set(WorkerId(1), 80);
-        assert_eq!(needs.least(), 70);
+        let trim_points = TrimPoints::new(3);
+        trim_points.set(WorkerId(0), 90);
+        trim_points.set(WorkerId(2), 70);
+        assert_eq!(trim_points.lowest(), 0, "a worker that has yet to say needs it all");
+        trim_points.set(WorkerId(1), 80);
+        assert_eq!(trim_points.lowest(), 70);
     }
 }

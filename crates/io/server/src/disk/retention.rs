@@ -7,7 +7,7 @@ use std::time::Duration;
 use kore_model::Retention;
 use tracing::warn;
 
-use super::maintenance::met_full_disk;
+use super::maintenance::is_disk_full_or_halt;
 use crate::shared::node::Node;
 
 const PAUSE: Duration = Duration::from_millis(500);
@@ -18,7 +18,7 @@ const SCRUB_PAUSE: Duration = Duration::from_millis(100);
 const SCRUB_PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(10);
 
-pub fn tend(node: &Node) {
+pub fn apply_retention(node: &Node) {
     loop {
         let map = node.view.map();
         let streams = map.catalog.streams.values();
@@ -27,7 +27,7 @@ pub fn tend(node: &Node) {
         let retentions: BTreeMap<_, _> = streams.map(|it| (it.id, stretch(it.retention))).collect();
         // A stream that is newer than our map has not been dropped.
         node.events.remove(|id, _| id.0 <= map.last_name_id && !retentions.contains_key(&id));
-        met_full_disk(node.events.apply_retention(now, |id| retentions.get(&id).copied()));
+        is_disk_full_or_halt(node.events.apply_retention(now, |id| retentions.get(&id).copied()));
         for damage in node.events.take_damage() {
             warn!("{damage}, and will be fetched again from another replica");
         }

@@ -11,7 +11,7 @@ use tracing::{info, warn};
 use crate::shared::node::Node;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Shortage {
+pub enum SpaceShortage {
     Log,
     Events,
     Checkpoints,
@@ -19,17 +19,17 @@ pub enum Shortage {
     Reserve,
 }
 
-pub struct Space {
+pub struct DiskSpace {
     node: Arc<Node>,
-    shortages: Mutex<BTreeSet<Shortage>>,
+    shortages: Mutex<BTreeSet<SpaceShortage>>,
 }
 
-impl Space {
+impl DiskSpace {
     pub fn new(node: Arc<Node>) -> Self {
         Self { node, shortages: Mutex::default() }
     }
 
-    pub fn report(&self, shortage: Shortage, holds: bool) {
+    pub fn report(&self, shortage: SpaceShortage, holds: bool) {
         // Held while posting, so that every worker hears the changes in one order.
         let mut shortages = self.shortages.lock();
         let was_full = !shortages.is_empty();

@@ -11,17 +11,17 @@ use tracing::warn;
 const STEP_BYTES: usize = 256 << 10;
 const PAUSE: Duration = Duration::from_millis(25);
 /// What a chunk counts for besides, as an idle node's are tiny and take a sector each.
-const CHUNK_BYTES: usize = 512;
+const CHUNK_OVERHEAD_BYTES: usize = 512;
 const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(60);
 
 pub fn run(log: &WalReader) {
     loop {
         sleep(PAUSE_BETWEEN_SCRUBS);
-        let mut unpaid = 0;
+        let mut bytes_since_pause = 0;
         for read in log.scrub() {
-            unpaid += CHUNK_BYTES + read.inspect_err(report).unwrap_or(0);
-            sleep(PAUSE * (unpaid / STEP_BYTES) as u32);
-            unpaid %= STEP_BYTES;
+            bytes_since_pause += CHUNK_OVERHEAD_BYTES + read.inspect_err(report).unwrap_or(0);
+            sleep(PAUSE * (bytes_since_pause / STEP_BYTES) as u32);
+            bytes_since_pause %= STEP_BYTES;
         }
     }
 }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Fanout;
 use super::pages::Cursor;
-use crate::disk::maintenance::met_full_disk;
+use crate::disk::maintenance::is_disk_full_or_halt;
 use crate::shared::node::Node;
 
 /// So that round trips, and a peer that is slow, do not set the pace.
@@ -51,7 +51,7 @@ impl Fanout {
                 Ok(Page { batches, .. }) => {
                     let pause = Duration::from_secs_f64(batches.len() as f64 * seconds_per_byte);
                     let write = move |node: &Node| {
-                        met_full_disk(node.events.fill(&mut hole, batches));
+                        is_disk_full_or_halt(node.events.fill(&mut hole, batches));
                         hole
                     };
                     hole = self.off_thread(write).await;

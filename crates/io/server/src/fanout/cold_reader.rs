@@ -74,7 +74,7 @@ async fn run<T: Send + 'static>(
     spawn_blocking(move || {
         let began = Instant::now();
         _ = sender.send(read());
-        let rest = REST_PER_READ * (batching_delay::busyness() / BUSY).min(1.0);
+        let rest = REST_PER_READ * (batching_delay::load_level() / BUSY).min(1.0);
         sleep(began.elapsed().mul_f64(rest).min(REST_MAX));
         drop(turn);
     });

@@ -59,7 +59,7 @@ impl Feed {
         cursors: Vec<Cursor>,
         role: TailRole,
     ) -> Self {
-        let bell = fanout.bells.hang(stream, cursors.iter().map(|it| it.carrier).collect());
+        let bell = fanout.notifier.hang(stream, cursors.iter().map(|it| it.carrier).collect());
         let follow = |cursor| Some(Followed { cursor, gait: Gait::default(), is_lacking: false });
         let is_kept = rand::random_ratio(1, fanout.node.view.map().settings.replicas);
         Self {
@@ -145,7 +145,7 @@ impl Feed {
             let leader = || node.view.leader(carrier.into());
             stops.push(match self.role {
                 TailRole::Leader
-                    if gait.should_refer(crowd, || node.hot_homes.contains(carrier)) =>
+                    if gait.should_refer(crowd, || node.hot_partitions.contains(carrier)) =>
                 {
                     let Some(follower) = self.fanout.next_follower(carrier) else { continue };
                     PartitionStop { partition, reason: BUSY, preferred_follower: Some(follower) }

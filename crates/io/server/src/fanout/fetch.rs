@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout_at};
 use super::Fanout;
 use super::feed::find_stream;
 use super::pages::Cursor;
-use crate::peer::forwarder::LOOK_UP_PATIENCE;
+use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
 
 impl Fanout {
@@ -32,7 +32,7 @@ impl Fanout {
             find_stream(map, &fetch.stream, fetch.stream_id)?;
             Cursor::new(map, &fetch.stream, fetch.from)
         };
-        let mut cursor = self.forwarder.look_up(LOOK_UP_PATIENCE, fetch.direct, find).await?;
+        let mut cursor = self.forwarder.look_up(LOOK_UP_TIMEOUT, fetch.direct, find).await?;
         let partition = Some(cursor.carrier);
         if !node.has_replica(&node.view.map(), cursor.carrier.into()) {
             if fetch.direct {
@@ -49,7 +49,7 @@ impl Fanout {
             return Err(NotAttempted::Unavailable { partition });
         }
         let give_up = Instant::now() + fetch.wait;
-        let bell = self.bells.hang(cursor.stream, vec![cursor.carrier]);
+        let bell = self.notifier.hang(cursor.stream, vec![cursor.carrier]);
         loop {
             bell.take_mark(0);
             let page = match cursor.next_page(self, fetch.max_bytes as usize).await? {

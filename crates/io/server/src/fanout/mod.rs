@@ -21,9 +21,9 @@ use tokio::sync::Semaphore;
 
 use self::cold_reader::Archive;
 use self::follower_reads::FollowerRotation;
-use self::notifier::Bells;
+use self::notifier::Notifier;
 use self::remote_read::Silences;
-use crate::disk::gauges::Gauges;
+use crate::disk::gauges::ResourceGauges;
 use crate::peer::forwarder::Forwarder;
 use crate::shared::node::Node;
 
@@ -34,9 +34,9 @@ const SUBSCRIPTIONS_MAX: usize = 4096;
 pub struct Fanout {
     node: Arc<Node>,
     forwarder: Arc<Forwarder>,
-    gauges: Arc<Gauges>,
+    gauges: Arc<ResourceGauges>,
     memory: ClientMemory,
-    pub bells: Arc<Bells>,
+    pub notifier: Arc<Notifier>,
     pub archive: Archive,
     pub subscriptions: Arc<Semaphore>,
     silences: Silences,
@@ -47,11 +47,11 @@ impl Fanout {
     pub fn new(
         node: Arc<Node>,
         forwarder: Arc<Forwarder>,
-        gauges: Arc<Gauges>,
+        gauges: Arc<ResourceGauges>,
         memory: ClientMemory,
     ) -> Arc<Self> {
         Arc::new(Self {
-            bells: Arc::new(Bells::new(node.view.map().settings.partitions)),
+            notifier: Arc::new(Notifier::new(node.view.map().settings.partitions)),
             node,
             forwarder,
             gauges,

@@ -37,7 +37,7 @@ const PAUSE_LIMIT_MAX: Duration = Duration::from_millis(80);
 /// A reader can miss a few peals, and still find its pages on the board.
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 
-pub struct Bells {
+pub struct Notifier {
     /// For each partition of the cluster, those of its streams that somebody waits for.
     ropes: Box<[Ropes]>,
     /// A rope is in it once at most.
@@ -67,14 +67,14 @@ struct Clapper {
 
 /// One consumer's bell, for as long as it is kept.
 pub struct Bell {
-    bells: Arc<Bells>,
+    notifier: Arc<Notifier>,
     stream: StreamId,
     partitions: Vec<PartitionId>,
     boards: Vec<Arc<Board>>,
     clapper: Arc<Clapper>,
 }
 
-impl Bells {
+impl Notifier {
     pub fn new(partitions: u32) -> Self {
         let (pulled, was_pulled) = Default::default();
         Self { ropes: (0..partitions).map(|_| Ropes::default()).collect(), pulled, was_pulled }
@@ -95,7 +95,7 @@ impl Bells {
             ropes[nth].board.clone()
         };
         let boards = partitions.iter().enumerate().map(tie).collect();
-        Bell { bells: self.clone(), stream, partitions, boards, clapper }
+        Bell { notifier: self.clone(), stream, partitions, boards, clapper }
     }
 
     /// Call it once the new events can be read.
@@ -115,9 +115,9 @@ impl Bells {
     pub async fn ring(self: Arc<Self>, load: Arc<NodeLoad>) {
         loop {
             self.was_pulled.notified().await;
-            let (bells, marks) = self.peal();
-            if bells > 0 {
-                sleep(pause(bells, marks, load.packets_per_second(), load.commit_time())).await;
+            let (notifier, marks) = self.peal();
+            if notifier > 0 {
+                sleep(pause(notifier, marks, load.packets_per_second(), load.commit_time())).await;
             }
         }
     }
@@ -204,7 +204,9 @@ impl Bell {
 
     /// How many bells hang on the `nth` partition's rope, with this one.
     pub fn crowd(&self, nth: usize) -> usize {
-        self.bells.with_rope(self.stream, self.partitions[nth], |it| it.clappers.len()).unwrap_or(0)
+        self.notifier
+            .with_rope(self.stream, self.partitions[nth], |it| it.clappers.len())
+            .unwrap_or(0)
     }
 
     pub fn board(&self, nth: usize) -> &Board {
@@ -221,7 +223,7 @@ impl Bell {
 impl Drop for Bell {
     fn drop(&mut self) {
         for &partition in &self.partitions {
-            self.bells.ropes(partition).lock().retain_mut(|rope| {
+            self.notifier.ropes(partition).lock().retain_mut(|rope| {
                 if rope.stream == self.stream {
                     let is_another = |(it, _): &(_, _)| !Arc::ptr_eq(it, &self.clapper);
                     Arc::make_mut(&mut rope.clappers).retain(is_another);
@@ -253,15 +255,15 @@ mod tests {
 
     #[test]
     fn a_pull_marks_its_own_stream_and_partition_for_whoever_still_waits() {
-        let (bells, both) = (Arc::new(Bells::new(2)), vec![PartitionId(1), PartitionId(0)]);
+        let (notifier, both) = (Arc::new(Notifier::new(2)), vec![PartitionId(1), PartitionId(0)]);
         let [ours, gone, other] =
-            [STREAM, STREAM, StreamId(2)].map(|it| bells.hang(it, both.clone()));
+            [STREAM, STREAM, StreamId(2)].map(|it| notifier.hang(it, both.clone()));
         assert_eq!([marks(&ours), marks(&other)], [[true; 2]; 2]);
         drop(gone);
         for _ in 0..2 {
-            bells.pull(STREAM, PartitionId(0));
-            bells.pull(STREAM, PartitionId(0));
-            assert_eq!(bells.peal(), (1, 1));
+            notifier.pull(STREAM, PartitionId(0));
+            notifier.pull(STREAM, PartitionId(0));
+            assert_eq!(notifier.peal(), (1, 1));
             assert_eq!([marks(&ours), marks(&other)], [[false, true], [false, false]]);
         }
     }

@@ -15,7 +15,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use super::Fanout;
-use crate::metrics::{self, Link};
+use crate::metrics::{self, SocketKind};
 use crate::security::Principal;
 
 const OPENING_PATIENCE: Duration = Duration::from_secs(10);
@@ -68,7 +68,7 @@ impl Fanout {
         socket: &mut MaybeTlsStream,
         evictor: &Evictor,
     ) -> io::Result<()> {
-        metrics::sent(Link::Tail, frame.bytes());
+        metrics::sent(SocketKind::Tail, frame.bytes());
         let mut slices = &mut frame.slices()[..];
         let written = match socket.try_write_vectored(slices) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,

@@ -16,7 +16,7 @@ use super::Fanout;
 use super::feed::{Feed, find_stream};
 use super::fetch::refusal;
 use super::pages::Cursor;
-use crate::peer::forwarder::LOOK_UP_PATIENCE;
+use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
 use crate::shared::inbox::BUSY;
 use crate::shared::node::Node;
@@ -44,7 +44,7 @@ impl Fanout {
             return stream::iter([stop_all(&from, BUSY)]).boxed();
         };
         let find = |map: &Arc<_>| find_stream(map, &name, stream_id).map(|id| (id, map.clone()));
-        let (id, map) = match self.forwarder.look_up(LOOK_UP_PATIENCE, direct, find).await {
+        let (id, map) = match self.forwarder.look_up(LOOK_UP_TIMEOUT, direct, find).await {
             Ok(found) => found,
             Err(refusal) => return stream::iter([stop_all(&from, refusal)]).boxed(),
         };

@@ -10,7 +10,7 @@ use kore_tls::MaybeTlsStream;
 use tokio::net::{TcpListener, TcpStream};
 use tracing::warn;
 
-use super::native::Door;
+use super::native::NativeListener;
 use crate::Error;
 use crate::api::{Api, KafkaHost};
 use crate::os::sockets;
@@ -19,19 +19,19 @@ use crate::shared::node::Node;
 
 const USUAL_PORT: u16 = 9092;
 
-pub struct KafkaDoor {
-    listener: TcpListener,
+pub struct KafkaListener {
+    tcp_listener: TcpListener,
     /// Where clients are told to connect.
     pub address: String,
 }
 
-impl KafkaDoor {
+impl KafkaListener {
     /// The node's first port is `bound`, and others reach that at `address`. `None` if the port is
     /// turned off.
     pub async fn bind(
         listen: Option<&str>,
         advertise: Option<&str>,
-        door: &Door,
+        native: &NativeListener,
         bound: SocketAddr,
         address: &str,
     ) -> Result<Option<Self>, Error> {
@@ -49,9 +49,9 @@ impl KafkaDoor {
             listening => listening,
         };
         let cannot_listen = |cause| Error::Listen { address: wanted.clone(), cause };
-        let listener = listening.map_err(cannot_listen)?;
-        let own = listener.local_addr().map_err(cannot_listen)?;
-        door.security.check_exposure(own)?;
+        let tcp_listener = listening.map_err(cannot_listen)?;
+        let own = tcp_listener.local_addr().map_err(cannot_listen)?;
+        native.security.check_exposure(own)?;
         let address = match (advertise, address.rsplit_once(':')) {
             (Some(given), _) => given.into(),
             (None, Some((host, _))) if own.ip() == bound.ip() || own.ip().is_unspecified() => {
@@ -59,16 +59,16 @@ impl KafkaDoor {
             }
             (None, _) => own.to_string(),
         };
-        Ok(Some(Self { listener, address }))
+        Ok(Some(Self { tcp_listener, address }))
     }
 
-    pub async fn accept(self, door: Arc<Door>, node: Arc<Node>, api: Arc<Api>) {
+    pub async fn accept(self, native: Arc<NativeListener>, node: Arc<Node>, api: Arc<Api>) {
         let broker = Broker::new(KafkaHost(api.clone(), Principal::UNCHECKED), api.memory.clone());
         loop {
-            let (socket, caller) = sockets::next_caller(&self.listener).await;
+            let (socket, caller) = sockets::accept_next(&self.tcp_listener).await;
             if socket
                 .set_nodelay(true)
-                .and_then(|()| door.descriptors.takes_client(&socket))
+                .and_then(|()| native.descriptors.admits_client(&socket))
                 .unwrap_or(false)
             {
                 if node.security.is_on() {

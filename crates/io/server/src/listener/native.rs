@@ -15,25 +15,25 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tracing::{debug, warn};
 
-use crate::api::Entrance;
-use crate::cluster::node_info::Presence;
+use crate::api::ClientAcceptor;
+use crate::cluster::node_info::NodeInfo;
 use crate::os::sockets::{self, DescriptorLimit};
 use crate::peer::{self, LocalNode, Peers, handshake};
 use crate::security::{Protocol, Security};
 use crate::shared::node::Node;
 
 /// For a connection's first byte.
-const SILENCE_MAX: Duration = Duration::from_secs(30);
-pub struct Door {
+const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(30);
+pub struct NativeListener {
     pub incarnation: Incarnation,
     pub security: Arc<Security>,
     pub descriptors: DescriptorLimit,
-    blank: Presence,
+    info: NodeInfo,
     saved_map: OnceLock<ClusterMap>,
-    running: OnceLock<(Arc<Peers>, Entrance)>,
+    running: OnceLock<(Arc<Peers>, ClientAcceptor)>,
 }
 
-impl Door {
+impl NativeListener {
     pub fn new(
         disk: DiskId,
         address: String,
@@ -41,58 +41,58 @@ impl Door {
         seeds: Vec<String>,
         security: Arc<Security>,
     ) -> Self {
-        let blank = Presence { disk, address, rack, seeds, map: None };
+        let info = NodeInfo { disk, address, rack, seeds, map: None };
         let descriptors = DescriptorLimit::of_process();
         Self {
             incarnation: Incarnation(rand::random()),
             security,
             descriptors,
-            blank,
+            info,
             saved_map: OnceLock::new(),
             running: OnceLock::new(),
         }
     }
 
     /// The map must be on disk already: others will adopt it.
-    pub fn identify(&self, map: ClusterMap) {
+    pub fn set_saved_map(&self, map: ClusterMap) {
         self.saved_map.set(map).expect("a node has one identity");
     }
 
     /// From now on peers' envelopes go to `node`, and clients' connections to `clients`.
-    pub fn open(&self, peers: Arc<Peers>, clients: Entrance) {
+    pub fn open(&self, peers: Arc<Peers>, clients: ClientAcceptor) {
         assert!(self.running.set((peers, clients)).is_ok(), "a node starts once");
     }
 
     pub fn disk(&self) -> DiskId {
-        self.blank.disk
+        self.info.disk
     }
 
     pub fn node(&self) -> Option<&Node> {
         self.running.get().map(|(peers, _)| &*peers.node)
     }
 
-    pub fn presence(&self) -> Presence {
-        self.local_node().presence()
+    pub fn node_info(&self) -> NodeInfo {
+        self.local_node().node_info()
     }
 
     fn local_node(&self) -> LocalNode<'_> {
         LocalNode {
             incarnation: self.incarnation,
-            info: &self.blank,
+            info: &self.info,
             saved_map: self.saved_map.get(),
             peers: self.running.get().map(|(peers, _)| &**peers),
         }
     }
 
-    pub async fn accept(self: Arc<Self>, listener: TcpListener) {
+    pub async fn accept(self: Arc<Self>, tcp_listener: TcpListener) {
         loop {
-            let (socket, caller) = sockets::next_caller(&listener).await;
-            if !self.descriptors.takes_peer(&socket) {
+            let (socket, caller) = sockets::accept_next(&tcp_listener).await;
+            if !self.descriptors.admits_peer(&socket) {
                 continue;
             }
-            let door = self.clone();
+            let native = self.clone();
             tokio::spawn(async move {
-                match door.greet(socket, caller).await {
+                match native.serve_connection(socket, caller).await {
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                         warn!(%caller, %error, "closed a connection");
                     }
@@ -104,10 +104,10 @@ impl Door {
     }
 
     /// A client that comes too early is turned away, so that it tries another node.
-    async fn greet(&self, socket: TcpStream, from: SocketAddr) -> io::Result<()> {
+    async fn serve_connection(&self, socket: TcpStream, from: SocketAddr) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let mut pending = self.security.begin_login(from);
-        let opened = pending.run(timeout(SILENCE_MAX, self.open_stream(socket))).await;
+        let opened = pending.run(timeout(FIRST_BYTE_TIMEOUT, self.open_stream(socket))).await;
         let opened = opened.ok_or(io::ErrorKind::TimedOut)??;
         let opened = opened.map_err(|it| self.security.audit_garbage(from, Protocol::Tls, it));
         let Some((mut socket, first)) = opened? else { return Ok(()) };
@@ -118,11 +118,11 @@ impl Door {
                 return Err(io::Error::other(why));
             }
             drop(pending);
-            let hello = handshake::hear(&mut socket).await?;
+            let hello = handshake::read_hello(&mut socket).await?;
             return peer::serve(socket, hello, self.local_node()).await;
         }
         match self.running.get() {
-            Some((_, clients)) if self.descriptors.takes_client(socket.tcp())? => {
+            Some((_, clients)) if self.descriptors.admits_client(socket.tcp())? => {
                 let admitted = clients.admit(socket, first, from, pending).await;
                 admitted.map_err(|it| self.security.audit_garbage(from, Protocol::Framed, it))
             }

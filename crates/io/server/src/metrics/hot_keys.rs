@@ -22,7 +22,7 @@ const KEYS_PER_SAMPLE_MAX: usize = 8;
 const KEY_BYTES_MAX: usize = 128;
 const WINDOW: Duration = Duration::from_secs(5);
 /// A key that was sampled less often may just have been lucky.
-const SIGHTINGS_MIN: u64 = 3;
+const OCCURRENCES_MIN: u64 = 3;
 
 /// One thread's recent samples.
 #[derive(Default)]
@@ -68,14 +68,14 @@ fn estimate<'a>(
         let span = if is_full { (now - samples[0].at).clamp(SAMPLE_EVERY, WINDOW) } else { WINDOW };
         for sample in samples.iter().filter(|sample| now - sample.at <= span) {
             for key in &sample.keys {
-                let (sightings, rate) = seen.entry(key.clone()).or_default();
-                *sightings += 1;
+                let (occurrences, rate) = seen.entry(key.clone()).or_default();
+                *occurrences += 1;
                 *rate += sample.weight as f64 / span.as_secs_f64();
             }
         }
     }
-    let sure = seen.into_iter().filter(|(_, (sightings, _))| *sightings >= SIGHTINGS_MIN);
-    let mut rates: Vec<_> = sure.map(|(key, (_, rate))| (key, rate)).collect();
+    let frequent = seen.into_iter().filter(|(_, (occurrences, _))| *occurrences >= OCCURRENCES_MIN);
+    let mut rates: Vec<_> = frequent.map(|(key, (_, rate))| (key, rate)).collect();
     rates.sort_by(|a, b| b.1.total_cmp(&a.1));
     rates.truncate(count);
     rates

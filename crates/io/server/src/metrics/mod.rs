@@ -30,20 +30,20 @@ pub const REASONS: [&str; 8] = [
     "near_disk_limit",
     "invalid",
 ];
-pub const LINKS: [&str; 3] = ["peer", "client", "tail"];
+pub const SOCKET_KINDS: [&str; 3] = ["peer", "client", "tail"];
 
 /// How a request ended. It indexes [`OUTCOMES`].
 #[derive(Clone, Copy)]
-pub enum Outcome {
+pub enum RequestOutcome {
     Ok,
-    Rejected,
-    Refused,
+    Aborted,
+    NotAttempted,
     Unknown,
 }
 
-/// Who is at the other end of a socket. It indexes [`LINKS`].
+/// Who is at the other end of a socket. It indexes [`SOCKET_KINDS`].
 #[derive(Clone, Copy)]
-pub enum Link {
+pub enum SocketKind {
     Peer,
     /// A framed pipeline.
     Client,
@@ -51,7 +51,7 @@ pub enum Link {
     Tail,
 }
 
-/// The traffic in one direction of one kind of [`Link`].
+/// The traffic in one direction of one kind of [`SocketKind`].
 #[derive(Default)]
 pub struct Traffic {
     /// System calls that moved any bytes.
@@ -67,12 +67,12 @@ impl Traffic {
 }
 
 /// The reason's name in metrics and in the HTTP API.
-pub fn reason(refusal: &NotAttempted) -> &'static str {
-    REASONS[reason_index(refusal)]
+pub fn reason(why: &NotAttempted) -> &'static str {
+    REASONS[reason_index(why)]
 }
 
-fn reason_index(refusal: &NotAttempted) -> usize {
-    match refusal {
+fn reason_index(why: &NotAttempted) -> usize {
+    match why {
         NotAttempted::NotLeader { .. } => 0,
         NotAttempted::Busy { .. } => 1,
         NotAttempted::Contended => 2,
@@ -87,36 +87,36 @@ fn reason_index(refusal: &NotAttempted) -> usize {
 /// A worker has answered a request that was queued for it `took` ago.
 pub fn answered(kind: JobKind, response: &Response, took: Duration) {
     let outcome = match response {
-        Response::Final(Err(_)) => Outcome::Rejected,
-        Response::NotAttempted(_) => Outcome::Refused,
-        Response::Unknown(_) => Outcome::Unknown,
-        _ => Outcome::Ok,
+        Response::Final(Err(_)) => RequestOutcome::Aborted,
+        Response::NotAttempted(_) => RequestOutcome::NotAttempted,
+        Response::Unknown(_) => RequestOutcome::Unknown,
+        _ => RequestOutcome::Ok,
     };
     local(|it| {
         it.requests[kind as usize][outcome as usize].add(1);
         match response {
             // Refusals are mostly instant, and would make an overloaded node look fast.
-            Response::NotAttempted(refusal) => it.refusals[reason_index(refusal)].add(1),
+            Response::NotAttempted(why) => it.refusals[reason_index(why)].add(1),
             _ => it.latency[kind as usize].record(took),
         }
     });
 }
 
 /// A request was refused before it reached a worker.
-pub fn refused(refusal: &NotAttempted) {
-    local(|it| it.refusals[reason_index(refusal)].add(1));
+pub fn refused(why: &NotAttempted) {
+    local(|it| it.refusals[reason_index(why)].add(1));
 }
 
-pub fn received(link: Link, bytes: usize) {
-    local(|it| it.received[link as usize].add(bytes));
+pub fn received(kind: SocketKind, bytes: usize) {
+    local(|it| it.received[kind as usize].add(bytes));
 }
 
-pub fn sent(link: Link, bytes: usize) {
-    local(|it| it.sent[link as usize].add(bytes));
+pub fn sent(kind: SocketKind, bytes: usize) {
+    local(|it| it.sent[kind as usize].add(bytes));
 }
 
 /// A worker's event loop has been round once, beginning at about `now`.
-pub fn looped(now: Instant, inputs: usize, took: Duration) {
+pub fn record_iteration(now: Instant, inputs: usize, took: Duration) {
     local(|it| {
         it.last_loop.set(now.0);
         it.loop_inputs.add(inputs as u64);

@@ -8,19 +8,19 @@ use parking_lot::Mutex;
 /// Linux reports CPU time in hundredths of a second, whatever its own tick is.
 const TICKS_PER_SECOND: f64 = 100.0;
 
-static CPU: Mutex<Option<CpuLedger>> = Mutex::new(None);
+static CPU: Mutex<Option<CpuTotals>> = Mutex::new(None);
 
 /// Keeps the time of threads that have ended, so that no name's total falls.
 #[derive(Default)]
-struct CpuLedger {
+struct CpuTotals {
     by_thread_id: HashMap<u64, [u64; 2]>,
     by_name: BTreeMap<String, [u64; 2]>,
 }
 
 /// Seconds in user mode and in the kernel, by the threads' name.
 pub fn cpu_by_thread() -> Vec<(String, [f64; 2])> {
-    let mut ledger = CPU.lock();
-    let CpuLedger { by_thread_id, by_name } = ledger.get_or_insert_default();
+    let mut totals = CPU.lock();
+    let CpuTotals { by_thread_id, by_name } = totals.get_or_insert_default();
     let before = std::mem::take(by_thread_id);
     for task in read_dir("/proc/self/task").into_iter().flatten().flatten() {
         let stat = read_to_string(task.path().join("stat")).unwrap_or_default();

@@ -8,12 +8,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 
 use super::hot_keys::KeySampler;
-use super::{Counter, Distribution, Histogram, KINDS, LINKS, OUTCOMES, REASONS, Traffic};
+use super::{Counter, Distribution, Histogram, KINDS, SOCKET_KINDS, OUTCOMES, REASONS, Traffic};
 
 static THREADS: Mutex<Vec<&'static ThreadMetrics>> = Mutex::new(Vec::new());
 
 thread_local! {
-    static LOCAL: Lease = Lease::take();
+    static LOCAL: ThreadSlot = ThreadSlot::take();
 }
 
 /// All that one thread counts. It is aligned so as to share no cache line with another's.
@@ -21,12 +21,12 @@ thread_local! {
 #[repr(align(128))]
 pub struct ThreadMetrics {
     pub name: String,
-    is_leased: AtomicBool,
+    is_in_use: AtomicBool,
     pub requests: [[Counter; OUTCOMES.len()]; KINDS.len()],
     pub latency: [Histogram; KINDS.len()],
     pub refusals: [Counter; REASONS.len()],
-    pub received: [Traffic; LINKS.len()],
-    pub sent: [Traffic; LINKS.len()],
+    pub received: [Traffic; SOCKET_KINDS.len()],
+    pub sent: [Traffic; SOCKET_KINDS.len()],
     pub peer_messages_sent: Counter,
     pub peer_writes: Counter,
     pub events_appended: Counter,
@@ -43,34 +43,34 @@ pub struct ThreadMetrics {
     pub keys: KeySampler,
 }
 
-struct Lease(&'static ThreadMetrics);
+struct ThreadSlot(&'static ThreadMetrics);
 
-impl Lease {
+impl ThreadSlot {
     fn take() -> Self {
         let name = std::thread::current().name().unwrap_or_default().to_owned();
         let mut threads = THREADS.lock();
         let claim =
-            |it: &&&ThreadMetrics| it.name == name && !it.is_leased.swap(true, Ordering::Acquire);
+            |it: &&&ThreadMetrics| it.name == name && !it.is_in_use.swap(true, Ordering::Acquire);
         if let Some(&unused) = threads.iter().find(claim) {
             return Self(unused);
         }
-        let fresh = ThreadMetrics { name, is_leased: true.into(), ..ThreadMetrics::default() };
+        let fresh = ThreadMetrics { name, is_in_use: true.into(), ..ThreadMetrics::default() };
         let fresh = &*Box::leak(Box::new(fresh));
         threads.push(fresh);
         Self(fresh)
     }
 }
 
-impl Drop for Lease {
+impl Drop for ThreadSlot {
     fn drop(&mut self) {
-        self.0.is_leased.store(false, Ordering::Release);
+        self.0.is_in_use.store(false, Ordering::Release);
     }
 }
 
 /// Counts something on the calling thread.
 #[inline]
 pub fn local(count: impl FnOnce(&ThreadMetrics)) {
-    _ = LOCAL.try_with(|lease| count(lease.0));
+    _ = LOCAL.try_with(|slot| count(slot.0));
 }
 
 pub fn all_threads() -> Vec<&'static ThreadMetrics> {

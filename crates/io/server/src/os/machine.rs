@@ -82,7 +82,7 @@ pub fn allowed_cores() -> Vec<usize> {
 }
 
 /// Keeps this thread to these cores, if there are any, and so the threads that it starts.
-pub fn keep_to(cores: &[usize]) {
+pub fn pin_to_cores(cores: &[usize]) {
     let mut set = CpuSet::new();
     cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| set.set(core));
     if !cores.is_empty()

@@ -12,15 +12,15 @@ use tokio::time::sleep;
 use tracing::warn;
 
 /// After this, TCP asks whether a client's host is still there.
-const IDLE_MAX: Duration = Duration::from_secs(60);
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
 /// Accepting fails when file descriptors run out, and trying at once would not help.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Room for every client to reconnect at once.
 const ACCEPT_BACKLOG: u32 = 4096;
 /// The percentages of file descriptors that clients cannot take. A node that could not open its
 /// next log segment would have to stop.
-const FOR_FILES: u64 = 6;
-const FOR_PEERS: u64 = 6;
+const PERCENT_FOR_FILES: u64 = 6;
+const PERCENT_FOR_PEERS: u64 = 6;
 
 /// The process's limit on open files, which decides whether one more connection may stay.
 #[derive(Clone, Copy)]
@@ -32,14 +32,14 @@ impl DescriptorLimit {
     }
 
     /// Whether there is room for one more connection, if it turns out to be a peer's.
-    pub fn takes_peer(self, socket: &TcpStream) -> bool {
-        !self.is_in_reserve(socket, FOR_FILES)
+    pub fn admits_peer(self, socket: &TcpStream) -> bool {
+        !self.is_in_reserve(socket, PERCENT_FOR_FILES)
     }
 
     /// Whether there is room for one more client, whose host is then watched.
-    pub fn takes_client(self, socket: &TcpStream) -> io::Result<bool> {
-        SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_MAX))?;
-        Ok(!self.is_in_reserve(socket, FOR_FILES + FOR_PEERS))
+    pub fn admits_client(self, socket: &TcpStream) -> io::Result<bool> {
+        SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
+        Ok(!self.is_in_reserve(socket, PERCENT_FOR_FILES + PERCENT_FOR_PEERS))
     }
 
     /// The system gives out the lowest free descriptor, so a high one means that few are left.
@@ -56,7 +56,7 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
     socket.listen(ACCEPT_BACKLOG)
 }
 
-pub async fn next_caller(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+pub async fn accept_next(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok(accepted) => return accepted,

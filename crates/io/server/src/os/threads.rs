@@ -5,7 +5,7 @@ use tokio::runtime::Handle;
 use crate::Error;
 
 /// A third of the weight of other threads, so that a busy machine still gets its chores done.
-const CHORE_NICENESS: i32 = 5;
+const BACKGROUND_NICENESS: i32 = 5;
 
 /// Clients and peers have a runtime each, so that a flood of requests delays no heartbeat.
 #[derive(Clone)]
@@ -17,9 +17,9 @@ pub struct Runtimes {
 }
 
 /// Where it shares a core with the flusher, it makes way.
-pub fn spawn_chore(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
+pub fn spawn_background(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
     spawn(name, || {
-        _ = rustix::process::nice(CHORE_NICENESS);
+        _ = rustix::process::nice(BACKGROUND_NICENESS);
         work();
     })
 }

@@ -23,14 +23,18 @@ pub struct Attestors {
 
 impl Attestors {
     /// Never blocks.
-    pub fn tell(&self, flushed: u64) {
+    pub fn announce_flush(&self, flushed: u64) {
         self.flushed.store(flushed, SeqCst);
-        let note = self.note();
-        self.connections.lock().iter().filter_map(Weak::upgrade).for_each(|it| it.confide(&note));
+        let frame = self.flush_frame();
+        self.connections
+            .lock()
+            .iter()
+            .filter_map(Weak::upgrade)
+            .for_each(|it| it.send_corked(&frame));
     }
 
     #[cfg(test)]
-    pub fn last_told(&self) -> u64 {
+    pub fn last_announced(&self) -> u64 {
         self.flushed.load(SeqCst)
     }
 
@@ -39,11 +43,11 @@ impl Attestors {
     }
 
     /// The frame that tells of the last flush. A system worker's connection opens with it.
-    pub(super) fn note(&self) -> Vec<u8> {
-        let mut note = Vec::new();
-        peer_frames::put(&mut note, |out| {
+    pub(super) fn flush_frame(&self) -> Vec<u8> {
+        let mut frame = Vec::new();
+        peer_frames::put(&mut frame, |out| {
             Envelope::of_flush(self.flushed.load(SeqCst)).encode(out)
         });
-        note
+        frame
     }
 }

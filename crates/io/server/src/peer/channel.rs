@@ -5,7 +5,7 @@
 //!   the node with the lower ID dialled.
 //! - Any shard writes, on its own thread. One that finds another writing leaves its bytes to that
 //!   one, so none waits for a system call of another.
-//! - One shard reads ([`super::Inbound`]), and goes on writing when a full socket has room again.
+//! - One shard reads ([`super::PeerInbound`]), and goes on writing when a full socket has room again.
 //! - Envelopes keep their order on one socket. They may be lost when it is full or fails.
 
 use std::collections::HashMap;
@@ -24,14 +24,14 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
 use tracing::debug;
 
-use super::coalescing::{Coalescer, Demand, SendLoad};
+use super::coalescing::{Coalescer, UrgencyCounts, SendLoad};
 use super::dial::dial;
-use super::handshake::Purpose;
+use super::handshake::ConnectionPurpose;
 use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Peers, reset_on_close};
 use crate::metrics;
 use crate::os::clock::{self, TIMER_SLACK};
-use crate::shared::inbox::Mail;
-use crate::shared::peer_connection::{Incoming, Lane};
+use crate::shared::inbox::InboxMessage;
+use crate::shared::peer_connection::{PeerConnection, PeerLane};
 use crate::shared::peer_frames;
 
 /// How long after a failed dial the next may begin.
@@ -44,14 +44,14 @@ const PROBE_PERIOD: Duration = Duration::from_millis(20);
 /// All of a node's channels.
 #[derive(Default)]
 pub struct Channels {
-    all: Mutex<HashMap<(NodeId, Lane), Arc<Channel>>>,
+    all: Mutex<HashMap<(NodeId, PeerLane), Arc<Channel>>>,
     pub(super) load: Mutex<SendLoad>,
 }
 
 /// The way to one peer in one lane. It outlives its sockets.
 pub(super) struct Channel {
     pub peer: NodeId,
-    pub lane: Lane,
+    pub lane: PeerLane,
     /// Rises whenever the pending bytes go, so that a shard can tell that its own have.
     generation: AtomicU64,
     state: Mutex<State>,
@@ -59,7 +59,7 @@ pub(super) struct Channel {
 
 /// When a shard must come back for the envelopes that it has left with a channel.
 #[derive(Clone, Copy)]
-pub(super) struct Hold {
+pub(super) struct Linger {
     pub due: Instant,
     generation: u64,
 }
@@ -67,7 +67,7 @@ pub(super) struct Hold {
 #[derive(Default)]
 struct State {
     socket: Option<Arc<WriteHalf>>,
-    is_dialling: bool,
+    is_dialing: bool,
     is_writing: bool,
     is_full: bool,
     /// Whole frames that have yet to be offered to a socket.
@@ -87,11 +87,11 @@ struct WriteHalf {
     stream: Arc<MaybeTlsStream<TcpStream>>,
     /// Of the process at the other end.
     epoch: Epoch,
-    dialler: NodeId,
+    dialer: NodeId,
 }
 
 impl Channels {
-    pub(super) fn get(&self, peer: NodeId, lane: Lane) -> Arc<Channel> {
+    pub(super) fn get(&self, peer: NodeId, lane: PeerLane) -> Arc<Channel> {
         let (generation, state) = Default::default();
         let new = || Arc::new(Channel { peer, lane, generation, state });
         self.all.lock().entry((peer, lane)).or_insert_with(new).clone()
@@ -104,11 +104,11 @@ impl Channel {
     pub fn send(
         self: &Arc<Self>,
         frames: &mut Vec<u8>,
-        demand: Demand,
+        urgencies: UrgencyCounts,
         load: f64,
         peers: &Arc<Peers>,
         runtime: &Handle,
-    ) -> Option<Hold> {
+    ) -> Option<Linger> {
         let (now, mut state) = (clock::instant(), self.state.lock());
         let backlog = state.pending.len() + state.outgoing.len() - state.written;
         if state.pending.is_empty() && backlog < BACKLOG_BYTES_MAX {
@@ -117,15 +117,15 @@ impl Channel {
             state.pending.extend_from_slice(frames);
         }
         frames.clear();
-        let mut due = state.coalescer.add(demand, load, now);
+        let mut due = state.coalescer.add(urgencies, load, now);
         if state.pending.len() >= PACKET_BYTES {
-            due = state.coalescer.hasten(now);
+            due = state.coalescer.make_due(now);
         }
-        if state.socket.is_none() && !replace(&mut state.is_dialling, true) {
+        if state.socket.is_none() && !replace(&mut state.is_dialing, true) {
             runtime.spawn(self.clone().connect(peers.clone()));
         }
         if due > now + TIMER_SLACK {
-            return Some(Hold { due, generation: self.generation.load(Relaxed) });
+            return Some(Linger { due, generation: self.generation.load(Relaxed) });
         }
         self.write_due(state, peers);
         None
@@ -136,8 +136,8 @@ impl Channel {
     }
 
     /// Whether the envelopes are still waiting.
-    pub fn is_holding(&self, hold: Hold) -> bool {
-        self.generation.load(Relaxed) == hold.generation
+    pub fn is_lingering(&self, linger: Linger) -> bool {
+        self.generation.load(Relaxed) == linger.generation
     }
 
     /// The reader calls this after each event of the socket, before it reads.
@@ -148,18 +148,18 @@ impl Channel {
         let mut state = self.state.lock();
         state.is_full &= !is_writable;
         if replace(&mut state.owes_ack, true) && !state.pending.is_empty() {
-            state.coalescer.hasten(clock::instant());
+            state.coalescer.make_due(clock::instant());
         }
         self.write_due(state, peers);
     }
 
-    pub fn hear_probe(&self, probe: RttProbe, peers: &Peers) {
+    pub fn on_probe(&self, probe: RttProbe, peers: &Peers) {
         let (now, mut state) = (clock::instant(), self.state.lock());
         state.to_echo = Some((probe.sent, now));
         if let Some(echo) = probe.echo {
             let round_trip = now - echo + peers.node.network_delay.round_trip;
             state.coalescer.measure(round_trip);
-            crate::shared::batching_delay::note_round_trip(round_trip);
+            crate::shared::batching_delay::record_round_trip(round_trip);
         }
     }
 
@@ -168,22 +168,22 @@ impl Channel {
         self: &Arc<Self>,
         socket: MaybeTlsStream,
         epoch: Epoch,
-        dialler: NodeId,
+        dialer: NodeId,
         peers: &Peers,
     ) -> io::Result<()> {
         reset_on_close(&socket, false)?;
         let stream = Arc::new(socket.into_mio()?);
-        let new = Arc::new(WriteHalf { stream: stream.clone(), epoch, dialler });
+        let new = Arc::new(WriteHalf { stream: stream.clone(), epoch, dialer });
         let mut state = self.state.lock();
         // A node that dials again has given up its earlier socket.
         let is_better = |old: &Arc<WriteHalf>| {
-            old.epoch < epoch || (old.epoch == epoch && dialler <= old.dialler)
+            old.epoch < epoch || (old.epoch == epoch && dialer <= old.dialer)
         };
         if state.socket.as_ref().is_none_or(is_better) {
             state.set_socket(Some(new));
         }
-        let incoming = Incoming::new(self.peer, self.lane, epoch, stream);
-        self.lane.reader(self.peer, &peers.node).post_mail(Mail::Peer(incoming));
+        let incoming = PeerConnection::new(self.peer, self.lane, epoch, stream);
+        self.lane.reader(self.peer, &peers.node).post_message(InboxMessage::Peer(incoming));
         self.write_due(state, peers);
         Ok(())
     }
@@ -197,7 +197,8 @@ impl Channel {
     }
 
     async fn connect(self: Arc<Self>, peers: Arc<Peers>) {
-        let opened = match dial(&peers, self.peer, Purpose::Shards(self.lane), drop).await {
+        let opened = match dial(&peers, self.peer, ConnectionPurpose::Shards(self.lane), drop).await
+        {
             Ok(Some((socket, epoch))) => self.open(socket, epoch, peers.node.id, &peers),
             other => other.map(drop),
         };
@@ -208,7 +209,7 @@ impl Channel {
             tokio::time::sleep(REDIAL_PAUSE).await;
         }
         let mut state = self.state.lock();
-        state.is_dialling = false;
+        state.is_dialing = false;
         if state.socket.is_none() {
             self.disconnect(&mut state);
         }

@@ -11,19 +11,19 @@ use mio::Events;
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
-use super::handshake::{self, Hello, Purpose, Sender};
-use super::tests::{door, map, node_with, open};
-use super::{Inbound, Outbox, Peers};
-use crate::shared::inbox::{Bag, Mail};
-use crate::shared::peer_connection::Lane;
+use super::handshake::{self, Hello, ConnectionPurpose, DialerInfo};
+use super::tests::{native_listener, map, node_with, open};
+use super::{PeerInbound, PeerOutbox, Peers};
+use crate::shared::inbox::{InboxBatch, InboxMessage};
+use crate::shared::peer_connection::PeerLane;
 
 const SHARD: WorkerId = WorkerId(1);
 
 /// A node with one shard, which sends and receives numbers.
 struct End {
     peers: Arc<Peers>,
-    outbox: Outbox,
-    inbound: Inbound,
+    outbox: PeerOutbox,
+    inbound: PeerInbound,
     /// How many sockets it has been given to read.
     sockets: usize,
     received: Vec<u64>,
@@ -31,15 +31,15 @@ struct End {
 }
 
 async fn pair() -> [End; 2] {
-    let doors = [door(DiskId(1)).await, door(DiskId(2)).await];
-    let mut map = map(&doors[1].1);
-    map.members.get_mut(&NodeId(1)).unwrap().address = doors[0].1.clone();
+    let listeners = [native_listener(DiskId(1)).await, native_listener(DiskId(2)).await];
+    let mut map = map(&listeners[1].1);
+    map.members.get_mut(&NodeId(1)).unwrap().address = listeners[0].1.clone();
     [1, 2].map(|id| {
         let peers = node_with(id, map.clone(), &MemoryDisk::new());
-        open(&doors[id as usize - 1].0, &peers);
+        open(&listeners[id as usize - 1].0, &peers);
         End {
-            outbox: Outbox::new(peers.clone(), SHARD, Handle::current()),
-            inbound: Inbound::new(peers.clone(), peers.node.inbox(SHARD)),
+            outbox: PeerOutbox::new(peers.clone(), SHARD, Handle::current()),
+            inbound: PeerInbound::new(peers.clone(), peers.node.inbox(SHARD)),
             peers,
             sockets: 0,
             received: Vec::new(),
@@ -55,27 +55,29 @@ impl End {
         self.outbox.send();
     }
 
-    fn round(&mut self) {
+    fn iterate(&mut self) {
         let (inbox, mut events) = (self.peers.node.inbox(SHARD), Events::with_capacity(8));
         inbox.poll(&mut events);
         if events.is_empty() && !self.inbound.has_more() {
             block_in_place(|| std::thread::sleep(Duration::from_millis(1)));
         }
-        events.iter().for_each(|event| _ = self.inbound.note(event));
+        events.iter().for_each(|event| _ = self.inbound.on_event(event));
         self.inbound.read();
         self.outbox.send();
         for inbox in self.peers.node.inboxes {
-            let mut bag = Bag::default();
-            inbox.take(&mut bag);
-            let mut bytes = &bag.envelopes[..];
+            let mut batch = InboxBatch::default();
+            inbox.take(&mut batch);
+            let mut bytes = &batch.envelopes[..];
             self.received.extend(std::iter::from_fn(|| Envelope::take(&mut bytes).ok()?.flushed()));
-            for mail in bag.mail {
-                match mail {
-                    Mail::Peer(incoming) => {
+            for messages in batch.messages {
+                match messages {
+                    InboxMessage::Peer(incoming) => {
                         self.sockets += 1;
                         self.inbound.admit(incoming);
                     }
-                    Mail::Input(Input::AcceptedBefore(epoch)) => self.accepted_before.push(epoch),
+                    InboxMessage::Input(Input::AcceptedBefore(epoch)) => {
+                        self.accepted_before.push(epoch)
+                    }
                     _ => {}
                 }
             }
@@ -84,21 +86,21 @@ impl End {
 }
 
 fn run_until(ends: &mut [End; 2], mut is_done: impl FnMut(&mut [End; 2]) -> bool) {
-    let give_up = Instant::now() + Duration::from_secs(60);
+    let deadline = Instant::now() + Duration::from_secs(60);
     while !is_done(ends) {
-        assert!(Instant::now() < give_up, "it never came about");
-        ends.iter_mut().for_each(End::round);
+        assert!(Instant::now() < deadline, "it never came about");
+        ends.iter_mut().for_each(End::iterate);
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_answer_takes_the_connection_that_the_other_node_dialled() {
-    for dialler in [0, 1] {
+    for dialer in [0, 1] {
         let mut ends = pair().await;
-        ends[dialler].send([1]);
-        run_until(&mut ends, |ends| ends[1 - dialler].received == [1]);
-        ends[1 - dialler].send([2]);
-        run_until(&mut ends, |ends| ends[dialler].received == [2]);
+        ends[dialer].send([1]);
+        run_until(&mut ends, |ends| ends[1 - dialer].received == [1]);
+        ends[1 - dialer].send([2]);
+        run_until(&mut ends, |ends| ends[dialer].received == [2]);
         assert_eq!(ends.each_ref().map(|end| end.sockets), [1, 1]);
     }
 }
@@ -136,7 +138,7 @@ async fn a_node_dials_again_once_its_connection_has_ended() {
     let mut ends = pair().await;
     ends[0].send([1]);
     run_until(&mut ends, |ends| ends[1].received == [1]);
-    ends[1].inbound = Inbound::new(ends[1].peers.clone(), ends[1].peers.node.inbox(SHARD));
+    ends[1].inbound = PeerInbound::new(ends[1].peers.clone(), ends[1].peers.node.inbox(SHARD));
     run_until(&mut ends, |ends| {
         ends[0].send([2]);
         ends[1].received.contains(&2)
@@ -150,14 +152,15 @@ async fn a_node_that_is_dialled_learns_which_of_its_processes_the_dialler_accept
     let clone = Epoch { number: 0, incarnation: Incarnation(9) };
     for (accepted, accepted_before) in [(Some(clone), None), (Some(ours), Some(clone))] {
         let (cluster, node, epoch) = (map.cluster, NodeId(1), ends[0].peers.fence.epoch);
-        let (purpose, expects) = (Purpose::Shards(Lane::Shared(0)), DiskId(2));
-        let sender = Sender { cluster, node, epoch, purpose, expects, accepted, accepted_before };
+        let (purpose, expected_disk) = (ConnectionPurpose::Shards(PeerLane::Shared(0)), DiskId(2));
+        let sender =
+            DialerInfo { cluster, node, epoch, purpose, expected_disk, accepted, accepted_before };
         let (address, hello) = (&map.members[&NodeId(2)].address, Hello::Envelopes(sender));
         let _open = handshake::dial(&ends[0].peers.node.security, address, &hello).await.unwrap();
         let sockets = ends[1].sockets;
         run_until(&mut ends, |ends| ends[1].sockets > sockets);
         assert!(ends[1].accepted_before.contains(&clone));
-        ends[1].round();
+        ends[1].iterate();
         ends[1].accepted_before.clear();
     }
 }

@@ -14,7 +14,7 @@ use kore_model::Instant;
 use kore_node::Urgency;
 
 /// The most that an urgent envelope waits, however slow the network.
-const HOLD_MAX: Duration = Duration::from_millis(10);
+const LINGER_MAX: Duration = Duration::from_millis(10);
 /// How long any other waits on a busy node, unless the hold is longer.
 const LAZY_WAIT: Duration = Duration::from_millis(5);
 /// The urgent envelopes a second at which a node is fully busy: about 4,000 order updates.
@@ -36,7 +36,7 @@ pub struct SendLoad {
 
 /// What one worker has for one connection, by urgency.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Demand {
+pub struct UrgencyCounts {
     pub urgent: u32,
     has_soon: bool,
 }
@@ -67,7 +67,7 @@ impl SendLoad {
     }
 }
 
-impl Demand {
+impl UrgencyCounts {
     pub fn add(&mut self, urgency: Urgency) {
         match urgency {
             Urgency::Now => self.urgent += 1,
@@ -80,20 +80,20 @@ impl Demand {
 impl Coalescer {
     /// Takes note of some envelopes, and returns when all that wait are due. That time only ever
     /// gets earlier, until they are written.
-    pub fn add(&mut self, demand: Demand, load: f64, now: Instant) -> Instant {
-        let hold = self.round_trip.min(HOLD_MAX).mul_f64(load);
-        let lazy = LAZY_WAIT.mul_f64(load).max(hold);
-        let mut due = now + if demand.has_soon { lazy.min(2 * hold) } else { lazy };
-        if demand.urgent > 0 {
-            self.urgent = self.urgent.saturating_add(demand.urgent);
-            self.arrivals += (now - self.last_write).min(hold) * demand.urgent;
-            due = due.min(self.last_write + hold.min((hold + self.arrivals) / self.urgent));
+    pub fn add(&mut self, urgencies: UrgencyCounts, load: f64, now: Instant) -> Instant {
+        let linger = self.round_trip.min(LINGER_MAX).mul_f64(load);
+        let lazy = LAZY_WAIT.mul_f64(load).max(linger);
+        let mut due = now + if urgencies.has_soon { lazy.min(2 * linger) } else { lazy };
+        if urgencies.urgent > 0 {
+            self.urgent = self.urgent.saturating_add(urgencies.urgent);
+            self.arrivals += (now - self.last_write).min(linger) * urgencies.urgent;
+            due = due.min(self.last_write + linger.min((linger + self.arrivals) / self.urgent));
         }
         *self.due.insert(self.due.map_or(due, |earlier| earlier.min(due)))
     }
 
     /// There is no more to be gained by waiting.
-    pub fn hasten(&mut self, now: Instant) -> Instant {
+    pub fn make_due(&mut self, now: Instant) -> Instant {
         *self.due.insert(self.due.map_or(now, |earlier| earlier.min(now)))
     }
 
@@ -107,7 +107,7 @@ impl Coalescer {
 
     pub fn measure(&mut self, round_trip: Duration) {
         // One pause of the peer must not be remembered for long.
-        self.round_trip = (7 * self.round_trip + round_trip.min(2 * HOLD_MAX)) / 8;
+        self.round_trip = (7 * self.round_trip + round_trip.min(2 * LINGER_MAX)) / 8;
     }
 }
 
@@ -118,10 +118,10 @@ mod tests {
     const START: Instant = Instant(1_000_000);
     const MICROSECOND: Duration = Duration::from_micros(1);
 
-    fn demand(urgency: Urgency, count: usize) -> Demand {
-        let mut demand = Demand::default();
-        (0..count).for_each(|_| demand.add(urgency));
-        demand
+    fn urgencies(urgency: Urgency, count: usize) -> UrgencyCounts {
+        let mut urgencies = UrgencyCounts::default();
+        (0..count).for_each(|_| urgencies.add(urgency));
+        urgencies
     }
 
     /// One that last wrote at `START`.
@@ -132,34 +132,38 @@ mod tests {
     #[test]
     fn nothing_waits_on_an_idle_node() {
         for urgency in [Urgency::Now, Urgency::Soon, Urgency::Later] {
-            assert_eq!(coalescer(HOLD_MAX).add(demand(urgency, 1), 0.0, START), START);
+            assert_eq!(coalescer(LINGER_MAX).add(urgencies(urgency, 1), 0.0, START), START);
         }
     }
 
     #[test]
     fn no_wait_is_longer_than_its_bound_or_than_the_network_warrants() {
-        let wait =
-            |round_trip, urgency| coalescer(round_trip).add(demand(urgency, 1), 1.0, START) - START;
+        let wait = |round_trip, urgency| {
+            coalescer(round_trip).add(urgencies(urgency, 1), 1.0, START) - START
+        };
         let (fast, slow) = (100 * MICROSECOND, Duration::from_secs(1));
-        assert_eq!([wait(fast, Urgency::Now), wait(slow, Urgency::Now)], [fast, HOLD_MAX]);
-        assert_eq!([wait(fast, Urgency::Soon), wait(slow, Urgency::Soon)], [2 * fast, HOLD_MAX]);
-        assert_eq!([wait(fast, Urgency::Later), wait(slow, Urgency::Later)], [LAZY_WAIT, HOLD_MAX]);
+        assert_eq!([wait(fast, Urgency::Now), wait(slow, Urgency::Now)], [fast, LINGER_MAX]);
+        assert_eq!([wait(fast, Urgency::Soon), wait(slow, Urgency::Soon)], [2 * fast, LINGER_MAX]);
+        assert_eq!(
+            [wait(fast, Urgency::Later), wait(slow, Urgency::Later)],
+            [LAZY_WAIT, LINGER_MAX]
+        );
     }
 
     #[test]
     fn the_more_that_wait_the_sooner_they_leave() {
-        let mut coalescer = coalescer(HOLD_MAX);
-        assert_eq!(coalescer.add(demand(Urgency::Now, 2), 1.0, START), START + HOLD_MAX / 2);
-        assert_eq!(coalescer.add(demand(Urgency::Now, 6), 1.0, START), START + HOLD_MAX / 8);
-        assert_eq!(coalescer.add(demand(Urgency::Later, 9), 1.0, START), START + HOLD_MAX / 8);
+        let mut coalescer = coalescer(LINGER_MAX);
+        assert_eq!(coalescer.add(urgencies(Urgency::Now, 2), 1.0, START), START + LINGER_MAX / 2);
+        assert_eq!(coalescer.add(urgencies(Urgency::Now, 6), 1.0, START), START + LINGER_MAX / 8);
+        assert_eq!(coalescer.add(urgencies(Urgency::Later, 9), 1.0, START), START + LINGER_MAX / 8);
     }
 
     #[test]
     fn the_first_urgent_envelope_after_a_pause_leaves_at_once_and_takes_the_rest() {
-        let (mut coalescer, now) = (coalescer(HOLD_MAX), START + HOLD_MAX);
-        coalescer.add(demand(Urgency::Later, 1), 1.0, now);
+        let (mut coalescer, now) = (coalescer(LINGER_MAX), START + LINGER_MAX);
+        coalescer.add(urgencies(Urgency::Later, 1), 1.0, now);
         assert!(!coalescer.is_due(now));
-        coalescer.add(demand(Urgency::Now, 1), 1.0, now);
+        coalescer.add(urgencies(Urgency::Now, 1), 1.0, now);
         assert!(coalescer.is_due(now));
     }
 

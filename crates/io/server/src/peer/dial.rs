@@ -6,8 +6,8 @@ use kore_model::NodeId;
 use kore_node::{Epoch, Input, LinkEvent};
 use kore_tls::MaybeTlsStream;
 
-use super::handshake::{self, Answer, Hello, Purpose, Sender};
-use super::{Peers, watch};
+use super::handshake::{self, HelloResponse, Hello, ConnectionPurpose, DialerInfo};
+use super::{Peers, enable_keepalive};
 use crate::os::clock;
 use crate::{Error, halt};
 
@@ -16,51 +16,58 @@ use crate::{Error, halt};
 pub async fn dial(
     peers: &Peers,
     peer: NodeId,
-    purpose: Purpose,
+    purpose: ConnectionPurpose,
     report: impl Fn(LinkEvent),
 ) -> io::Result<Option<(MaybeTlsStream, Epoch)>> {
     let map = peers.node.view.map();
     let Some(member) = map.members.get(&peer) else { return Ok(None) };
-    let hello = Hello::Envelopes(Sender {
+    let hello = Hello::Envelopes(DialerInfo {
         cluster: map.cluster,
         node: peers.node.id,
         epoch: peers.fence.epoch,
         purpose,
-        expects: member.disk,
+        expected_disk: member.disk,
         accepted: peers.fence.of(peer),
         accepted_before: peers.fence.previous(peer),
     });
     let dialled = clock::instant();
-    let (socket, answer) = handshake::dial(&peers.node.security, &member.address, &hello)
+    let (socket, response) = handshake::dial(&peers.node.security, &member.address, &hello)
         .await
         .inspect_err(|error| {
-            if error.kind() == ErrorKind::ConnectionRefused {
-                report(LinkEvent::Refused { dialled });
-            }
-        })?;
-    match answer {
-        Answer::Welcome { epoch, accepted_before } => {
+        if error.kind() == ErrorKind::ConnectionRefused {
+            report(LinkEvent::Refused { dialled });
+        }
+    })?;
+    match response {
+        HelloResponse::Accepted { epoch, accepted_before } => {
             if let Some(earlier) = accepted_before {
-                tell_accepted_before(peers, earlier);
+                post_accepted_before(peers, earlier);
             }
             report(LinkEvent::Reached(epoch.incarnation));
             peers.fence.accept(peer, epoch).await?;
-            watch(&socket, purpose == Purpose::System)?;
+            enable_keepalive(&socket, purpose == ConnectionPurpose::System)?;
             return Ok(Some((socket, epoch)));
         }
-        Answer::Starting(incarnation) => report(LinkEvent::Reached(incarnation)),
+        HelloResponse::Starting(incarnation) => report(LinkEvent::Reached(incarnation)),
         // One that was given another address says nothing of this peer's disk: DNS is late.
-        Answer::Blank { address } if address == member.address => report(LinkEvent::EmptyDisk),
-        Answer::Retired => _ = peers.node.retired_by.send_replace(Some(member.address.clone())),
-        Answer::Fenced(later) => peers.fence.stop(later).await,
-        Answer::Duplicate => halt(Error::Duplicate),
-        Answer::Blank { .. } | Answer::Stranger | Answer::Presence(_) | Answer::Epoch(_) => {}
+        HelloResponse::Empty { address } if address == member.address => {
+            report(LinkEvent::EmptyDisk)
+        }
+        HelloResponse::Retired => {
+            _ = peers.node.retired_by.send_replace(Some(member.address.clone()))
+        }
+        HelloResponse::Fenced(later) => peers.fence.stop(later).await,
+        HelloResponse::Duplicate => halt(Error::Duplicate),
+        HelloResponse::Empty { .. }
+        | HelloResponse::OtherNode
+        | HelloResponse::NodeInfo(_)
+        | HelloResponse::Epoch(_) => {}
     }
     Ok(None)
 }
 
 /// A peer had accepted this `earlier` process of our node. The workers must hear of it before
 /// anything is sent to that peer.
-pub fn tell_accepted_before(peers: &Peers, earlier: Epoch) {
+pub fn post_accepted_before(peers: &Peers, earlier: Epoch) {
     peers.node.inboxes.iter().for_each(|inbox| inbox.post([Input::AcceptedBefore(earlier)]));
 }

@@ -13,7 +13,7 @@ use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::handshake::PATIENCE;
+use super::handshake::HANDSHAKE_TIMEOUT;
 use crate::{Error, halt};
 
 /// The epoch of this process, and the saved epochs of its peers.
@@ -75,7 +75,7 @@ impl Fence {
     pub async fn accept(&self, peer: NodeId, epoch: Epoch) -> io::Result<()> {
         if self.compare(peer, epoch) == EpochOrder::Newer {
             // Callers must not pile up behind a disk that hangs.
-            let disk = timeout(PATIENCE, self.disk.lock()).await?;
+            let disk = timeout(HANDSHAKE_TIMEOUT, self.disk.lock()).await?;
             let mut raised = Epochs::clone(&self.saved.load());
             raised.raise(peer, epoch);
             if raised != **self.saved.load() {

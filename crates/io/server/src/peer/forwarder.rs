@@ -15,11 +15,11 @@ use tokio::time::{Instant, timeout_at};
 use crate::shared::node::Node;
 
 /// How long a name that was just created may take to reach this node.
-pub const NEW_NAME_PATIENCE: Duration = Duration::from_millis(500);
+pub const NEW_NAME_TIMEOUT: Duration = Duration::from_millis(500);
 /// For a request with no deadline of its own. It allows for an election in the control group.
-pub const LOOK_UP_PATIENCE: Duration = Duration::from_secs(5);
+pub const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// Many heartbeats.
-const CATCH_UP_ROUND: Duration = Duration::from_secs(1);
+const CATCH_UP_PERIOD: Duration = Duration::from_secs(1);
 
 /// This node's client of the other nodes.
 pub struct Forwarder {
@@ -47,7 +47,7 @@ impl Forwarder {
     /// Looks names up in the map, and in a newer one if they are not in it.
     pub async fn look_up<T>(
         &self,
-        patience: Duration,
+        timeout: Duration,
         direct: bool,
         find: impl Fn(&Arc<ClusterMap>) -> Result<T, Invalid>,
     ) -> Result<T, NotAttempted> {
@@ -59,11 +59,11 @@ impl Forwarder {
                 found => return Ok(found?),
             };
             if direct {
-                let give_up = began + patience.min(NEW_NAME_PATIENCE);
+                let deadline = began + timeout.min(NEW_NAME_TIMEOUT);
                 map =
-                    timeout_at(give_up, view.map_after(map.version)).await.map_err(|_| unknown)?;
+                    timeout_at(deadline, view.map_after(map.version)).await.map_err(|_| unknown)?;
             } else {
-                let latest = timeout_at(began + patience, self.latest_map(patience)).await;
+                let latest = timeout_at(began + timeout, self.latest_map(timeout)).await;
                 map = latest.ok().flatten().ok_or(NotAttempted::Unavailable { partition: None })?;
                 is_latest = true;
             }
@@ -76,8 +76,8 @@ impl Forwarder {
     pub async fn catch_up_with_map(self: Arc<Self>) {
         loop {
             let has_heard = self.node.view.leaders().iter().any(|it| it.leader.is_some());
-            let ends = Instant::now() + CATCH_UP_ROUND;
-            if let Ok(Some(_)) = timeout_at(ends, self.latest_map(CATCH_UP_ROUND)).await {
+            let ends = Instant::now() + CATCH_UP_PERIOD;
+            if let Ok(Some(_)) = timeout_at(ends, self.latest_map(CATCH_UP_PERIOD)).await {
                 return;
             }
             tokio::time::sleep_until(ends).await;
@@ -87,10 +87,10 @@ impl Forwarder {
         }
     }
 
-    pub async fn latest_map(&self, patience: Duration) -> Option<Arc<ClusterMap>> {
+    pub async fn latest_map(&self, timeout: Duration) -> Option<Arc<ClusterMap>> {
         let question = MetadataProposal { token: rand::random(), change: MetadataChange::Barrier };
-        let answer = self.client().alter_cluster(question, patience).await;
-        let Response::Changed { map_version } = answer else { return None };
+        let response = self.client().alter_cluster(question, timeout).await;
+        let Response::Changed { map_version } = response else { return None };
         Some(self.node.view.map_after(map_version.saturating_sub(1)).await)
     }
 }

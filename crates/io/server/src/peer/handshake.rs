@@ -1,4 +1,4 @@
-//! How a connection between nodes opens: one [`Hello`] and one [`Answer`], each after [`MAGIC`].
+//! How a connection between nodes opens: one [`Hello`] and one [`HelloResponse`], each after [`MAGIC`].
 //!
 //! On the system worker's connection nothing follows the answer in that direction, so the dialler
 //! never has unread bytes. A process that died with some would reset the connection, and its peer
@@ -17,17 +17,17 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
-use crate::cluster::node_info::Presence;
+use crate::cluster::node_info::NodeInfo;
 use crate::security::Security;
-use crate::shared::peer_connection::Lane;
-use crate::shared::peer_frames::{self, Frames, malformed};
+use crate::shared::peer_connection::PeerLane;
+use crate::shared::peer_frames::{self, FrameReader, malformed};
 
 /// The version of all that nodes say to each other. Raise it whenever any of those bytes change.
 const VERSION: u8 = 2;
 /// No HTTP request starts with this letter. Every version opens with these five bytes and a frame.
 pub const MAGIC: [u8; 5] = [b'K', b'O', b'R', b'E', VERSION];
 /// For a whole handshake, connecting included.
-pub const PATIENCE: Duration = Duration::from_secs(3);
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replacement lists the cluster's members.
 const HELLO_BYTES_MAX: usize = 16 << 10;
 /// An answer may hold the cluster's map.
@@ -35,23 +35,23 @@ const ANSWER_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Hello {
-    WhoAreYou,
-    /// Answered like `WhoAreYou`, once the node has tried to admit the caller.
+    GetNodeInfo,
+    /// Answered like `GetNodeInfo`, once the node has tried to admit the caller.
     Admit(ClusterId, MetadataProposal),
     /// Envelopes will follow.
-    Envelopes(Sender),
+    Envelopes(DialerInfo),
     /// Asks which process of the node with this disk is at the address.
-    WhichEpoch(DiskId),
+    GetEpoch(DiskId),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Sender {
+pub struct DialerInfo {
     pub cluster: ClusterId,
     pub node: NodeId,
     pub epoch: Epoch,
-    pub purpose: Purpose,
+    pub purpose: ConnectionPurpose,
     /// The disk of the node that the envelopes are for.
-    pub expects: DiskId,
+    pub expected_disk: DiskId,
     /// The latest epoch of that node that the sender has accepted.
     pub accepted: Option<Epoch>,
     /// The one before that.
@@ -60,17 +60,17 @@ pub struct Sender {
 
 /// Whose envelopes a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Purpose {
+pub enum ConnectionPurpose {
     /// The dialler's system worker.
     System,
     /// The shards of both nodes.
-    Shards(Lane),
+    Shards(PeerLane),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Answer {
-    Presence(Box<Presence>),
-    Welcome {
+pub enum HelloResponse {
+    NodeInfo(Box<NodeInfo>),
+    Accepted {
         epoch: Epoch,
         /// The last process of the sender's node that was accepted before the sender.
         accepted_before: Option<Epoch>,
@@ -78,14 +78,14 @@ pub enum Answer {
     /// The right node, but its workers do not run yet.
     Starting(Incarnation),
     /// Another disk, which is waiting to be admitted at this address.
-    Blank {
+    Empty {
         address: String,
     },
     /// Another disk, which is a member of some cluster.
-    Stranger,
+    OtherNode,
     /// The sender is no member any more.
     Retired,
-    /// To `WhichEpoch`.
+    /// To `GetEpoch`.
     Epoch(Epoch),
     /// A later process of the sender's node has been accepted.
     Fenced(Epoch),
@@ -98,7 +98,7 @@ pub async fn dial(
     security: &Security,
     address: &str,
     hello: &Hello,
-) -> io::Result<(MaybeTlsStream, Answer)> {
+) -> io::Result<(MaybeTlsStream, HelloResponse)> {
     let handshake = async {
         let socket = connect(address).await?;
         socket.set_nodelay(true)?;
@@ -106,13 +106,13 @@ pub async fn dial(
         // Until its owner says otherwise, closing it resets it.
         super::reset_on_close(&socket, true)?;
         send(&mut socket, hello).await?;
-        let answer = receive(&mut socket, ANSWER_BYTES_MAX).await?;
-        Ok((socket, answer))
+        let response = receive(&mut socket, ANSWER_BYTES_MAX).await?;
+        Ok((socket, response))
     };
-    timeout(PATIENCE, handshake).await?
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
 
-pub async fn hear(socket: &mut MaybeTlsStream) -> io::Result<Hello> {
+pub async fn read_hello(socket: &mut MaybeTlsStream) -> io::Result<Hello> {
     let handshake = async {
         let hello = receive(socket, HELLO_BYTES_MAX).await;
         if hello.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
@@ -121,11 +121,11 @@ pub async fn hear(socket: &mut MaybeTlsStream) -> io::Result<Hello> {
         }
         hello
     };
-    timeout(PATIENCE, handshake).await?
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
 
-pub async fn answer(socket: &mut MaybeTlsStream, answer: &Answer) -> io::Result<()> {
-    timeout(PATIENCE, send(socket, answer)).await?
+pub async fn respond(socket: &mut MaybeTlsStream, response: &HelloResponse) -> io::Result<()> {
+    timeout(HANDSHAKE_TIMEOUT, send(socket, response)).await?
 }
 
 async fn connect(address: &str) -> io::Result<TcpStream> {
@@ -156,7 +156,7 @@ async fn receive<T: DeserializeOwned>(socket: &mut MaybeTlsStream, limit: usize)
     let [b'K', b'O', b'R', b'E', version] = magic else {
         return Err(malformed("the other side is not a Kore node"));
     };
-    let mut frames = Frames::new(limit);
+    let mut frames = FrameReader::new(limit);
     while frames.fill(&mut socket.take(frames.missing() as u64)).await? {
         if let Some(body) = frames.take()? {
             if version != VERSION {

@@ -19,33 +19,33 @@ use tracing::debug;
 use super::channel::Channel;
 use super::{Peers, lane};
 use crate::metrics;
-use crate::shared::inbox::{Inbox, Mail};
+use crate::shared::inbox::{Inbox, InboxMessage};
 use crate::shared::network_delay::DelayQueue;
-use crate::shared::peer_connection::Incoming;
+use crate::shared::peer_connection::PeerConnection;
 use crate::shared::peer_frames::malformed;
 
 /// From one connection in one round. Beyond this, TCP holds the sender back.
-const ROUND_BYTES_MAX: usize = 256 << 10;
+const ITERATION_BYTES_MAX: usize = 256 << 10;
 
-pub struct Inbound {
+pub struct PeerInbound {
     peers: Arc<Peers>,
     inbox: &'static Inbox,
     /// By token. No client's is as low.
     connections: Slab<ChannelReader>,
     readable: Vec<usize>,
     /// Envelopes, by worker.
-    sorted: Vec<Vec<u8>>,
+    by_worker: Vec<Vec<u8>>,
     delayed: DelayQueue<(NodeId, WorkerId, Vec<u8>)>,
 }
 
 /// One connection that is being read, and the channel that writes to the same socket.
 pub(super) struct ChannelReader {
     channel: Arc<Channel>,
-    connection: Incoming,
+    connection: PeerConnection,
 }
 
 impl ChannelReader {
-    pub(super) fn new(peers: &Peers, connection: Incoming) -> Self {
+    pub(super) fn new(peers: &Peers, connection: PeerConnection) -> Self {
         Self { channel: peers.channels.get(connection.peer, connection.lane), connection }
     }
 
@@ -55,30 +55,30 @@ impl ChannelReader {
     }
 
     /// Returns whether there may be more.
-    pub(super) fn read(&mut self, peers: &Peers, sorted: &mut [Vec<u8>]) -> io::Result<bool> {
+    pub(super) fn read(&mut self, peers: &Peers, by_worker: &mut [Vec<u8>]) -> io::Result<bool> {
         let Self { channel, connection } = self;
         // It is sent no more maps, so it must dial again to be told.
-        if peers.node.view.glance().is_retired(connection.peer) {
+        if peers.node.view.borrow_map().is_retired(connection.peer) {
             return Err(io::Error::other("the peer has been retired"));
         }
         channel.before_read(take(&mut connection.is_writable), peers);
         let mut total = 0;
-        while total < ROUND_BYTES_MAX {
+        while total < ITERATION_BYTES_MAX {
             let (len, is_short) = match connection.frames.fill_now(&connection.socket) {
                 Ok((0, _)) => return Err(ErrorKind::UnexpectedEof.into()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 read => read?,
             };
-            metrics::received(metrics::Link::Peer, len);
+            metrics::received(metrics::SocketKind::Peer, len);
             peers.fence.check(connection.peer, connection.epoch)?;
             while let Some(body) = connection.frames.take()? {
                 let group = Envelope::peek_group(body).map_err(malformed)?;
                 if group.partition().is_none()
                     && let Some(probe) = Envelope::decode(body).map_err(malformed)?.probe()
                 {
-                    channel.hear_probe(probe, peers);
+                    channel.on_probe(probe, peers);
                 } else {
-                    sorted[peers.node.worker_of(group).0].extend_from_slice(body);
+                    by_worker[peers.node.worker_of(group).0].extend_from_slice(body);
                 }
             }
             // A short read has emptied the socket, and asking again would only prove it.
@@ -91,16 +91,17 @@ impl ChannelReader {
     }
 }
 
-impl Inbound {
+impl PeerInbound {
     pub fn new(peers: Arc<Peers>, inbox: &'static Inbox) -> Self {
-        let sorted = vec![Vec::new(); peers.node.inboxes.len()];
+        let by_worker = vec![Vec::new(); peers.node.inboxes.len()];
         let delayed = DelayQueue::new(peers.node.network_delay.round_trip / 2);
-        Self { peers, inbox, connections: Slab::new(), readable: Vec::new(), sorted, delayed }
+        Self { peers, inbox, connections: Slab::new(), readable: Vec::new(), by_worker, delayed }
     }
 
-    pub fn admit(&mut self, incoming: Incoming) {
-        let (key, descriptor) = (self.connections.vacant_key(), incoming.socket.tcp().as_raw_fd());
-        let reader = ChannelReader::new(&self.peers, incoming);
+    pub fn admit(&mut self, connection: PeerConnection) {
+        let (key, descriptor) =
+            (self.connections.vacant_key(), connection.socket.tcp().as_raw_fd());
+        let reader = ChannelReader::new(&self.peers, connection);
         let both_ways = Interest::READABLE | Interest::WRITABLE;
         match self.inbox.registry.register(&mut SourceFd(&descriptor), Token(key), both_ways) {
             // TLS may hold bytes for which no event will come.
@@ -115,24 +116,26 @@ impl Inbound {
     /// Gives one connection to a thread that has more time for it. A lane that is this shard's
     /// alone stays, as most of what it brings is for this shard. So does any under a network delay,
     /// where the envelopes that this thread holds could be overtaken.
-    pub fn shed_to(&mut self, idler: &Inbox) {
-        if !lane::is_one_each(&self.peers.node)
+    pub fn shed_to(&mut self, target: &Inbox) {
+        if !lane::is_lane_per_shard(&self.peers.node)
             && self.peers.node.network_delay.round_trip.is_zero()
             && let Some((key, _)) = self.connections.iter().choose(&mut rand::rng())
         {
             self.readable.retain(|&other| other != key);
-            idler.post_mail(Mail::Peer(release(&mut self.connections, key, self.inbox).connection));
+            target.post_message(InboxMessage::Peer(
+                release(&mut self.connections, key, self.inbox).connection,
+            ));
         }
     }
 
     /// Returns whether the event is for one of these connections.
-    pub fn note(&mut self, event: &Event) -> bool {
+    pub fn on_event(&mut self, event: &Event) -> bool {
         let Token(key) = event.token();
-        let Some(ChannelReader { connection: incoming, .. }) = self.connections.get_mut(key) else {
+        let Some(ChannelReader { connection, .. }) = self.connections.get_mut(key) else {
             return false;
         };
-        incoming.is_closing |= event.is_read_closed() || event.is_error();
-        incoming.is_writable |= event.is_writable();
+        connection.is_closing |= event.is_read_closed() || event.is_error();
+        connection.is_writable |= event.is_writable();
         if !self.readable.contains(&key) {
             self.readable.push(key);
         }
@@ -157,9 +160,9 @@ impl Inbound {
         let mut delayed = Vec::new();
         self.readable.retain(|&key| {
             let reader = &mut self.connections[key];
-            let (from, read) = (reader.channel.peer, reader.read(&self.peers, &mut self.sorted));
-            let sorted = self.peers.node.inboxes.iter().zip(&mut self.sorted);
-            for (inbox, envelopes) in sorted.filter(|(_, envelopes)| !envelopes.is_empty()) {
+            let (from, read) = (reader.channel.peer, reader.read(&self.peers, &mut self.by_worker));
+            let by_worker = self.peers.node.inboxes.iter().zip(&mut self.by_worker);
+            for (inbox, envelopes) in by_worker.filter(|(_, envelopes)| !envelopes.is_empty()) {
                 if self.peers.node.network_delay.round_trip.is_zero() {
                     deliver(self.inbox, inbox, from, envelopes);
                 } else {
@@ -179,7 +182,7 @@ impl Inbound {
     }
 }
 
-impl Drop for Inbound {
+impl Drop for PeerInbound {
     fn drop(&mut self) {
         for (_, reader) in &self.connections {
             reader.close();
@@ -199,6 +202,6 @@ fn deliver(reader: &Inbox, to: &Inbox, from: NodeId, envelopes: &mut Vec<u8>) {
     if to.worker == reader.worker {
         drop(to.post_envelopes(from, envelopes));
     } else {
-        to.offer_envelopes(from, envelopes);
+        to.try_post_envelopes(from, envelopes);
     }
 }

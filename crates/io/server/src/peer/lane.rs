@@ -10,9 +10,9 @@ use kore_node::WorkerId;
 
 use crate::shared::inbox::Inbox;
 use crate::shared::node::Node;
-use crate::shared::peer_connection::Lane;
+use crate::shared::peer_connection::PeerLane;
 
-impl Lane {
+impl PeerLane {
     pub(super) fn of(shard: WorkerId, node: &Node) -> Self {
         Self::Shared(((shard.0 - 1) % count(node)) as u8)
     }
@@ -27,11 +27,11 @@ impl Lane {
 }
 
 /// Whether each shard has a lane to itself.
-pub fn is_one_each(node: &Node) -> bool {
+pub fn is_lane_per_shard(node: &Node) -> bool {
     count(node) == node.shards().len()
 }
 
 fn count(node: &Node) -> usize {
-    let (shards, peers) = (node.shards().len(), node.view.glance().nodes().count().max(2) - 1);
+    let (shards, peers) = (node.shards().len(), node.view.borrow_map().nodes().count().max(2) - 1);
     (2 * shards / peers).clamp(1, shards.min(u8::MAX.into()))
 }

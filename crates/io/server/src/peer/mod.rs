@@ -32,8 +32,8 @@ use socket2::{SockRef, TcpKeepalive};
 
 pub use accept::{LocalNode, serve};
 pub use fence::Fence;
-pub use inbound::Inbound;
-pub use outbound::Outbox;
+pub use inbound::PeerInbound;
+pub use outbound::PeerOutbox;
 pub use attestors::Attestors;
 use self::channel::Channels;
 use crate::shared::node::Node;
@@ -41,7 +41,7 @@ use crate::shared::node::Node;
 /// A connection whose bytes go unacknowledged for this long is dead. Redialling is quicker than
 /// waiting for TCP's own ever rarer retries.
 const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
-const PROBE_EVERY: Duration = Duration::from_secs(1);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Beyond this much that is unsent, shards' envelopes are dropped, and a system worker's connection
 /// is reset.
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
@@ -69,10 +69,10 @@ fn reset_on_close(socket: &MaybeTlsStream, reset: bool) -> io::Result<()> {
 
 /// Makes the socket fail if the other host vanishes. A system worker's is never idle for long, but a
 /// node may have thousands of others that are.
-fn watch(socket: &MaybeTlsStream, is_system: bool) -> io::Result<()> {
+fn enable_keepalive(socket: &MaybeTlsStream, is_system: bool) -> io::Result<()> {
     let idle = Duration::from_secs(if is_system { 1 } else { 60 });
     let socket = SockRef::from(socket.tcp());
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(idle).with_interval(PROBE_EVERY))
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(idle).with_interval(KEEPALIVE_INTERVAL))
 }

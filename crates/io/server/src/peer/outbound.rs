@@ -7,41 +7,41 @@ use kore_model::{Instant, NodeId};
 use kore_node::{Envelope, WorkerId};
 use tokio::runtime::Handle;
 
-use super::channel::{Channel, Hold};
-use super::coalescing::{Demand, LOAD_WINDOW};
+use super::channel::{Channel, Linger};
+use super::coalescing::{UrgencyCounts, LOAD_WINDOW};
 use super::system::SystemConnection;
 use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Peers};
 use crate::metrics;
 use crate::os::clock::{self, TIMER_SLACK};
-use crate::shared::peer_connection::Lane;
+use crate::shared::peer_connection::PeerLane;
 use crate::shared::peer_frames;
 
 /// A shard's envelopes beyond this in one round are dropped: small reads can ask for gigabytes.
-const ROUND_BYTES_MAX: usize = 4 * BACKLOG_BYTES_MAX;
+const ITERATION_BYTES_MAX: usize = 4 * BACKLOG_BYTES_MAX;
 
-pub struct Outbox {
+pub struct PeerOutbox {
     peers: Arc<Peers>,
     runtime: Handle,
     /// The worker that the thread started with.
     worker: WorkerId,
     /// `None` for the system worker.
-    lane: Option<Lane>,
+    lane: Option<PeerLane>,
     /// Indexes of `routes`, by peer and lane.
-    known: HashMap<(NodeId, Option<Lane>), usize>,
+    route_index: HashMap<(NodeId, Option<PeerLane>), usize>,
     routes: Vec<Route>,
     /// The routes for which this round has envelopes.
     filled: Vec<usize>,
     /// The channels where envelopes of ours are waiting for company.
-    held: Vec<(Arc<Channel>, Hold)>,
+    lingering: Vec<(Arc<Channel>, Linger)>,
     /// The node's load, when it was last looked at, and our urgent envelopes since.
     load: f64,
-    counted: Instant,
-    uncounted: u64,
+    load_updated: Instant,
+    urgent_since_update: u64,
 }
 
 struct Route {
     frames: Vec<u8>,
-    demand: Demand,
+    urgencies: UrgencyCounts,
     connection: Connection,
 }
 
@@ -50,74 +50,93 @@ enum Connection {
     Shared(Arc<Channel>),
 }
 
-impl Outbox {
+impl PeerOutbox {
     pub fn new(peers: Arc<Peers>, worker: WorkerId, runtime: Handle) -> Self {
-        let lane = (worker != WorkerId::SYSTEM).then(|| Lane::of(worker, &peers.node));
-        let (known, routes, filled, held, load, counted, uncounted) = Default::default();
-        Self { peers, runtime, worker, lane, known, routes, filled, held, load, counted, uncounted }
+        let lane = (worker != WorkerId::SYSTEM).then(|| PeerLane::of(worker, &peers.node));
+        let (route_index, routes, filled, lingering, load, load_updated, urgent_since_update) =
+            Default::default();
+        Self {
+            peers,
+            runtime,
+            worker,
+            lane,
+            route_index,
+            routes,
+            filled,
+            lingering,
+            load,
+            load_updated,
+            urgent_since_update,
+        }
     }
 
     pub fn put(&mut self, peer: NodeId, envelope: &Envelope) {
         let is_bulk = envelope.snapshot_chunk_end().is_some();
-        let lane = self.lane.map(|usual| if is_bulk { Lane::Bulk } else { usual });
-        let index = *self.known.entry((peer, lane)).or_insert_with(|| {
+        let lane = self.lane.map(|usual| if is_bulk { PeerLane::Bulk } else { usual });
+        let index = *self.route_index.entry((peer, lane)).or_insert_with(|| {
             let connection = match lane {
                 None => Connection::System(SystemConnection::new(&self.peers, peer)),
                 Some(lane) => Connection::Shared(self.peers.channels.get(peer, lane)),
             };
-            self.routes.push(Route { frames: Vec::new(), demand: Demand::default(), connection });
+            self.routes.push(Route {
+                frames: Vec::new(),
+                urgencies: UrgencyCounts::default(),
+                connection,
+            });
             self.routes.len() - 1
         });
-        let Route { frames, demand, .. } = &mut self.routes[index];
+        let Route { frames, urgencies, .. } = &mut self.routes[index];
         if frames.is_empty() {
             self.filled.push(index);
         }
-        if lane.is_none() || frames.len() < ROUND_BYTES_MAX {
+        if lane.is_none() || frames.len() < ITERATION_BYTES_MAX {
             metrics::local(|it| it.peer_messages_sent.add(1));
-            demand.add(envelope.urgency());
+            urgencies.add(envelope.urgency());
             peer_frames::put(frames, |out| envelope.encode(out));
         }
     }
 
     /// Sends what is due, of this round and of earlier ones. Never blocks.
     pub fn send(&mut self) {
-        if self.filled.is_empty() && self.held.is_empty() {
+        if self.filled.is_empty() && self.lingering.is_empty() {
             return;
         }
         let now = clock::instant();
-        if now - self.counted >= LOAD_WINDOW {
-            let envelopes = std::mem::take(&mut self.uncounted);
-            (self.load, self.counted) =
+        if now - self.load_updated >= LOAD_WINDOW {
+            let envelopes = std::mem::take(&mut self.urgent_since_update);
+            (self.load, self.load_updated) =
                 (self.peers.channels.load.lock().count(envelopes, now), now);
-            self.lane = self.lane.map(|_| Lane::of(self.worker, &self.peers.node));
+            self.lane = self.lane.map(|_| PeerLane::of(self.worker, &self.peers.node));
         }
         for index in self.filled.drain(..) {
-            let Route { frames, demand, connection } = &mut self.routes[index];
-            let demand = std::mem::take(demand);
-            metrics::sent(metrics::Link::Peer, frames.len());
+            let Route { frames, urgencies, connection } = &mut self.routes[index];
+            let urgencies = std::mem::take(urgencies);
+            metrics::sent(metrics::SocketKind::Peer, frames.len());
             match connection {
                 Connection::System(connection) => connection.send(frames, &self.runtime),
                 Connection::Shared(channel) => {
-                    self.uncounted += u64::from(demand.urgent);
-                    let hold = channel.send(frames, demand, self.load, &self.peers, &self.runtime);
-                    self.held.retain(|(other, _)| !Arc::ptr_eq(other, channel));
-                    self.held.extend(hold.map(|hold| (channel.clone(), hold)));
+                    self.urgent_since_update += u64::from(urgencies.urgent);
+                    let linger =
+                        channel.send(frames, urgencies, self.load, &self.peers, &self.runtime);
+                    self.lingering.retain(|(other, _)| !Arc::ptr_eq(other, channel));
+                    self.lingering.extend(linger.map(|linger| (channel.clone(), linger)));
                 }
             }
             frames.clear();
             frames.shrink_to(BUFFER_BYTES_KEPT);
         }
-        self.held.retain(|(channel, hold)| {
-            let (is_holding, is_due) = (channel.is_holding(*hold), hold.due <= now + TIMER_SLACK);
-            if is_holding && is_due {
+        self.lingering.retain(|(channel, linger)| {
+            let (is_lingering, is_due) =
+                (channel.is_lingering(*linger), linger.due <= now + TIMER_SLACK);
+            if is_lingering && is_due {
                 channel.send_due(&self.peers);
             }
-            is_holding && !is_due
+            is_lingering && !is_due
         });
     }
 
     /// When [`Self::send`] must be called again.
     pub fn next_due(&self) -> Option<std::time::Instant> {
-        self.held.iter().map(|(_, hold)| hold.due).min().map(clock::to_std)
+        self.lingering.iter().map(|(_, linger)| linger.due).min().map(clock::to_std)
     }
 }

@@ -18,14 +18,18 @@ const RETRANSMISSIONS_MIN: u64 = 2;
 
 pub async fn run(node: Arc<Node>) {
     let read = || segments(&read_to_string("/proc/net/snmp").ok()?);
-    let (Some(mut earlier), mut told) = (read(), 0) else { return };
+    let (Some(mut earlier), mut reported) = (read(), 0) else { return };
     loop {
         sleep(PERIOD).await;
         let Some(counts) = read() else { continue };
-        let [sent, again] = [0, 1].map(|nth| counts[nth].saturating_sub(earlier[nth]));
-        let ppm = if again < RETRANSMISSIONS_MIN { 0 } else { 1_000_000 * again / (sent + again) };
+        let [sent, retransmitted] = [0, 1].map(|nth| counts[nth].saturating_sub(earlier[nth]));
+        let ppm = if retransmitted < RETRANSMISSIONS_MIN {
+            0
+        } else {
+            1_000_000 * retransmitted / (sent + retransmitted)
+        };
         earlier = counts;
-        if std::mem::replace(&mut told, ppm) != ppm {
+        if std::mem::replace(&mut reported, ppm) != ppm {
             node.inboxes[WorkerId::SYSTEM.0].post([Input::PacketLoss { ppm: ppm as u32 }]);
         }
     }

@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 use tracing::debug;
 
 use super::dial::dial;
-use super::handshake::Purpose;
+use super::handshake::ConnectionPurpose;
 use super::{BACKLOG_BYTES_MAX, Peers, reset_on_close};
 
 pub(super) struct SystemConnection {
@@ -25,7 +25,7 @@ pub(super) struct SystemConnection {
     peer: NodeId,
     state: Mutex<State>,
     /// Wakes the task when there is a backlog.
-    behind: Notify,
+    has_backlog: Notify,
 }
 
 #[derive(Default)]
@@ -34,15 +34,15 @@ struct State {
     /// Of the process at the other end, once it has answered.
     epoch: Option<Epoch>,
     /// Set while there is no backlog. Only then does closing the socket not reset it.
-    clear: Option<Arc<MaybeTlsStream>>,
+    direct_socket: Option<Arc<MaybeTlsStream>>,
     backlog: BytesMut,
     overflowed: bool,
 }
 
 impl SystemConnection {
     pub fn new(peers: &Arc<Peers>, peer: NodeId) -> Arc<Self> {
-        let (state, behind) = Default::default();
-        let connection = Arc::new(Self { peers: peers.clone(), peer, state, behind });
+        let (state, has_backlog) = Default::default();
+        let connection = Arc::new(Self { peers: peers.clone(), peer, state, has_backlog });
         peers.attestors.add(&connection);
         connection
     }
@@ -50,15 +50,15 @@ impl SystemConnection {
     pub fn send(self: &Arc<Self>, frames: &[u8], runtime: &Handle) {
         let mut state = self.state.lock();
         if !std::mem::replace(&mut state.has_task, true) {
-            state.backlog.extend(self.peers.attestors.note());
+            state.backlog.extend(self.peers.attestors.flush_frame());
             runtime.spawn(self.clone().run());
         }
         self.write(&mut state, frames);
-        state.clear.iter().for_each(|socket| push(socket));
+        state.direct_socket.iter().for_each(|socket| flush_cork(socket));
     }
 
     /// Adds to a connection that is open or opening, with no hurry to have it delivered.
-    pub fn confide(&self, frames: &[u8]) {
+    pub fn send_corked(&self, frames: &[u8]) {
         let mut state = self.state.lock();
         if state.has_task {
             self.write(&mut state, frames);
@@ -66,12 +66,12 @@ impl SystemConnection {
     }
 
     fn write(&self, state: &mut State, mut frames: &[u8]) {
-        if let Some(socket) = state.clear.take() {
+        if let Some(socket) = state.direct_socket.take() {
             // The task will meet an error too, and deal with it.
             let written = self.check_fence(state).and_then(|()| socket.try_write(frames));
             frames.advance(written.unwrap_or(0));
             if frames.is_empty() {
-                state.clear = Some(socket);
+                state.direct_socket = Some(socket);
                 return;
             }
             _ = reset_on_close(&socket, true);
@@ -81,19 +81,19 @@ impl SystemConnection {
         } else {
             state.overflowed = true;
         }
-        self.behind.notify_one();
+        self.has_backlog.notify_one();
     }
 
     async fn run(self: Arc<Self>) {
         let (peers, peer) = (&self.peers, self.peer);
         let report = |link| peers.node.inbox(WorkerId::SYSTEM).post([Input::Link { peer, link }]);
-        let outcome = match dial(peers, peer, Purpose::System, report).await {
+        let outcome = match dial(peers, peer, ConnectionPurpose::System, report).await {
             Ok(Some((socket, epoch))) => {
                 self.state.lock().epoch = Some(epoch);
                 cork(&socket);
                 let socket = Arc::new(socket);
-                let outcome = self.keep_clear(&socket).await;
-                self.state.lock().clear = None;
+                let outcome = self.drain_backlogs(&socket).await;
+                self.state.lock().direct_socket = None;
                 reset_on_close(&socket, true).and(outcome)
             }
             other => other.map(drop),
@@ -110,13 +110,13 @@ impl SystemConnection {
     }
 
     /// Writes out each backlog, until the connection fails.
-    async fn keep_clear(&self, socket: &Arc<MaybeTlsStream>) -> io::Result<()> {
+    async fn drain_backlogs(&self, socket: &Arc<MaybeTlsStream>) -> io::Result<()> {
         loop {
-            let is_clear = self.write_backlog(socket)?;
+            let is_drained = self.write_backlog(socket)?;
             tokio::select! {
-                () = self.behind.notified() => {}
-                writable = socket.tcp().writable(), if !is_clear => writable?,
-                ended = end_of(socket) => return ended,
+                () = self.has_backlog.notified() => {}
+                writable = socket.tcp().writable(), if !is_drained => writable?,
+                ended = wait_for_close(socket) => return ended,
             }
         }
     }
@@ -133,15 +133,15 @@ impl SystemConnection {
                 written => state.backlog.advance(written?),
             }
         }
-        push(socket);
+        flush_cork(socket);
         state.backlog = BytesMut::new();
         reset_on_close(socket, false)?;
-        state.clear = Some(socket.clone());
+        state.direct_socket = Some(socket.clone());
         Ok(true)
     }
 }
 
-/// Makes the kernel hold what is written until [`push`], or until the socket closes. With
+/// Makes the kernel hold what is written until [`flush_cork`], or until the socket closes. With
 /// `MSG_MORE` each acknowledgement would release the next note, and so cause another.
 fn cork(socket: &MaybeTlsStream) {
     #[cfg(target_os = "linux")]
@@ -149,11 +149,11 @@ fn cork(socket: &MaybeTlsStream) {
 }
 
 /// Setting this option sends what is waiting, even on a corked socket.
-fn push(socket: &MaybeTlsStream) {
+fn flush_cork(socket: &MaybeTlsStream) {
     _ = socket.tcp().set_nodelay(true);
 }
 
 /// The peer never writes, so there is nothing to read but the end.
-async fn end_of(socket: &MaybeTlsStream) -> io::Result<()> {
+async fn wait_for_close(socket: &MaybeTlsStream) -> io::Result<()> {
     socket.tcp().peek(&mut [0]).await.map(drop)
 }

@@ -17,22 +17,22 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::task::block_in_place;
 
 use super::forwarder::Forwarder;
-use super::handshake::{self, Answer, Hello, Purpose, Sender};
+use super::handshake::{self, HelloResponse, Hello, ConnectionPurpose, DialerInfo};
 use super::inbound::ChannelReader;
-use super::{Fence, Outbox, Peers, reset_on_close};
+use super::{Fence, PeerOutbox, Peers, reset_on_close};
 use crate::api::Api;
 use crate::fanout::Fanout;
-use crate::listener::native::Door;
+use crate::listener::native::NativeListener;
 use crate::os::clock;
 use crate::security::Security;
-use crate::shared::inbox::{Bag, Mail};
+use crate::shared::inbox::{InboxBatch, InboxMessage};
 use crate::shared::node::Node;
-use crate::shared::peer_connection::{Incoming, Lane};
+use crate::shared::peer_connection::{PeerConnection, PeerLane};
 use crate::shared::peer_frames;
 
 const INCARNATION: Incarnation = Incarnation(7);
 const EPOCH: Epoch = Epoch { number: 1, incarnation: INCARNATION };
-const WELCOME: Answer = Answer::Welcome { epoch: EPOCH, accepted_before: None };
+const ACCEPTED: HelloResponse = HelloResponse::Accepted { epoch: EPOCH, accepted_before: None };
 const LATER: Epoch = Epoch { number: 2, incarnation: Incarnation(3) };
 
 /// Node 1 sends, and node 2 is at `address`.
@@ -84,29 +84,34 @@ pub fn node_with(id: u32, map: ClusterMap, epochs: &MemoryDisk) -> Arc<Peers> {
 }
 
 /// Lets the listener serve this node's peers.
-pub fn open(door: &Door, peers: &Arc<Peers>) {
+pub fn open(native_listener: &NativeListener, peers: &Arc<Peers>) {
     let (node, gauges, memory) = (&peers.node, Arc::default(), ClientMemory::new(1 << 30));
     let forwarder = Forwarder::new(node.clone());
     let fanout = Fanout::new(node.clone(), forwarder.clone(), Arc::clone(&gauges), memory.clone());
     let api = Api::new(node.clone(), forwarder, fanout, gauges, Handle::current(), memory);
-    door.open(peers.clone(), api.open());
+    native_listener.open(peers.clone(), api.open());
 }
 
-pub async fn door(disk: DiskId) -> (Arc<Door>, String) {
+pub async fn native_listener(disk: DiskId) -> (Arc<NativeListener>, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let door =
-        Arc::new(Door::new(disk, address.clone(), String::new(), Vec::new(), Arc::default()));
-    tokio::spawn(door.clone().accept(listener));
-    (door, address)
+    let native_listener = Arc::new(NativeListener::new(
+        disk,
+        address.clone(),
+        String::new(),
+        Vec::new(),
+        Arc::default(),
+    ));
+    tokio::spawn(native_listener.clone().accept(listener));
+    (native_listener, address)
 }
 
 /// Node 2, open to its peers.
 async fn attestor() -> (Arc<Peers>, String) {
-    let (door, address) = door(DiskId(2)).await;
+    let (native_listener, address) = native_listener(DiskId(2)).await;
     let attestor = node(2, &address);
     attestor.fence.accept(NodeId(1), EPOCH).await.unwrap();
-    open(&door, &attestor);
+    open(&native_listener, &attestor);
     (attestor, address)
 }
 
@@ -126,32 +131,32 @@ fn heartbeat() -> Envelope {
     }
 }
 
-fn send_heartbeat(from: &Arc<Peers>) -> Outbox {
-    let mut outbox = Outbox::new(from.clone(), WorkerId::SYSTEM, Handle::current());
+fn send_heartbeat(from: &Arc<Peers>) -> PeerOutbox {
+    let mut outbox = PeerOutbox::new(from.clone(), WorkerId::SYSTEM, Handle::current());
     outbox.put(NodeId(2), &heartbeat());
     outbox.send();
     outbox
 }
 
-pub fn take(node: &Peers, bag: &mut Bag, give_up: Instant) {
+pub fn take(node: &Peers, batch: &mut InboxBatch, deadline: Instant) {
     let inbox = node.node.inbox(WorkerId::SYSTEM);
-    while bag.mail.is_empty() && Instant::now() < give_up {
+    while batch.messages.is_empty() && Instant::now() < deadline {
         block_in_place(|| std::thread::sleep(Duration::from_millis(1)));
-        inbox.take(bag);
+        inbox.take(batch);
     }
 }
 
 /// The next link event, and how many envelopes came before it.
 fn next_link(node: &Peers) -> (usize, LinkEvent) {
-    let (give_up, mut envelopes) = (Instant::now() + Duration::from_secs(60), 0);
-    while Instant::now() < give_up {
-        let mut bag = Bag::default();
-        take(node, &mut bag, give_up);
-        let mut rest = &bag.envelopes[..];
-        for mail in bag.mail {
-            match mail {
-                Mail::Input(Input::Link { link, .. }) => return (envelopes, link),
-                Mail::Envelopes { len, .. } => {
+    let (deadline, mut envelopes) = (Instant::now() + Duration::from_secs(60), 0);
+    while Instant::now() < deadline {
+        let mut batch = InboxBatch::default();
+        take(node, &mut batch, deadline);
+        let mut rest = &batch.envelopes[..];
+        for messages in batch.messages {
+            match messages {
+                InboxMessage::Input(Input::Link { link, .. }) => return (envelopes, link),
+                InboxMessage::Envelopes { len, .. } => {
                     let mut theirs = rest.split_off(..len).unwrap();
                     envelopes += std::iter::from_fn(|| Envelope::take(&mut theirs).ok()).count();
                 }
@@ -162,14 +167,14 @@ fn next_link(node: &Peers) -> (usize, LinkEvent) {
     panic!("the system worker was told nothing");
 }
 
-async fn dial_as(epoch: Epoch, address: &str) -> (MaybeTlsStream, Answer) {
-    let (cluster, node, expects) = (ClusterId(1), NodeId(1), DiskId(2));
-    let sender = Sender {
+async fn dial_as(epoch: Epoch, address: &str) -> (MaybeTlsStream, HelloResponse) {
+    let (cluster, node, expected_disk) = (ClusterId(1), NodeId(1), DiskId(2));
+    let sender = DialerInfo {
         cluster,
         node,
         epoch,
-        purpose: Purpose::System,
-        expects,
+        purpose: ConnectionPurpose::System,
+        expected_disk,
         accepted: None,
         accepted_before: None,
     };
@@ -177,8 +182,8 @@ async fn dial_as(epoch: Epoch, address: &str) -> (MaybeTlsStream, Answer) {
 }
 
 async fn dial_as_system_worker(address: &str) -> MaybeTlsStream {
-    let (socket, answer) = dial_as(EPOCH, address).await;
-    assert!(matches!(answer, Answer::Welcome { .. }));
+    let (socket, response) = dial_as(EPOCH, address).await;
+    assert!(matches!(response, HelloResponse::Accepted { .. }));
     socket
 }
 
@@ -187,7 +192,7 @@ async fn only_an_orderly_end_between_frames_makes_an_attestor() {
     let (attestor, address) = attestor().await;
     let mut whole = Vec::new();
     peer_frames::put(&mut whole, |out| Envelope::of_flush(9).encode(out));
-    let only_a_note = whole.clone();
+    let only_a_flush = whole.clone();
     peer_frames::put(&mut whole, |out| heartbeat().encode(out));
     let mut garbage = Vec::new();
     peer_frames::put(&mut garbage, |out| out.extend([0xff; 9]));
@@ -195,7 +200,7 @@ async fn only_an_orderly_end_between_frames_makes_an_attestor() {
     for (bytes, reset, told) in [
         (&whole[..], false, (1, LinkEvent::Ended { incarnation: INCARNATION, flushed: 9 })),
         (&whole[..whole.len() - 1], false, (0, LinkEvent::Broken(INCARNATION))),
-        (&only_a_note[..], false, (0, LinkEvent::Broken(INCARNATION))),
+        (&only_a_flush[..], false, (0, LinkEvent::Broken(INCARNATION))),
         (&garbage[..], false, (0, LinkEvent::Broken(INCARNATION))),
         (&[], true, (0, LinkEvent::Broken(INCARNATION))),
         (&[], false, (0, LinkEvent::Broken(INCARNATION))),
@@ -213,13 +218,15 @@ async fn an_attestor_learns_of_the_last_flush_though_nothing_is_sent_after_it() 
     let (attestor, address) = attestor().await;
     for (before, after) in [(5, None), (5, Some(6))] {
         let (sender, process) = (node(1, &address), Runtime::new().unwrap());
-        sender.attestors.tell(before);
-        let mut outbox = Outbox::new(sender.clone(), WorkerId::SYSTEM, process.handle().clone());
+        sender.attestors.announce_flush(before);
+        let mut outbox =
+            PeerOutbox::new(sender.clone(), WorkerId::SYSTEM, process.handle().clone());
         outbox.put(NodeId(2), &heartbeat());
         outbox.send();
-        let (mut mail, give_up) = (Bag::default(), Instant::now() + Duration::from_secs(60));
-        take(&attestor, &mut mail, give_up);
-        after.into_iter().for_each(|position| sender.attestors.tell(position));
+        let (mut messages, deadline) =
+            (InboxBatch::default(), Instant::now() + Duration::from_secs(60));
+        take(&attestor, &mut messages, deadline);
+        after.into_iter().for_each(|position| sender.attestors.announce_flush(position));
 
         block_in_place(|| drop(process));
         drop(outbox);
@@ -233,8 +240,8 @@ async fn a_system_worker_resets_its_connection_rather_than_drop_an_envelope() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut outbox = send_heartbeat(&node(1, &listener.local_addr().unwrap().to_string()));
     let mut stalled = MaybeTlsStream::plain(listener.accept().await.unwrap().0);
-    handshake::hear(&mut stalled).await.unwrap();
-    handshake::answer(&mut stalled, &WELCOME).await.unwrap();
+    handshake::read_hello(&mut stalled).await.unwrap();
+    handshake::respond(&mut stalled, &ACCEPTED).await.unwrap();
 
     let heartbeat = heartbeat();
     let error = loop {
@@ -259,11 +266,11 @@ async fn a_port_that_nothing_listens_on_is_refused() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_with_no_workers_yet_says_whether_it_is_the_one_expected() {
     for disk in [DiskId(2), DiskId(9)] {
-        let (door, address) = door(disk).await;
+        let (native_listener, address) = native_listener(disk).await;
         let sender = node(1, &address);
         let _outbox = send_heartbeat(&sender);
         let told = if disk == DiskId(2) {
-            LinkEvent::Reached(door.incarnation)
+            LinkEvent::Reached(native_listener.incarnation)
         } else {
             LinkEvent::EmptyDisk
         };
@@ -274,18 +281,18 @@ async fn a_node_with_no_workers_yet_says_whether_it_is_the_one_expected() {
 /// Node 2, which finds the process `at_address` when it dials node 1.
 async fn receiver(at_address: Epoch, epochs: &MemoryDisk) -> (Arc<Peers>, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (door, address) = door(DiskId(2)).await;
+    let (native_listener, address) = native_listener(DiskId(2)).await;
     let mut map = map(&address);
     map.members.get_mut(&NodeId(1)).unwrap().address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
             let mut socket = MaybeTlsStream::plain(socket);
-            assert!(matches!(handshake::hear(&mut socket).await, Ok(Hello::WhichEpoch(_))));
-            handshake::answer(&mut socket, &Answer::Epoch(at_address)).await.unwrap();
+            assert!(matches!(handshake::read_hello(&mut socket).await, Ok(Hello::GetEpoch(_))));
+            handshake::respond(&mut socket, &HelloResponse::Epoch(at_address)).await.unwrap();
         }
     });
     let node = node_with(2, map, epochs);
-    open(&door, &node);
+    open(&native_listener, &node);
     (node, address)
 }
 
@@ -295,8 +302,8 @@ async fn a_clone_fences_the_original_on_open_connections_and_across_a_restart() 
     let (node, address) = receiver(LATER, &epochs).await;
     node.fence.accept(NodeId(1), EPOCH).await.unwrap();
     let mut original = dial_as_system_worker(&address).await;
-    let (_clone, answer) = dial_as(LATER, &address).await;
-    assert!(matches!(answer, Answer::Welcome { .. }));
+    let (_clone, response) = dial_as(LATER, &address).await;
+    assert!(matches!(response, HelloResponse::Accepted { .. }));
 
     assert_eq!(next_link(&node), (0, LinkEvent::Reached(LATER.incarnation)));
 
@@ -308,13 +315,13 @@ async fn a_clone_fences_the_original_on_open_connections_and_across_a_restart() 
 
     epochs.crash(0);
     let (_, address) = receiver(EPOCH, &epochs).await;
-    assert!(matches!(dial_as(EPOCH, &address).await.1, Answer::Fenced(LATER)));
+    assert!(matches!(dial_as(EPOCH, &address).await.1, HelloResponse::Fenced(LATER)));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_clone_that_is_not_at_the_address_fences_nobody() {
     let (_node, address) = receiver(EPOCH, &MemoryDisk::new()).await;
-    assert!(matches!(dial_as(LATER, &address).await.1, Answer::Duplicate));
+    assert!(matches!(dial_as(LATER, &address).await.1, HelloResponse::Duplicate));
     dial_as_system_worker(&address).await;
 }
 
@@ -322,16 +329,16 @@ async fn a_clone_that_is_not_at_the_address_fences_nobody() {
 async fn nothing_more_is_sent_to_a_process_that_has_been_fenced() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let sender = node(1, &listener.local_addr().unwrap().to_string());
-    let mut outbox = Outbox::new(sender.clone(), WorkerId(1), Handle::current());
+    let mut outbox = PeerOutbox::new(sender.clone(), WorkerId(1), Handle::current());
     let mut send = || {
         outbox.put(NodeId(2), &heartbeat());
         outbox.send();
     };
     send();
     let mut original = MaybeTlsStream::plain(listener.accept().await.unwrap().0);
-    handshake::hear(&mut original).await.unwrap();
-    handshake::answer(&mut original, &WELCOME).await.unwrap();
-    let mut frames = peer_frames::Frames::new(Envelope::BYTES_MAX);
+    handshake::read_hello(&mut original).await.unwrap();
+    handshake::respond(&mut original, &ACCEPTED).await.unwrap();
+    let mut frames = peer_frames::FrameReader::new(Envelope::BYTES_MAX);
     while frames.take().unwrap().is_none() {
         assert!(frames.fill(&mut original).await.unwrap());
     }
@@ -348,9 +355,10 @@ async fn nodes_of_two_versions_each_name_both() {
     let mut hello = b"KORE\x01".to_vec();
     peer_frames::put(&mut hello, |out| out.push(0));
     older.write_all(&hello).await.unwrap();
-    let error = handshake::hear(&mut MaybeTlsStream::plain(listener.accept().await.unwrap().0))
-        .await
-        .unwrap_err();
+    let error =
+        handshake::read_hello(&mut MaybeTlsStream::plain(listener.accept().await.unwrap().0))
+            .await
+            .unwrap_err();
     let message = error.to_string();
     assert!(message.contains("version 1 ") && message.contains("only version 2"), "{message}");
     let mut reply = [0; handshake::MAGIC.len()];
@@ -363,7 +371,9 @@ async fn an_empty_node_that_was_reached_by_another_nodes_name_says_nothing_of_th
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let sender = node(1, &listener.local_addr().unwrap().to_string());
     let mut outbox = send_heartbeat(&sender);
-    for answer in [Answer::Blank { address: "another:1".into() }, Answer::Starting(INCARNATION)] {
+    for response in
+        [HelloResponse::Empty { address: "another:1".into() }, HelloResponse::Starting(INCARNATION)]
+    {
         let mut socket = loop {
             outbox.put(NodeId(2), &heartbeat());
             outbox.send();
@@ -372,8 +382,8 @@ async fn an_empty_node_that_was_reached_by_another_nodes_name_says_nothing_of_th
                 break MaybeTlsStream::plain(accepted.unwrap().0);
             }
         };
-        handshake::hear(&mut socket).await.unwrap();
-        handshake::answer(&mut socket, &answer).await.unwrap();
+        handshake::read_hello(&mut socket).await.unwrap();
+        handshake::respond(&mut socket, &response).await.unwrap();
     }
     assert_eq!(next_link(&sender), (0, LinkEvent::Reached(INCARNATION)));
 }
@@ -384,8 +394,12 @@ async fn a_shard_reads_no_more_from_a_process_that_has_been_fenced() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut original = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let socket = MaybeTlsStream::plain(listener.accept().await.unwrap().0);
-    let incoming =
-        Incoming::new(NodeId(1), Lane::Shared(0), EPOCH, socket.into_mio().unwrap().into());
+    let incoming = PeerConnection::new(
+        NodeId(1),
+        PeerLane::Shared(0),
+        EPOCH,
+        socket.into_mio().unwrap().into(),
+    );
     let mut reader = ChannelReader::new(&node, incoming);
     node.fence.accept(NodeId(1), LATER).await.unwrap();
     let mut bytes = Vec::new();
@@ -404,14 +418,19 @@ async fn workers_are_told_which_process_a_peer_accepted_before_this_one() {
     let sender = node(1, &listener.local_addr().unwrap().to_string());
     let _outbox = send_heartbeat(&sender);
     let mut peer = MaybeTlsStream::plain(listener.accept().await.unwrap().0);
-    handshake::hear(&mut peer).await.unwrap();
-    let welcome = Answer::Welcome { epoch: EPOCH, accepted_before: Some(LATER) };
-    handshake::answer(&mut peer, &welcome).await.unwrap();
+    handshake::read_hello(&mut peer).await.unwrap();
+    let welcome = HelloResponse::Accepted { epoch: EPOCH, accepted_before: Some(LATER) };
+    handshake::respond(&mut peer, &welcome).await.unwrap();
 
     assert!(peer.read(&mut [0]).await.unwrap() > 0);
     for inbox in sender.node.inboxes {
-        let mut bag = Bag::default();
-        inbox.take(&mut bag);
-        assert!(bag.mail.iter().any(|it| matches!(it, Mail::Input(Input::AcceptedBefore(LATER)))));
+        let mut batch = InboxBatch::default();
+        inbox.take(&mut batch);
+        assert!(
+            batch
+                .messages
+                .iter()
+                .any(|it| matches!(it, InboxMessage::Input(Input::AcceptedBefore(LATER))))
+        );
     }
 }

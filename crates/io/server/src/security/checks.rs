@@ -14,7 +14,7 @@ use super::audit::Entry;
 use super::principal::{Identity, Login};
 use super::quota::Usage;
 use super::{Principal, Protocol, Secured, Security};
-use crate::cluster::view::View;
+use crate::cluster::view::LocalView;
 use crate::os::clock;
 
 /// How long a token that was just made may take to reach this node.
@@ -66,11 +66,11 @@ impl Secured {
 #[derive(Clone)]
 pub struct Authorizer {
     security: Arc<Security>,
-    view: Arc<View>,
+    view: Arc<LocalView>,
 }
 
 impl Authorizer {
-    pub fn new(security: Arc<Security>, view: Arc<View>) -> Self {
+    pub fn new(security: Arc<Security>, view: Arc<LocalView>) -> Self {
         Self { security, view }
     }
 
@@ -122,7 +122,7 @@ impl Authorizer {
     pub fn count_connection(&self, principal: &Principal) -> Result<(), NotAttempted> {
         let uncounted = self.checked(principal).filter(|(_, it)| it.connection.get().is_none());
         let Some((secured, login)) = uncounted else { return Ok(()) };
-        let map = self.view.glance();
+        let map = self.view.borrow_map();
         if let Rights::User(user, usage) = secured.rights(&map, login)? {
             let slot = usage.connect(&user.quotas).inspect_err(|_| {
                 secured.refuse(login, "the user has as many connections as its quota allows");
@@ -179,13 +179,13 @@ impl Authorizer {
     /// For leaving things out of a list, which is no refusal.
     pub fn allows(&self, principal: &Principal, needed: Permission<'_>) -> bool {
         self.checked(principal).is_none_or(|(secured, login)| {
-            secured.rights(&self.view.glance(), login).is_ok_and(|rights| rights.allow(needed))
+            secured.rights(&self.view.borrow_map(), login).is_ok_and(|rights| rights.allow(needed))
         })
     }
 
     pub fn is_revoked(&self, principal: &Principal) -> bool {
         self.checked(principal)
-            .is_some_and(|(secured, login)| secured.rights(&self.view.glance(), login).is_err())
+            .is_some_and(|(secured, login)| secured.rights(&self.view.borrow_map(), login).is_err())
     }
 
     /// Returns once the principal's token is no longer valid, which may be never.
@@ -269,7 +269,7 @@ impl Authorizer {
         each: impl FnOnce(&dyn Fn(Permission<'a>) -> Result<(), Invalid>) -> Result<(), Invalid>,
     ) -> Result<(), Invalid> {
         let Some((secured, login)) = self.checked(principal) else { return Ok(()) };
-        let map = self.view.glance();
+        let map = self.view.borrow_map();
         let denied = |needed: Permission<'_>| Invalid::PermissionDenied {
             user: principal.user().unwrap_or_default().into(),
             needs: needed.to_string(),
@@ -288,7 +288,7 @@ impl Authorizer {
         let Identity::User { name, usage, .. } = &principal.0.as_deref()?.identity else {
             return None;
         };
-        action(self.view.glance().users.get(name)?, usage)
+        action(self.view.borrow_map().users.get(name)?, usage)
     }
 }
 

@@ -17,7 +17,7 @@ use crate::os::clock;
 /// An update passes through a dozen rounds, one after another.
 const PERIOD_MAX: Duration = Duration::from_micros(300);
 /// Where threads wait for cores, those waits cost more than longer naps do.
-const STRETCH_WHEN_CROWDED: f64 = 1.7;
+const STRETCH_WHEN_SHORT_OF_CPU: f64 = 1.7;
 /// On a slow network the period is longer still. A wait is half a period on average, so a dozen
 /// cost an update one and a half round trips. Flushes are no closer together than that either.
 const PERIODS_PER_ROUND_TRIP: u32 = 4;
@@ -26,45 +26,45 @@ const ROUND_TRIP_MAX: Duration = Duration::from_millis(8);
 const LOAD_LIGHT: f64 = 0.35;
 const LOAD_HEAVY: f64 = 0.75;
 /// The longest naps of the clients' threads and of the flusher, as shares of the period.
-const CLIENTS_NAP: f64 = 0.5;
-const FLUSHER_NAP: f64 = 0.2;
+const CLIENTS_DELAY_SHARE: f64 = 0.5;
+const FLUSHER_DELAY_SHARE: f64 = 0.2;
 /// A shorter nap costs as much as the wake-up that it saves.
-const NAP_MIN: Duration = Duration::from_micros(40);
+const DELAY_MIN: Duration = Duration::from_micros(40);
 const IDLE_AFTER: Duration = Duration::from_secs(2);
 const WINDOW: Duration = Duration::from_millis(10);
 /// An update passes through a dozen rounds. If they are this long, it misses a goal of 20 ms.
-const ROUND_LONG: Duration = Duration::from_micros(1500);
+const LONG_ITERATION: Duration = Duration::from_micros(1500);
 /// A round that is longer than this met an accident, and says little of the next.
-const ROUND_USUAL_MAX: Duration = Duration::from_millis(5);
+const OUTLIER_ITERATION: Duration = Duration::from_millis(5);
 
 static ROUND_TRIP_NANOS: AtomicU64 = AtomicU64::new(0);
 /// As a [`kore_model::Instant`].
 static IDLE_FROM: AtomicU64 = AtomicU64::new(0);
-/// The bits of three `f64`s: the factor for a crowded machine, the cores that the shards use, and [`busyness`].
+/// The bits of three `f64`s: the factor for a crowded machine, the cores that the shards use, and [`load_level`].
 static STRETCH: AtomicU64 = AtomicU64::new(0);
 static LOAD: AtomicU64 = AtomicU64::new(0);
-static BUSYNESS: AtomicU64 = AtomicU64::new(0);
+static LOAD_LEVEL: AtomicU64 = AtomicU64::new(0);
 
 /// The time that a thread has spent in rounds, and in those of them that were long.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct RoundTime {
+pub struct IterationTime {
     pub all: Duration,
     pub long: Duration,
 }
 
 /// Measures one thread's rounds.
 #[derive(Debug)]
-pub struct Pace {
+pub struct IterationStats {
     delay: Duration,
     busy: f64,
-    unreported: RoundTime,
+    unreported: IterationTime,
     window_began: Instant,
     /// Of the lengths of the window's rounds, in seconds.
     sum: f64,
     sum_of_squares: f64,
 }
 
-impl Pace {
+impl IterationStats {
     pub fn start() -> Self {
         let (delay, busy, unreported, sum, sum_of_squares) = Default::default();
         Self { delay, busy, unreported, window_began: Instant::now(), sum, sum_of_squares }
@@ -81,19 +81,19 @@ impl Pace {
     }
 
     /// The time spent in rounds since the last call.
-    pub fn take_round_time(&mut self) -> RoundTime {
+    pub fn take_iteration_time(&mut self) -> IterationTime {
         std::mem::take(&mut self.unreported)
     }
 
     /// Takes note of a round that has just ended.
-    pub fn count(&mut self, began: Instant) {
+    pub fn record(&mut self, began: Instant) {
         let now = Instant::now();
         self.unreported.all += now - began;
-        if now - began > ROUND_LONG {
+        if now - began > LONG_ITERATION {
             self.unreported.long += now - began;
         }
         self.sum += (now - began).as_secs_f64();
-        self.sum_of_squares += (now - began).min(ROUND_USUAL_MAX).as_secs_f64().powi(2);
+        self.sum_of_squares += (now - began).min(OUTLIER_ITERATION).as_secs_f64().powi(2);
         if now - self.window_began >= WINDOW {
             let window = (now - self.window_began).as_secs_f64();
             let delay = Duration::from_secs_f64(self.sum_of_squares / 2.0 / window);
@@ -102,33 +102,33 @@ impl Pace {
             (self.window_began, self.sum, self.sum_of_squares) = (now, 0.0, 0.0);
         }
     }
+}
 
-    /// Returns when the round after the one that `began` may begin.
-    pub fn nap(&self, began: Instant) {
-        nap(period().saturating_sub(began.elapsed()));
-    }
+/// Sleeps until the iteration after the one that `began` may begin.
+pub fn sleep_after_iteration(began: Instant) {
+    sleep_if_worthwhile(period().saturating_sub(began.elapsed()));
 }
 
 /// The shards have used so many cores since the last call.
-pub fn note_load(latest: f64, is_crowded: bool) {
+pub fn record_load(latest: f64, is_short_of_cpu: bool) {
     let stretch = f64::from_bits(STRETCH.load(Relaxed)).max(1.0);
-    let wanted = if is_crowded { STRETCH_WHEN_CROWDED } else { 1.0 };
+    let wanted = if is_short_of_cpu { STRETCH_WHEN_SHORT_OF_CPU } else { 1.0 };
     STRETCH.store((0.9 * stretch + 0.1 * wanted).to_bits(), Relaxed);
     let load = 0.8 * f64::from_bits(LOAD.load(Relaxed)) + 0.2 * latest;
     LOAD.store(load.to_bits(), Relaxed);
-    let busyness = ((load - LOAD_LIGHT) / (LOAD_HEAVY - LOAD_LIGHT)).clamp(0.0, 1.0);
-    BUSYNESS.store(busyness.to_bits(), Relaxed);
+    let load_level = ((load - LOAD_LIGHT) / (LOAD_HEAVY - LOAD_LIGHT)).clamp(0.0, 1.0);
+    LOAD_LEVEL.store(load_level.to_bits(), Relaxed);
 }
 
 /// A peer has answered after this long.
-pub fn note_round_trip(latest: Duration) {
+pub fn record_round_trip(latest: Duration) {
     let (usual, latest) = (ROUND_TRIP_NANOS.load(Relaxed), latest.min(ROUND_TRIP_MAX));
     ROUND_TRIP_NANOS.store((63 * usual + latest.as_nanos() as u64) / 64, Relaxed);
 }
 
 /// The least time from the start of one flush to the start of the next.
 pub fn flush_gap() -> Duration {
-    network_period().mul_f64(busyness())
+    network_period().mul_f64(load_level())
 }
 
 fn network_period() -> Duration {
@@ -137,25 +137,25 @@ fn network_period() -> Duration {
 
 fn period() -> Duration {
     let usual = PERIOD_MAX.mul_f64(f64::from_bits(STRETCH.load(Relaxed)));
-    usual.max(network_period()).mul_f64(busyness())
+    usual.max(network_period()).mul_f64(load_level())
 }
 
 /// The threads around the shards, which nap whenever they run out of work. By the time that they
 /// look again several things are ready, and nobody has had to wake them.
 #[derive(Clone, Copy, Debug)]
-pub enum Servant {
+pub enum HelperThread {
     Clients,
     Flusher,
 }
 
-impl Servant {
+impl HelperThread {
     /// The more often an update passes through a thread, the less it may nap.
-    pub fn nap(self) {
+    pub fn sleep_when_idle(self) {
         let share = match self {
-            Self::Clients => CLIENTS_NAP,
-            Self::Flusher => FLUSHER_NAP,
+            Self::Clients => CLIENTS_DELAY_SHARE,
+            Self::Flusher => FLUSHER_DELAY_SHARE,
         };
-        nap(period().mul_f64(share));
+        sleep_if_worthwhile(period().mul_f64(share));
     }
 }
 
@@ -165,17 +165,17 @@ pub fn is_idle() -> bool {
 }
 
 /// A shard has had a request, a write or news.
-pub fn note_activity() {
+pub fn record_activity() {
     IDLE_FROM.store((clock::instant() + IDLE_AFTER).0, Relaxed);
 }
 
 /// From 0 on a node that has little to do, to 1.
-pub fn busyness() -> f64 {
-    f64::from_bits(BUSYNESS.load(Relaxed))
+pub fn load_level() -> f64 {
+    f64::from_bits(LOAD_LEVEL.load(Relaxed))
 }
 
-fn nap(length: Duration) {
-    if length >= NAP_MIN {
+fn sleep_if_worthwhile(length: Duration) {
+    if length >= DELAY_MIN {
         sleep(length);
     }
 }

@@ -7,7 +7,7 @@ use kore_model::Instant;
 use kore_tls::MaybeTlsStream;
 use mio::net::TcpStream;
 
-use super::response_queue::AnswerQueue;
+use super::response_queue::ResponseQueue;
 use crate::security::Principal;
 
 slotmap::new_key_type! {
@@ -15,10 +15,10 @@ slotmap::new_key_type! {
     pub struct ConnectionId;
 }
 
-pub struct Connection {
+pub struct ClientConnection {
     pub socket: MaybeTlsStream<TcpStream>,
     pub principal: Principal,
-    pub phase: Phase,
+    pub phase: ConnectionPhase,
     pub is_readable: bool,
     /// The socket says only once that its end is coming, however much lies before that.
     pub is_closing: bool,
@@ -27,33 +27,33 @@ pub struct Connection {
     /// When the first call was read that nothing has been written since.
     pub unacked_since: Option<Instant>,
     /// How many of the node's elections it need not be told of.
-    pub told: u64,
+    pub elections_sent: u64,
     /// The same for announcements of hot partitions.
-    pub told_hot: u64,
+    pub hot_announcements_sent: u64,
     /// What it was last told of the node's spare capacity.
-    pub told_capacity: Option<bool>,
+    pub spare_capacity_sent: Option<bool>,
     /// The start of a message.
     pub partial: Vec<u8>,
     pub unsent: Bytes,
-    pub dues: AnswerQueue,
+    pub responses: ResponseQueue,
     pub partial_claim: MemoryClaim,
     pub unsent_claim: MemoryClaim,
     pub evictor: Evictor,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Phase {
+pub enum ConnectionPhase {
     Greeting,
     Calling,
     /// The client has sent its last call, and may still want the answers.
     Draining,
 }
 
-impl Connection {
+impl ClientConnection {
     pub fn new(
         socket: MaybeTlsStream<TcpStream>,
         principal: Principal,
-        told: u64,
+        elections_sent: u64,
         memory: &ClientMemory,
     ) -> Self {
         let evictor = Evictor::default();
@@ -61,17 +61,17 @@ impl Connection {
             is_readable: socket.has_unread(),
             socket,
             principal,
-            phase: Phase::Greeting,
+            phase: ConnectionPhase::Greeting,
             is_closing: false,
             is_writable: true,
             unanswered: 0,
             unacked_since: None,
-            told,
-            told_hot: 0,
-            told_capacity: None,
+            elections_sent,
+            hot_announcements_sent: 0,
+            spare_capacity_sent: None,
             partial: Vec::new(),
             unsent: Bytes::new(),
-            dues: AnswerQueue::new(memory.responses.claim(&evictor)),
+            responses: ResponseQueue::new(memory.responses.claim(&evictor)),
             partial_claim: memory.requests.claim(&evictor),
             unsent_claim: memory.responses.claim(&evictor),
             evictor,

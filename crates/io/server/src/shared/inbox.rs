@@ -17,9 +17,9 @@ use parking_lot::Mutex;
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, oneshot};
 
-use super::client_connection::{Connection, ConnectionId};
-use super::peer_connection::Incoming;
-use super::responses::{Due, ReplyTo};
+use super::client_connection::{ClientConnection, ConnectionId};
+use super::peer_connection::PeerConnection;
+use super::responses::{PendingResponse, ReplyTo};
 use crate::metrics;
 use crate::os::clock;
 use crate::os::poller::{Poller, Wakeup};
@@ -33,9 +33,9 @@ pub const BUSY: NotAttempted = NotAttempted::Busy { retry_after: Duration::from_
 
 /// What a request counts for against a bound: its size, and what it takes to keep track of it.
 #[derive(Clone, Copy)]
-pub struct Charge(pub usize);
+pub struct RequestCost(pub usize);
 
-impl Charge {
+impl RequestCost {
     const OVERHEAD: usize = 768;
 
     pub fn of(request_bytes: usize) -> Self {
@@ -48,14 +48,14 @@ impl Charge {
 }
 
 /// A client's job, on its way to a worker.
-pub struct Offer {
+pub struct Submission {
     pub job: Job,
-    pub charge: Charge,
+    pub cost: RequestCost,
     pub deadline: Instant,
     pub reply_to: ReplyTo,
 }
 
-pub enum Mail {
+pub enum InboxMessage {
     Input(Input),
     /// One that an idle node has too.
     Routine(Input),
@@ -68,19 +68,19 @@ pub enum Mail {
     /// To a job that this thread named.
     Reply(Caller, Response),
     Status(oneshot::Sender<WorkerStatus>),
-    /// The next `len` bytes of [`Bag::envelopes`].
+    /// The next `len` bytes of [`InboxBatch::envelopes`].
     Envelopes {
         from: NodeId,
         len: usize,
     },
     /// For this thread to serve from now on.
-    Client(Connection),
-    Peer(Incoming),
+    Client(ClientConnection),
+    Peer(PeerConnection),
 }
 
 #[derive(Default)]
-pub struct Bag {
-    pub mail: Vec<Mail>,
+pub struct InboxBatch {
+    pub messages: Vec<InboxMessage>,
     /// Still encoded: memory that one thread allocates and another frees is dear to both.
     pub envelopes: Vec<u8>,
 }
@@ -93,18 +93,18 @@ pub struct Inbox {
     pub registry: Registry,
     /// How long, of late, new mail has had to wait for a round to end. In microseconds.
     pub delay: AtomicU32,
-    waiting: Mutex<Waiting>,
+    queue: Mutex<Queued>,
     poll: Mutex<Poll>,
-    has_mail: AtomicBool,
-    has_dues: AtomicBool,
+    has_messages: AtomicBool,
+    has_responses: AtomicBool,
     emptied: Notify,
 }
 
 #[derive(Default)]
-struct Waiting {
-    bag: Bag,
+struct Queued {
+    batch: InboxBatch,
     /// For the clients that this thread serves.
-    dues: Vec<(ConnectionId, Due)>,
+    responses: Vec<(ConnectionId, PendingResponse)>,
     job_bytes: usize,
     /// Of the thread that runs the worker.
     wakeup: Option<&'static Wakeup>,
@@ -114,25 +114,28 @@ impl Inbox {
     pub fn new(worker: WorkerId) -> io::Result<Self> {
         let poll = Poll::new()?;
         let (registry, poll) = (poll.registry().try_clone()?, poll.into());
-        let (delay, waiting, has_mail, has_dues, emptied) = Default::default();
-        Ok(Self { worker, registry, delay, waiting, poll, has_mail, has_dues, emptied })
+        let (delay, queue, has_messages, has_responses, emptied) = Default::default();
+        Ok(Self { worker, registry, delay, queue, poll, has_messages, has_responses, emptied })
     }
 
     pub fn post(&self, inputs: impl IntoIterator<Item = Input>) {
-        self.add(|waiting| waiting.bag.mail.extend(inputs.into_iter().map(Mail::Input)));
+        self.add(|queue| queue.batch.messages.extend(inputs.into_iter().map(InboxMessage::Input)));
     }
 
     /// Wakes nobody. The worker gets it in order, with its next mail or tick.
     pub fn post_routine(&self, input: Input) {
-        self.waiting.lock().bag.mail.push(Mail::Routine(input));
+        self.queue.lock().batch.messages.push(InboxMessage::Routine(input));
     }
 
-    pub fn post_mail(&self, mail: Mail) {
-        self.add(|waiting| waiting.bag.mail.push(mail));
+    pub fn post_message(&self, messages: InboxMessage) {
+        self.add(|queue| queue.batch.messages.push(messages));
     }
 
-    pub fn post_dues(&self, dues: impl IntoIterator<Item = (ConnectionId, Due)>) {
-        self.add(|waiting| waiting.dues.extend(dues));
+    pub fn post_responses(
+        &self,
+        responses: impl IntoIterator<Item = (ConnectionId, PendingResponse)>,
+    ) {
+        self.add(|queue| queue.responses.extend(responses));
     }
 
     /// Empties `envelopes` at once. Whoever can wait for room should then await the result.
@@ -141,55 +144,55 @@ impl Inbox {
         from: NodeId,
         envelopes: &mut Vec<u8>,
     ) -> OptionFuture<Notified<'_>> {
-        let emptied = self.add(|waiting| {
-            waiting.add_envelopes(from, envelopes);
-            waiting.is_swamped().then(|| self.emptied.notified())
+        let emptied = self.add(|queue| {
+            queue.add_envelopes(from, envelopes);
+            queue.is_peer_quota_full().then(|| self.emptied.notified())
         });
         reuse(envelopes);
         emptied.into()
     }
 
     /// Empties `envelopes`, which are lost if there is no room.
-    pub fn offer_envelopes(&self, from: NodeId, envelopes: &mut Vec<u8>) {
-        self.add(|waiting| {
-            if !waiting.is_swamped() {
-                waiting.add_envelopes(from, envelopes);
+    pub fn try_post_envelopes(&self, from: NodeId, envelopes: &mut Vec<u8>) {
+        self.add(|queue| {
+            if !queue.is_peer_quota_full() {
+                queue.add_envelopes(from, envelopes);
             }
         });
         reuse(envelopes);
     }
 
     /// Those for which there is no room are refused at once.
-    pub fn offer(&self, offers: impl IntoIterator<Item = Offer>) {
-        let (mut offers, queued) = (offers.into_iter(), clock::instant());
-        self.add(|waiting| {
-            while waiting.job_bytes <= JOB_BYTES_MAX
-                && let Some(Offer { job, charge, deadline, reply_to }) = offers.next()
+    pub fn submit(&self, submissions: impl IntoIterator<Item = Submission>) {
+        let (mut submissions, queued) = (submissions.into_iter(), clock::instant());
+        self.add(|queue| {
+            while queue.job_bytes <= JOB_BYTES_MAX
+                && let Some(Submission { job, cost, deadline, reply_to }) = submissions.next()
             {
-                waiting.job_bytes += charge.0;
-                waiting.bag.mail.push(Mail::Job { job, queued, deadline, reply_to });
+                queue.job_bytes += cost.0;
+                queue.batch.messages.push(InboxMessage::Job { job, queued, deadline, reply_to });
             }
         });
-        for offer in offers {
+        for submission in submissions {
             metrics::refused(&BUSY);
-            offer.reply_to.deliver(Response::NotAttempted(BUSY));
+            submission.reply_to.deliver(Response::NotAttempted(BUSY));
         }
     }
 
     pub async fn status(&self) -> WorkerStatus {
         let (sender, status) = oneshot::channel();
-        self.post_mail(Mail::Status(sender));
+        self.post_message(InboxMessage::Status(sender));
         status.await.expect("a worker answers")
     }
 
     /// From now on, mail and the worker's sockets wake the thread that has this poller.
     pub fn attach(&self, poller: &Poller) -> io::Result<()> {
-        self.waiting.lock().wakeup = Some(poller.wakeup());
+        self.queue.lock().wakeup = Some(poller.wakeup());
         poller.watch(SourceFd(&self.poll.lock().as_raw_fd()), self.worker)
     }
 
     pub fn detach(&self, poller: &Poller) {
-        self.waiting.lock().wakeup = None;
+        self.queue.lock().wakeup = None;
         poller.unwatch(SourceFd(&self.poll.lock().as_raw_fd()));
     }
 
@@ -200,56 +203,58 @@ impl Inbox {
         }
     }
 
-    pub fn has_mail(&self) -> bool {
-        self.has_mail.load(Ordering::SeqCst)
+    pub fn has_messages(&self) -> bool {
+        self.has_messages.load(Ordering::SeqCst)
     }
 
-    pub fn has_dues(&self) -> bool {
-        self.has_dues.load(Ordering::SeqCst)
+    pub fn has_responses(&self) -> bool {
+        self.has_responses.load(Ordering::SeqCst)
     }
 
-    pub fn take_dues(&self, empty: &mut Vec<(ConnectionId, Due)>) {
-        let mut waiting = self.waiting.lock();
-        std::mem::swap(&mut waiting.dues, empty);
-        self.has_dues.store(false, Ordering::Relaxed);
+    pub fn take_responses(&self, empty: &mut Vec<(ConnectionId, PendingResponse)>) {
+        let mut queue = self.queue.lock();
+        std::mem::swap(&mut queue.responses, empty);
+        self.has_responses.store(false, Ordering::Relaxed);
     }
 
     /// Swaps all the mail into `empty`.
-    pub fn take(&self, empty: &mut Bag) {
+    pub fn take(&self, empty: &mut InboxBatch) {
         reuse(&mut empty.envelopes);
-        let mut waiting = self.waiting.lock();
-        if waiting.is_swamped() {
+        let mut queue = self.queue.lock();
+        if queue.is_peer_quota_full() {
             self.emptied.notify_waiters();
         }
-        std::mem::swap(&mut waiting.bag, empty);
-        waiting.job_bytes = 0;
-        self.has_mail.store(false, Ordering::Relaxed);
+        std::mem::swap(&mut queue.batch, empty);
+        queue.job_bytes = 0;
+        self.has_messages.store(false, Ordering::Relaxed);
     }
 
-    fn add<T>(&self, add: impl FnOnce(&mut Waiting) -> T) -> T {
-        let mut waiting = self.waiting.lock();
-        let (added, wakeup) = (add(&mut waiting), waiting.wakeup);
-        let flags =
-            [(&self.has_mail, waiting.bag.mail.len()), (&self.has_dues, waiting.dues.len())];
+    fn add<T>(&self, add: impl FnOnce(&mut Queued) -> T) -> T {
+        let mut queue = self.queue.lock();
+        let (added, wakeup) = (add(&mut queue), queue.wakeup);
+        let flags = [
+            (&self.has_messages, queue.batch.messages.len()),
+            (&self.has_responses, queue.responses.len()),
+        ];
         for (flag, count) in flags {
             if count > 0 && !flag.load(Ordering::Relaxed) {
                 flag.store(true, Ordering::SeqCst);
             }
         }
-        drop(waiting);
+        drop(queue);
         wakeup.into_iter().for_each(Wakeup::wake);
         added
     }
 }
 
-impl Waiting {
+impl Queued {
     fn add_envelopes(&mut self, from: NodeId, envelopes: &[u8]) {
-        self.bag.mail.push(Mail::Envelopes { from, len: envelopes.len() });
-        self.bag.envelopes.extend_from_slice(envelopes);
+        self.batch.messages.push(InboxMessage::Envelopes { from, len: envelopes.len() });
+        self.batch.envelopes.extend_from_slice(envelopes);
     }
 
-    fn is_swamped(&self) -> bool {
-        self.bag.envelopes.len() > PEER_BYTES_MAX
+    fn is_peer_quota_full(&self) -> bool {
+        self.batch.envelopes.len() > PEER_BYTES_MAX
     }
 }
 

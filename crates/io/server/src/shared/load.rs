@@ -10,7 +10,7 @@ use kore_node::JobKind;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Deserialize;
 
-use crate::metrics::{self, LINKS};
+use crate::metrics::{self, SOCKET_KINDS};
 
 /// Commits count as slow only once they have been for this many samples, which outlasts a failover.
 const SAMPLES: usize = 10;
@@ -125,7 +125,7 @@ impl Totals {
         Self {
             at: Instant::now(),
             cpu: clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
-            socket_calls: (0..LINKS.len()).map(calls).sum(),
+            socket_calls: (0..SOCKET_KINDS.len()).map(calls).sum(),
             batches: batches.count(),
             batch_micros: batches.sum_micros,
         }

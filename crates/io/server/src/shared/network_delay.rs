@@ -41,12 +41,12 @@ impl NetworkDelay {
         if round_trip.is_zero() {
             return Ok(Self::default());
         }
-        let (timer, sleepers) = mpsc::channel::<(Instant, oneshot::Sender<()>)>();
+        let (timer, waiters) = mpsc::channel::<(Instant, oneshot::Sender<()>)>();
         // All wait for the same time, so they are due in the order in which they came.
         thread::Builder::new().name("kore-delay".into()).spawn(move || {
-            for (due, sleeper) in sleepers {
+            for (due, waiter) in waiters {
                 sleep(due.saturating_duration_since(Instant::now() + TIMER_SLACK));
-                _ = sleeper.send(());
+                _ = waiter.send(());
             }
         })?;
         Ok(Self { round_trip, timer: Some(timer) })
@@ -55,8 +55,8 @@ impl NetworkDelay {
     /// Ends half of the delay after this call.
     pub fn one_way(&self) -> impl Future<Output = ()> + use<> {
         let alarm = self.timer.as_ref().map(|timer| {
-            let (sleeper, alarm) = oneshot::channel();
-            _ = timer.send((Instant::now() + self.round_trip / 2, sleeper));
+            let (waiter, alarm) = oneshot::channel();
+            _ = timer.send((Instant::now() + self.round_trip / 2, waiter));
             alarm
         });
         async {

@@ -11,12 +11,12 @@ use kore_storage::{Checkpoints, EventStore};
 use kore_wire::ClusterDescription;
 use tokio::sync::{oneshot, watch};
 
-use super::inbox::{Charge, Inbox, Offer};
+use super::inbox::{RequestCost, Inbox, Submission};
 use super::load::NodeLoad;
 use super::network_delay::NetworkDelay;
 use super::responses::ReplyTo;
-use crate::cluster::hot_homes::HotHomes;
-use crate::cluster::view::View;
+use crate::cluster::hot_partitions::HotPartitions;
+use crate::cluster::view::LocalView;
 use crate::security::{Authorizer, Security};
 
 pub struct Node {
@@ -31,8 +31,8 @@ pub struct Node {
     pub inboxes: &'static [Inbox],
     /// By partition: its worker, or one that will pass on what is for it.
     workers: Box<[AtomicU16]>,
-    pub view: Arc<View>,
-    pub hot_homes: HotHomes,
+    pub view: Arc<LocalView>,
+    pub hot_partitions: HotPartitions,
     pub load: Arc<NodeLoad>,
     pub security: Arc<Security>,
     pub auth: Authorizer,
@@ -55,7 +55,7 @@ impl Node {
         let inboxes = (0..=config.shards).map(WorkerId).map(Inbox::new);
         let partitions = (0..map.settings.partitions).map(PartitionId);
         let workers = partitions.map(|id| WorkerId::of(id.into(), config.shards).0 as u16);
-        let view = Arc::new(View::new(map));
+        let view = Arc::new(LocalView::new(map));
         Ok(Self {
             workers: workers.map(AtomicU16::new).collect(),
             id: config.id,
@@ -66,7 +66,7 @@ impl Node {
             inboxes: inboxes.collect::<io::Result<Vec<_>>>()?.leak(),
             auth: Authorizer::new(security.clone(), view.clone()),
             view,
-            hot_homes: HotHomes::default(),
+            hot_partitions: HotPartitions::default(),
             load: Arc::default(),
             security,
             events,
@@ -101,10 +101,10 @@ impl Node {
     }
 
     /// Runs the job on this node alone.
-    pub async fn run(&self, job: Job, charge: Charge, deadline: Instant) -> Response {
+    pub async fn run(&self, job: Job, cost: RequestCost, deadline: Instant) -> Response {
         let (sender, response) = oneshot::channel();
         let reply_to = ReplyTo::Task(sender);
-        self.inbox_of(&job).offer([Offer { job, charge, deadline, reply_to }]);
+        self.inbox_of(&job).submit([Submission { job, cost, deadline, reply_to }]);
         response.await.expect("every job gets a reply")
     }
 

@@ -9,38 +9,38 @@ use kore_tls::MaybeTlsStream;
 use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
 
-use super::peer_frames::Frames;
+use super::peer_frames::FrameReader;
 
 /// One of the connections between the shards of two nodes. The two need not agree on how many
 /// there are: a lane that only one of them uses carries envelopes one way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Lane {
+pub enum PeerLane {
     Shared(u8),
     /// For pieces of checkpoints, so that nothing else queues behind them.
     Bulk,
 }
 
 /// The reading side of a connection whose handshake is done.
-pub struct Incoming {
+pub struct PeerConnection {
     pub peer: NodeId,
-    pub lane: Lane,
+    pub lane: PeerLane,
     pub epoch: Epoch,
     pub socket: Arc<MaybeTlsStream<TcpStream>>,
-    pub frames: Frames,
+    pub frames: FrameReader,
     /// The socket has said that it has room, and the channel has yet to be told.
     pub is_writable: bool,
     /// The socket says only once that its end is coming, however much lies before that.
     pub is_closing: bool,
 }
 
-impl Incoming {
+impl PeerConnection {
     pub fn new(
         peer: NodeId,
-        lane: Lane,
+        lane: PeerLane,
         epoch: Epoch,
         socket: Arc<MaybeTlsStream<TcpStream>>,
     ) -> Self {
-        let frames = Frames::new(Envelope::BYTES_MAX);
+        let frames = FrameReader::new(Envelope::BYTES_MAX);
         Self { peer, lane, epoch, socket, frames, is_writable: true, is_closing: false }
     }
 }

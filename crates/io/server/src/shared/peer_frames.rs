@@ -24,14 +24,14 @@ pub fn put(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
 }
 
 /// Bytes that have been read, and not yet taken as frames.
-pub struct Frames {
+pub struct FrameReader {
     buffer: Vec<u8>,
     /// How much of it has been taken.
     taken: usize,
     limit: usize,
 }
 
-impl Frames {
+impl FrameReader {
     pub fn new(limit: usize) -> Self {
         Self { buffer: Vec::new(), taken: 0, limit }
     }
@@ -100,7 +100,7 @@ mod tests {
     use super::*;
 
     async fn read_all(mut bytes: &[u8]) -> Result<Vec<Vec<u8>>, io::ErrorKind> {
-        let (mut frames, mut bodies) = (Frames::new(100), Vec::new());
+        let (mut frames, mut bodies) = (FrameReader::new(100), Vec::new());
         while frames.fill(&mut bytes).await.map_err(|error| error.kind())? {
             while let Some(body) = frames.take().map_err(|error| error.kind())? {
                 bodies.push(body.to_vec());

@@ -9,7 +9,7 @@ use kore_model::{FoundState, AbortReason, Response};
 use parking_lot::Mutex;
 
 use super::inbox::BUSY;
-use super::responses::Due;
+use super::responses::PendingResponse;
 
 /// Beyond this much waiting, a large value that is a copy is replaced by a refusal. The client can
 /// ask again, and keeps its connection.
@@ -18,51 +18,51 @@ const COPIES_BYTES_MAX: usize = 8 << 20;
 const TERM_REPORT_BYTES: usize = 192;
 
 /// Answers in the order in which they are to be sent.
-pub struct AnswerQueue {
+pub struct ResponseQueue {
     /// Each with what it counts for.
-    answers: VecDeque<(Due, usize)>,
+    responses: VecDeque<(PendingResponse, usize)>,
     bytes: usize,
     claim: MemoryClaim,
 }
 
-pub struct Dues {
-    queue: Mutex<AnswerQueue>,
+pub struct GrpcResponseQueue {
+    queue: Mutex<ResponseQueue>,
     evictor: Evictor,
     waker: AtomicWaker,
 }
 
-impl Dues {
+impl GrpcResponseQueue {
     pub fn new(memory: &ClientMemory, evictor: Evictor) -> Self {
-        let queue = AnswerQueue::new(memory.responses.claim(&evictor)).into();
+        let queue = ResponseQueue::new(memory.responses.claim(&evictor)).into();
         Self { queue, evictor, waker: AtomicWaker::new() }
     }
 
     /// Takes the next response, and has `waker` woken when another arrives.
-    pub fn pop(&self, waker: &Waker) -> Option<Due> {
+    pub fn pop(&self, waker: &Waker) -> Option<PendingResponse> {
         self.waker.register(waker);
         self.queue.lock().pop()
     }
 
-    pub fn push(&self, due: Due) {
-        if self.evictor.is_evicted() || self.queue.lock().push(due).is_err() {
+    pub fn push(&self, pending: PendingResponse) {
+        if self.evictor.is_evicted() || self.queue.lock().push(pending).is_err() {
             return self.evictor.evict();
         }
         self.waker.wake();
     }
 }
 
-impl AnswerQueue {
+impl ResponseQueue {
     pub fn new(claim: MemoryClaim) -> Self {
-        Self { answers: VecDeque::new(), bytes: 0, claim }
+        Self { responses: VecDeque::new(), bytes: 0, claim }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.answers.is_empty()
+        self.responses.is_empty()
     }
 
-    pub fn push(&mut self, due: Due) -> Result<(), BudgetExceeded> {
-        let (mut due, mut copied) = (due.without_permit(), 0);
-        if let Due::Answer(answer) = &mut due {
+    pub fn push(&mut self, pending: PendingResponse) -> Result<(), BudgetExceeded> {
+        let (mut pending, mut copied) = (pending.without_permit(), 0);
+        if let PendingResponse::Call(answer) = &mut pending {
             copied = copied_bytes(&answer.response);
             let is_row = matches!(answer.response, Response::Row(_) | Response::Unconfirmed(_));
             if is_row && copied > PROGRESS_BYTES && self.bytes > COPIES_BYTES_MAX {
@@ -70,21 +70,23 @@ impl AnswerQueue {
             }
         }
         // Twice, since the queue grows by doubling.
-        let bytes = 2 * size_of::<Due>() + copied;
-        self.answers.push_back((due, bytes));
+        let bytes = 2 * size_of::<PendingResponse>() + copied;
+        self.responses.push_back((pending, bytes));
         self.bytes += bytes;
         self.update_claim()
     }
 
-    pub fn pop(&mut self) -> Option<Due> {
-        let (due, bytes) = self.answers.pop_front()?;
+    pub fn pop(&mut self) -> Option<PendingResponse> {
+        let (pending, bytes) = self.responses.pop_front()?;
         self.bytes -= bytes;
         // A claim that shrinks fails only for a connection that has been told to close.
         _ = self.update_claim();
-        if self.answers.is_empty() && self.answers.capacity() * size_of::<Due>() > PROGRESS_BYTES {
-            self.answers = VecDeque::new();
+        if self.responses.is_empty()
+            && self.responses.capacity() * size_of::<PendingResponse>() > PROGRESS_BYTES
+        {
+            self.responses = VecDeque::new();
         }
-        Some(due)
+        Some(pending)
     }
 
     /// In steps, so that a client that keeps up never takes the budget's lock.

@@ -9,22 +9,22 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use super::client_connection::ConnectionId;
 use super::inbox::Inbox;
 use super::node::Node;
-use super::response_queue::Dues;
+use super::response_queue::GrpcResponseQueue;
 
 pub enum ReplyTo {
-    Pipeline { outlet: Outlet, number: u64 },
+    Pipeline { sink: ResponseSink, number: u64 },
     Task(oneshot::Sender<Response>),
 }
 
 /// Where a pipeline's answers go.
-pub enum Outlet {
-    Front(&'static Inbox, ConnectionId),
-    Stream(Arc<Dues>),
+pub enum ResponseSink {
+    Framed(&'static Inbox, ConnectionId),
+    Grpc(Arc<GrpcResponseQueue>),
 }
 
 /// An answer that has yet to be encoded. Until then it is small, or shares its values.
-pub enum Due {
-    Answer(CallResponse),
+pub enum PendingResponse {
+    Call(CallResponse),
     /// One with values of its own, which count against the node until its connection has it.
     Copied(Box<(CallResponse, OwnedSemaphorePermit)>),
     Description {
@@ -35,47 +35,47 @@ pub enum Due {
 
 /// The replies of one worker's round.
 #[derive(Default)]
-pub struct Replies {
+pub struct ResponseBatch {
     /// By the worker whose thread has the connection.
-    for_fronts: Vec<Option<ForFront>>,
+    for_workers: Vec<Option<ForWorker>>,
     for_tasks: Vec<(ReplyTo, Response)>,
 }
 
-type ForFront = (&'static Inbox, Vec<(ConnectionId, Due)>);
+type ForWorker = (&'static Inbox, Vec<(ConnectionId, PendingResponse)>);
 
 impl ReplyTo {
     pub fn deliver(self, response: Response) {
         match self {
-            Self::Pipeline { outlet, number } => outlet.deliver(Due::of(number, response)),
+            Self::Pipeline { sink, number } => sink.deliver(PendingResponse::new(number, response)),
             Self::Task(sender) => _ = sender.send(response),
         }
     }
 }
 
-impl Outlet {
-    pub fn deliver(&self, due: Due) {
+impl ResponseSink {
+    pub fn deliver(&self, pending: PendingResponse) {
         match self {
-            Self::Front(inbox, connection) => inbox.post_dues([(*connection, due)]),
-            Self::Stream(dues) => dues.push(due),
+            Self::Framed(inbox, connection) => inbox.post_responses([(*connection, pending)]),
+            Self::Grpc(responses) => responses.push(pending),
         }
     }
 }
 
-impl Due {
-    pub fn of(number: u64, response: Response) -> Self {
-        Self::Answer(CallResponse { correlation_id: number, generated_id: None, response })
+impl PendingResponse {
+    pub fn new(number: u64, response: Response) -> Self {
+        Self::Call(CallResponse { correlation_id: number, generated_id: None, response })
     }
 
     pub fn without_permit(self) -> Self {
         match self {
-            Self::Copied(copied) => Self::Answer(copied.0),
+            Self::Copied(copied) => Self::Call(copied.0),
             other => other,
         }
     }
 
-    pub fn into_answer(self, node: &Node) -> pb::CallResponse {
+    pub fn into_proto(self, node: &Node) -> pb::CallResponse {
         match self {
-            Self::Answer(answer) => answer.into(),
+            Self::Call(answer) => answer.into(),
             Self::Copied(copied) => copied.0.into(),
             Self::Description { number, known_version } => {
                 let description = Box::new(node.describe(known_version).into());
@@ -86,22 +86,22 @@ impl Due {
     }
 }
 
-impl Replies {
+impl ResponseBatch {
     pub fn put(&mut self, to: ReplyTo, response: Response) {
-        let ReplyTo::Pipeline { outlet: Outlet::Front(inbox, connection), number } = to else {
+        let ReplyTo::Pipeline { sink: ResponseSink::Framed(inbox, connection), number } = to else {
             return self.for_tasks.push((to, response));
         };
-        if self.for_fronts.len() <= inbox.worker.0 {
-            self.for_fronts.resize_with(inbox.worker.0 + 1, || None);
+        if self.for_workers.len() <= inbox.worker.0 {
+            self.for_workers.resize_with(inbox.worker.0 + 1, || None);
         }
-        let (_, dues) = self.for_fronts[inbox.worker.0].get_or_insert((inbox, Vec::new()));
-        dues.push((connection, Due::of(number, response)));
+        let (_, responses) = self.for_workers[inbox.worker.0].get_or_insert((inbox, Vec::new()));
+        responses.push((connection, PendingResponse::new(number, response)));
     }
 
     pub fn send(&mut self, clients: &tokio::runtime::Handle) {
-        for (inbox, dues) in self.for_fronts.iter_mut().flatten() {
-            if !dues.is_empty() {
-                inbox.post_dues(dues.drain(..));
+        for (inbox, responses) in self.for_workers.iter_mut().flatten() {
+            if !responses.is_empty() {
+                inbox.post_responses(responses.drain(..));
             }
         }
         if !self.for_tasks.is_empty() {

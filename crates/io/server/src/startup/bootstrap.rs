@@ -9,21 +9,21 @@ use std::collections::HashSet;
 use kore_control::{ClusterMap, ClusterMember};
 use thiserror::Error;
 
-use crate::cluster::node_info::Presence;
-use crate::error::Misfit;
+use crate::cluster::node_info::NodeInfo;
+use crate::error::IdentityMismatch;
 
 /// What a blank node should do next.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Step<'a> {
+pub enum BootstrapStep<'a> {
     Found(Vec<ClusterMember>),
     /// This disk is in the map.
     Adopt(&'a ClusterMap),
     Join(&'a ClusterMap),
-    Wait(Obstacle),
+    Wait(WaitReason),
 }
 
 #[derive(Debug, PartialEq, Eq, Error)]
-pub enum Obstacle {
+pub enum WaitReason {
     #[error("no seed that answers has a cluster, and {0} is silent")]
     Silent(String),
     #[error("{0} was given other seeds than this node")]
@@ -34,66 +34,72 @@ pub enum Obstacle {
     Founder(String),
 }
 
-/// `answers` has one entry for each of `me.seeds`.
-pub fn decide<'a>(me: &Presence, answers: &'a [Option<Presence>]) -> Step<'a> {
-    if let Some(newest) = maps(answers).max_by_key(|map| map.version) {
-        return if maps(answers).any(|map| map.cluster != newest.cluster) {
-            Step::Wait(Obstacle::TwoClusters)
+/// `responses` has one entry for each of `me.seeds`.
+pub fn decide<'a>(me: &NodeInfo, responses: &'a [Option<NodeInfo>]) -> BootstrapStep<'a> {
+    if let Some(newest) = maps(responses).max_by_key(|map| map.version) {
+        return if maps(responses).any(|map| map.cluster != newest.cluster) {
+            BootstrapStep::Wait(WaitReason::TwoClusters)
         } else if newest.node_with_disk(me.disk).is_some() {
-            Step::Adopt(newest)
+            BootstrapStep::Adopt(newest)
         } else {
-            Step::Join(newest)
+            BootstrapStep::Join(newest)
         };
     }
     let mut founders = Vec::new();
     let mut disks = HashSet::new();
-    for (seed, answer) in me.seeds.iter().zip(answers) {
-        let Some(answer) = answer else { return Step::Wait(Obstacle::Silent(seed.clone())) };
-        if answer.seeds != me.seeds {
-            return Step::Wait(Obstacle::OtherSeeds(seed.clone()));
+    for (seed, response) in me.seeds.iter().zip(responses) {
+        let Some(response) = response else {
+            return BootstrapStep::Wait(WaitReason::Silent(seed.clone()));
+        };
+        if response.seeds != me.seeds {
+            return BootstrapStep::Wait(WaitReason::OtherSeeds(seed.clone()));
         }
         // One node may be listed under two names.
-        if disks.insert(answer.disk) {
-            founders.push(answer.member());
+        if disks.insert(response.disk) {
+            founders.push(response.member());
         }
     }
     match founders.first() {
-        None => Step::Found(vec![me.member()]),
-        Some(first) if first.disk == me.disk => Step::Found(founders),
-        Some(_) => Step::Wait(Obstacle::Founder(me.seeds[0].clone())),
+        None => BootstrapStep::Found(vec![me.member()]),
+        Some(first) if first.disk == me.disk => BootstrapStep::Found(founders),
+        Some(_) => BootstrapStep::Wait(WaitReason::Founder(me.seeds[0].clone())),
     }
 }
 
 /// Silent seeds are no obstacle here, and nor is a minority of strangers: one misplaced disk must
 /// not keep its neighbours down.
-pub fn check(me: &Presence, ours: &ClusterMap, answers: &[Option<Presence>]) -> Result<(), Misfit> {
-    let is_me = |answer: &&Option<Presence>| answer.as_ref().is_some_and(|a| a.disk == me.disk);
-    let others = answers.len() - answers.iter().filter(is_me).count();
-    for theirs in maps(answers).map(|map| map.cluster).filter(|&id| id != ours.cluster) {
-        if 2 * maps(answers).filter(|map| map.cluster == theirs).count() > others {
-            return Err(Misfit::OtherCluster { ours: ours.cluster, theirs });
+pub fn check(
+    me: &NodeInfo,
+    ours: &ClusterMap,
+    responses: &[Option<NodeInfo>],
+) -> Result<(), IdentityMismatch> {
+    let is_me = |response: &&Option<NodeInfo>| response.as_ref().is_some_and(|a| a.disk == me.disk);
+    let others = responses.len() - responses.iter().filter(is_me).count();
+    for theirs in maps(responses).map(|map| map.cluster).filter(|&id| id != ours.cluster) {
+        if 2 * maps(responses).filter(|map| map.cluster == theirs).count() > others {
+            return Err(IdentityMismatch::OtherCluster { ours: ours.cluster, theirs });
         }
     }
-    let map = newest(ours, answers);
+    let map = newest(ours, responses);
     match map.members.iter().find(|(_, member)| member.disk == me.disk) {
         Some((&node, member)) if member.is_retired() && !map.is_replaced(node) => {
-            Err(Misfit::Retired)
+            Err(IdentityMismatch::Retired)
         }
         Some((_, member)) if member.address != me.address => {
-            Err(Misfit::OtherAddress(member.address.clone()))
+            Err(IdentityMismatch::OtherAddress(member.address.clone()))
         }
         _ => Ok(()),
     }
 }
 
 /// The newest map of our own cluster.
-pub fn newest<'a>(ours: &'a ClusterMap, answers: &'a [Option<Presence>]) -> &'a ClusterMap {
-    let theirs = maps(answers).filter(|map| map.cluster == ours.cluster);
+pub fn newest<'a>(ours: &'a ClusterMap, responses: &'a [Option<NodeInfo>]) -> &'a ClusterMap {
+    let theirs = maps(responses).filter(|map| map.cluster == ours.cluster);
     theirs.chain([ours]).max_by_key(|map| map.version).unwrap_or(ours)
 }
 
-fn maps(answers: &[Option<Presence>]) -> impl Iterator<Item = &ClusterMap> {
-    answers.iter().flatten().filter_map(|answer| answer.map.as_ref())
+fn maps(responses: &[Option<NodeInfo>]) -> impl Iterator<Item = &ClusterMap> {
+    responses.iter().flatten().filter_map(|response| response.map.as_ref())
 }
 
 #[cfg(test)]
@@ -106,21 +112,21 @@ mod tests {
     use super::*;
 
     /// The blank node with this disk, at seed `a`, `b` or `c`.
-    fn blank(disk: u64, address: &str) -> Presence {
+    fn empty(disk: u64, address: &str) -> NodeInfo {
         let seeds = ["a", "b", "c"].map(String::from).into();
-        Presence { disk: DiskId(disk), address: address.into(), rack: "".into(), seeds, map: None }
+        NodeInfo { disk: DiskId(disk), address: address.into(), rack: "".into(), seeds, map: None }
     }
 
-    fn member(disk: u64, address: &str, map: &ClusterMap) -> Option<Presence> {
-        Some(Presence { map: Some(map.clone()), ..blank(disk, address) })
+    fn member(disk: u64, address: &str, map: &ClusterMap) -> Option<NodeInfo> {
+        Some(NodeInfo { map: Some(map.clone()), ..empty(disk, address) })
     }
 
-    fn all_blank() -> [Option<Presence>; 3] {
-        [blank(1, "a"), blank(2, "b"), blank(3, "c")].map(Some)
+    fn all_empty() -> [Option<NodeInfo>; 3] {
+        [empty(1, "a"), empty(2, "b"), empty(3, "c")].map(Some)
     }
 
     fn founders() -> Vec<ClusterMember> {
-        all_blank().into_iter().flatten().map(|seed| seed.member()).collect()
+        all_empty().into_iter().flatten().map(|seed| seed.member()).collect()
     }
 
     fn cluster(id: u64) -> ClusterMap {
@@ -129,49 +135,58 @@ mod tests {
 
     #[test]
     fn the_first_seed_founds_and_the_others_adopt() {
-        assert_eq!(decide(&blank(1, "a"), &all_blank()), Step::Found(founders()));
-        assert_eq!(decide(&blank(2, "b"), &all_blank()), Step::Wait(Obstacle::Founder("a".into())));
-        let answers = [member(1, "a", &cluster(7)), None, None];
-        assert_eq!(decide(&blank(2, "b"), &answers), Step::Adopt(&cluster(7)));
+        assert_eq!(decide(&empty(1, "a"), &all_empty()), BootstrapStep::Found(founders()));
+        assert_eq!(
+            decide(&empty(2, "b"), &all_empty()),
+            BootstrapStep::Wait(WaitReason::Founder("a".into()))
+        );
+        let responses = [member(1, "a", &cluster(7)), None, None];
+        assert_eq!(decide(&empty(2, "b"), &responses), BootstrapStep::Adopt(&cluster(7)));
     }
 
     #[test]
     fn no_seeds_make_a_cluster_of_one() {
-        let me = Presence { seeds: Vec::new(), ..blank(1, "a") };
-        assert_eq!(decide(&me, &[]), Step::Found(vec![me.member()]));
+        let me = NodeInfo { seeds: Vec::new(), ..empty(1, "a") };
+        assert_eq!(decide(&me, &[]), BootstrapStep::Found(vec![me.member()]));
     }
 
     #[test]
     fn an_emptied_first_seed_never_founds_a_second_cluster() {
-        let me = blank(9, "a");
-        let mut answers = [Some(me.clone()), Some(blank(8, "b")), None];
-        assert_eq!(decide(&me, &answers), Step::Wait(Obstacle::Silent("c".into())));
-        answers[2] = member(3, "c", &cluster(7));
-        assert_eq!(decide(&me, &answers), Step::Join(&cluster(7)));
+        let me = empty(9, "a");
+        let mut responses = [Some(me.clone()), Some(empty(8, "b")), None];
+        assert_eq!(decide(&me, &responses), BootstrapStep::Wait(WaitReason::Silent("c".into())));
+        responses[2] = member(3, "c", &cluster(7));
+        assert_eq!(decide(&me, &responses), BootstrapStep::Join(&cluster(7)));
     }
 
     #[test]
     fn seeds_that_disagree_on_who_is_first_found_nothing() {
-        let mut answers = all_blank();
-        answers[1].as_mut().unwrap().seeds.reverse();
-        assert_eq!(decide(&blank(1, "a"), &answers), Step::Wait(Obstacle::OtherSeeds("b".into())));
+        let mut responses = all_empty();
+        responses[1].as_mut().unwrap().seeds.reverse();
+        assert_eq!(
+            decide(&empty(1, "a"), &responses),
+            BootstrapStep::Wait(WaitReason::OtherSeeds("b".into()))
+        );
     }
 
     #[test]
     fn a_blank_node_does_not_pick_between_two_clusters() {
-        let answers = [member(1, "a", &cluster(7)), member(2, "b", &cluster(8)), None];
-        assert_eq!(decide(&blank(9, "c"), &answers), Step::Wait(Obstacle::TwoClusters));
+        let responses = [member(1, "a", &cluster(7)), member(2, "b", &cluster(8)), None];
+        assert_eq!(
+            decide(&empty(9, "c"), &responses),
+            BootstrapStep::Wait(WaitReason::TwoClusters)
+        );
     }
 
     #[test]
     fn the_stranger_stops_and_its_neighbours_do_not() {
         let (usual, strange) = (cluster(7), cluster(8));
-        let mut answers =
+        let mut responses =
             [member(1, "a", &usual), member(2, "b", &usual), member(3, "c", &strange)];
-        let misfit = Misfit::OtherCluster { ours: ClusterId(8), theirs: ClusterId(7) };
-        assert_eq!(check(&blank(3, "c"), &strange, &answers), Err(misfit));
-        answers[1] = None;
-        assert_eq!(check(&blank(1, "a"), &usual, &answers), Ok(()));
+        let mismatch = IdentityMismatch::OtherCluster { ours: ClusterId(8), theirs: ClusterId(7) };
+        assert_eq!(check(&empty(3, "c"), &strange, &responses), Err(mismatch));
+        responses[1] = None;
+        assert_eq!(check(&empty(1, "a"), &usual, &responses), Ok(()));
     }
 
     #[test]
@@ -180,8 +195,8 @@ mod tests {
         let (address, rack, members) = ("c".into(), "".into(), newer.ring.clone());
         let change = MetadataChange::Replace { disk: DiskId(9), address, rack, members };
         newer.apply(MetadataProposal { token: 1, change }).unwrap();
-        let answers = [member(1, "a", &newer), None, None];
-        assert_eq!(check(&blank(3, "c"), &cluster(7), &answers), Ok(()));
+        let responses = [member(1, "a", &newer), None, None];
+        assert_eq!(check(&empty(3, "c"), &cluster(7), &responses), Ok(()));
     }
 
     #[test]
@@ -189,9 +204,9 @@ mod tests {
         let mut newer = cluster(7);
         newer.version += 1;
         newer.members.get_mut(&NodeId(3)).unwrap().state = NodeState::Retired;
-        let answers = [member(1, "a", &newer), None, None];
-        assert_eq!(check(&blank(3, "c"), &cluster(7), &answers), Err(Misfit::Retired));
-        let moved = check(&blank(2, "z"), &cluster(7), &answers);
-        assert_eq!(moved, Err(Misfit::OtherAddress("b".into())));
+        let responses = [member(1, "a", &newer), None, None];
+        assert_eq!(check(&empty(3, "c"), &cluster(7), &responses), Err(IdentityMismatch::Retired));
+        let moved = check(&empty(2, "z"), &cluster(7), &responses);
+        assert_eq!(moved, Err(IdentityMismatch::OtherAddress("b".into())));
     }
 }

@@ -26,7 +26,7 @@ const CATCH_UP_RATE: ByteSize = ByteSize::mib(256);
 const HOT_PARTITION_RATE: u32 = 4000;
 const SIZE_MIN: ByteSize = ByteSize::mib(1);
 const SECURITY: &str = "Security";
-const FOUNDING: &str = "When a cluster is founded (ignored afterwards)";
+const BOOTSTRAP: &str = "When a cluster is founded (ignored afterwards)";
 
 /// Every flag is also a key of the config file. Where both are given, the flag wins.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args, Deserialize)]
@@ -135,22 +135,22 @@ pub struct ServeArgs {
     #[arg(long, value_name = "DIR", help_heading = SECURITY)]
     pub audit_dir: Option<PathBuf>,
     /// How many partitions the cluster has, for ever [default: 512]
-    #[arg(long, value_name = "N", help_heading = FOUNDING)]
+    #[arg(long, value_name = "N", help_heading = BOOTSTRAP)]
     pub partitions: Option<u32>,
     /// Copies of each partition: 1, 3 or 5 [default: 3]
-    #[arg(long, value_name = "N", help_heading = FOUNDING)]
+    #[arg(long, value_name = "N", help_heading = BOOTSTRAP)]
     pub replicas: Option<u32>,
     /// Place partitions once this many nodes have joined [default: the number of seeds]
-    #[arg(long, value_name = "N", help_heading = FOUNDING)]
+    #[arg(long, value_name = "N", help_heading = BOOTSTRAP)]
     pub nodes: Option<u32>,
     /// How long a minted request ID is remembered [default: 60s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    #[arg(help_heading = FOUNDING)]
+    #[arg(help_heading = BOOTSTRAP)]
     #[serde(with = "humantime_serde")]
     pub id_window: Option<Duration>,
     /// How long a node may be silent before its replicas are made anew elsewhere [default: 5m]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    #[arg(help_heading = FOUNDING)]
+    #[arg(help_heading = BOOTSTRAP)]
     #[serde(with = "humantime_serde")]
     pub replace_after: Option<Duration>,
 }
@@ -167,7 +167,7 @@ pub enum LogFormat {
 
 /// [`ServeArgs`], checked and with every default filled in.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Options {
+pub struct ServerConfig {
     pub listen: String,
     pub advertise: Option<String>,
     pub kafka_listen: Option<String>,
@@ -202,7 +202,7 @@ pub struct Options {
 }
 
 impl ServeArgs {
-    pub fn resolve(self) -> Result<Options, Error> {
+    pub fn resolve(self) -> Result<ServerConfig, Error> {
         let file = self.config.as_deref().map(Self::read).transpose()?.unwrap_or_default();
         let seeds = self.seeds.or(file.seeds).unwrap_or_default();
         let advertise = self.advertise.or(file.advertise);
@@ -213,13 +213,16 @@ impl ServeArgs {
         if certs.is_some() && insecure {
             return Err(Error::SecuredAndInsecure);
         }
-        let usual = ClusterSettings::default();
+        let defaults = ClusterSettings::default();
         let settings = ClusterSettings {
-            partitions: self.partitions.or(file.partitions).unwrap_or(usual.partitions),
-            replicas: self.replicas.or(file.replicas).unwrap_or(usual.replicas),
+            partitions: self.partitions.or(file.partitions).unwrap_or(defaults.partitions),
+            replicas: self.replicas.or(file.replicas).unwrap_or(defaults.replicas),
             nodes: self.nodes.or(file.nodes).unwrap_or(seeds.len() as u32).max(1),
-            id_window: self.id_window.or(file.id_window).unwrap_or(usual.id_window),
-            replace_after: self.replace_after.or(file.replace_after).unwrap_or(usual.replace_after),
+            id_window: self.id_window.or(file.id_window).unwrap_or(defaults.id_window),
+            replace_after: self
+                .replace_after
+                .or(file.replace_after)
+                .unwrap_or(defaults.replace_after),
         };
         settings.check().map_err(Error::Settings)?;
         let most_cores = available_parallelism().map_or(1, |cores| (7 * cores.get() / 8).max(1));
@@ -238,7 +241,7 @@ impl ServeArgs {
         let disk_limit = limit(given_disk_limit, machine::disk_bytes(&data_dir));
         // Then checkpoints of all that the log holds fit in what the limit keeps back.
         let log_size = LOG_SIZE.min(ByteSize(disk_limit / 8));
-        Ok(Options {
+        Ok(ServerConfig {
             listen: self.listen.or(file.listen).unwrap_or_else(|| LISTEN.into()),
             advertise,
             kafka_listen: self.kafka_listen.or(file.kafka_listen),
@@ -287,7 +290,7 @@ impl ServeArgs {
     }
 }
 
-impl Options {
+impl ServerConfig {
     /// A full disk is mended by making it larger, which must take no restart.
     pub fn disk_limit_now(&self) -> u64 {
         let size = self.disk_limit_grows.then(|| machine::disk_bytes(&self.data_dir)).flatten();
@@ -348,7 +351,7 @@ fn check_address(address: &str) -> Result<(), Error> {
 mod tests {
     use super::*;
 
-    fn resolve(flags: ServeArgs, file: &str) -> Result<Options, Error> {
+    fn resolve(flags: ServeArgs, file: &str) -> Result<ServerConfig, Error> {
         let config = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&config, file).unwrap();
         ServeArgs { config: Some(config.path().into()), ..flags }.resolve()

@@ -14,11 +14,11 @@ use crate::Error;
 pub struct Identity {
     pub disk: DiskId,
     /// `None` while the node is blank.
-    pub membership: Option<Membership>,
+    pub membership: Option<ClusterMembership>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Membership {
+pub struct ClusterMembership {
     pub node: NodeId,
     /// As it was when the node founded or joined. Newer ones are in the write-ahead log.
     pub map: ClusterMap,

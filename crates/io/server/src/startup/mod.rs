@@ -24,21 +24,21 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
-use self::flags::{Options, ServeArgs};
-use self::identity::{Identity, Membership};
+use self::flags::{ServerConfig, ServeArgs};
+use self::identity::{Identity, ClusterMembership};
 use crate::Error;
 use crate::api::{Api, HttpGateway};
-use crate::disk::gauges::Gauges;
+use crate::disk::gauges::ResourceGauges;
 use crate::error::halt_on_panic;
 use crate::fanout::Fanout;
-use crate::listener::kafka::KafkaDoor;
-use crate::listener::native::Door;
+use crate::listener::kafka::KafkaListener;
+use crate::listener::native::NativeListener;
 use crate::os::threads::Runtimes;
 use crate::os::{clock, machine, sockets};
 use crate::peer::forwarder::Forwarder;
 use crate::peer::{Fence, Peers, packet_loss};
 use crate::security::Security;
-use crate::shared::batching_delay::Servant;
+use crate::shared::batching_delay::HelperThread;
 use crate::shared::load::NodeLoad;
 use crate::shared::network_delay::NetworkDelay;
 use crate::shared::node::Node;
@@ -57,7 +57,7 @@ const READERS_MAX: usize = 16;
 /// For gRPC, which consumers use, and again for Kafka. Fewer threads have fuller rounds, and so cost less.
 const SHARDS_PER_CLIENTS_THREAD: usize = 4;
 /// A smaller node would rather have the memory than the speed.
-const SHARDS_WORTH_WARMING: usize = 3;
+const PREFAULT_SHARDS_MIN: usize = 3;
 const READY_POLL: Duration = Duration::from_millis(10);
 /// Asking every worker for its status costs more.
 const TAKE_OVER_POLL: Duration = Duration::from_millis(100);
@@ -71,16 +71,16 @@ const TAKE_OVER_POLL: Duration = Duration::from_millis(100);
 pub fn run(args: ServeArgs) -> Result<(), Error> {
     let options = args.resolve()?;
     halt_on_panic();
-    machine::keep_to(&options.other_cores);
-    if options.shards >= SHARDS_WORTH_WARMING {
+    machine::pin_to_cores(&options.other_cores);
+    if options.shards >= PREFAULT_SHARDS_MIN {
         kore_heap::start_prefaulter(options.memory_limit).map_err(Error::Thread)?;
     }
     let peers = runtime("kore-peers", 1, || {})?;
     let signal =
         peers.block_on(async { signal(SignalKind::terminate()) }).map_err(Error::Signal)?;
     let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
-    let clients = runtime("kore-clients", threads, || Servant::Clients.nap())?;
-    let kafka = runtime("kore-kafka", threads, || Servant::Clients.nap())?;
+    let clients = runtime("kore-clients", threads, || HelperThread::Clients.sleep_when_idle())?;
+    let kafka = runtime("kore-kafka", threads, || HelperThread::Clients.sleep_when_idle())?;
     let http = runtime("kore-http", threads, || {})?;
     let runtimes = Runtimes {
         http: http.handle().clone(),
@@ -96,7 +96,7 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
 }
 
 /// It may wait for ever to join a cluster.
-fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
+fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
     let security = Security::start(options.security(), || {
         let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
@@ -104,8 +104,8 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     })?;
     let listening = runtimes.peers.block_on(sockets::listen(&options.listen));
     let cannot_listen = |cause| Error::Listen { address: options.listen.clone(), cause };
-    let listener = listening.map_err(cannot_listen)?;
-    let bound = listener.local_addr().map_err(cannot_listen)?;
+    let tcp_listener = listening.map_err(cannot_listen)?;
+    let bound = tcp_listener.local_addr().map_err(cannot_listen)?;
     let address = options.address(bound)?;
     security.check_exposure(bound)?;
 
@@ -113,7 +113,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     // An identity found on disk may be an old copy, even one that has yet to join.
     let is_new = saved.is_none();
     let identity = saved.unwrap_or(Identity { disk: DiskId(rand::random()), membership: None });
-    let door = Arc::new(Door::new(
+    let listener = Arc::new(NativeListener::new(
         identity.disk,
         address.clone(),
         options.rack.clone(),
@@ -123,34 +123,34 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let http = runtimes.http.block_on(HttpGateway::start(
         options.http(),
         bound,
-        door.descriptors,
+        listener.descriptors,
         security.clone(),
     ))?;
-    let (Membership { node: id, map }, wal) = match identity.membership {
+    let (ClusterMembership { node: id, map }, wal) = match identity.membership {
         Some(membership) => {
-            door.identify(membership.map.clone());
-            runtimes.peers.spawn(door.clone().accept(listener));
-            let fit = runtimes.peers.block_on(joining::check_fit(
+            listener.set_saved_map(membership.map.clone());
+            runtimes.peers.spawn(listener.clone().accept(tcp_listener));
+            let checked = runtimes.peers.block_on(joining::verify_identity(
                 &security,
-                &door.presence(),
+                &listener.node_info(),
                 &membership.map,
             ));
-            fit.map_err(Error::Misfit)?;
+            checked.map_err(Error::IdentityMismatch)?;
             (membership, Wal::open(disk.clone(), wal_config(options))?)
         }
         None => {
             let wal = open_empty_log(&disk, options)?;
             identity.save(&*disk)?;
-            runtimes.peers.spawn(door.clone().accept(listener));
-            (runtimes.peers.block_on(join(&door, &*disk, options))?, wal)
+            runtimes.peers.spawn(listener.clone().accept(tcp_listener));
+            (runtimes.peers.block_on(join(&listener, &*disk, options))?, wal)
         }
     };
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
-    let fence = Fence::open(disk.clone(), id, door.incarnation, clock::wall())?;
+    let fence = Fence::open(disk.clone(), id, listener.incarnation, clock::wall())?;
     let config = NodeConfig {
         id,
-        incarnation: door.incarnation,
+        incarnation: listener.incarnation,
         previous: fence.previous(id),
         disk: disk_state(&wal, is_new),
         boot: clock::boot(),
@@ -174,7 +174,8 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let node = Arc::new(node);
     let peers = Peers::new(node.clone(), fence);
     let forwarder = Forwarder::new(node.clone());
-    let (gauges, memory) = (Arc::new(Gauges::default()), ClientMemory::new(options.memory_limit));
+    let (gauges, memory) =
+        (Arc::new(ResourceGauges::default()), ClientMemory::new(options.memory_limit));
     let fanout = Fanout::new(node.clone(), forwarder.clone(), gauges.clone(), memory.clone());
     let api = Api::new(
         node.clone(),
@@ -188,16 +189,16 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, options)?;
     info!(took = ?began.elapsed(), "replayed the log");
     // Only now, or its clients would wait for a replay when other nodes could serve them.
-    let kafka = runtimes.kafka.block_on(KafkaDoor::bind(
+    let kafka = runtimes.kafka.block_on(KafkaListener::bind(
         options.kafka_listen.as_deref(),
         options.kafka_advertise.as_deref(),
-        &door,
+        &listener,
         bound,
         &address,
     ))?;
     let kafka_address = kafka.as_ref().map(|it| it.address.clone()).unwrap_or_default();
     if let Some(kafka) = kafka {
-        runtimes.kafka.spawn(kafka.accept(door.clone(), node.clone(), api.clone()));
+        runtimes.kafka.spawn(kafka.accept(listener.clone(), node.clone(), api.clone()));
     }
     runtimes.clients.spawn(node.auth.clone().follow_users(forwarder.catch_up_with_map()));
     if let Some(http) = http {
@@ -205,15 +206,15 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     }
     // History is the less urgent part of catching up.
     runtimes.clients.spawn(fanout.clone().mend(options.catch_up_bytes_per_second / 2));
-    door.open(peers, api.clone().open());
+    listener.open(peers, api.clone().open());
 
-    runtimes.clients.spawn(fanout.bells.clone().ring(node.load.clone()));
-    runtimes.clients.spawn(fanout.bells.clone().sweep_boards(node.load.clone()));
+    runtimes.clients.spawn(fanout.notifier.clone().ring(node.load.clone()));
+    runtimes.clients.spawn(fanout.notifier.clone().sweep_boards(node.load.clone()));
     runtimes.clients.spawn(planner::run(node.clone()));
     runtimes.clients.spawn(outage_log::run(node.clone(), api.clone()));
     runtimes.clients.spawn(packet_loss::run(node.clone()));
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
-    runtimes.peers.spawn(joining::reclaim(node.clone(), door.presence()));
+    runtimes.peers.spawn(joining::handle_retirement(node.clone(), listener.node_info()));
     runtimes.peers.spawn(announce_when_ready(node.clone(), api, address, kafka_address));
     Ok(node)
 }
@@ -242,20 +243,20 @@ async fn is_taking_over(node: &Node, api: &Api) -> bool {
     !node.view.map().has_taken_over(node.id, &replicas)
 }
 
-fn runtime(name: &str, threads: usize, rest: fn()) -> Result<Runtime, Error> {
+fn runtime(name: &str, threads: usize, on_park: fn()) -> Result<Runtime, Error> {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(name).worker_threads(threads).max_blocking_threads(READERS_MAX);
-    builder.on_thread_park(rest).enable_all().build().map_err(Error::Thread)
+    builder.on_thread_park(on_park).enable_all().build().map_err(Error::Thread)
 }
 
 /// The log is trimmed by whole segments, so they must be a small part of it.
-fn wal_config(options: &Options) -> WalConfig {
+fn wal_config(options: &ServerConfig) -> WalConfig {
     WalConfig { segment_bytes: WalConfig::default().segment_bytes.min(options.log_bytes / 32) }
 }
 
 /// A log with no member to own it holds another node's votes, which must not become this one's.
 /// Nor must that node's rows and events, which may be of another cluster altogether.
-fn open_empty_log(disk: &Arc<dyn Disk>, options: &Options) -> Result<Wal, Error> {
+fn open_empty_log(disk: &Arc<dyn Disk>, options: &ServerConfig) -> Result<Wal, Error> {
     if let Some(found) = kore_storage::identity::find_data(&**disk)? {
         return Err(Error::NoIdentity { found });
     }
@@ -264,13 +265,17 @@ fn open_empty_log(disk: &Arc<dyn Disk>, options: &Options) -> Result<Wal, Error>
     if is_empty { Ok(wal) } else { Err(Error::NoIdentity { found: "a write-ahead log".into() }) }
 }
 
-async fn join(door: &Door, disk: &dyn Disk, options: &Options) -> Result<Membership, Error> {
+async fn join(
+    listener: &NativeListener,
+    disk: &dyn Disk,
+    options: &ServerConfig,
+) -> Result<ClusterMembership, Error> {
     let settings = (!options.join_only).then_some(options.settings);
-    let map = joining::find_cluster(&door.security, &door.presence(), settings).await;
-    let node = map.node_with_disk(door.disk()).expect("it was found or joined with this disk");
-    let membership = Membership { node, map };
-    Identity { disk: door.disk(), membership: Some(membership.clone()) }.save(disk)?;
-    door.identify(membership.map.clone());
+    let map = joining::find_cluster(&listener.security, &listener.node_info(), settings).await;
+    let node = map.node_with_disk(listener.disk()).expect("it was found or joined with this disk");
+    let membership = ClusterMembership { node, map };
+    Identity { disk: listener.disk(), membership: Some(membership.clone()) }.save(disk)?;
+    listener.set_saved_map(membership.map.clone());
     Ok(membership)
 }
 

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use tracing::{debug, info, warn};
 
 use crate::os::clock;
-use crate::shared::inbox::Charge;
+use crate::shared::inbox::RequestCost;
 use crate::shared::node::Node;
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -31,11 +31,11 @@ pub async fn run(node: Arc<Node>) {
             continue;
         }
         let map = node.view.map();
-        let survey = survey(&client, &map, map.ring.clone()).await;
-        for change in planner.plan(clock::instant(), node.view.now(), &map, &survey) {
+        let reports = collect_reports(&client, &map, map.ring.clone()).await;
+        for change in planner.plan(clock::instant(), node.view.now(), &map, &reports) {
             log(&change);
             let job = Job::alter_cluster(MetadataProposal { token: rand::random(), change });
-            match node.run(job, Charge::of(0), clock::instant() + TIMEOUT).await {
+            match node.run(job, RequestCost::of(0), clock::instant() + TIMEOUT).await {
                 Response::Changed { .. } => {}
                 response => debug!(?response, "the map was not amended"),
             }
@@ -43,7 +43,11 @@ pub async fn run(node: Arc<Node>) {
     }
 }
 
-pub async fn survey(client: &Client, map: &ClusterMap, nodes: Vec<NodeId>) -> ReplicaReports {
+pub async fn collect_reports(
+    client: &Client,
+    map: &ClusterMap,
+    nodes: Vec<NodeId>,
+) -> ReplicaReports {
     let ask =
         async |node: NodeId| Some((node, client.member_status(map, node).await.ok()?.conditions()));
     let questions: Vec<_> = nodes.into_iter().map(ask).collect();

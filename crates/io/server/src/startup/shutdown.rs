@@ -15,11 +15,11 @@ use crate::Error;
 use crate::shared::node::Node;
 
 /// For groups whose other replicas are down, behind or stopping too.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(10);
 /// For clients to get the news. A call that comes after it waits until the kernel has freed our
 /// memory, for only then does it close our sockets.
-const FAREWELL: Duration = Duration::from_millis(500);
+const GRACE_PERIOD: Duration = Duration::from_millis(500);
 
 /// Waits for SIGTERM, and returns once other nodes lead in this one's place. One that is still
 /// starting leads nothing.
@@ -33,27 +33,27 @@ pub async fn on_signal(
         _ = signal.recv() => return Ok(()),
     };
     signal.recv().await;
-    hand_over(&node).await;
+    transfer_leaderships(&node).await;
     Ok(())
 }
 
-async fn hand_over(node: &Node) {
+async fn transfer_leaderships(node: &Node) {
     info!("handing over the lead, in order to stop");
     node.is_stopping.store(true, Relaxed);
     node.inboxes.iter().for_each(|inbox| inbox.post([Input::Stopping]));
-    let handover = async {
-        while groups_to_hand_over(node) > 0 {
+    let transfers = async {
+        while groups_to_transfer(node) > 0 {
             sleep(POLL).await;
         }
     };
-    match timeout(PATIENCE, handover).await {
+    match timeout(TRANSFER_TIMEOUT, transfers).await {
         Ok(()) => info!("other nodes have taken the lead"),
-        Err(_) => warn!(groups = groups_to_hand_over(node), "no replica took the lead in time"),
+        Err(_) => warn!(groups = groups_to_transfer(node), "no replica took the lead in time"),
     }
-    sleep(FAREWELL).await;
+    sleep(GRACE_PERIOD).await;
 }
 
-fn groups_to_hand_over(node: &Node) -> usize {
+fn groups_to_transfer(node: &Node) -> usize {
     let map = node.view.map();
     let shared = map.groups().filter(|(_, placement)| placement.holders().count() > 1);
     shared.filter(|&(group, _)| node.view.leader(group) == Some(node.id)).count()

@@ -8,25 +8,25 @@ use kore_model::Resource;
 use kore_node::{Worker, WorkerId};
 use kore_storage::Wal;
 
-use super::flags::Options;
+use super::flags::ServerConfig;
 use crate::Error;
 use crate::api::Api;
 use crate::disk::checkpointer::{self, Checkpointer};
-use crate::disk::flush_queue::Chunks;
+use crate::disk::flush_queue::FlushQueue;
 use crate::disk::flusher::Flusher;
-use crate::disk::maintenance::{self, Needs};
-use crate::disk::space::Space;
+use crate::disk::maintenance::{self, TrimPoints};
+use crate::disk::space::DiskSpace;
 use crate::disk::{gauges, retention, wal_scrub};
 use crate::os::machine;
 use crate::os::poller::Poller;
-use crate::os::threads::{Runtimes, spawn, spawn_chore};
+use crate::os::threads::{Runtimes, spawn, spawn_background};
 use crate::peer::Peers;
 use crate::shared::node::Node;
-use crate::worker::driver::{Disks, Driver};
+use crate::worker::driver::{DiskHandles, WorkerDriver};
 use crate::worker::event_loop::EventLoop;
-use crate::worker::outgoing::Outgoing;
-use crate::worker::pool::Pool;
-use crate::worker::replay::Audience;
+use crate::worker::outgoing::OutputBuffers;
+use crate::worker::pool::ThreadPool;
+use crate::worker::replay::ReplayFanout;
 use crate::worker::task::WorkerTask;
 
 /// Returns once every worker has replayed the log.
@@ -36,56 +36,75 @@ pub fn start(
     workers: Vec<Worker>,
     wal: Wal,
     runtimes: &Runtimes,
-    options: &Options,
+    options: &ServerConfig,
 ) -> Result<(), Error> {
     let node = &peers.node;
-    let chunks = Arc::new(Chunks::default());
-    let space = Arc::new(Space::new(node.clone()));
-    let needs = Arc::new(Needs::new(workers.len()));
+    let flush_queue = Arc::new(FlushQueue::default());
+    let space = Arc::new(DiskSpace::new(node.clone()));
+    let trim_points = Arc::new(TrimPoints::new(workers.len()));
     let checkpointer = Arc::new(Checkpointer::start(node, &space)?);
-    spawn_chore("preparer", {
-        let needs = needs.clone();
-        let (preparer, dir, space) = (wal.preallocator(), options.data_dir.clone(), space.clone());
-        move || maintenance::tend_log(&preparer, &needs, &dir, &space)
+    spawn_background("wal-prealloc", {
+        let trim_points = trim_points.clone();
+        let (preallocator, dir, space) =
+            (wal.preallocator(), options.data_dir.clone(), space.clone());
+        move || maintenance::maintain_wal(&preallocator, &trim_points, &dir, &space)
     })?;
     let log = wal.reader();
-    spawn_chore("log-scrubber", move || wal_scrub::run(&log))?;
-    spawn_chore("sweeper", {
+    spawn_background("wal-scrub", move || wal_scrub::run(&log))?;
+    spawn_background("event-flush", {
         let (node, space) = (node.clone(), space.clone());
-        move || maintenance::sweep_events(&node.events, &space)
+        move || maintenance::flush_events(&node.events, &space)
     })?;
 
-    let disks = Disks { chunks: chunks.clone(), log: wal.reader(), needs, checkpointer };
+    let disks = DiskHandles {
+        flush_queue: flush_queue.clone(),
+        log: wal.reader(),
+        trim_points,
+        checkpointer,
+    };
     let replayed = Arc::new(Barrier::new(workers.len() + 1));
-    let mut audience = Audience::default();
+    let mut replay = ReplayFanout::default();
     let pollers: io::Result<Vec<_>> = workers.iter().map(|_| Poller::new()).collect();
     let pollers = pollers.map_err(Error::Thread)?;
-    let pool = Arc::new(Pool::new(pollers.iter().map(Poller::wakeup), options.pool()));
+    let pool = Arc::new(ThreadPool::new(pollers.iter().map(Poller::wakeup), options.pool()));
     // Each worker replays on a thread of its own. The pool then gathers them on as few as will do.
     for ((id, worker), poller) in (0..).map(WorkerId).zip(workers).zip(pollers) {
         let name = if id == WorkerId::SYSTEM { "system".into() } else { format!("shard-{}", id.0) };
-        let mut driver = Driver::new(id, worker, peers, disks.clone(), runtimes);
-        let mut out = Outgoing::new(id, peers, api.fanout.bells.clone(), chunks.clone(), runtimes);
+        let mut driver = WorkerDriver::new(id, worker, peers, disks.clone(), runtimes);
+        let mut out = OutputBuffers::new(
+            id,
+            peers,
+            api.fanout.notifier.clone(),
+            flush_queue.clone(),
+            runtimes,
+        );
         let (peers, api, pool) = (peers.clone(), api.clone(), pool.clone());
         let core = id.0.checked_sub(1).and_then(|shard| options.shard_cores.get(shard).copied());
-        let (lots, replayed) = (audience.join(), replayed.clone());
+        let (batches, replayed) = (replay.subscribe(), replayed.clone());
         spawn(&name, move || {
-            machine::keep_to(core.as_slice());
+            machine::pin_to_cores(core.as_slice());
             driver.load(&mut out);
-            lots.for_each(|lot| driver.replay(&lot, &mut out));
+            batches.for_each(|batch| driver.replay(&batch, &mut out));
             replayed.wait();
             let task = WorkerTask::start(driver, peers.node.inbox(id), &peers, api);
             kore_heap::with_thread_cache(|| EventLoop::new(id.0, poller, pool, out).run(task))
         })?;
     }
-    audience.read(wal.replay());
-    Flusher::start(wal, chunks, node.clone(), peers.attestors.clone(), space, options.flusher())?;
+    replay.broadcast(wal.replay());
+    Flusher::start(
+        wal,
+        flush_queue,
+        node.clone(),
+        peers.attestors.clone(),
+        space,
+        options.flusher(),
+    )?;
     replayed.wait();
     spawn("memory-gauge", {
         let (node, limit, clients) = (node.clone(), options.memory_limit, api.memory.clone());
         let gauges = api.gauges.clone();
         move || {
-            gauges::watch(
+            gauges::monitor(
                 &node,
                 &gauges,
                 Resource::Memory,
@@ -95,20 +114,20 @@ pub fn start(
             )
         }
     })?;
-    spawn_chore("disk-gauge", {
+    spawn_background("disk-gauge", {
         let (node, gauges, options) = (node.clone(), api.gauges.clone(), options.clone());
         move || {
             let used = || machine::bytes_under(&options.data_dir);
-            gauges::watch(&node, &gauges, Resource::Disk, || options.disk_limit_now(), used, || 0)
+            gauges::monitor(&node, &gauges, Resource::Disk, || options.disk_limit_now(), used, || 0)
         }
     })?;
-    let chores: [(_, fn(&Node)); 3] = [
-        ("scrubber", checkpointer::scrub),
-        ("tender", retention::tend),
-        ("rereader", retention::scrub),
+    let tasks: [(_, fn(&Node)); 3] = [
+        ("checkpoint-scrub", checkpointer::scrub),
+        ("retention", retention::apply_retention),
+        ("event-scrub", retention::scrub),
     ];
-    chores.into_iter().try_for_each(|(name, chore)| {
+    tasks.into_iter().try_for_each(|(name, task)| {
         let node = node.clone();
-        spawn_chore(name, move || chore(&node))
+        spawn_background(name, move || task(&node))
     })
 }

@@ -20,9 +20,9 @@ const PERIOD: Duration = Duration::from_millis(75);
 const BUSY: f64 = 0.35;
 const QUIET: f64 = 0.25;
 /// One core in this many is left to flushes, consumers and the kernel.
-const UNCLAIMED: usize = 8;
+const UNCLAIMED_RATIO: usize = 8;
 /// Until the machine has been looked at, one core in this many is taken to be spare.
-const SPARE_UNSEEN: usize = 6;
+const ASSUMED_SPARE_RATIO: usize = 6;
 /// A thread that waits for this share of its time, so many periods in a row, leaves its core.
 const CONTENDED: f64 = 0.2;
 const CONTENDED_PERIODS: u32 = 2;
@@ -80,11 +80,11 @@ impl CoreClaims {
     pub fn new(threads: usize) -> Self {
         let cores = machine::allowed_cores();
         Self {
-            claimable: cores.len() - cores.len().div_ceil(UNCLAIMED),
+            claimable: cores.len() - cores.len().div_ceil(UNCLAIMED_RATIO),
             threads: (0..threads).map(|_| ThreadState::default()).collect(),
             clock: IdleClock::default(),
             reviewed: Instant::now(),
-            spare: cores.len().div_ceil(SPARE_UNSEEN),
+            spare: cores.len().div_ceil(ASSUMED_SPARE_RATIO),
             is_short: false,
             cores,
         }
@@ -124,7 +124,7 @@ impl CoreClaims {
         }
         self.threads.fill_with(ThreadState::default);
         // If the kernel never says how idle the cores are, this is what may be added in each period.
-        (self.spare, self.is_short) = (self.cores.len().div_ceil(SPARE_UNSEEN), false);
+        (self.spare, self.is_short) = (self.cores.len().div_ceil(ASSUMED_SPARE_RATIO), false);
     }
 
     /// `idle` is the share of its time that each core has been idle, by the core's number.

@@ -1,6 +1,6 @@
 //! Gives one worker its inputs, and carries out its effects.
 //!
-//! What is for other threads and for peers is left in the thread's [`Outgoing`].
+//! What is for other threads and for peers is left in the thread's [`OutputBuffers`].
 
 use std::sync::Arc;
 
@@ -16,48 +16,48 @@ use slab::Slab;
 use tokio::sync::oneshot;
 use tracing::{debug, warn};
 
-use super::outgoing::Outgoing;
-use crate::disk::checkpointer::{Checkpointer, Task};
-use crate::disk::flush_queue::Chunks;
-use crate::disk::maintenance::{Needs, met_full_disk};
+use super::outgoing::OutputBuffers;
+use crate::disk::checkpointer::{Checkpointer, CheckpointTask};
+use crate::disk::flush_queue::FlushQueue;
+use crate::disk::maintenance::{TrimPoints, is_disk_full_or_halt};
 use crate::disk::wal_scrub;
-use crate::error::Misfit;
+use crate::error::IdentityMismatch;
 use crate::os::clock;
 use crate::os::threads::Runtimes;
 use crate::peer::Peers;
-use crate::shared::inbox::Mail;
+use crate::shared::inbox::InboxMessage;
 use crate::shared::node::Node;
 use crate::shared::responses::ReplyTo;
 use crate::{Error, halt, metrics};
 
 /// The ways to the disk, which all workers share.
 #[derive(Clone)]
-pub struct Disks {
-    pub chunks: Arc<Chunks>,
+pub struct DiskHandles {
+    pub flush_queue: Arc<FlushQueue>,
     pub log: WalReader,
-    pub needs: Arc<Needs>,
+    pub trim_points: Arc<TrimPoints>,
     pub checkpointer: Arc<Checkpointer>,
 }
 
-pub struct Driver {
+pub struct WorkerDriver {
     id: WorkerId,
     worker: Worker,
     effects: Vec<Effect>,
     node: Arc<Node>,
     peers: Arc<Peers>,
-    disks: Disks,
+    disks: DiskHandles,
     runtimes: Runtimes,
     /// By [`Caller`].
     jobs: Slab<(ReplyTo, JobKind, Instant)>,
     statuses: Slab<oneshot::Sender<WorkerStatus>>,
 }
 
-impl Driver {
+impl WorkerDriver {
     pub fn new(
         id: WorkerId,
         worker: Worker,
         peers: &Arc<Peers>,
-        disks: Disks,
+        disks: DiskHandles,
         runtimes: &Runtimes,
     ) -> Self {
         Self {
@@ -73,7 +73,7 @@ impl Driver {
         }
     }
 
-    pub fn load(&mut self, out: &mut Outgoing) {
+    pub fn load(&mut self, out: &mut OutputBuffers) {
         let (node, id) = (self.node.clone(), self.id);
         let ours = |&partition: &PartitionId| node.worker_of(partition.into()) == id;
         for partition in node.checkpoints.partitions().into_iter().filter(ours) {
@@ -86,7 +86,7 @@ impl Driver {
         }
     }
 
-    pub fn replay(&mut self, chunks: &[(u64, Bytes)], out: &mut Outgoing) {
+    pub fn replay(&mut self, chunks: &[(u64, Bytes)], out: &mut OutputBuffers) {
         for &(position, ref chunk) in chunks {
             if let Err(cause) = self.worker.replay(position, chunk, &mut self.effects) {
                 halt(Error::Replay { position, cause });
@@ -102,29 +102,29 @@ impl Driver {
     }
 
     /// For a job's input. The worker's reply will go to `reply_to`.
-    pub fn name(&mut self, reply_to: ReplyTo, kind: JobKind, queued: Instant) -> Caller {
+    pub fn register_job(&mut self, reply_to: ReplyTo, kind: JobKind, queued: Instant) -> Caller {
         Caller((self.id.0 as u64) << u32::BITS | self.jobs.insert((reply_to, kind, queued)) as u64)
     }
 
     /// A job that we named may have ended on another shard, along with its partition.
-    pub fn reply(&mut self, caller: Caller, response: Response, out: &mut Outgoing) {
+    pub fn reply(&mut self, caller: Caller, response: Response, out: &mut OutputBuffers) {
         match WorkerId((caller.0 >> u32::BITS) as usize) {
             ours if ours == self.id => {
                 let (reply_to, kind, queued) = self.jobs.remove(caller.0 as u32 as usize);
                 metrics::answered(kind, &response, clock::instant() - queued);
                 out.reply(reply_to, response);
             }
-            theirs => self.node.inbox(theirs).post_mail(Mail::Reply(caller, response)),
+            theirs => self.node.inbox(theirs).post_message(InboxMessage::Reply(caller, response)),
         }
     }
 
-    pub fn report(&mut self, now: Now, to: oneshot::Sender<WorkerStatus>) {
+    pub fn request_status(&mut self, now: Now, to: oneshot::Sender<WorkerStatus>) {
         let caller = Caller(self.statuses.insert(to) as u64);
         self.step(now, Input::Status { caller });
     }
 
     /// Returns how many envelopes there were.
-    pub fn open(&mut self, now: Now, from: NodeId, mut bytes: &[u8]) -> usize {
+    pub fn step_envelopes(&mut self, now: Now, from: NodeId, mut bytes: &[u8]) -> usize {
         let (is_system, mut count) = (self.id == WorkerId::SYSTEM, 0);
         while !bytes.is_empty() {
             match Envelope::take(&mut bytes) {
@@ -141,18 +141,18 @@ impl Driver {
         count
     }
 
-    pub fn finish(&mut self, now: Now, out: &mut Outgoing) {
+    pub fn finish(&mut self, now: Now, out: &mut OutputBuffers) {
         self.worker.finish(now, &mut self.effects);
         self.carry_out_effects(out);
     }
 
-    fn carry_out_effects(&mut self, out: &mut Outgoing) {
+    fn carry_out_effects(&mut self, out: &mut OutputBuffers) {
         let mut effects = std::mem::take(&mut self.effects);
         effects.drain(..).for_each(|effect| self.carry_out(effect, out));
         self.effects = effects;
     }
 
-    fn carry_out(&mut self, effect: Effect, out: &mut Outgoing) {
+    fn carry_out(&mut self, effect: Effect, out: &mut OutputBuffers) {
         let node = &self.node;
         match effect {
             Effect::Reply { caller, mut response } => {
@@ -178,17 +178,21 @@ impl Driver {
                 out.write(self.id, chunk);
             }
             Effect::Read { group, ticket, spans } => self.read(group, ticket, spans),
-            Effect::Trim { before } => self.disks.needs.set(self.id, before),
+            Effect::Trim { before } => self.disks.trim_points.set(self.id, before),
             Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets: seal } => {
-                self.disks.checkpointer.queue(partition, Task::Save { fresh, blocks, seal });
+                self.disks
+                    .checkpointer
+                    .queue(partition, CheckpointTask::Write { fresh, blocks, seal });
             }
             Effect::ReadCheckpoint { partition, to, from, max_bytes } => {
-                self.disks.checkpointer.queue(partition, Task::Read { to, from, max_bytes });
+                self.disks
+                    .checkpointer
+                    .queue(partition, CheckpointTask::Read { to, from, max_bytes });
             }
             Effect::Discard { partition } => {
                 node.events.set_epoch(partition, 0);
-                node.events.remove(|_, carrier| carrier == partition);
-                self.disks.checkpointer.queue(partition, Task::Remove);
+                node.events.remove(|_, raft_partition| raft_partition == partition);
+                self.disks.checkpointer.queue(partition, CheckpointTask::Remove);
             }
             Effect::Resume { partition, next_offsets } => {
                 for (stream, next) in next_offsets {
@@ -205,13 +209,16 @@ impl Driver {
             Effect::Publish { stream, partition, first, time, events } => {
                 metrics::local(|it| it.events_appended.add(events.len() as u64));
                 // On a full disk they stay in memory, and the sweeper stops the flow.
-                met_full_disk(node.events.append(stream, partition, first, time, &events));
+                is_disk_full_or_halt(node.events.append(stream, partition, first, time, &events));
                 out.publish(stream, partition);
             }
             Effect::Unpublish { stream, partition } => {
-                node.events.remove(|id, carrier| (id, carrier) == (stream, partition));
+                node.events
+                    .remove(|id, raft_partition| (id, raft_partition) == (stream, partition));
             }
-            Effect::Map(map) if map.is_retired(node.id) => halt(Error::Misfit(Misfit::Retired)),
+            Effect::Map(map) if map.is_retired(node.id) => {
+                halt(Error::IdentityMismatch(IdentityMismatch::Retired))
+            }
             Effect::Map(map) => node.view.set_map(map),
             Effect::Leader { group, leader, term } => {
                 metrics::local(|it| it.elections_won.add((leader == Some(node.id)).into()));
@@ -219,11 +226,11 @@ impl Driver {
             }
             Effect::LeaderElsewhere { partition, leader, term } => {
                 let (group, leader) = (partition.into(), Some(leader));
-                node.view.add_news(Leadership { group, leader, term });
+                node.view.add_leader_update(Leadership { group, leader, term });
             }
             Effect::SlowNodes(nodes) => node.view.set_slow_nodes(nodes),
-            Effect::Hot(partition) => node.hot_homes.announce(partition),
-            Effect::Repaired => self.disks.chunks.forget_damage(),
+            Effect::Hot(partition) => node.hot_partitions.announce(partition),
+            Effect::Repaired => self.disks.flush_queue.forget_damage(),
         }
     }
 

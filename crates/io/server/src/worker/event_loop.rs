@@ -10,17 +10,17 @@ use std::time::{Duration, Instant};
 use kore_node::{TICK, WorkerId};
 use tracing::{debug, warn};
 
-use super::outgoing::Outgoing;
-use super::pool::{Pool, ThreadReport};
+use super::outgoing::OutputBuffers;
+use super::pool::{ThreadPool, ThreadReport};
 use super::task::WorkerTask;
 use crate::os::clock;
 use crate::os::machine::{RunQueueClock, thread_cpu};
 use crate::os::poller::Poller;
-use crate::shared::batching_delay::{self, Pace};
+use crate::shared::batching_delay::{self, IterationStats};
 use crate::{Error, halt, metrics};
 
 /// Long enough for clients to notice, and well on the way to an election.
-const ROUND_SLOW: Duration = Duration::from_millis(200);
+const SLOW_ITERATION: Duration = Duration::from_millis(200);
 /// Raft's timers count ticks of at least 50 ms, so on an idle node they run at half speed. Its
 /// heartbeats still come three times within a busy follower's election timeout.
 const IDLE_TICK: Duration = Duration::from_millis(100);
@@ -30,11 +30,11 @@ pub struct EventLoop {
     /// The thread's number in the pool.
     thread: usize,
     poller: Poller,
-    pool: Arc<Pool>,
-    out: Outgoing,
+    pool: Arc<ThreadPool>,
+    out: OutputBuffers,
     #[expect(clippy::vec_box, reason = "they are large, and move between threads")]
     tasks: Vec<Box<WorkerTask>>,
-    pace: Pace,
+    stats: IterationStats,
     run_queue: RunQueueClock,
     /// The CPU time that it has reported, and the core that it keeps to.
     cpu: Duration,
@@ -46,8 +46,9 @@ pub struct EventLoop {
 
 impl EventLoop {
     /// Call it on the thread itself.
-    pub fn new(thread: usize, poller: Poller, pool: Arc<Pool>, out: Outgoing) -> Self {
-        let (pace, run_queue, next_tick) = (Pace::start(), RunQueueClock::open(), Instant::now());
+    pub fn new(thread: usize, poller: Poller, pool: Arc<ThreadPool>, out: OutputBuffers) -> Self {
+        let (stats, run_queue, next_tick) =
+            (IterationStats::start(), RunQueueClock::open(), Instant::now());
         let (tasks, readable) = Default::default();
         Self {
             thread,
@@ -55,7 +56,7 @@ impl EventLoop {
             pool,
             out,
             tasks,
-            pace,
+            stats,
             run_queue,
             cpu: thread_cpu(),
             core: None,
@@ -66,25 +67,25 @@ impl EventLoop {
     }
 
     pub fn run(mut self, first: Box<WorkerTask>) {
-        self.adopt(first);
+        self.attach_task(first);
         loop {
             self.wait();
             let began = Instant::now();
             let is_tick = began >= self.next_tick;
-            let inputs = self.round(began, is_tick);
+            let inputs = self.iterate(began, is_tick);
             if is_tick {
-                self.follow_pool();
+                self.sync_with_pool();
             }
             self.set_next_tick(is_tick);
             let took = began.elapsed();
             metrics::local(|it| it.workers.set(self.tasks.len() as u64));
-            metrics::looped(clock::instant(), inputs, took);
-            if took > ROUND_SLOW {
+            metrics::record_iteration(clock::instant(), inputs, took);
+            if took > SLOW_ITERATION {
                 warn!(thread = self.thread, inputs, ?took, "a round was slow");
             }
-            self.pace.count(began);
+            self.stats.record(began);
             if !self.is_system_thread() && !self.tasks.iter().any(|task| task.can_read()) {
-                self.pace.nap(began);
+                batching_delay::sleep_after_iteration(began);
             }
         }
     }
@@ -96,7 +97,7 @@ impl EventLoop {
             self.tasks.iter_mut().for_each(|task| task.was_active = false);
         }
         if was_active && (has_ticked || self.is_idle) {
-            batching_delay::note_activity();
+            batching_delay::record_activity();
         }
         if has_ticked || (was_active && self.is_idle) {
             self.is_idle = !self.is_system_thread() && batching_delay::is_idle();
@@ -115,7 +116,7 @@ impl EventLoop {
             pool.has_arrivals(*thread)
                 || tasks
                     .iter()
-                    .any(|it| it.can_read() || it.inbox.has_mail() || it.inbox.has_dues())
+                    .any(|it| it.can_read() || it.inbox.has_messages() || it.inbox.has_responses())
         };
         let due = tasks.iter().filter_map(|task| task.next_due()).chain(out.next_due()).min();
         let mut readable = std::mem::take(&mut self.readable);
@@ -125,64 +126,65 @@ impl EventLoop {
         }
         readable.clear();
         self.readable = readable;
-        self.pool.take_arrivals(self.thread).into_iter().for_each(|task| self.adopt(task));
+        self.pool.take_arrivals(self.thread).into_iter().for_each(|task| self.attach_task(task));
     }
 
     /// Returns how many inputs there were.
-    fn round(&mut self, began: Instant, is_tick: bool) -> usize {
-        let Self { tasks, out, pace, .. } = self;
+    fn iterate(&mut self, began: Instant, is_tick: bool) -> usize {
+        let Self { tasks, out, stats, .. } = self;
         let (mut inputs, mut lap, count) = (0, began, tasks.len());
         let is_due = |task: &WorkerTask| task.next_due().is_some();
-        let charge = |task: &mut WorkerTask, lap: &mut Instant| {
+        let account_time = |task: &mut WorkerTask, lap: &mut Instant| {
             let now = Instant::now();
-            task.spent += now - std::mem::replace(lap, now);
+            task.time_spent += now - std::mem::replace(lap, now);
         };
         for task in tasks.iter_mut().filter(|task| is_tick || task.can_read() || is_due(task)) {
             inputs += task.read();
-            charge(task, &mut lap);
+            account_time(task, &mut lap);
         }
-        for task in tasks.iter_mut().filter(|task| is_tick || task.inbox.has_mail()) {
-            let (now, taken) = task.take_mail(out);
+        for task in tasks.iter_mut().filter(|task| is_tick || task.inbox.has_messages()) {
+            let (now, taken) = task.process_inbox(out);
             inputs += taken + usize::from(is_tick);
             // After the mail, so that a thread that was held up hears its peers before it judges
             // their silence.
             if is_tick {
-                task.tick(now, pace, count);
+                task.tick(now, stats, count);
             }
             task.finish(now, out);
-            charge(task, &mut lap);
+            account_time(task, &mut lap);
         }
-        out.hand_over();
+        out.dispatch();
         lap = Instant::now();
-        for task in tasks.iter_mut().filter(|task| task.inbox.has_dues() || is_due(task)) {
-            task.answer();
-            charge(task, &mut lap);
+        for task in tasks.iter_mut().filter(|task| task.inbox.has_responses() || is_due(task)) {
+            task.send_responses();
+            account_time(task, &mut lap);
         }
         inputs
     }
 
     /// Reports what the thread has done, and gives up the workers that are wanted elsewhere.
-    fn follow_pool(&mut self) {
+    fn sync_with_pool(&mut self) {
         if self.is_system_thread() {
             return self.pool.rescale();
         }
-        let (rounds, waited, cpu) =
-            (self.pace.take_round_time(), self.run_queue.lap(), thread_cpu());
+        let (iterations, waited, cpu) =
+            (self.stats.take_iteration_time(), self.run_queue.lap(), thread_cpu());
         let cpu = cpu - std::mem::replace(&mut self.cpu, cpu);
-        self.pool.report_thread(self.thread, ThreadReport { rounds, cpu, waited });
-        self.pool.follow_claim(self.thread, &mut self.core);
+        self.pool.report_thread(self.thread, ThreadReport { iterations, cpu, waited });
+        self.pool.apply_core_claim(self.thread, &mut self.core);
         for task in &mut self.tasks {
-            self.pool.report_task(task.inbox.worker, std::mem::take(&mut task.spent));
+            self.pool.report_task(task.inbox.worker, std::mem::take(&mut task.time_spent));
         }
-        let is_leaving = |it: &mut Box<WorkerTask>| self.pool.home(it.inbox.worker) != self.thread;
+        let is_leaving =
+            |it: &mut Box<WorkerTask>| self.pool.assigned_thread(it.inbox.worker) != self.thread;
         for task in self.tasks.extract_if(.., is_leaving) {
             debug!(shard = task.inbox.worker.0, from = self.thread, "moved a shard");
             task.inbox.detach(&self.poller);
-            self.pool.send_home(task);
+            self.pool.send_to_assigned_thread(task);
         }
     }
 
-    fn adopt(&mut self, mut task: Box<WorkerTask>) {
+    fn attach_task(&mut self, mut task: Box<WorkerTask>) {
         task.inbox.attach(&self.poller).unwrap_or_else(|error| halt(Error::Thread(error)));
         // The thread that had it may have taken the notice of events that are still there.
         task.is_readable = true;

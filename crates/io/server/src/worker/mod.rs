@@ -1,6 +1,6 @@
 //! The threads that run workers.
 
-pub mod balance;
+pub mod balancer;
 pub mod cores;
 pub mod driver;
 pub mod event_loop;

@@ -11,51 +11,51 @@ use kore_node::{Envelope, Input, WorkerStatus, WorkerId};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::disk::flush_queue::Chunks;
-use crate::fanout::notifier::Bells;
+use crate::disk::flush_queue::FlushQueue;
+use crate::fanout::notifier::Notifier;
 use crate::os::threads::Runtimes;
-use crate::peer::{Outbox, Peers};
+use crate::peer::{PeerOutbox, Peers};
 use crate::shared::node::Node;
-use crate::shared::responses::{Replies, ReplyTo};
+use crate::shared::responses::{ResponseBatch, ReplyTo};
 
 /// For one of our own workers in one round. Further envelopes go as they are, and so share their
 /// values: small reads can ask for gigabytes.
 const ENCODED_BYTES_MAX: usize = 256 << 10;
 
 /// One thread's buffers for peers, other workers, clients and consumers.
-pub struct Outgoing {
+pub struct OutputBuffers {
     node: Arc<Node>,
-    bells: Arc<Bells>,
+    notifier: Arc<Notifier>,
     clients: Handle,
-    chunks: Arc<Chunks>,
+    flush_queue: Arc<FlushQueue>,
     has_written: bool,
-    outbox: Outbox,
+    outbox: PeerOutbox,
     /// Envelopes for this node, by worker.
     local: Vec<Vec<u8>>,
-    replies: Replies,
+    replies: ResponseBatch,
     statuses: Vec<(oneshot::Sender<WorkerStatus>, WorkerStatus)>,
     published: Vec<(StreamId, PartitionId)>,
 }
 
-impl Outgoing {
+impl OutputBuffers {
     /// For the thread that starts with this worker.
     pub fn new(
         id: WorkerId,
         peers: &Arc<Peers>,
-        bells: Arc<Bells>,
-        chunks: Arc<Chunks>,
+        notifier: Arc<Notifier>,
+        flush_queue: Arc<FlushQueue>,
         runtimes: &Runtimes,
     ) -> Self {
         let node = &peers.node;
         Self {
             node: node.clone(),
-            bells,
+            notifier,
             clients: runtimes.clients.clone(),
-            chunks,
+            flush_queue,
             has_written: false,
-            outbox: Outbox::new(peers.clone(), id, runtimes.peers.clone()),
+            outbox: PeerOutbox::new(peers.clone(), id, runtimes.peers.clone()),
             local: node.inboxes.iter().map(|_| Vec::new()).collect(),
-            replies: Replies::default(),
+            replies: ResponseBatch::default(),
             statuses: Vec::new(),
             published: Vec::new(),
         }
@@ -74,7 +74,7 @@ impl Outgoing {
 
     /// The chunk takes its place in the log at once, ahead of whatever the worker causes later.
     pub fn write(&mut self, writer: WorkerId, chunk: Bytes) {
-        self.chunks.write(writer, chunk);
+        self.flush_queue.write(writer, chunk);
         self.has_written = true;
     }
 
@@ -99,18 +99,20 @@ impl Outgoing {
         self.outbox.next_due()
     }
 
-    pub fn hand_over(&mut self) {
+    pub fn dispatch(&mut self) {
         if std::mem::take(&mut self.has_written) {
-            self.chunks.submit();
+            self.flush_queue.submit();
         }
         for (inbox, envelopes) in self.node.inboxes.iter().zip(&mut self.local) {
             if !envelopes.is_empty() {
-                inbox.offer_envelopes(self.node.id, envelopes);
+                inbox.try_post_envelopes(self.node.id, envelopes);
             }
         }
         self.outbox.send();
         self.statuses.drain(..).for_each(|(to, status)| _ = to.send(status));
         self.replies.send(&self.clients);
-        self.published.drain(..).for_each(|(stream, carrier)| self.bells.pull(stream, carrier));
+        self.published
+            .drain(..)
+            .for_each(|(stream, raft_partition)| self.notifier.pull(stream, raft_partition));
     }
 }

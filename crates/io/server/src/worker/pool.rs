@@ -12,15 +12,15 @@ use kore_node::WorkerId;
 use parking_lot::Mutex;
 
 use super::cores::{CoreClaims, ThreadUsage};
-use super::scaling::{self, SMOOTHING, Sample, Scaler};
+use super::scaling::{self, SMOOTHING, LoadSample, Scaler};
 use super::task::WorkerTask;
 use crate::os::machine;
 use crate::os::poller::Wakeup;
-use crate::shared::batching_delay::{self, RoundTime};
+use crate::shared::batching_delay::{self, IterationTime};
 
 const NO_CORE: usize = usize::MAX;
 /// The machine is crowded if the threads wait for a core this long for each second that they run.
-const CROWDED: f64 = 0.2;
+const CORE_WAIT_RATIO: f64 = 0.2;
 
 /// The flags that concern the pool.
 pub struct PoolSettings {
@@ -31,16 +31,16 @@ pub struct PoolSettings {
 }
 
 /// Shares shards out among as few threads as can keep up with them.
-pub struct Pool {
+pub struct ThreadPool {
     /// By thread and by worker alike.
     slots: Vec<Slot>,
     /// The cores that the process may use.
     cores: Vec<usize>,
-    control: Mutex<Control>,
+    scaling: Mutex<ScalingState>,
 }
 
-/// What [`Pool::rescale`] keeps between calls. Threads are numbered from 0 here, without the system worker's.
-struct Control {
+/// What [`ThreadPool::rescale`] keeps between calls. Threads are numbered from 0 here, without the system worker's.
+struct ScalingState {
     scaler: Scaler,
     /// `None` if the operator has chosen the cores.
     claims: Option<CoreClaims>,
@@ -50,7 +50,7 @@ struct Control {
 
 /// What a thread has done since its last report.
 pub struct ThreadReport {
-    pub rounds: RoundTime,
+    pub iterations: IterationTime,
     pub cpu: Duration,
     /// For a core, in a round or before one.
     pub waited: Duration,
@@ -72,33 +72,47 @@ struct Slot {
     /// The core that the thread should keep to, or [`NO_CORE`].
     core: AtomicUsize,
     /// The thread that should run this worker.
-    home: AtomicUsize,
+    assigned_thread: AtomicUsize,
 }
 
-impl Pool {
+impl ThreadPool {
     pub fn new(wakeups: impl Iterator<Item = &'static Wakeup>, settings: PoolSettings) -> Self {
         let slot = |(nth, wakeup)| {
             let (arrivals, has_arrivals, [running, waiting, behind, spent]) = Default::default();
-            let (core, home) = (AtomicUsize::new(NO_CORE), AtomicUsize::new(nth));
-            Slot { wakeup, arrivals, has_arrivals, running, waiting, behind, spent, core, home }
+            let (core, assigned_thread) = (AtomicUsize::new(NO_CORE), AtomicUsize::new(nth));
+            Slot {
+                wakeup,
+                arrivals,
+                has_arrivals,
+                running,
+                waiting,
+                behind,
+                spent,
+                core,
+                assigned_thread,
+            }
         };
         let PoolSettings { shards, min_threads, claims_cores } = settings;
-        let control = Control {
+        let scaling = ScalingState {
             scaler: Scaler::new(shards, min_threads),
             claims: claims_cores.then(|| CoreClaims::new(shards)),
             usage: vec![ThreadUsage::default(); shards],
             rescaled: Instant::now(),
         };
         let slots = wakeups.enumerate().map(slot).collect();
-        Self { slots, cores: machine::allowed_cores(), control: control.into() }
+        Self { slots, cores: machine::allowed_cores(), scaling: scaling.into() }
     }
 
-    pub fn report_thread(&self, thread: usize, ThreadReport { rounds, cpu, waited }: ThreadReport) {
+    pub fn report_thread(
+        &self,
+        thread: usize,
+        ThreadReport { iterations, cpu, waited }: ThreadReport,
+    ) {
         let slot = &self.slots[thread];
         // The CPU clock stops while a hypervisor has the core, and a round does not.
-        add(&slot.running, cpu.max(rounds.all.saturating_sub(waited)));
+        add(&slot.running, cpu.max(iterations.all.saturating_sub(waited)));
         add(&slot.waiting, waited);
-        add(&slot.behind, rounds.long);
+        add(&slot.behind, iterations.long);
     }
 
     pub fn report_task(&self, worker: WorkerId, spent: Duration) {
@@ -107,7 +121,7 @@ impl Pool {
 
     /// Due at each tick, on any one thread.
     pub fn rescale(&self) {
-        let Control { scaler, claims, usage, rescaled } = &mut *self.control.lock();
+        let ScalingState { scaler, claims, usage, rescaled } = &mut *self.scaling.lock();
         let elapsed = rescaled.elapsed();
         if elapsed < scaling::PERIOD.mul_f64(0.75) {
             return;
@@ -118,7 +132,7 @@ impl Pool {
             let share = |slot| nanos(slot).swap(0, Relaxed) as f64 / elapsed.as_nanos() as f64;
             slots.iter().map(share).collect()
         };
-        let sample = Sample {
+        let sample = LoadSample {
             threads: shares(|slot| &slot.running),
             behind: shares(|slot| &slot.behind),
             shards: shares(|slot| &slot.spent),
@@ -126,8 +140,10 @@ impl Pool {
             is_short_of_cores: claims.as_ref().is_some_and(CoreClaims::is_short),
         };
         let before = scaler.threads();
-        let homes = scaler.step(&sample);
-        slots.iter().zip(homes).for_each(|(slot, home)| slot.home.store(home + 1, Relaxed));
+        let assignment = scaler.step(&sample);
+        slots.iter().zip(assignment).for_each(|(slot, assigned_thread)| {
+            slot.assigned_thread.store(assigned_thread + 1, Relaxed)
+        });
 
         let latest = sample.threads.into_iter().zip(shares(|slot| &slot.waiting));
         for (usage, (running, waiting)) in usage.iter_mut().zip(latest) {
@@ -135,8 +151,8 @@ impl Pool {
             usage.waiting += SMOOTHING * (waiting.min(1.0) - usage.waiting);
         }
         let total = |part: fn(&ThreadUsage) -> f64| usage.iter().map(part).sum::<f64>();
-        let is_crowded = total(|it| it.waiting) > CROWDED * total(|it| it.running);
-        batching_delay::note_load(sample.shards.iter().sum(), is_crowded);
+        let is_short_of_cpu = total(|it| it.waiting) > CORE_WAIT_RATIO * total(|it| it.running);
+        batching_delay::record_load(sample.shards.iter().sum(), is_short_of_cpu);
 
         let Some(claims) = claims else { return };
         claims.use_spare(scaler.threads().saturating_sub(before));
@@ -147,19 +163,19 @@ impl Pool {
     }
 
     /// Moves the calling thread to the core that it now has, or frees it. It has `held` one so far.
-    pub fn follow_claim(&self, thread: usize, held: &mut Option<usize>) {
+    pub fn apply_core_claim(&self, thread: usize, held: &mut Option<usize>) {
         let core = Some(self.slots[thread].core.load(Relaxed)).filter(|&core| core != NO_CORE);
         if std::mem::replace(held, core) != core {
-            machine::keep_to(if core.is_some() { core.as_slice() } else { &self.cores });
+            machine::pin_to_cores(if core.is_some() { core.as_slice() } else { &self.cores });
         }
     }
 
-    pub fn home(&self, worker: WorkerId) -> usize {
-        self.slots[worker.0].home.load(Relaxed)
+    pub fn assigned_thread(&self, worker: WorkerId) -> usize {
+        self.slots[worker.0].assigned_thread.load(Relaxed)
     }
 
-    pub fn send_home(&self, task: Box<WorkerTask>) {
-        let slot = &self.slots[self.home(task.inbox.worker)];
+    pub fn send_to_assigned_thread(&self, task: Box<WorkerTask>) {
+        let slot = &self.slots[self.assigned_thread(task.inbox.worker)];
         slot.arrivals.lock().push(task);
         slot.has_arrivals.store(true, SeqCst);
         slot.wakeup.wake();

@@ -9,33 +9,33 @@ use kore_storage::WalReplay;
 use crate::halt;
 
 /// Chunks go round this many bytes at a time, and the reader keeps so many lots ahead.
-const LOT_BYTES: usize = 1 << 20;
-const LOTS_AHEAD: usize = 32;
+const BATCH_BYTES: usize = 1 << 20;
+const BATCHES_AHEAD: usize = 32;
 
 /// Chunks and their positions.
-type Lot = Arc<[(u64, Bytes)]>;
+type ReplayBatch = Arc<[(u64, Bytes)]>;
 
 #[derive(Default)]
-pub struct Audience(Vec<SyncSender<Lot>>);
+pub struct ReplayFanout(Vec<SyncSender<ReplayBatch>>);
 
-impl Audience {
-    pub fn join(&mut self) -> impl Iterator<Item = Lot> + use<> {
-        let (sender, lots) = sync_channel(LOTS_AHEAD);
+impl ReplayFanout {
+    pub fn subscribe(&mut self) -> impl Iterator<Item = ReplayBatch> + use<> {
+        let (sender, batches) = sync_channel(BATCHES_AHEAD);
         self.0.push(sender);
-        lots.into_iter()
+        batches.into_iter()
     }
 
-    pub fn read(self, replay: WalReplay) {
+    pub fn broadcast(self, replay: WalReplay) {
         let mut chunks = replay.map(|chunk| chunk.unwrap_or_else(|error| halt(error))).peekable();
         while chunks.peek().is_some() {
             let mut bytes = 0;
             let next = || {
-                let chunk = chunks.next_if(|_| bytes < LOT_BYTES)?;
+                let chunk = chunks.next_if(|_| bytes < BATCH_BYTES)?;
                 bytes += chunk.1.len();
                 Some(chunk)
             };
-            let lot: Lot = std::iter::from_fn(next).collect();
-            self.0.iter().for_each(|worker| worker.send(lot.clone()).expect("it takes them all"));
+            let batch: ReplayBatch = std::iter::from_fn(next).collect();
+            self.0.iter().for_each(|worker| worker.send(batch.clone()).expect("it takes them all"));
         }
     }
 }

@@ -12,22 +12,22 @@ use std::time::Duration;
 pub const PERIOD: Duration = Duration::from_millis(20);
 /// The weight of the latest period in a load.
 pub const SMOOTHING: f64 = 0.3;
-/// A thread with a higher load gets help, and one with a lower load than `LOW` may be given more.
-const HIGH: f64 = 0.85;
-const LOW: f64 = 0.65;
+/// A thread with a higher load gets help, and one with a lower load than `LOW_LOAD` may be given more.
+const HIGH_LOAD: f64 = 0.85;
+const LOW_LOAD: f64 = 0.65;
 /// A load as high as this hides how much more is needed, so every busy thread is then split in two.
 const SATURATED: f64 = 0.95;
 /// A shard is moved only if that takes this much off the busier thread of the two.
 const GAIN_MIN: f64 = 0.05;
 /// Periods for which fewer threads must have sufficed, and between taking one away and the next.
-const CALM_PERIODS: u32 = 50;
+const SHRINK_AFTER_PERIODS: u32 = 50;
 const SHRINK_GAP: u32 = 5;
 /// If a thread is needed again within this many periods, the next wait is twice as long. So neither
 /// bursts nor a core that is shared with others make the number swing.
-const REGRET: u32 = 250;
-const CALM_PERIODS_MAX: u32 = 1500;
+const REGROWTH_PERIODS: u32 = 250;
+const SHRINK_AFTER_PERIODS_MAX: u32 = 1500;
 /// Periods that the loads need to show what a move has done.
-const SETTLING: u32 = 3;
+const COOLDOWN_PERIODS: u32 = 3;
 
 /// A thread is falling behind once it has spent this much of its time in long rounds, over about a
 /// dozen periods. It then gets help even if no core is spare, since threads are also a claim to a
@@ -38,11 +38,11 @@ const BEHIND_SMOOTHING: f64 = 0.12;
 /// that thread's own rounds. Merging two threads into one has given 0.3 to 0.65.
 const MERGED_COST: f64 = 0.6;
 /// With no core to spare, threads are merged up to these loads.
-const MEAN_WHEN_CROWDED: f64 = 0.78;
-const PEAK_WHEN_CROWDED: f64 = 1.0;
+const MEAN_LOAD_WITHOUT_SPARE: f64 = 0.78;
+const PEAK_LOAD_WITHOUT_SPARE: f64 = 1.0;
 
 /// What has happened in one period.
-pub struct Sample {
+pub struct LoadSample {
     /// By thread: its load, without its waits for a core, and the share of its time in long rounds.
     pub threads: Vec<f64>,
     pub behind: Vec<f64>,
@@ -57,7 +57,7 @@ pub struct Sample {
 pub struct Scaler {
     min_threads: usize,
     /// By shard: its thread, and the time spent on it.
-    homes: Vec<usize>,
+    assignment: Vec<usize>,
     weights: Vec<f64>,
     /// By thread.
     loads: Vec<f64>,
@@ -65,34 +65,34 @@ pub struct Scaler {
     spare_cores: usize,
     is_short_of_cores: bool,
     /// Periods in a row in which one thread fewer would have done, and how many it takes.
-    calm: u32,
-    calm_needed: u32,
+    surplus_periods: u32,
+    shrink_after: u32,
     since_shrinking: u32,
-    settling: u32,
+    cooldown: u32,
 }
 
 impl Scaler {
     /// Each shard starts on a thread of its own.
     pub fn new(shards: usize, min_threads: usize) -> Self {
-        let (homes, zeroes) = ((0..shards).collect(), vec![0.0; shards]);
+        let (assignment, zeroes) = ((0..shards).collect(), vec![0.0; shards]);
         Self {
             min_threads,
-            homes,
+            assignment,
             weights: zeroes.clone(),
             behind: zeroes.clone(),
             spare_cores: shards,
             is_short_of_cores: false,
             loads: zeroes,
-            calm: 0,
-            calm_needed: CALM_PERIODS,
-            since_shrinking: REGRET,
-            settling: 0,
+            surplus_periods: 0,
+            shrink_after: SHRINK_AFTER_PERIODS,
+            since_shrinking: REGROWTH_PERIODS,
+            cooldown: 0,
         }
     }
 
     /// Returns each shard's thread.
-    pub fn step(&mut self, sample: &Sample) -> &[usize] {
-        let Sample { threads, behind, shards, .. } = sample;
+    pub fn step(&mut self, sample: &LoadSample) -> &[usize] {
+        let LoadSample { threads, behind, shards, .. } = sample;
         (self.spare_cores, self.is_short_of_cores) = (sample.spare_cores, sample.is_short_of_cores);
         for (smoothed, latest) in self.behind.iter_mut().zip(behind) {
             *smoothed += BEHIND_SMOOTHING * (latest.min(2.0) - *smoothed);
@@ -100,61 +100,64 @@ impl Scaler {
         let pairs = self.loads.iter_mut().zip(threads).chain(self.weights.iter_mut().zip(shards));
         // A thread reports a long round all at once.
         pairs.for_each(|(smoothed, latest)| *smoothed += SMOOTHING * (latest.min(1.5) - *smoothed));
-        self.settling = self.settling.saturating_sub(1);
+        self.cooldown = self.cooldown.saturating_sub(1);
         self.since_shrinking = self.since_shrinking.saturating_add(1);
-        if self.since_shrinking.is_multiple_of(CALM_PERIODS_MAX) {
-            self.calm_needed = (self.calm_needed / 2).max(CALM_PERIODS);
+        if self.since_shrinking.is_multiple_of(SHRINK_AFTER_PERIODS_MAX) {
+            self.shrink_after = (self.shrink_after / 2).max(SHRINK_AFTER_PERIODS);
         }
         let is_behind = |thread: usize| self.behind[thread] > BEHIND;
         let fewer = self
             .with_one_fewer()
-            .filter(|_| self.is_short_of_cores || !self.active().any(is_behind));
-        let calm_needed = if self.is_short_of_cores { SHRINK_GAP } else { self.calm_needed };
-        self.calm = if fewer.is_some() { self.calm + 1 } else { 0 };
-        if let Some(fewer) = fewer.filter(|_| self.calm >= calm_needed) {
-            (self.homes, self.loads) = fewer;
+            .filter(|_| self.is_short_of_cores || !self.active_threads().any(is_behind));
+        let shrink_after = if self.is_short_of_cores { SHRINK_GAP } else { self.shrink_after };
+        self.surplus_periods = if fewer.is_some() { self.surplus_periods + 1 } else { 0 };
+        if let Some(fewer) = fewer.filter(|_| self.surplus_periods >= shrink_after) {
+            (self.assignment, self.loads) = fewer;
             // With little load there is no need to see how that went.
-            let is_light = self.active().all(|thread| self.loads[thread] < LOW / 2.0);
-            self.calm = calm_needed - if is_light { 1 } else { SHRINK_GAP };
+            let is_light = self.active_threads().all(|thread| self.loads[thread] < LOW_LOAD / 2.0);
+            self.surplus_periods = shrink_after - if is_light { 1 } else { SHRINK_GAP };
             self.since_shrinking = 0;
-        } else if self.settling == 0 && self.relieve() {
-            self.settling = SETTLING;
+        } else if self.cooldown == 0 && self.offload_busiest() {
+            self.cooldown = COOLDOWN_PERIODS;
         }
-        &self.homes
+        &self.assignment
     }
 
     pub fn threads(&self) -> usize {
-        self.active().count()
+        self.active_threads().count()
     }
 
     /// Moves shards off the busiest threads, to new ones if need be. Returns whether it moved any.
-    fn relieve(&mut self) -> bool {
+    fn offload_busiest(&mut self) -> bool {
         let Some(busiest) = self.busiest_shared() else { return false };
         let load = self.loads[busiest];
-        if load >= LOW && self.even_out() {
+        if load >= LOW_LOAD && self.even_out() {
             return true;
         }
-        let wanted = if load > SATURATED { self.saturated() } else { usize::from(load > HIGH) };
-        let is_behind = |thread| self.behind[thread] > BEHIND && self.on(thread).nth(1).is_some();
-        let needs_help = !self.is_short_of_cores && self.active().any(is_behind);
+        let wanted =
+            if load > SATURATED { self.saturated() } else { usize::from(load > HIGH_LOAD) };
+        let is_behind =
+            |thread| self.behind[thread] > BEHIND && self.shards_on(thread).nth(1).is_some();
+        let needs_help = !self.is_short_of_cores && self.active_threads().any(is_behind);
         let added = wanted.min(self.spare_cores).max(needs_help.into());
         if added == 0 {
             return false;
         }
         for _ in 0..added {
             let Some(from) = self.busiest_shared() else { break };
-            let to = (0..self.loads.len()).find(|&thread| self.on(thread).next().is_none());
+            let to = (0..self.loads.len()).find(|&thread| self.shards_on(thread).next().is_none());
             let to = to.expect("there is a thread for each shard");
             self.loads[to] = 0.0;
             // The lightest, so that a hot shard stays where its memory is cached.
-            let shard = self.on(from).min_by(|&a, &b| self.weights[a].total_cmp(&self.weights[b]));
+            let shard =
+                self.shards_on(from).min_by(|&a, &b| self.weights[a].total_cmp(&self.weights[b]));
             self.assign(shard.expect("it has several"), to);
         }
         self.even_out();
         self.behind.fill(0.0);
-        self.calm = 0;
-        if std::mem::replace(&mut self.since_shrinking, REGRET) < REGRET {
-            self.calm_needed = (2 * self.calm_needed).min(CALM_PERIODS_MAX);
+        self.surplus_periods = 0;
+        if std::mem::replace(&mut self.since_shrinking, REGROWTH_PERIODS) < REGROWTH_PERIODS {
+            self.shrink_after = (2 * self.shrink_after).min(SHRINK_AFTER_PERIODS_MAX);
         }
         true
     }
@@ -163,12 +166,13 @@ impl Scaler {
     fn even_out(&mut self) -> bool {
         let mut has_moved = false;
         while let Some(from) = self.busiest_shared() {
-            let to = least(self.active(), |thread| self.loads[thread]).expect("there is a thread");
+            let to = min_by_key(self.active_threads(), |thread| self.loads[thread])
+                .expect("there is a thread");
             let peak = |shard| {
                 let load = self.load_of(shard);
                 (self.loads[from] - load).max(self.loads[to] + load)
             };
-            let shard = least(self.on(from), peak).expect("it has several");
+            let shard = min_by_key(self.shards_on(from), peak).expect("it has several");
             // Small shards gain little each, so for them it is enough that the two are far apart.
             let is_uneven = self.loads[from] - self.loads[to] > 2.0 * GAIN_MIN;
             let gain = self.loads[from] - peak(shard);
@@ -185,58 +189,63 @@ impl Scaler {
     fn with_one_fewer(&self) -> Option<(Vec<usize>, Vec<f64>)> {
         // Of threads that are about as idle, the last goes, so that the same few do the work.
         let key = |thread: usize| self.loads[thread] - thread as f64 * 1e-3;
-        let retired = least(self.active(), key).filter(|_| self.threads() > self.min_threads)?;
-        let (mut homes, mut loads) = (self.homes.clone(), self.loads.clone());
-        let others: Vec<_> = self.active().filter(|&thread| thread != retired).collect();
-        for shard in self.on(retired) {
-            let to = least(others.iter().copied(), |thread| loads[thread])?;
-            (homes[shard], loads[to]) = (to, loads[to] + MERGED_COST * self.load_of(shard));
-            if loads[to] > if self.spare_cores == 0 { PEAK_WHEN_CROWDED } else { LOW } {
+        let retired =
+            min_by_key(self.active_threads(), key).filter(|_| self.threads() > self.min_threads)?;
+        let (mut assignment, mut loads) = (self.assignment.clone(), self.loads.clone());
+        let others: Vec<_> = self.active_threads().filter(|&thread| thread != retired).collect();
+        for shard in self.shards_on(retired) {
+            let to = min_by_key(others.iter().copied(), |thread| loads[thread])?;
+            (assignment[shard], loads[to]) = (to, loads[to] + MERGED_COST * self.load_of(shard));
+            if loads[to] > if self.spare_cores == 0 { PEAK_LOAD_WITHOUT_SPARE } else { LOW_LOAD } {
                 return None;
             }
         }
         loads[retired] = 0.0;
         let mean = others.iter().map(|&thread| loads[thread]).sum::<f64>() / others.len() as f64;
-        if self.spare_cores == 0 && mean > MEAN_WHEN_CROWDED {
+        if self.spare_cores == 0 && mean > MEAN_LOAD_WITHOUT_SPARE {
             return None;
         }
-        Some((homes, loads))
+        Some((assignment, loads))
     }
 
     /// How many threads are busy and could be split.
     fn saturated(&self) -> usize {
-        let is_shared = |&thread: &usize| self.on(thread).nth(1).is_some();
-        self.active().filter(is_shared).filter(|&thread| self.loads[thread] > HIGH).count()
+        let is_shared = |&thread: &usize| self.shards_on(thread).nth(1).is_some();
+        self.active_threads()
+            .filter(is_shared)
+            .filter(|&thread| self.loads[thread] > HIGH_LOAD)
+            .count()
     }
 
     fn assign(&mut self, shard: usize, to: usize) {
         let load = self.load_of(shard);
-        self.loads[std::mem::replace(&mut self.homes[shard], to)] -= load;
+        self.loads[std::mem::replace(&mut self.assignment[shard], to)] -= load;
         self.loads[to] += load;
     }
 
     /// The shard's part of its thread's load.
     fn load_of(&self, shard: usize) -> f64 {
-        let (thread, weight) = (self.homes[shard], |it: usize| self.weights[it].max(1e-6));
-        self.loads[thread] * weight(shard) / self.on(thread).map(weight).sum::<f64>()
+        let (thread, weight) = (self.assignment[shard], |it: usize| self.weights[it].max(1e-6));
+        self.loads[thread] * weight(shard) / self.shards_on(thread).map(weight).sum::<f64>()
     }
 
     /// Among the threads that have more than one shard.
     fn busiest_shared(&self) -> Option<usize> {
-        let shared = self.active().filter(|&thread| self.on(thread).nth(1).is_some());
-        least(shared, |thread| -self.loads[thread])
+        let shared =
+            self.active_threads().filter(|&thread| self.shards_on(thread).nth(1).is_some());
+        min_by_key(shared, |thread| -self.loads[thread])
     }
 
-    fn active(&self) -> impl Iterator<Item = usize> {
-        (0..self.loads.len()).filter(|thread| self.homes.contains(thread))
+    fn active_threads(&self) -> impl Iterator<Item = usize> {
+        (0..self.loads.len()).filter(|thread| self.assignment.contains(thread))
     }
 
-    fn on(&self, thread: usize) -> impl Iterator<Item = usize> {
-        (0..self.homes.len()).filter(move |&shard| self.homes[shard] == thread)
+    fn shards_on(&self, thread: usize) -> impl Iterator<Item = usize> {
+        (0..self.assignment.len()).filter(move |&shard| self.assignment[shard] == thread)
     }
 }
 
-fn least(items: impl Iterator<Item = usize>, key: impl Fn(usize) -> f64) -> Option<usize> {
+fn min_by_key(items: impl Iterator<Item = usize>, key: impl Fn(usize) -> f64) -> Option<usize> {
     items.map(|item| (key(item), item)).min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, item)| item)
 }
 
@@ -256,27 +265,28 @@ mod tests {
     fn run_with(spare: usize, scaler: &mut Scaler, offered: &[f64], periods: u32) -> usize {
         let mut moves = 0;
         for _ in 0..periods {
-            let homes = scaler.homes.clone();
+            let assignment = scaler.assignment.clone();
             let wanted = wanted(scaler, offered);
             let threads: Vec<_> = wanted.iter().map(|load| load.min(1.0)).collect();
             let behind = wanted.iter().map(|&load| f64::from(load > 1.0)).collect();
-            let served = |(load, &home): (&f64, &usize)| load / wanted[home].max(1.0);
-            let shards: Vec<_> = offered.iter().zip(&homes).map(served).collect();
-            let now = scaler.step(&Sample {
+            let served =
+                |(load, &assigned_thread): (&f64, &usize)| load / wanted[assigned_thread].max(1.0);
+            let shards: Vec<_> = offered.iter().zip(&assignment).map(served).collect();
+            let now = scaler.step(&LoadSample {
                 threads,
                 behind,
                 shards,
                 spare_cores: spare,
                 is_short_of_cores: false,
             });
-            moves += now.iter().zip(&homes).filter(|(now, before)| now != before).count();
+            moves += now.iter().zip(&assignment).filter(|(now, before)| now != before).count();
         }
         moves
     }
 
     /// By thread.
     fn wanted(scaler: &Scaler, offered: &[f64]) -> Vec<f64> {
-        let of = |thread| scaler.on(thread).map(|it| offered[it]).reduce(|a, b| a + b);
+        let of = |thread| scaler.shards_on(thread).map(|it| offered[it]).reduce(|a, b| a + b);
         (0..offered.len()).map(|thread| of(thread).map_or(0.0, |it| it + OVERHEAD)).collect()
     }
 
@@ -311,7 +321,7 @@ mod tests {
         let (mut scaler, mut offered) = (idle(7), [0.08; 7]);
         offered[3] = 0.9;
         run(&mut scaler, &offered, 5 * SECOND);
-        assert_eq!(scaler.on(scaler.homes[3]).count(), 1);
+        assert_eq!(scaler.shards_on(scaler.assignment[3]).count(), 1);
         assert_eq!(scaler.threads(), 2);
     }
 
@@ -340,7 +350,7 @@ mod tests {
         for _ in 0..2 * SECOND {
             let threads = wanted(&scaler, &[0.2; 19]);
             let (behind, shards) = (vec![1.0; 19], vec![0.2; 19]);
-            scaler.step(&Sample {
+            scaler.step(&LoadSample {
                 threads,
                 behind,
                 shards,

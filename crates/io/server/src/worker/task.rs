@@ -6,40 +6,40 @@ use std::time::{Duration, Instant};
 use kore_node::{Input, Now};
 use mio::Events;
 
-use super::balance::Balance;
-use super::driver::Driver;
-use super::outgoing::Outgoing;
-use crate::api::{Api, Front};
+use super::balancer::Balancer;
+use super::driver::WorkerDriver;
+use super::outgoing::OutputBuffers;
+use crate::api::{Api, FramedServer};
 use crate::os::clock;
-use crate::peer::{Inbound, Peers};
-use crate::shared::batching_delay::Pace;
+use crate::peer::{PeerInbound, Peers};
+use crate::shared::batching_delay::IterationStats;
 use crate::shared::client_connection::ConnectionId;
-use crate::shared::inbox::{Bag, Inbox, Mail};
-use crate::shared::responses::Due;
+use crate::shared::inbox::{InboxBatch, Inbox, InboxMessage};
+use crate::shared::responses::PendingResponse;
 
-const EVENTS_PER_ROUND: usize = 256;
+const EVENTS_PER_ITERATION: usize = 256;
 
 /// One worker, and the connections of clients and peers that it serves.
 pub struct WorkerTask {
     pub inbox: &'static Inbox,
     /// Its thread's time that it has used and that is not yet reported to the pool.
-    pub spent: Duration,
+    pub time_spent: Duration,
     /// Whether its epoll instance may have events.
     pub is_readable: bool,
     /// It has had an input that an idle node would not.
     pub was_active: bool,
-    driver: Driver,
-    front: Front,
-    inbound: Inbound,
-    balance: Balance,
+    driver: WorkerDriver,
+    framed: FramedServer,
+    inbound: PeerInbound,
+    balancer: Balancer,
     events: Events,
-    bag: Bag,
-    dues: Vec<(ConnectionId, Due)>,
+    batch: InboxBatch,
+    responses: Vec<(ConnectionId, PendingResponse)>,
 }
 
 impl WorkerTask {
     pub fn start(
-        mut driver: Driver,
+        mut driver: WorkerDriver,
         inbox: &'static Inbox,
         peers: &Arc<Peers>,
         api: Arc<Api>,
@@ -47,26 +47,26 @@ impl WorkerTask {
         driver.step(clock::now(), Input::Start);
         Box::new(Self {
             inbox,
-            spent: Duration::ZERO,
+            time_spent: Duration::ZERO,
             is_readable: true,
             was_active: true,
             driver,
-            front: Front::new(api, inbox),
-            inbound: Inbound::new(peers.clone(), inbox),
-            balance: Balance::new(inbox, peers.node.shards()),
-            events: Events::with_capacity(EVENTS_PER_ROUND),
-            bag: Bag::default(),
-            dues: Vec::new(),
+            framed: FramedServer::new(api, inbox),
+            inbound: PeerInbound::new(peers.clone(), inbox),
+            balancer: Balancer::new(inbox, peers.node.shards()),
+            events: Events::with_capacity(EVENTS_PER_ITERATION),
+            batch: InboxBatch::default(),
+            responses: Vec::new(),
         })
     }
 
     pub fn can_read(&self) -> bool {
-        self.is_readable || self.front.has_more() || self.inbound.has_more()
+        self.is_readable || self.framed.has_more() || self.inbound.has_more()
     }
 
     /// When it must next read or answer, whatever its sockets and its inbox say.
     pub fn next_due(&self) -> Option<Instant> {
-        self.front.next_due().into_iter().chain(self.inbound.next_due()).min()
+        self.framed.next_due().into_iter().chain(self.inbound.next_due()).min()
     }
 
     /// Reads the sockets, and posts what came to whichever workers it is for. Returns how many
@@ -74,60 +74,63 @@ impl WorkerTask {
     pub fn read(&mut self) -> usize {
         if self.is_readable {
             self.inbox.poll(&mut self.events);
-            for event in self.events.iter().filter(|event| !self.inbound.note(event)) {
-                self.front.note(event);
+            for event in self.events.iter().filter(|event| !self.inbound.on_event(event)) {
+                self.framed.note(event);
             }
-            self.is_readable = self.events.iter().count() == EVENTS_PER_ROUND;
+            self.is_readable = self.events.iter().count() == EVENTS_PER_ITERATION;
         }
         self.inbound.read();
-        self.front.take_calls()
+        self.framed.take_calls()
     }
 
     /// Gives the worker all its mail. Returns the time at which it did, and how many inputs there were.
-    pub fn take_mail(&mut self, out: &mut Outgoing) -> (Now, usize) {
-        let Self { driver, bag, .. } = self;
-        self.inbox.take(bag);
+    pub fn process_inbox(&mut self, out: &mut OutputBuffers) -> (Now, usize) {
+        let Self { driver, batch, .. } = self;
+        self.inbox.take(batch);
         // After the mail is taken, so that no input seems to arrive before it was sent.
         let now = clock::now();
-        let (mut inputs, mut envelopes) = (bag.mail.len(), &bag.envelopes[..]);
-        for mail in bag.mail.drain(..) {
+        let (mut inputs, mut envelopes) = (batch.messages.len(), &batch.envelopes[..]);
+        for messages in batch.messages.drain(..) {
             // Envelopes are mostly heartbeats. The others lead to a write, and `Written` counts.
-            self.was_active |= matches!(mail, Mail::Input(_) | Mail::Job { .. });
-            match mail {
-                Mail::Input(input) | Mail::Routine(input) => driver.step(now, input),
-                Mail::Job { job, queued, deadline, reply_to } => {
-                    let caller = driver.name(reply_to, job.kind(), queued);
+            self.was_active |=
+                matches!(messages, InboxMessage::Input(_) | InboxMessage::Job { .. });
+            match messages {
+                InboxMessage::Input(input) | InboxMessage::Routine(input) => {
+                    driver.step(now, input)
+                }
+                InboxMessage::Job { job, queued, deadline, reply_to } => {
+                    let caller = driver.register_job(reply_to, job.kind(), queued);
                     driver.step(now, Input::Job { caller, job, deadline });
                 }
-                Mail::Reply(caller, response) => driver.reply(caller, response, out),
-                Mail::Status(to) => driver.report(now, to),
-                Mail::Envelopes { from, len } => {
+                InboxMessage::Reply(caller, response) => driver.reply(caller, response, out),
+                InboxMessage::Status(to) => driver.request_status(now, to),
+                InboxMessage::Envelopes { from, len } => {
                     let theirs = envelopes.split_off(..len).expect("they were posted together");
-                    inputs += driver.open(now, from, theirs);
+                    inputs += driver.step_envelopes(now, from, theirs);
                 }
-                Mail::Client(connection) => self.front.admit(connection),
-                Mail::Peer(incoming) => self.inbound.admit(incoming),
+                InboxMessage::Client(connection) => self.framed.admit(connection),
+                InboxMessage::Peer(incoming) => self.inbound.admit(incoming),
             }
         }
         (now, inputs)
     }
 
-    /// `pace` is that of the thread, which runs `tasks` workers in all.
-    pub fn tick(&mut self, now: Now, pace: &Pace, tasks: usize) {
+    /// `stats` is that of the thread, which runs `tasks` workers in all.
+    pub fn tick(&mut self, now: Now, stats: &IterationStats, tasks: usize) {
         self.driver.step(now, Input::Tick);
-        let relief = self.balance.weigh(pace, tasks);
-        self.front.shed_to(relief.connections);
-        relief.connections.into_iter().for_each(|(idler, _)| self.inbound.shed_to(idler));
-        relief.partition.into_iter().for_each(|cede| self.driver.step(now, cede));
+        let rebalance = self.balancer.evaluate(stats, tasks);
+        self.framed.shed_to(rebalance.connections);
+        rebalance.connections.into_iter().for_each(|(target, _)| self.inbound.shed_to(target));
+        rebalance.partition.into_iter().for_each(|migrate| self.driver.step(now, migrate));
     }
 
-    pub fn finish(&mut self, now: Now, out: &mut Outgoing) {
+    pub fn finish(&mut self, now: Now, out: &mut OutputBuffers) {
         self.driver.finish(now, out);
     }
 
     /// Writes the answers that wait for its clients.
-    pub fn answer(&mut self) {
-        self.inbox.take_dues(&mut self.dues);
-        self.front.answer(&mut self.dues);
+    pub fn send_responses(&mut self) {
+        self.inbox.take_responses(&mut self.responses);
+        self.framed.answer(&mut self.responses);
     }
 }

@@ -17,13 +17,13 @@ use kore_wire::{PipelineRequest, codec};
 use mio::event::Event;
 use mio::net::TcpStream;
 
-use crate::metrics::{self, Link};
+use crate::metrics::{self, SocketKind};
 use crate::os::clock;
 use crate::security::Principal;
-use crate::shared::client_connection::{Connection, Phase};
-use crate::shared::inbox::Charge;
+use crate::shared::client_connection::{ClientConnection, ConnectionPhase};
+use crate::shared::inbox::RequestCost;
 use crate::shared::node::Node;
-use crate::shared::responses::Due;
+use crate::shared::responses::PendingResponse;
 
 /// Answers are gathered into one write until they are this many bytes.
 const WRITE_BYTES: usize = 64 << 10;
@@ -35,7 +35,7 @@ pub enum State {
     Over,
 }
 
-impl Connection {
+impl ClientConnection {
     pub(super) fn socket(&mut self) -> &mut MaybeTlsStream<TcpStream> {
         &mut self.socket
     }
@@ -48,7 +48,7 @@ impl Connection {
 
     /// Whether no answer is on its way to it, so that it can go to another thread.
     pub(super) fn is_idle(&self) -> bool {
-        self.unanswered == 0 && self.phase == Phase::Calling
+        self.unanswered == 0 && self.phase == ConnectionPhase::Calling
     }
 
     pub(super) fn is_evicted(&self) -> bool {
@@ -59,8 +59,8 @@ impl Connection {
         match self.phase {
             _ if self.is_behind() && self.is_writable => State::Ready,
             _ if self.is_behind() => State::Waiting,
-            Phase::Draining if self.unanswered == 0 => State::Over,
-            _ if self.is_readable && self.phase != Phase::Draining => State::Ready,
+            ConnectionPhase::Draining if self.unanswered == 0 => State::Over,
+            _ if self.is_readable && self.phase != ConnectionPhase::Draining => State::Ready,
             _ => State::Waiting,
         }
     }
@@ -69,16 +69,16 @@ impl Connection {
     pub(super) fn read(
         &mut self,
         buffer: &mut [u8],
-        begin: impl FnMut(&Principal, PipelineRequest, Charge, usize),
+        begin: impl FnMut(&Principal, PipelineRequest, RequestCost, usize),
     ) -> io::Result<()> {
-        if !self.is_readable || self.is_behind() || self.phase == Phase::Draining {
+        if !self.is_readable || self.is_behind() || self.phase == ConnectionPhase::Draining {
             return Ok(());
         }
         match unless_blocked(self.socket.read(buffer))? {
             None => self.is_readable = false,
-            Some(0) => self.phase = Phase::Draining,
+            Some(0) => self.phase = ConnectionPhase::Draining,
             Some(len) => {
-                metrics::received(Link::Client, len);
+                metrics::received(SocketKind::Client, len);
                 self.unacked_since.get_or_insert_with(clock::instant);
                 // A short read has emptied the socket, and asking again would only prove it.
                 self.is_readable = len == buffer.len() || self.is_closing;
@@ -111,7 +111,7 @@ impl Connection {
     /// Sends a write's worth of what is due, which now includes `fresh`.
     pub(super) fn write(
         &mut self,
-        mut fresh: impl Iterator<Item = Due>,
+        mut fresh: impl Iterator<Item = PendingResponse>,
         node: &Node,
         buffer: &mut Vec<u8>,
     ) -> io::Result<()> {
@@ -132,25 +132,25 @@ impl Connection {
         buffer.clear();
         while self.is_writable
             && buffer.len() < WRITE_BYTES
-            && let Some(due) = self.dues.pop().or_else(|| fresh.next())
+            && let Some(pending) = self.responses.pop().or_else(|| fresh.next())
         {
-            if let Some(leaders) = node.view.news(&mut self.told) {
+            if let Some(leaders) = node.view.leader_updates_since(&mut self.elections_sent) {
                 framed::put_leader_updates(leaders, buffer);
             }
-            let hot = node.hot_homes.news(&mut self.told_hot);
+            let hot = node.hot_partitions.announced_since(&mut self.hot_announcements_sent);
             if !hot.is_empty() {
                 framed::put_hot_partitions(hot, buffer);
             }
             let has_spare = node.load.has_spare_capacity();
-            let is_news = self.told_capacity.replace(has_spare) != Some(has_spare);
-            match due {
-                due if is_news => {
-                    let mut answer = due.into_answer(node);
+            let is_news = self.spare_capacity_sent.replace(has_spare) != Some(has_spare);
+            match pending {
+                pending if is_news => {
+                    let mut answer = pending.into_proto(node);
                     answer.has_spare_capacity = Some(has_spare);
                     framed::put_message(&answer, buffer);
                 }
-                Due::Answer(answer) => framed::put_response(answer, buffer),
-                other => framed::put_message(&other.into_answer(node), buffer),
+                PendingResponse::Call(answer) => framed::put_response(answer, buffer),
+                other => framed::put_message(&other.into_proto(node), buffer),
             }
             self.unanswered -= 1;
         }
@@ -158,23 +158,23 @@ impl Connection {
             self.unsent_claim.set(rest.len())?;
             self.unsent = Bytes::copy_from_slice(rest);
         }
-        Ok(fresh.try_for_each(|due| self.dues.push(due))?)
+        Ok(fresh.try_for_each(|pending| self.responses.push(pending))?)
     }
 
     fn is_behind(&self) -> bool {
-        !self.unsent.is_empty() || !self.dues.is_empty()
+        !self.unsent.is_empty() || !self.responses.is_empty()
     }
 
     /// Returns what follows the last whole one.
     fn take_calls<'a>(
         &mut self,
         mut bytes: &'a [u8],
-        mut begin: impl FnMut(&Principal, PipelineRequest, Charge, usize),
+        mut begin: impl FnMut(&Principal, PipelineRequest, RequestCost, usize),
     ) -> io::Result<&'a [u8]> {
-        if self.phase == Phase::Greeting {
+        if self.phase == ConnectionPhase::Greeting {
             match bytes.split_off(..MAGIC.len()) {
                 None => return Ok(bytes),
-                Some(magic) if magic == MAGIC => self.phase = Phase::Calling,
+                Some(magic) if magic == MAGIC => self.phase = ConnectionPhase::Calling,
                 Some(_) => return Err(ErrorKind::InvalidData.into()),
             }
         }
@@ -183,7 +183,7 @@ impl Connection {
             begin(
                 &self.principal,
                 inquiry.map_err(io::Error::other)?,
-                Charge::of(message.len()),
+                RequestCost::of(message.len()),
                 self.unanswered,
             );
             self.unanswered += 1;
@@ -204,7 +204,7 @@ impl Connection {
         if since.is_some_and(|since| clock::instant() - since >= ACK_PAUSE) {
             delay_acks(self.socket.tcp());
         }
-        metrics::sent(Link::Client, sent);
+        metrics::sent(SocketKind::Client, sent);
         Ok(sent)
     }
 }

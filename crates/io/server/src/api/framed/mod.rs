@@ -22,39 +22,39 @@ use tracing::debug;
 use self::connection::State;
 use super::Api;
 use crate::os::clock;
-use crate::shared::client_connection::{Connection, ConnectionId};
-use crate::shared::inbox::{Inbox, Mail, Offer};
+use crate::shared::client_connection::{ClientConnection, ConnectionId};
+use crate::shared::inbox::{Inbox, InboxMessage, Submission};
 use crate::shared::network_delay::DelayQueue;
-use crate::shared::responses::{Due, Outlet};
+use crate::shared::responses::{PendingResponse, ResponseSink};
 
 /// A few hundred small calls, or a millisecond or two of work.
 const READ_BYTES: usize = 32 << 10;
 /// Looking for evicted connections visits them all, so it is not done in every round.
 const SWEEP_PERIOD: Duration = Duration::from_millis(2);
 
-pub struct Front {
+pub struct FramedServer {
     api: Arc<Api>,
     inbox: &'static Inbox,
     /// Where the next connections to fall idle are to go, and how many.
     shedding: Option<(&'static Inbox, u32)>,
-    connections: SlotMap<ConnectionId, Connection>,
+    connections: SlotMap<ConnectionId, ClientConnection>,
     /// Those that can go on with no word from their sockets.
     ready: Vec<ConnectionId>,
     /// By worker.
-    offers: Vec<Vec<Offer>>,
+    submissions: Vec<Vec<Submission>>,
     incoming: Box<[u8]>,
     outgoing: Vec<u8>,
-    delayed: DelayQueue<(ConnectionId, Due)>,
+    delayed: DelayQueue<(ConnectionId, PendingResponse)>,
     /// The revision of the users against which the connections were last checked.
     checked: u64,
     /// The node's count of evictions when ours were last looked for, and the time.
     swept: (u64, Instant),
 }
 
-impl Front {
+impl FramedServer {
     pub fn new(api: Arc<Api>, inbox: &'static Inbox) -> Self {
         Self {
-            offers: api.node.inboxes.iter().map(|_| Vec::new()).collect(),
+            submissions: api.node.inboxes.iter().map(|_| Vec::new()).collect(),
             delayed: DelayQueue::new(api.node.network_delay.round_trip),
             api,
             inbox,
@@ -68,7 +68,7 @@ impl Front {
         }
     }
 
-    pub fn admit(&mut self, connection: Connection) {
+    pub fn admit(&mut self, connection: ClientConnection) {
         if connection.is_evicted() || self.api.node.auth.is_revoked(&connection.principal) {
             return;
         }
@@ -109,14 +109,14 @@ impl Front {
         let (count, now) = (self.ready.len(), clock::instant());
         self.close_evicted(now);
         for nth in 0..count {
-            let Self { api, inbox, offers, incoming, outgoing, .. } = self;
+            let Self { api, inbox, submissions, incoming, outgoing, .. } = self;
             let id = self.ready[nth];
             let Some(connection) = self.connections.get_mut(id) else { continue };
-            let begin = |principal: &_, inquiry, charge, unanswered| {
-                let outlet = Outlet::Front(inbox, id);
-                if let Some(offer) = api.begin(principal, inquiry, charge, unanswered, now, outlet)
+            let begin = |principal: &_, inquiry, cost, unanswered| {
+                let sink = ResponseSink::Framed(inbox, id);
+                if let Some(submission) = api.begin(principal, inquiry, cost, unanswered, now, sink)
                 {
-                    offers[api.node.worker_of(offer.job.group()).0].push(offer);
+                    submissions[api.node.worker_of(submission.job.group()).0].push(submission);
                 }
             };
             let served = connection.write(std::iter::empty(), &api.node, outgoing);
@@ -124,21 +124,21 @@ impl Front {
             self.review(id, served);
         }
         self.ready.drain(..count);
-        for (inbox, offers) in self.api.node.inboxes.iter().zip(&mut self.offers) {
-            if !offers.is_empty() {
-                inbox.offer(offers.drain(..));
+        for (inbox, submissions) in self.api.node.inboxes.iter().zip(&mut self.submissions) {
+            if !submissions.is_empty() {
+                inbox.submit(submissions.drain(..));
             }
         }
         count
     }
 
     /// A connection's answers leave in one write.
-    pub fn answer(&mut self, dues: &mut Vec<(ConnectionId, Due)>) {
-        self.delayed.exchange(dues);
-        dues.sort_by_cached_key(|&(id, _)| id);
-        let mut dues = dues.drain(..).peekable();
-        while let Some(&(id, _)) = dues.peek() {
-            let mut own = std::iter::from_fn(|| Some(dues.next_if(|(to, _)| *to == id)?.1));
+    pub fn answer(&mut self, responses: &mut Vec<(ConnectionId, PendingResponse)>) {
+        self.delayed.exchange(responses);
+        responses.sort_by_cached_key(|&(id, _)| id);
+        let mut responses = responses.drain(..).peekable();
+        while let Some(&(id, _)) = responses.peek() {
+            let mut own = std::iter::from_fn(|| Some(responses.next_if(|(to, _)| *to == id)?.1));
             if let Some(connection) = self.connections.get_mut(id) {
                 let written = connection.write(&mut own, &self.api.node, &mut self.outgoing);
                 self.review(id, written);
@@ -171,7 +171,9 @@ impl Front {
             && self.inbox.registry.deregister(connection.socket()).is_ok()
         {
             *left -= 1;
-            to.post_mail(Mail::Client(self.connections.remove(id).expect("it is there")));
+            to.post_message(InboxMessage::Client(
+                self.connections.remove(id).expect("it is there"),
+            ));
         }
     }
 

@@ -69,10 +69,10 @@ pub async fn accept(
     routes: Router,
 ) {
     loop {
-        let (socket, caller) = sockets::next_caller(&listener).await;
+        let (socket, caller) = sockets::accept_next(&listener).await;
         if !socket
             .set_nodelay(true)
-            .and_then(|()| descriptors.takes_client(&socket))
+            .and_then(|()| descriptors.admits_client(&socket))
             .unwrap_or(false)
         {
             continue;

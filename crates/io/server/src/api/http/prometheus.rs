@@ -18,7 +18,8 @@ use crate::api::Api;
 use crate::api::lag::GroupLag;
 use crate::metrics::exposition::{self, Exposition};
 use crate::metrics::{
-    Distribution, KINDS, LINKS, OUTCOMES, REASONS, all_threads, process, total, total_distribution,
+    Distribution, KINDS, SOCKET_KINDS, OUTCOMES, REASONS, all_threads, process, total,
+    total_distribution,
 };
 use crate::os::clock;
 
@@ -84,12 +85,12 @@ fn disk_and_network(out: &mut Exposition) {
         .value(total(|it| &it.wal_bytes));
 
     out.counter("kore_socket_bytes_total", "On framed connections, before any encryption.");
-    for (l, link) in LINKS.into_iter().enumerate() {
+    for (l, link) in SOCKET_KINDS.into_iter().enumerate() {
         out.labelled(&[("link", link), ("direction", "in")], total(|it| &it.received[l].bytes));
         out.labelled(&[("link", link), ("direction", "out")], total(|it| &it.sent[l].bytes));
     }
     out.counter("kore_socket_calls_total", "The reads and writes that carried those bytes.");
-    for (l, link) in LINKS.into_iter().enumerate() {
+    for (l, link) in SOCKET_KINDS.into_iter().enumerate() {
         out.labelled(&[("link", link), ("direction", "in")], total(|it| &it.received[l].calls));
         out.labelled(&[("link", link), ("direction", "out")], total(|it| &it.sent[l].calls));
     }

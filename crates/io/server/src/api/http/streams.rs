@@ -23,9 +23,9 @@ use serde_json::{Value, json};
 
 use super::failure::{HttpError, malformed};
 use super::{Shared, json_response, rfc3339};
-use crate::peer::forwarder::LOOK_UP_PATIENCE;
+use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
-use crate::shared::inbox::Charge;
+use crate::shared::inbox::RequestCost;
 
 const EVENTS_DEFAULT: usize = 100;
 const EVENTS_MAX: usize = 10_000;
@@ -114,7 +114,7 @@ pub async fn page(
     let Query(PageParameters { from, limit, wait }) = parameters?;
     let start = parse_start(from.as_deref().unwrap_or("oldest"))?;
     let wait = wait.unwrap_or_default().min(limits::TIMEOUT);
-    let _room = api.make_room(Charge::of(stream.len()))?;
+    let _room = api.make_room(RequestCost::of(stream.len()))?;
     let page = api
         .fanout
         .fetch(&principal, Fetch { wait, ..Fetch::new(stream, partition, start) })
@@ -136,7 +136,7 @@ pub async fn tail(
     // First, or the answer would tell a stranger whether the stream exists.
     api.node.auth.authorize(&principal, Permission::stream(Right::Read, &name))?;
     let found =
-        api.forwarder.look_up(LOOK_UP_PATIENCE, false, |map| map.catalog.stream(&name).copied());
+        api.forwarder.look_up(LOOK_UP_TIMEOUT, false, |map| map.catalog.stream(&name).copied());
     let found = found.await?;
     let from = parameters.positions(found.partitions)?;
     let stream_id = Some(found.id);

@@ -27,7 +27,7 @@ use super::guard::HttpConnection;
 use super::{Shared, json_response, rfc3339};
 use crate::api::Api;
 use crate::security::Principal;
-use crate::shared::inbox::{BUSY, Charge};
+use crate::shared::inbox::{BUSY, RequestCost};
 
 /// What payment APIs have taught their callers to expect.
 const KEEP_DEFAULT: Duration = Duration::from_secs(24 * 3600);
@@ -113,7 +113,7 @@ async fn call(
     size: usize,
     timeout: Option<Duration>,
 ) -> Result<CallResponse, HttpError> {
-    let room = api.make_room(Charge::of(size)).inspect_err(crate::metrics::refused)?;
+    let room = api.make_room(RequestCost::of(size)).inspect_err(crate::metrics::refused)?;
     let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT);
     let call = Call {
         correlation_id: 0,

@@ -30,7 +30,7 @@ async fn ask_who(address: &str, connector: Connector) -> Vec<u8> {
         return Vec::new();
     };
     let mut hello = PEER_MAGIC.to_vec();
-    put_frame(&mut hello, |out| out.extend(postcard::to_stdvec(&Hello::WhoAreYou).unwrap()));
+    put_frame(&mut hello, |out| out.extend(postcard::to_stdvec(&Hello::GetNodeInfo).unwrap()));
     _ = socket.write_all(&hello).await;
     until_closed(socket).await
 }

@@ -17,30 +17,33 @@ const HOT_FOR: Duration = Duration::from_secs(2);
 /// Aligned, for its count is read with every answer and seldom changes.
 #[derive(Default)]
 #[repr(align(128))]
-pub struct HotHomes {
+pub struct HotPartitions {
     announcements: AtomicU64,
-    until: RwLock<BTreeMap<PartitionId, Instant>>,
+    hot_until: RwLock<BTreeMap<PartitionId, Instant>>,
 }
 
-impl HotHomes {
+impl HotPartitions {
     pub fn announce(&self, partition: PartitionId) {
-        let (mut all, now) = (self.until.write(), clock::instant());
-        all.retain(|_, until| *until > now);
+        let (mut all, now) = (self.hot_until.write(), clock::instant());
+        all.retain(|_, hot_until| *hot_until > now);
         all.insert(partition, now + HOT_FOR);
         self.announcements.fetch_add(1, Release);
     }
 
     pub fn contains(&self, partition: PartitionId) -> bool {
-        self.until.read().get(&partition).is_some_and(|until| *until > clock::instant())
+        self.hot_until.read().get(&partition).is_some_and(|hot_until| *hot_until > clock::instant())
     }
 
-    /// Those that are hot, if there have been more announcements than `told`, which it updates.
-    pub fn news(&self, told: &mut u64) -> Vec<PartitionId> {
+    /// Those that are hot, if there have been more announcements than `seen`, which it updates.
+    pub fn announced_since(&self, seen: &mut u64) -> Vec<PartitionId> {
         let announcements = self.announcements.load(Acquire);
-        if std::mem::replace(told, announcements) == announcements {
+        if std::mem::replace(seen, announcements) == announcements {
             return Vec::new();
         }
-        let (all, now) = (self.until.read(), clock::instant());
-        all.iter().filter(|(_, until)| **until > now).map(|(&partition, _)| partition).collect()
+        let (all, now) = (self.hot_until.read(), clock::instant());
+        all.iter()
+            .filter(|(_, hot_until)| **hot_until > now)
+            .map(|(&partition, _)| partition)
+            .collect()
     }
 }
