@@ -14,7 +14,7 @@ use raft::eraftpb::MessageType;
 use raft::{INVALID_ID, StateRole};
 use rand::Rng;
 
-use super::{Eligibility, RaftGroup, LogId};
+use super::{Eligibility, RaftGroup, LogId, raft_internals};
 use crate::context::Context;
 
 /// Raft's unit of time.
@@ -116,7 +116,7 @@ impl RaftGroup {
             raft.tick();
         } else {
             // Time still passes, or we would shield a dead leader from those who may stand.
-            raft.election_elapsed += 1;
+            raft_internals::advance_election_timer(raft);
         }
     }
 
@@ -161,7 +161,7 @@ impl RaftGroup {
     fn give_up_on_leader(&mut self) {
         rare!("a follower gave up on a silent leader");
         self.election.fast = Some(FastElection::new(self.raft.term, self.leader(), false));
-        self.raft.leader_id = INVALID_ID;
+        raft_internals::forget_leader(&mut self.raft);
     }
 
     /// Canvasses again and again, for the others may give up on the leader a moment after us.
@@ -173,7 +173,7 @@ impl RaftGroup {
         if fast.term != self.raft.term || fast.ticks > FAST_ELECTION_TICKS || leads_still {
             return false;
         }
-        self.raft.leader_id = INVALID_ID;
+        raft_internals::forget_leader(&mut self.raft);
         let is_ours = fast.lost.is_some() || cx.replicas(self.group).first() == Some(&cx.id());
         if is_ours
             && fast.ticks >= fast.due

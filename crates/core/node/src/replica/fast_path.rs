@@ -12,11 +12,10 @@ use bytes::Bytes;
 use kore_model::NodeId;
 use kore_partition::rare;
 use raft::eraftpb::{self, Entry, MessageType};
-use raft::{ProgressState, StateRole};
+use raft::StateRole;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-use super::{Eligibility, LogEntry, Message, RaftGroup, LogId, node_id};
+use super::{Eligibility, LogEntry, Message, RaftGroup, LogId, raft_internals};
 use crate::context::Context;
 
 /// How often a follower heeds its leader's commit index, and any replica writes it down. Nobody
@@ -50,7 +49,7 @@ impl FastAppend {
 impl RaftGroup {
     pub fn propose(&mut self, payload: Vec<u8>, cx: &mut Context) {
         assert!(self.can_propose());
-        let (id, last, payload) = (self.raft.id, self.last_log_id(), Bytes::from(payload));
+        let (last, payload) = (self.last_log_id(), Bytes::from(payload));
         cx.state.catch_up.note_proposed(payload.len());
         if self.has_ready() {
             return self.append(Entry { data: payload, ..Entry::default() });
@@ -58,22 +57,9 @@ impl RaftGroup {
         assert_eq!(last.term, self.raft.term, "a leader opens its term with an entry");
         let log_id = LogId { index: last.index + 1, ..last };
         let fast_append = FastAppend { log_id, commit: self.raft.raft_log.committed, payload };
-        let mut behind = SmallVec::<[u64; 4]>::new();
-        for (&follower, progress) in self.raft.mut_prs().iter_mut().filter(|it| *it.0 != id) {
-            let is_up_to_date = progress.state == ProgressState::Replicate
-                && progress.next_idx == log_id.index
-                && !progress.is_paused();
-            if is_up_to_date {
-                progress.update_state(log_id.index);
-                cx.send(
-                    node_id(follower),
-                    self.group,
-                    Message::FastAppend(fast_append.clone()).into(),
-                );
-            } else {
-                behind.push(follower);
-            }
-        }
+        let send = |to| cx.send(to, self.group, Message::FastAppend(fast_append.clone()).into());
+        let behind =
+            raft_internals::send_to_up_to_date_followers(&mut self.raft, log_id.index, send);
         self.extend(fast_append.into_entry(), cx);
         behind.into_iter().for_each(|follower| self.raft.send_append(follower));
         if self.commit_interval.is_due(cx.now.instant, COMMIT_PERIOD) {
@@ -112,13 +98,13 @@ impl RaftGroup {
             message.entries.push(fast_append.into_entry().into());
             return self.step(message, cx);
         }
-        self.raft.election_elapsed = 0;
+        raft_internals::reset_election_timer(&mut self.raft);
         self.deferred_commit_bytes += fast_append.payload.len();
         self.extend(fast_append.into_entry(), cx).fast_ack = Some((leader, log_id));
         let is_far_behind = self.deferred_commit_bytes > DEFERRED_COMMIT_BYTES_MAX;
         if is_far_behind || self.commit_interval.is_due(cx.now.instant, COMMIT_PERIOD) {
             self.deferred_commit_bytes = 0;
-            self.raft.raft_log.commit_to(commit.min(log_id.index));
+            raft_internals::commit_to(&mut self.raft, commit.min(log_id.index));
             self.update_hard_state(cx);
         }
     }
@@ -137,7 +123,7 @@ impl RaftGroup {
         ack: FastAppendAck,
         cx: &Context,
     ) {
-        let (FastAppendAck { log_id, eligibility }, last) = (ack, self.raft.raft_log.last_index());
+        let FastAppendAck { log_id, eligibility } = ack;
         let is_fast = self.can_propose()
             && self.raft.term == log_id.term
             && eligibility >= Eligibility::Slow
@@ -145,20 +131,9 @@ impl RaftGroup {
             && !self.raft.has_pending_conf()
             && self.is_proven()
             && !cx.is_disk_hung();
-        let progress = self.raft.mut_prs().get_mut(follower.0.into()).filter(|it| {
-            it.state == ProgressState::Replicate && it.next_idx > last && !it.is_paused()
-        });
-        let Some(progress) = progress.filter(|_| is_fast) else {
+        if !(is_fast && raft_internals::try_note_ack(&mut self.raft, follower, log_id.index)) {
             self.note_eligibility(follower, eligibility, cx);
-            return self
-                .step(self.raft_message(MessageType::MsgAppendResponse, follower, log_id), cx);
-        };
-        progress.recent_active = true;
-        if progress.maybe_update(log_id.index) {
-            progress.ins.free_to(log_id.index);
-            if log_id.index > self.raft.raft_log.committed {
-                self.raft.maybe_commit();
-            }
+            self.step(self.raft_message(MessageType::MsgAppendResponse, follower, log_id), cx);
         }
     }
 

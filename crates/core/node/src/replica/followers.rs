@@ -4,9 +4,9 @@ use bytes::Bytes;
 use kore_model::NodeId;
 use kore_partition::rare;
 use raft::ProgressState;
-use raft::eraftpb::{Entry, EntryType, Message, MessageType};
+use raft::eraftpb::{Entry, EntryType, MessageType};
 
-use super::{RaftGroup, node_id};
+use super::{RaftGroup, node_id, raft_internals};
 use crate::Effect;
 use crate::context::Context;
 use crate::wal::{WalRecord, read_record};
@@ -120,24 +120,14 @@ impl RaftGroup {
     /// The follower's log may match ours no further than `index`. Raft trusts an acknowledgement
     /// for ever, and would never send again what an old disk has lost.
     pub(super) fn rewind_if_forgotten(&mut self, follower: NodeId, index: u64) {
-        let last = self.raft.raft_log.last_index();
         if self.is_leader()
-            && let Some(progress) = self.raft.mut_prs().get_mut(follower.0.into())
+            && let Some(progress) = self.raft.prs().get(follower.0.into())
             && progress.matched > index
         {
             rare!("a follower lacked what it had acknowledged");
-            progress.matched = 0;
-            progress.become_probe();
-            progress.next_idx = last + 1;
+            raft_internals::reset_progress(&mut self.raft, follower);
             // Raft now takes the rejection for stale, and would not probe until the next heartbeat.
             self.raft.send_append(follower.0.into());
-        }
-    }
-
-    /// A late rejection can leave Raft probing below what has matched (fixed upstream after 0.7).
-    pub(super) fn clamp_next_index(&mut self, follower: NodeId) {
-        if let Some(progress) = self.raft.mut_prs().get_mut(follower.0.into()) {
-            progress.next_idx = progress.next_idx.max(progress.matched + 1);
         }
     }
 
@@ -145,25 +135,6 @@ impl RaftGroup {
     /// cover, and never have their events from its log. So none may commit on the strength of it.
     pub(super) fn is_excluded_from_quorum(&self, follower: NodeId, term: u64) -> bool {
         self.is_leader() && term == self.raft.term && self.restoring_peers.contains_key(&follower)
-    }
-
-    /// Does with such a follower's answer all that Raft would, except note how far it matches.
-    pub(super) fn track_without_matching(&mut self, answer: &Message) {
-        let last = self.raft.raft_log.last_index();
-        let Some(progress) = self.raft.mut_prs().get_mut(answer.from) else { return };
-        progress.recent_active = true;
-        if answer.reject {
-            progress.become_probe();
-            progress.next_idx = answer.index.min(answer.reject_hint + 1).max(1);
-        } else if progress.state == ProgressState::Replicate {
-            progress.ins.free_to(answer.index);
-        } else {
-            progress.become_replicate();
-            progress.next_idx = answer.index + 1;
-        }
-        if progress.next_idx <= last {
-            self.raft.send_append(answer.from);
-        }
     }
 
     /// A follower skips only when it has room for a transfer, and Raft would wait for ever.
@@ -203,7 +174,7 @@ impl RaftGroup {
         {
             rare!("a group changed its membership");
             let context = postcard::to_stdvec(&next).expect("memory has no limit").into();
-            self.raft.pending_conf_index = self.last_log_id().index + 1;
+            raft_internals::expect_membership_entry(&mut self.raft);
             let entry_type = EntryType::EntryConfChangeV2;
             self.append(Entry { entry_type, context, ..Entry::default() });
         }

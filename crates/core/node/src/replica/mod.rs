@@ -16,6 +16,7 @@ mod log;
 mod message;
 mod pacing;
 mod probation;
+mod raft_internals;
 mod read_index;
 mod membership;
 mod persistence;
@@ -346,7 +347,7 @@ impl RaftGroup {
                 message.commit = message.commit.min(shared);
             }
             MessageType::MsgAppendResponse if self.is_excluded_from_quorum(from, message.term) => {
-                return self.track_without_matching(&message);
+                return raft_internals::note_response_without_matching(&mut self.raft, &message);
             }
             MessageType::MsgAppendResponse if message.reject => {
                 self.rewind_if_forgotten(from, message.reject_hint);
@@ -361,7 +362,7 @@ impl RaftGroup {
             self.raft.step(message).expect("only a proposal can fail");
         }
         self.raft.mut_store().supplied = None;
-        self.clamp_next_index(from);
+        raft_internals::clamp_next_index(&mut self.raft, from);
     }
 
     /// Gives Raft one of the messages that it takes from its own node.

@@ -6,13 +6,11 @@
 //! - A partition's leader applies what its followers have committed without it, so its own disk
 //!   delays nobody. Any other entry is applied only once it is synced here.
 
-use std::mem::take;
-
 use kore_model::NodeId;
 use kore_partition::rare;
 use raft::eraftpb::{HardState, Message, MessageType};
 
-use super::{LogEntry, RaftGroup, Membership, SnapshotMeta, LogId};
+use super::{LogEntry, RaftGroup, Membership, SnapshotMeta, LogId, raft_internals};
 use crate::context::Context;
 use crate::wal::{ChunkId, WalRecord};
 
@@ -76,16 +74,17 @@ impl RaftGroup {
             self.keep_old_membership(old, chunk);
             let waiting = self.wait_for(chunk);
             (waiting.snapshot, waiting.log_id) = (Some(index), None);
-            self.raft.raft_log.stable_snap(index);
+            raft_internals::mark_snapshot_stored(&mut self.raft, index);
         }
-        let entries = take(&mut self.raft.raft_log.unstable.entries);
+        let entries = raft_internals::take_unstable_entries(&mut self.raft);
         let has_written = snapshot.is_some() || !entries.is_empty();
         entries.into_iter().for_each(|entry| _ = self.extend(entry.into(), cx));
         if has_written || self.has_new_term_or_vote() {
             self.update_hard_state(cx);
         }
         // A leader's messages promise nothing about its disk, nor does the answer to a heartbeat.
-        let (mut messages, is_leader) = (take(&mut self.raft.msgs), self.is_leader());
+        let is_leader = self.is_leader();
+        let mut messages = raft_internals::take_messages(&mut self.raft);
         if let Some(waiting) = self.unsynced.back_mut().filter(|_| !is_leader) {
             let is_promise = |it: &mut Message| it.msg_type != MessageType::MsgHeartbeatResponse;
             waiting.messages.extend(messages.extract_if(.., is_promise));
@@ -98,8 +97,7 @@ impl RaftGroup {
     pub(super) fn extend(&mut self, entry: LogEntry, cx: &mut Context) -> &mut PendingSync {
         let log_id = LogId { term: entry.term, index: entry.index };
         let chunk = self.write_entry(entry, cx);
-        let unstable = &mut self.raft.raft_log.unstable;
-        (unstable.offset, unstable.entries_size) = (log_id.index + 1, 0);
+        raft_internals::mark_stored(&mut self.raft, log_id.index);
         let waiting = self.wait_for(chunk);
         waiting.log_id = Some(log_id);
         waiting

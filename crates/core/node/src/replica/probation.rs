@@ -25,7 +25,7 @@ use raft::INVALID_ID;
 use serde::{Deserialize, Serialize};
 
 use super::recovery_round::{RecoveryRound, RecoveryResponse, RoundId};
-use super::{Message, RaftGroup};
+use super::{Message, RaftGroup, raft_internals};
 use crate::DiskState;
 use crate::system::DiskTrust;
 use crate::context::{Interval, Context};
@@ -256,9 +256,7 @@ impl RaftGroup {
             rare!("a replica on probation learned of a later term");
             raft.become_follower(term, INVALID_ID);
         }
-        if raft.vote == INVALID_ID && raft.term > 0 {
-            raft.vote = raft.id;
-        }
+        raft_internals::withhold_vote(raft);
     }
 
     /// The voters that are known to have lost some of their log, if they are a majority.

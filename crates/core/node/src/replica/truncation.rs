@@ -16,7 +16,7 @@ use raft::eraftpb::{HardState, Snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::term_history::TermHistory;
-use super::{LogEntry, RaftGroup, Membership, LogId};
+use super::{LogEntry, RaftGroup, Membership, LogId, raft_internals};
 use crate::context::Context;
 use crate::wal::{ChunkId, WalLocation, WalRecord, REWRITE_AGE};
 
@@ -155,7 +155,7 @@ impl RaftGroup {
     /// A peer that is restoring can neither lead nor help us to commit. So it may be the
     /// only one to tell us that we may apply as far as it needs.
     pub fn learn_committed(&mut self, log_id: LogId) {
-        self.raft.raft_log.maybe_commit(log_id.index, log_id.term);
+        raft_internals::commit_if_present(&mut self.raft, log_id);
     }
 
     /// Commits all that we hold of what `meta` stands for, and returns whether that is applied.
