@@ -3,8 +3,7 @@
 use bytes::Bytes;
 use kore_model::NodeId;
 use kore_partition::rare;
-use raft::ProgressState;
-use raft::eraftpb::{Entry, EntryType, MessageType};
+use raft::eraftpb::{Entry, EntryType};
 
 use super::{RaftGroup, node_id, raft_internals};
 use crate::Effect;
@@ -128,20 +127,6 @@ impl RaftGroup {
             raft_internals::reset_progress(&mut self.raft, follower);
             // Raft now takes the rejection for stale, and would not probe until the next heartbeat.
             self.raft.send_append(follower.0.into());
-        }
-    }
-
-    /// A follower that is restoring will pass over the entries that its checkpoint turns out to
-    /// cover, and never have their events from its log. So none may commit on the strength of it.
-    pub(super) fn is_excluded_from_quorum(&self, follower: NodeId, term: u64) -> bool {
-        self.is_leader() && term == self.raft.term && self.restoring_peers.contains_key(&follower)
-    }
-
-    /// A follower skips only when it has room for a transfer, and Raft would wait for ever.
-    pub(super) fn retry_snapshots(&mut self) {
-        let waiting = self.raft.prs().iter().filter(|(_, it)| it.state == ProgressState::Snapshot);
-        for follower in waiting.map(|(&follower, _)| follower).collect::<Vec<_>>() {
-            self.step_local(MessageType::MsgSnapStatus, follower);
         }
     }
 

@@ -9,12 +9,21 @@ use bytes::Bytes;
 use kore_partition::rare;
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+use serde::{Deserialize, Serialize};
 
-use super::truncation::{TruncationPoint, SnapshotMeta};
+use super::snapshot::SnapshotMeta;
+use super::truncation::TruncationPoint;
 use super::divergence::EpochGap;
 use super::term_history::TermHistory;
-use super::{LogEntry, Membership, LogId};
+use super::{LogEntry, Membership};
 use crate::wal::{WalLocation, WalRecord};
+
+/// The end of a log. The greater of two is the more up to date, as Raft has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogId {
+    pub term: u64,
+    pub index: u64,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct LogStorage {

@@ -6,7 +6,7 @@ use kore_model::NodeId;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::truncation::SnapshotMeta;
+use super::snapshot::SnapshotMeta;
 use super::fast_path::{FastAppendAck, FastAppend};
 use super::leader_transfer::Eligibility;
 use super::recovery_round::RecoveryResponse;

@@ -3,6 +3,7 @@
 //!
 //! Only a leader proposes, and only into its own log.
 
+mod snapshot;
 mod truncation;
 mod election;
 mod divergence;
@@ -31,20 +32,21 @@ use kore_partition::rare;
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
 
-use self::truncation::RestoringPeer;
-pub(crate) use self::truncation::{TruncationPoint, SnapshotMeta};
+use self::snapshot::RestoringPeer;
+pub(crate) use self::snapshot::SnapshotMeta;
+pub(crate) use self::truncation::TruncationPoint;
 pub(crate) use self::election::RAFT_TICK;
 use self::election::{ELECTION_TICKS, Election, HEARTBEAT_TICKS};
 pub(crate) use self::divergence::EpochGap;
 use self::leader_transfer::{Eligibility, LeaderTransfer};
 use self::in_sync::InSync;
-pub(crate) use self::log::LogStorage;
+pub(crate) use self::log::{LogId, LogStorage};
 use self::message::RaftMessage;
 pub(crate) use self::message::{LogEntry, Message};
 pub(crate) use self::pacing::CatchUpBudget;
 use self::pacing::LogSamples;
 use self::probation::Probation;
-pub(crate) use self::probation::LogId;
+
 use self::read_index::ReadIndexState;
 use self::membership::Membership;
 use self::persistence::PendingSync;

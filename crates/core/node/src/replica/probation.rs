@@ -25,7 +25,7 @@ use raft::INVALID_ID;
 use serde::{Deserialize, Serialize};
 
 use super::recovery_round::{RecoveryRound, RecoveryResponse, RoundId};
-use super::{Message, RaftGroup, raft_internals};
+use super::{LogId, Message, RaftGroup, raft_internals};
 use crate::DiskState;
 use crate::system::DiskTrust;
 use crate::context::{Interval, Context};
@@ -33,13 +33,6 @@ use crate::context::{Interval, Context};
 const REQUEST_PERIOD: Duration = Duration::from_millis(100);
 /// A floor may be an entry that never commits and is lost, so it is measured again this often.
 const ROUND_PERIOD: Duration = Duration::from_secs(1);
-
-/// The end of a log. The greater of two is the more up to date, as Raft has it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct LogId {
-    pub term: u64,
-    pub index: u64,
-}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct RecoveryRequest {
