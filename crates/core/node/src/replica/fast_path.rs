@@ -110,11 +110,9 @@ impl RaftGroup {
     }
 
     pub(super) fn send_fast_append_ack(&self, leader: NodeId, log_id: LogId, cx: &mut Context) {
-        self.send(
-            leader,
-            Message::FastAppendAck(FastAppendAck { log_id, eligibility: self.eligibility(cx) }),
-            cx,
-        );
+        self.assert_ack_is_synced(log_id.index);
+        let ack = FastAppendAck { log_id, eligibility: self.eligibility(cx) };
+        self.send(leader, Message::FastAppendAck(ack), cx);
     }
 
     pub(super) fn receive_fast_append_ack(

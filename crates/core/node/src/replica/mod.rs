@@ -11,6 +11,7 @@ mod fast_path;
 mod followers;
 mod leader_transfer;
 mod in_sync;
+mod invariants;
 mod recovery_round;
 mod term_history;
 mod log;
@@ -70,6 +71,8 @@ pub(crate) struct RaftGroup {
     in_sync: InSync,
     log_samples: LogSamples,
     unsynced: VecDeque<PendingSync>,
+    /// The highest index at which an entry or a snapshot has been synced. Only assertions use it.
+    highest_synced_index: u64,
     /// The one that a restart would bring back, until this chunk is synced.
     old_membership: Option<(Membership, ChunkId)>,
     commit_interval: Interval,
@@ -130,6 +133,7 @@ impl RaftGroup {
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         Self {
             group,
+            highest_synced_index: log.last(),
             raft: Raft::new(&config, log, &logger).expect("the settings are valid"),
             probation: Some(Probation::new(is_newcomer, cx)),
             last_before_removal: LogId::default(),
@@ -253,6 +257,7 @@ impl RaftGroup {
             self.catch_up_from_memory(cx);
         }
         let snapshot = if self.has_ready() { self.write_and_send(cx) } else { None };
+        self.assert_indexes_are_ordered();
         let committed = self.applied() + 1..self.apply_limit() + 1;
         if snapshot.is_none() && committed.is_empty() {
             if self.is_leader() {
@@ -440,6 +445,9 @@ impl RaftGroup {
                 && !self.may_send_snapshot(node_id(message.to), cx)
             {
                 continue;
+            }
+            if message.msg_type == MessageType::MsgAppendResponse && !message.reject {
+                self.assert_ack_is_synced(message.index);
             }
             let as_leader = matches!(
                 message.msg_type,

@@ -21,6 +21,8 @@ pub(super) struct PendingSync {
     snapshot: Option<u64>,
     /// The last entry in it, after any skip.
     log_id: Option<LogId>,
+    /// The highest index in the chunk, even if that entry has since been overwritten.
+    highest_index: u64,
     /// A leader, and the last of its entries that we have [accepted](super::fast_path).
     pub fast_ack: Option<(NodeId, LogId)>,
     messages: Vec<Message>,
@@ -30,8 +32,9 @@ impl RaftGroup {
     pub fn synced(&mut self, chunk: ChunkId, cx: &mut Context) {
         self.old_membership.take_if(|(_, until)| *until <= chunk);
         while self.unsynced.front().is_some_and(|waiting| waiting.chunk <= chunk) {
-            let PendingSync { snapshot, log_id, fast_ack, messages, .. } =
+            let PendingSync { snapshot, log_id, highest_index, fast_ack, messages, .. } =
                 self.unsynced.pop_front().expect("it is there");
+            self.highest_synced_index = self.highest_synced_index.max(highest_index);
             if let Some(index) = snapshot {
                 self.raft.on_persist_snap(index);
                 self.report_applied();
@@ -74,6 +77,7 @@ impl RaftGroup {
             self.keep_old_membership(old, chunk);
             let waiting = self.wait_for(chunk);
             (waiting.snapshot, waiting.log_id) = (Some(index), None);
+            waiting.highest_index = waiting.highest_index.max(index);
             raft_internals::mark_snapshot_stored(&mut self.raft, index);
         }
         let entries = raft_internals::take_unstable_entries(&mut self.raft);
@@ -100,6 +104,7 @@ impl RaftGroup {
         raft_internals::mark_stored(&mut self.raft, log_id.index);
         let waiting = self.wait_for(chunk);
         waiting.log_id = Some(log_id);
+        waiting.highest_index = waiting.highest_index.max(log_id.index);
         waiting
     }
 
@@ -121,6 +126,7 @@ impl RaftGroup {
 
     pub(super) fn write_hard_state(&mut self, hard_state: HardState, cx: &mut Context) -> ChunkId {
         let HardState { term, vote, commit, .. } = hard_state;
+        self.assert_term_does_not_fall(term);
         let location =
             cx.state.wal.append(self.group, &WalRecord::HardState { term, vote, commit });
         self.raft.mut_store().set_hard_state(hard_state, location);
@@ -186,8 +192,14 @@ impl RaftGroup {
 
     fn wait_for(&mut self, chunk: ChunkId) -> &mut PendingSync {
         if self.unsynced.back().is_none_or(|waiting| waiting.chunk != chunk) {
-            let (snapshot, log_id, fast_ack, messages) = Default::default();
-            self.unsynced.push_back(PendingSync { chunk, snapshot, log_id, fast_ack, messages });
+            self.unsynced.push_back(PendingSync {
+                chunk,
+                snapshot: None,
+                log_id: None,
+                highest_index: 0,
+                fast_ack: None,
+                messages: Vec::new(),
+            });
         }
         self.unsynced.back_mut().expect("there is one now")
     }
