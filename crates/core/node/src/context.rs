@@ -156,13 +156,13 @@ impl Context<'_> {
 
     /// Bounds on cluster time, or `None` until our clock has been compared with a peer's.
     pub fn cluster_time(&self) -> Option<TimeBounds> {
-        self.state.clock.map(|clocks| clocks.cluster.stamp(self.now.instant))
+        self.state.clock.map(|clocks| clocks.cluster.time_at(self.now.instant))
     }
 
     /// The latest time that a client's correct clock may show. The nodes' wall clocks count even
     /// while cluster time disagrees with them, because they may be the ones that are right.
     pub fn latest_client_time(&self) -> Option<Timestamp> {
-        let walls = self.state.clock?.walls.stamp(self.now.instant);
+        let walls = self.state.clock?.walls.time_at(self.now.instant);
         self.cluster_time().map(|time| time.latest.max(walls.latest))
     }
 

@@ -1,16 +1,17 @@
-//! Fencing, which keeps two live copies of one node from each joining a majority.
+//! Node epochs, which fence all but the latest process of a node. Without them, two live copies of
+//! one node could each join a quorum.
 //!
-//! Every process of a node takes an epoch when it starts, much as a Kafka broker does. A node talks
-//! only with the latest process of each peer that it has accepted, in both directions, and saves
-//! that epoch before it says a word to it.
+//! Every process takes an epoch when it starts, much as a Kafka broker does. A node talks only with
+//! the latest process of each peer that it has accepted, in both directions, and saves that epoch
+//! before it sends anything to that process.
 //!
 //! This is enough because of probation. A clone takes no part in a group until every other replica
-//! has answered it, and each of those has by then fenced the original, for good. The original can
-//! come back only by restarting, which puts it on probation in its turn.
+//! has answered it, and each of those has by then fenced the original for good. The original can
+//! come back only by restarting, which puts it on probation too.
 //!
-//! An attestor can excuse a restart from hearing every replica, but may have heard only the original
-//! while a clone did the work. So a node also keeps the epoch that it accepted before the latest, and
-//! tells it to the latest: see [`crate::Input::AcceptedBefore`].
+//! An attestation lets a restarted node go on without hearing every replica. But the attestor may
+//! have heard only the original, while a clone did the work. So a node also keeps the epoch that it
+//! accepted before the latest, and reports it to the latest: see [`crate::Input::AcceptedBefore`].
 //!
 //! See `journal/identity.md`.
 
@@ -34,6 +35,7 @@ pub struct Epoch {
 pub enum EpochOrder {
     /// A later process has been accepted. This one must stop.
     Fenced(Epoch),
+    /// It is the latest process that has been accepted.
     Current,
     /// It may be accepted, if it is the process that answers at the node's address.
     Newer,
@@ -47,10 +49,11 @@ pub struct Epochs {
 }
 
 impl Epochs {
-    /// Takes the epoch of a process that is starting.
+    /// Chooses and records the epoch of a process that is starting.
     ///
-    /// The clock lets an old copy of a disk get past the epochs that it has forgotten. If the clock
-    /// is wrong too, a peer says so: the process then saves that peer's epoch, and stops.
+    /// The epoch is at least the wall clock, so that an old copy of a disk gets past the epochs
+    /// that it has forgotten. If the clock is wrong too, a peer reports a later epoch. The process
+    /// then saves that epoch, and stops.
     pub fn begin(&mut self, node: NodeId, incarnation: Incarnation, wall: Timestamp) -> Epoch {
         let next = self.of(node).map_or(0, |last| last.number.saturating_add(1));
         let epoch = Epoch { number: next.max(wall.0), incarnation };
@@ -58,11 +61,12 @@ impl Epochs {
         epoch
     }
 
+    /// The node's latest epoch.
     pub fn of(&self, node: NodeId) -> Option<Epoch> {
         self.latest.get(&node).copied()
     }
 
-    /// The one before the latest.
+    /// The node's epoch before the latest.
     pub fn previous(&self, node: NodeId) -> Option<Epoch> {
         self.previous.get(&node).copied()
     }
@@ -75,6 +79,7 @@ impl Epochs {
         }
     }
 
+    /// Records an epoch of the node. The latest two are kept.
     pub fn raise(&mut self, node: NodeId, epoch: Epoch) {
         let latest = self.latest.entry(node).or_insert(epoch);
         if *latest != epoch {
@@ -85,8 +90,9 @@ impl Epochs {
         }
     }
 
-    /// Says in a response which processes this one talks with, if a client is to judge by that. Every
-    /// response passes through here on its way out. `own` may have been fenced.
+    /// Adds to a response's term report the incarnations that this process talks with, so that a
+    /// client can tell whether its quorum mixes a node with its clone. Every response passes
+    /// through here on its way out. `own` is this process's epoch, which may have been fenced.
     pub fn name_processes(&self, own: Epoch, response: &mut Response) {
         if let Some(report) = response.term_report_mut() {
             let this = report.node;
@@ -95,6 +101,7 @@ impl Epochs {
         }
     }
 
+    /// Combines two sets of epochs, and keeps the latest two of each node.
     pub fn merge(mut self, other: Self) -> Self {
         for (node, epoch) in other.latest.into_iter().chain(other.previous) {
             self.raise(node, epoch);

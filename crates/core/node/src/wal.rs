@@ -1,7 +1,10 @@
-//! A worker's side of the write-ahead log: what it writes there, and where that went.
+//! A worker's side of the node's write-ahead log (WAL): which records it writes, and where they
+//! went.
 //!
-//! All that a worker writes in one turn is one chunk. Each record in it has a checksum of its
-//! own, because entries are read back one by one.
+//! All that a worker writes in one iteration is one *chunk*. Each record in it has a checksum of
+//! its own, because entries are read back one by one.
+//!
+//! See `journal/write-ahead-log.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,68 +19,79 @@ use crate::replica::{TruncationPoint, EpochGap, LogEntry};
 use crate::system::{WalMark, SavedTime};
 use crate::{Effect, WalSpan};
 
-/// A disk that has synced nothing for this long is taken to be hung, and its replicas stand
-/// aside. Well above what a busy disk takes, since a false alarm costs elections.
+/// A disk that has synced nothing for this long is taken to be hung, and its replicas stop taking
+/// part. This is well above what a busy disk takes, because a false alarm costs elections.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// The share of the log's budget after which a record that is still needed is written again.
+/// A record that is still needed is written again once the node has written this fraction of the
+/// WAL's budget since.
 pub(crate) const REWRITE_AGE: f64 = 0.5;
 /// A flush is padded to the end of a sector. A wider gap between two chunks takes no room.
 const PADDING_BYTES_MAX: u64 = 4096;
+/// Each record begins with its length and its CRC-32C.
 const HEADER_BYTES: usize = 4 + 4;
 
+/// The error for bytes from a disk or a peer that cannot be decoded.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 #[error("bytes from a disk or a peer make no sense: {0}")]
 pub struct Corrupt(String);
 
+/// One record in the WAL. Each is written together with the ID of its group.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum WalRecord {
-    /// It replaces any entry at its index, and all after that.
+    /// A Raft entry. It replaces any entry at its index, and all after that.
     Entry(LogEntry),
-    /// `commit` is written only along with something else, so it may lag.
+    /// Raft's hard state. `commit` may lag, because it is written only along with something else.
     HardState {
         term: u64,
         vote: u64,
         commit: u64,
     },
+    /// The newest cluster map that the node knows.
     Map(Box<ClusterMap>),
     Mark(WalMark),
     TruncationPoint(Box<TruncationPoint>),
     /// The replica has been removed, and its earlier records are void.
     Discard,
+    /// Cluster time, for the next incarnation to start from.
     Time(SavedTime),
     /// The replica had committed an entry in this gap. Its earlier records are void, and so is any
     /// checkpoint from before the gap's end.
     Diverged(EpochGap),
 }
 
-/// Counts the chunks that one worker has seen, replayed ones included.
+/// Numbers the chunks that one worker has replayed or written, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ChunkId(usize);
 
-/// Where a record is.
+/// Where a record is in the WAL.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum WalLocation {
-    /// Known before the chunk has a position, but only to the worker that wrote it.
+    /// Relative to its chunk. This is known before the chunk has a position, but means something
+    /// only to the worker that wrote it.
     InChunk { chunk: ChunkId, offset: u32, len: u32 },
-    /// For any worker. With how far the log had grown when it was written.
+    /// Valid for any worker. `total_bytes` is how much the node had written when the record was
+    /// synced.
     Absolute { position: u64, total_bytes: u64, len: u32 },
 }
 
+/// One worker's view of the WAL: the chunk that it is filling, and where its earlier chunks are.
 #[derive(Debug, Default)]
 pub(crate) struct WorkerWal {
     /// How many chunks have been trimmed.
     trimmed: usize,
     /// The position of each later chunk that is synced, and `total_bytes` at the time.
     synced: VecDeque<(u64, u64)>,
-    /// How many bytes the whole node has put in the log, and up to what position.
+    /// How many bytes the whole node has written to the WAL.
     total_bytes: u64,
+    /// The position that those bytes reach.
     end: u64,
-    /// As last told to the driver.
+    /// The position in the last [`Effect::Trim`].
     needed_from: u64,
-    /// When each later chunk was handed over, and the groups that wait for it.
+    /// For each unsynced chunk, when it was given to the driver, and the groups that wrote to it.
     unsynced: VecDeque<(Instant, Vec<GroupId>)>,
-    /// How many bytes this worker has handed over.
+    /// How many bytes this worker has given to the driver.
     written: u64,
+    /// The chunk that is being filled, and the groups that have written to it.
     open: Vec<u8>,
     open_groups: Vec<GroupId>,
 }
@@ -95,6 +109,7 @@ impl From<postcard::Error> for Corrupt {
 }
 
 impl WorkerWal {
+    /// Adds a record to the open chunk.
     pub fn append(&mut self, group: GroupId, record: &WalRecord) -> WalLocation {
         let start = self.open.len();
         self.open.extend([0; HEADER_BYTES]);
@@ -105,7 +120,7 @@ impl WorkerWal {
         if self.open_groups.last() != Some(&group) {
             self.open_groups.push(group);
         }
-        let offset = start.try_into().expect("a turn writes less than 4 GiB");
+        let offset = start.try_into().expect("an iteration writes less than 4 GiB");
         WalLocation::InChunk {
             chunk: self.open_chunk(),
             offset,
@@ -113,7 +128,7 @@ impl WorkerWal {
         }
     }
 
-    /// The one that this turn's records go in.
+    /// The chunk that this iteration's records go in.
     pub fn open_chunk(&self) -> ChunkId {
         ChunkId(self.next_synced().0 + self.unsynced.len())
     }
@@ -124,13 +139,13 @@ impl WorkerWal {
         !waiting.any(|groups| groups.contains(&group))
     }
 
-    /// The record must be synced.
+    /// Converts a location into one that any worker can use. The record must be synced.
     pub fn absolute(&self, location: WalLocation) -> WalLocation {
         let (WalSpan { position, len }, total_bytes) = self.find(location).expect("it is synced");
         WalLocation::Absolute { position, total_bytes, len }
     }
 
-    /// Hands over the turn's chunk, if anything was written.
+    /// Gives the open chunk to the driver, unless it is empty.
     pub fn close_chunk(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if !self.open.is_empty() {
             effects.push(Effect::Write(Bytes::copy_from_slice(&self.open)));
@@ -140,7 +155,8 @@ impl WorkerWal {
         }
     }
 
-    /// Returns the chunk that is now synced, and the groups that wrote to it.
+    /// Records that the oldest unsynced chunk is now synced at `position`. Returns that chunk, and
+    /// the groups that wrote to it.
     pub fn synced(&mut self, position: u64) -> (ChunkId, Vec<GroupId>) {
         let (_, groups) = self.unsynced.pop_front().expect("a write was asked for");
         let chunk = self.next_synced();
@@ -161,20 +177,20 @@ impl WorkerWal {
         self.end
     }
 
-    /// How many bytes the node has written since.
+    /// How many bytes the node has written since the record.
     pub fn age(&self, location: WalLocation) -> u64 {
         self.find(location)
             .map_or(0, |(_, total_bytes)| self.total_bytes.saturating_sub(total_bytes))
     }
 
-    /// From where the log must be kept for the record, once that is synced: the start of its chunk,
-    /// if it is found by that.
+    /// The position from which the WAL must be kept for the record. For a location that is relative
+    /// to a chunk, this is the start of the chunk. It is `None` until the record is synced.
     pub fn position(&self, location: WalLocation) -> Option<u64> {
         let offset = if let WalLocation::InChunk { offset, .. } = location { offset } else { 0 };
         self.span(location).map(|span| span.position - u64::from(offset))
     }
 
-    /// Gives up all that lies before the least of `needs`.
+    /// Lets the driver drop all that lies before the least of `needs`.
     pub fn trim(&mut self, needs: impl Iterator<Item = u64>, effects: &mut Vec<Effect>) {
         let before = needs.fold(self.end, u64::min);
         if before > self.needed_from {
@@ -185,7 +201,7 @@ impl WorkerWal {
         }
     }
 
-    /// Takes over a need of another worker's.
+    /// Keeps the WAL from `before` on, for a replica that has migrated here from another worker.
     pub fn keep_from(&mut self, before: u64, effects: &mut Vec<Effect>) {
         if before < self.needed_from {
             self.needed_from = before;
@@ -197,17 +213,18 @@ impl WorkerWal {
         self.oldest_unsynced_wait(now) > STALL_TIMEOUT
     }
 
-    /// For how long the oldest chunk that is not yet synced has waited.
+    /// How long the oldest unsynced chunk has waited.
     pub fn oldest_unsynced_wait(&self, now: Instant) -> Duration {
         self.unsynced.front().map_or(Duration::ZERO, |(since, _)| now - *since)
     }
 
-    /// `None` until the record is synced.
+    /// The record's bytes in the WAL. It is `None` until the record is synced.
     pub fn span(&self, location: WalLocation) -> Option<WalSpan> {
         self.find(location).map(|(span, _)| span)
     }
 
-    /// The records of an old chunk that belong to the groups that are `ours`.
+    /// Decodes a chunk from before the restart, and returns the records of the groups that are
+    /// `ours`.
     pub fn replay(
         &mut self,
         position: u64,
@@ -252,6 +269,7 @@ impl WorkerWal {
     }
 }
 
+/// Verifies and decodes the record at the start of `framed`.
 pub(crate) fn read_record(framed: &[u8]) -> Result<(GroupId, WalRecord), Corrupt> {
     let (framed, body) = split_record(framed)?;
     if framed[4..HEADER_BYTES] != crc_fast::crc32_iscsi(body).to_le_bytes() {
@@ -260,7 +278,7 @@ pub(crate) fn read_record(framed: &[u8]) -> Result<(GroupId, WalRecord), Corrupt
     Ok(postcard::from_bytes(body)?)
 }
 
-/// The first record with its header, and without.
+/// Returns the first record twice: with its header, and without.
 fn split_record(bytes: &[u8]) -> Result<(&[u8], &[u8]), Corrupt> {
     let len = bytes.first_chunk().map(|len| u32::from_le_bytes(*len) as usize);
     let framed = len.and_then(|len| bytes.get(..HEADER_BYTES + len));
@@ -272,8 +290,8 @@ fn split_record(bytes: &[u8]) -> Result<(&[u8], &[u8]), Corrupt> {
 mod tests {
     use super::*;
 
-    /// An idle node's log is nearly all padding. Were that forgotten at each start, a node that is
-    /// restarted now and then would never find its anchors old, and never trim.
+    /// An idle node's WAL is nearly all padding. If replay did not count that, a node that is
+    /// restarted now and then would never find its truncation points old, and never trim.
     #[test]
     fn a_record_is_as_old_after_a_restart_as_before() {
         let (mut writer, mut effects) = (WorkerWal::default(), Vec::new());

@@ -1,19 +1,23 @@
-//! Keeps replicas in agreement after an operator has trusted a disk that did forget.
+//! Keeps replicas in agreement after an operator has trusted a disk that did lose data. Kafka's
+//! nearest relative is an unclean leader election.
 //!
-//! Raft rests on two facts that such a disk breaks: no term has two leaders, and every leader has
-//! all that was committed. The first is restored, and a breach of the second is detected.
+//! Such a disk breaks two of Raft's guarantees: Election Safety (no term has two leaders) and
+//! Leader Completeness (every leader has all committed entries). This module restores the first,
+//! and detects a breach of the second.
 //!
-//! - A term's high bits are its *epoch*. A replica that leaves probation on an operator's word moves
-//!   to a new epoch, so it cannot vote in a term that it has forgotten.
-//! - Within an epoch Raft holds as usual. So entries can be lost only where a log passes from one
-//!   epoch to the next, and that is a [`EpochGap`].
-//! - A leader whose log has a gap sends its term history with every message. A follower that has
-//!   committed an entry that is not there has *diverged*. It acknowledges nothing, discards its
-//!   replica, and catches up from nothing.
+//! - A term's high bits are its *epoch*. A replica that an operator releases from probation moves
+//!   to a new epoch, so it cannot vote again in a term that it has forgotten.
+//! - Within an epoch, Raft's guarantees hold as usual. So entries can be lost only where a log
+//!   passes from one epoch to the next: at an [`EpochGap`].
+//! - A leader whose log has a gap sends its term history with every append, heartbeat and snapshot.
+//!   A follower that has committed an entry which is not in that history has *diverged*. It
+//!   acknowledges nothing, discards its replica, and catches up from the start.
 //! - If the clock is behind, one epoch can begin twice. It then begins at two different terms, so a
 //!   term and an index still name one entry, and the same comparison tells the two logs apart.
-//! - A checkpoint that is ahead of its log holds committed entries that a new epoch may lack. Unless
-//!   there is a leader to say otherwise, the log skips forward to it.
+//! - A checkpoint that is ahead of its log holds committed entries that a new epoch may lack. If
+//!   there is no leader to say otherwise, the replica installs that checkpoint as a snapshot.
+//!
+//! These epochs are unrelated to the node epochs of [`crate::Epochs`]. See `journal/trust-disk.md`.
 
 use std::cmp::Ordering;
 
@@ -28,14 +32,15 @@ use super::{LogStorage, Message, RaftGroup, SnapshotMeta, LogId};
 use crate::context::Context;
 use crate::wal::WalRecord;
 
-/// An epoch begins at a random one of its first terms, which leaves half of them for elections.
+/// An epoch begins at a random term below this offset, which leaves half its terms for elections.
 const FIRST_TERMS: u64 = 1 << 19;
 
 /// The entries that a log can never hold, because it goes from `after` straight to a later epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct EpochGap {
+    /// The last entry before the gap.
     pub after: LogId,
-    /// The term of the next entry.
+    /// The term of the first entry after the gap.
     pub next_term: u64,
 }
 
@@ -49,17 +54,19 @@ impl EpochGap {
 }
 
 impl RaftGroup {
-    /// The last entry in the group's state, which a checkpoint can put ahead of the log.
+    /// Records the last entry in the group's state. A checkpoint can put it ahead of the log.
     pub fn set_state_log_id(&mut self, log_id: LogId) {
         self.state_log_id = log_id;
     }
 
-    /// The group's state has been loaded from a checkpoint, which has this roster entry, or none.
+    /// Records the membership of a checkpoint that has just been loaded. `entry` is the payload of
+    /// its last membership entry, and is empty if it has none.
     pub fn set_state_membership(&mut self, entry: &[u8]) {
         self.state_membership = postcard::from_bytes(entry).ok();
     }
 
-    /// If so it takes no part, and its host must call [`Self::discard_diverged`].
+    /// Whether we have committed an entry that the leader lacks. Such a replica takes no part in
+    /// the group, and its owner must call [`Self::discard_diverged`].
     pub fn has_diverged(&self) -> bool {
         self.diverged.is_some()
     }
@@ -80,17 +87,18 @@ impl RaftGroup {
         self.has_diverged()
     }
 
-    /// Compares what we have committed with the log of the leader of `term`. The gap that is
-    /// returned ends after all that we must discard, since replay goes by that.
+    /// Compares what we have committed with `leaders`, the term history of the leader of `term`.
+    /// The gap that is returned ends after all that we must discard, because replay uses it to
+    /// decide which checkpoints are void.
     fn find_divergence(&self, leaders: &TermHistory, term: u64) -> Option<EpochGap> {
         let (index, commit_term) = self.raft.raft_log.commit_info();
         let held = [LogId { term: commit_term, index }, self.state_log_id];
         let gaps = leaders.gaps();
         let last = *gaps.last()?;
         let breached = gaps.into_iter().find(|gap| held.iter().any(|&entry| gap.contains(entry)));
-        // Once our log has crossed the leader's last gap, Raft's own checks are enough. Before that
-        // we keep our copy only if the leader is known to have it. The leader may have added entries
-        // of its own term since it spoke.
+        // Once our log has crossed the leader's last gap, Raft's own checks are enough. Before
+        // that, we keep our copy only if the leader is known to have it. Entries of the leader's
+        // own term are exempt, because it may have appended them after it sent this history.
         let is_unknown = |entry: &LogId| entry.term < term && !leaders.contains(*entry);
         let differs = !self.has_crossed(last)
             && (commit_term >= last.next_term || held.iter().any(is_unknown));
@@ -99,7 +107,7 @@ impl RaftGroup {
         Some(EpochGap { next_term, ..gap })
     }
 
-    /// Whether our log has the entries on both sides of the gap, written yet or not.
+    /// Whether our log has the entries on both sides of the gap, including what is not yet stored.
     fn has_crossed(&self, gap: EpochGap) -> bool {
         let (log, EpochGap { after, next_term }) = (&self.raft.raft_log, gap);
         (log.match_term(after.index, after.term) && log.match_term(after.index + 1, next_term))
@@ -110,7 +118,8 @@ impl RaftGroup {
                 .is_some_and(|it| SnapshotMeta::from(it).term_history.gaps().contains(&gap))
     }
 
-    /// Whether a peer's state that ends with `entry` can be of the same history as our log.
+    /// Whether a peer's checkpoint that ends with `entry` can belong to the same history as our
+    /// log.
     pub fn can_follow_from(&self, entry: LogId) -> bool {
         let (log_id, ours) = (self.last_log_id(), self.term_history());
         if epoch(log_id.term) == 0 {
@@ -121,13 +130,14 @@ impl RaftGroup {
                 !ours.gaps().iter().any(|gap| gap.contains(entry))
             }
             Ordering::Less => ours.contains(entry),
-            // Our log may be behind, but a leader has told us of every term that it can come to.
+            // Our log may be behind the checkpoint, but a leader has told us of every term that our
+            // log can come to hold.
             _ => epoch(entry.term) == epoch(log_id.term) && entry.term <= self.raft.term,
         }
     }
 
-    /// Discards all but the term and the vote. We have acknowledged nothing to a leader of the new
-    /// epoch, so no promise to one is broken. `checkpoint_index` is as for [`Self::new`].
+    /// Discards everything but the term and the vote. This breaks no promise to a leader of the new
+    /// epoch, because we have acknowledged nothing to one.
     pub fn discard_diverged(&mut self, checkpoint_index: u64, cx: &mut Context) {
         rare!("a replica that had diverged started over");
         let gap = self.diverged.expect("only a replica that has diverged starts over");
@@ -141,13 +151,14 @@ impl RaftGroup {
         log.hard_state = HardState { commit: 0, ..self.raft.hard_state() };
         let old = std::mem::replace(self, Self::new(self.group, log, checkpoint_index, cx));
         (self.arrival, self.announced) = (old.arrival, old.announced);
-        // A vote for a log that is as empty as ours could lose everything.
+        // Keep a floor, or we could vote for a log as empty as ours and so lose every entry.
         let floor = old.probation.and_then(|it| it.floor).unwrap_or_default().max(gap.after);
         self.probation.as_mut().expect("a replica starts on probation").floor = Some(floor);
         self.write_hard_state(self.raft.hard_state(), cx);
     }
 
-    /// The epoch is the time in seconds, as this disk may also have forgotten an earlier one.
+    /// Moves to a term in a new epoch. The epoch is at least the wall clock's seconds, because this
+    /// disk may also have forgotten an earlier epoch.
     pub(super) fn begin_epoch(&mut self, cx: &Context) {
         rare!("a replica began a new epoch");
         let next = (epoch(self.raft.term) + 1).max(cx.now.wall.0 / 1000);
@@ -155,7 +166,7 @@ impl RaftGroup {
         self.raft.become_follower(first_term(next) + offset, INVALID_ID);
     }
 
-    /// That of our log, committed or not. It is empty if the log has no gap.
+    /// The term history of our whole log, committed or not. It is empty if the log has no gap.
     pub(super) fn term_history(&self) -> TermHistory {
         if epoch(self.last_log_id().term) == 0 {
             return TermHistory::default();
@@ -163,14 +174,16 @@ impl RaftGroup {
         self.raft.store().whole_term_history()
     }
 
-    /// Were we to lead from a shorter log, the state would pass over our new entries as applied.
+    /// Moves the log forward to our checkpoint, if that is ahead of it and from an earlier epoch.
+    /// If we led from the shorter log, our new entries would be skipped as already applied.
     pub(super) fn install_own_checkpoint(&mut self, cx: &Context) {
         let (state, log) = (self.state_log_id, &self.raft.raft_log);
         if state.index <= log.committed || log.match_term(state.index, state.term) {
             return;
         }
         if self.is_leader() {
-            // All who elected us have forgotten too. With one replica, that needs no operator.
+            // Every replica that elected us has lost these entries too. In a group of one replica,
+            // that can happen without an operator.
             self.begin_epoch(cx);
         }
         if epoch(state.term) < epoch(self.raft.term)
@@ -190,8 +203,9 @@ impl RaftGroup {
         }
     }
 
-    /// Whether a leader's log has an entry of its own term where ours is committed in an older one.
-    /// Raft would acknowledge all that we have committed, without a look.
+    /// Whether a leader has `entry` at an index where we have committed an entry of an earlier
+    /// term. The library would answer such an append by acknowledging our commit index, without
+    /// comparing terms.
     pub(super) fn contradicts_commit(&self, entry: LogId) -> bool {
         let (index, term) = self.raft.raft_log.commit_info();
         entry.index <= index && term < entry.term

@@ -1,8 +1,11 @@
-//! When a replica stands for election. Only speed depends on this.
+//! Decides when a replica campaigns. Only the speed of failover depends on this, never safety.
 //!
-//! Followers that have reason to think their leader gone do not wait for chance to pick one of
-//! them. They all canvass at once, and each makes way for a better rival: one with a longer log, or
-//! else one that is earlier in the succession.
+//! Raft waits for a randomized election timeout, to avoid split votes. Followers that have evidence
+//! that their leader is gone hold a *fast election* instead. They all start the pre-vote at once,
+//! and each yields to a better rival: one with a longer log, or else one with a higher election
+//! priority.
+//!
+//! See `journal/failover.md`.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -20,37 +23,41 @@ use crate::context::Context;
 /// Raft's unit of time.
 pub(crate) const RAFT_TICK: Duration = Duration::from_millis(50);
 pub(super) const HEARTBEAT_TICKS: usize = 2;
-/// After 0.6 s of silence the followers hurry. If that fails, chance parts them.
+/// After 0.6 s without a leader's message, followers begin a fast election.
 pub(super) const ELECTION_TICKS: Range<usize> = 12..20;
+/// If the fast election fails, Raft's randomized timeout is drawn from this range.
 const TIMEOUT_TICKS: Range<usize> = ELECTION_TICKS.start + 3..ELECTION_TICKS.end;
-/// Enough, if the leader's whole node is silent too.
+/// A follower waits only this long if the failure detector reports the leader's node as silent.
 const SILENT_NODE_TICKS: usize = HEARTBEAT_TICKS + 1;
-/// These two are in the node's own ticks.
+/// How long a fast election lasts, in worker ticks ([`crate::TICK`]).
 const FAST_ELECTION_TICKS: usize = 60;
+/// How long a replica waits after it has yielded to a rival, in worker ticks.
 const YIELD_TICKS: usize = 10;
-/// How often a leader checks on its followers.
+/// How often a leader considers a transfer to the preferred leader, and a change of membership.
 pub(super) const CHECK_TICKS: usize = 2 * HEARTBEAT_TICKS;
 
+/// A replica's election timers.
 #[derive(Debug, Default)]
 pub(super) struct Election {
     ticks: usize,
-    /// Drawn by us rather than by Raft, so that a seed replays.
+    /// The randomized election timeout. We draw it in place of the library, so that a simulation
+    /// replays from its seed.
     timeout: usize,
     fast: Option<FastElection>,
-    /// The commit index at the last check: a replica that has it is keeping up.
+    /// The commit index at the leader's last check. A follower that has matched it is caught up.
     pub commit_at_last_check: u64,
 }
 
-/// There is reason to think that `term` has no leader, so no timeout need be waited out.
+/// A campaign that does not wait for the election timeout, because `term` seems to have no leader.
 #[derive(Clone, Copy, Debug)]
 struct FastElection {
     term: u64,
-    /// The leader that is gone. With none, only the preferred replica hurries.
+    /// The leader that is gone. If there was none, only the preferred leader campaigns.
     lost: Option<NodeId>,
-    /// Its process has ended, so whatever still comes from it is old.
+    /// Whether that leader's process has ended, so that any message still to come from it is stale.
     is_dead: bool,
     ticks: usize,
-    /// The tick at which to canvass next.
+    /// The tick at which to start the next pre-vote.
     due: usize,
 }
 
@@ -67,7 +74,8 @@ impl Election {
 }
 
 impl RaftGroup {
-    /// The peer's process has ended. Returns whether it was our leader.
+    /// Starts a fast election if the peer, whose process has ended, was our leader. Returns whether
+    /// it was.
     pub fn note_peer_down(&mut self, peer: NodeId, cx: &Context) -> bool {
         let led = self.leader() == Some(peer);
         if led {
@@ -78,7 +86,8 @@ impl RaftGroup {
         led
     }
 
-    /// Due every [`crate::TICK`]. Returns whether there is anything to settle.
+    /// Must be called every [`crate::TICK`]. Returns whether a fast election is under way, in which
+    /// case the group may have messages to send.
     pub fn tick_fast_election(&mut self, cx: &Context) -> bool {
         if !cx.state.silent_peers.is_empty()
             && self.leader().is_some_and(|leader| cx.state.silent_peers.contains(&leader))
@@ -94,7 +103,7 @@ impl RaftGroup {
         if self.is_leader() {
             self.retry_snapshots();
             self.raft.tick();
-            self.transfer_if_unfit_or_leaving(cx);
+            self.transfer_if_impaired_or_leaving(cx);
             if self.election.ticks.is_multiple_of(CHECK_TICKS) && self.is_leader() {
                 self.transfer_if_preferred_is_ready(cx);
                 self.follow_map(cx);
@@ -115,23 +124,27 @@ impl RaftGroup {
             raft.set_randomized_election_timeout(self.election.timeout);
             raft.tick();
         } else {
-            // Time still passes, or we would shield a dead leader from those who may stand.
+            // The old leader's lease must still expire, or we would ignore the replicas that may
+            // campaign.
             raft_internals::advance_election_timer(raft);
         }
     }
 
-    /// Raft expects a new leader's log to be on its disk.
+    /// Whether we are an eligible voter whose log is synced, which the library requires of a new
+    /// leader.
     pub(super) fn may_campaign(&self, cx: &Context) -> bool {
         let log = &self.raft.raft_log;
         let is_synced = self.unsynced.is_empty() && log.persisted == log.last_index();
         self.eligibility(cx) >= Eligibility::AtDiskLimit && is_synced && self.raft.promotable()
     }
 
-    /// Who should lead, other things being equal. After the first, the order differs from group to
-    /// group, or one node would get all that another leaves.
+    /// The replicas in the order in which they should lead, if their logs are equal. After the
+    /// preferred leader the order differs between groups, so that a failed node's leaderships are
+    /// spread over several nodes. Slow nodes come last.
     pub(super) fn election_priority(&self, cx: &Context) -> Vec<NodeId> {
         let mut nodes = cx.replicas(self.group).to_vec();
-        // Nodes lead partitions in turn, and this counts the turns.
+        // Preferred leaders are assigned round-robin, so the partitions of one node have different
+        // laps.
         let lap = self.group.partition().map_or(0, |it| it.0 as usize / nodes.len().max(1));
         if let Some(successors @ [_, ..]) = nodes.get_mut(1..) {
             successors.rotate_left(lap % successors.len());
@@ -140,15 +153,18 @@ impl RaftGroup {
         nodes
     }
 
-    /// Whether to ignore a rival's canvass, as we would do better. If not, we drop our own.
+    /// Whether to ignore a rival's pre-vote request during a fast election, because we are the
+    /// better candidate. If the rival is better, we abandon our own pre-vote for a while.
     pub(super) fn outranks(&mut self, rival: NodeId, theirs: LogId, cx: &Context) -> bool {
         let election_priority = self.election_priority(cx);
-        let place = |node| Reverse(election_priority.iter().take_while(|&&it| it != node).count());
-        let is_better = (self.last_log_id(), place(cx.id())) > (theirs, place(rival))
+        let priority =
+            |node| Reverse(election_priority.iter().take_while(|&&it| it != node).count());
+        let is_better = (self.last_log_id(), priority(cx.id())) > (theirs, priority(rival))
             && self.eligibility(cx) >= Eligibility::AtDiskLimit
             && self.raft.promotable();
-        let is_on = |fast: &&mut FastElection| fast.lost.is_some() && fast.term == self.raft.term;
-        let Some(fast) = self.election.fast.as_mut().filter(is_on) else { return false };
+        let is_current =
+            |fast: &&mut FastElection| fast.lost.is_some() && fast.term == self.raft.term;
+        let Some(fast) = self.election.fast.as_mut().filter(is_current) else { return false };
         if !is_better {
             fast.due = fast.ticks + YIELD_TICKS;
             if self.raft.state == StateRole::PreCandidate {
@@ -164,13 +180,14 @@ impl RaftGroup {
         raft_internals::forget_leader(&mut self.raft);
     }
 
-    /// Canvasses again and again, for the others may give up on the leader a moment after us.
-    /// Returns whether the hurry is still on.
+    /// Starts a pre-vote if one is due. It is repeated with backoff, because the other followers
+    /// may give up on the leader a moment after us. Returns whether the fast election is still
+    /// under way.
     fn run_fast_election(&mut self, cx: &Context) -> bool {
         let Some(mut fast) = self.election.fast.take() else { return false };
-        let leads_still =
+        let has_leader =
             self.leader().is_some_and(|leader| !fast.is_dead || Some(leader) != fast.lost);
-        if fast.term != self.raft.term || fast.ticks > FAST_ELECTION_TICKS || leads_still {
+        if fast.term != self.raft.term || fast.ticks > FAST_ELECTION_TICKS || has_leader {
             return false;
         }
         raft_internals::forget_leader(&mut self.raft);

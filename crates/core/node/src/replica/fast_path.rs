@@ -1,10 +1,13 @@
-//! An entry's usual journey: to the end of a follower's log, which is just behind it, and back as
-//! an acknowledgement.
+//! The fast path for replication: one entry goes to the end of an up-to-date follower's log, and an
+//! acknowledgement comes back.
 //!
-//! Nearly every entry goes so, and the library's messages, which can say anything, would cost more
-//! than applying it. These two are abbreviations of an append and its answer. They do to Raft's
-//! state just what those would, and in any case but the usual one they are spelt out and given to
-//! the library. What has committed is always for the library to say.
+//! Nearly every entry takes this path, and the library's general messages would cost more than
+//! applying the entry does. [`FastAppend`] and [`FastAppendAck`] are compact forms of `MsgAppend`
+//! and its response, and change Raft's state exactly as those would. In any other case, the
+//! receiver expands them and gives them to the library. On the leader, only the library decides
+//! what has committed.
+//!
+//! See `journal/usual-journey.md`.
 
 use std::time::Duration;
 
@@ -18,13 +21,15 @@ use serde::{Deserialize, Serialize};
 use super::{Eligibility, LogEntry, Message, RaftGroup, LogId, raft_internals};
 use crate::context::Context;
 
-/// How often a follower heeds its leader's commit index, and any replica writes it down. Nobody
-/// waits for a follower to apply, and it is far cheaper to do that for many entries together.
+/// How often a follower takes up its leader's commit index, and how often any replica writes that
+/// to the WAL. No request waits for a follower to apply, and applying many entries together is far
+/// cheaper.
 const COMMIT_PERIOD: Duration = Duration::from_millis(25);
-/// But not so many that applying them makes a long turn.
+/// A follower takes up the commit index sooner after this many bytes, so that applying them does
+/// not hold up its worker.
 const DEFERRED_COMMIT_BYTES_MAX: usize = 16 << 10;
 
-/// An append of one entry, which has the leader's term, as does the entry before it.
+/// An append of one entry. That entry and the one before it both have the leader's term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FastAppend {
     log_id: LogId,
@@ -32,7 +37,7 @@ pub(crate) struct FastAppend {
     payload: Bytes,
 }
 
-/// The follower has synced the log as far as this entry, which is of its leader's term.
+/// Says that the follower has synced its log up to this entry, which has its leader's term.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct FastAppendAck {
     log_id: LogId,
@@ -47,6 +52,7 @@ impl FastAppend {
 }
 
 impl RaftGroup {
+    /// Appends an entry to the leader's log, and sends it to the followers.
     pub fn propose(&mut self, payload: Vec<u8>, cx: &mut Context) {
         assert!(self.can_propose());
         let (last, payload) = (self.last_log_id(), Bytes::from(payload));
@@ -61,13 +67,15 @@ impl RaftGroup {
         let behind =
             raft_internals::send_to_up_to_date_followers(&mut self.raft, log_id.index, send);
         self.extend(fast_append.into_entry(), cx);
-        behind.into_iter().for_each(|follower| self.raft.send_append(follower));
+        for follower in behind {
+            self.raft.send_append(follower);
+        }
         if self.commit_interval.is_due(cx.now.instant, COMMIT_PERIOD) {
             self.update_hard_state(cx);
         }
     }
 
-    /// Proposes by way of the library.
+    /// Appends and sends an entry through the library, without the fast path.
     pub(super) fn append(&mut self, entry: Entry) {
         assert!(self.raft.append_entry(&mut [entry]), "the uncommitted log has no limit");
         self.raft.bcast_append();
@@ -89,7 +97,8 @@ impl RaftGroup {
             && self.last_log_id() == before;
         if !is_fast {
             if self.contradicts_commit(before) {
-                // The leader's next heartbeat has its term history.
+                // We have diverged. The term history in the leader's next heartbeat will show
+                // where.
                 return;
             }
             rare!("a fast append took the slow path");
@@ -135,6 +144,7 @@ impl RaftGroup {
         }
     }
 
+    /// The library's form of a message that `from` has sent us.
     fn raft_message(
         &self,
         kind: MessageType,
@@ -157,7 +167,8 @@ mod tests {
     use crate::context::WorkerState;
     use crate::{NodeConfig, DiskState, Incarnation, Now, WorkerId};
 
-    /// It takes a lost append and a probe that cut nothing off, which the simulator seldom finds.
+    /// This case needs a lost append and a probe that truncates nothing, which the simulator seldom
+    /// finds.
     #[test]
     fn an_entry_does_not_follow_one_that_an_earlier_leader_left_in_its_place() {
         let members =

@@ -1,4 +1,7 @@
-//! A leader's care of its followers: those that lag, those that forgot, and those that are new.
+//! What a leader does for followers that lag, that have lost entries, or that are joining or
+//! leaving.
+//!
+//! See `journal/catch-up.md`.
 
 use bytes::Bytes;
 use kore_model::NodeId;
@@ -10,17 +13,19 @@ use crate::Effect;
 use crate::context::Context;
 use crate::wal::{WalRecord, read_record};
 
-/// Old entries go out in messages of about this size, two at a time for each group, so that
-/// hundreds of groups can catch up together without flooding the follower.
+/// Old entries are sent in messages of about this size.
 const READ_BYTES: u32 = 128 << 10;
+/// How many messages of entries from the WAL may be in flight to one follower. It is small, so that
+/// hundreds of groups can catch up together without flooding the follower's node.
 const READS_IN_FLIGHT: usize = 2;
-/// From memory more may be under way, so that a follower gains on a hot partition.
+/// The same for entries from memory. It is larger, so that a follower can gain on a hot partition.
 const FROM_MEMORY_IN_FLIGHT: usize = 32;
-/// About what an entry adds to a message besides its payload.
+/// About how many bytes an entry adds to a message besides its payload.
 const ENTRY_BYTES: usize = 16;
 
 impl RaftGroup {
-    /// Sends followers the old entries that they need and that are still in memory.
+    /// Sends lagging followers the old entries that are still in memory, as far as the budget
+    /// allows.
     pub(super) fn catch_up_from_memory(&mut self, cx: &mut Context) {
         while let Some((follower, next)) = self.next_to_catch_up_from_memory()
             && self.may_send_old_entries(cx)
@@ -43,7 +48,7 @@ impl RaftGroup {
         }
     }
 
-    /// A follower that has room for withheld entries, and the first that it needs.
+    /// Returns a follower that needs withheld entries and has room for them, and its next index.
     fn next_to_catch_up_from_memory(&self) -> Option<(u64, u64)> {
         let log = self.raft.store();
         let withheld = log.first_in_memory()..=log.withheld_through.min(log.last());
@@ -57,7 +62,8 @@ impl RaftGroup {
         followers.map(|(&follower, progress)| (follower, progress.next_idx)).min()
     }
 
-    /// Asks the disk for entries that a follower needs and that have left memory.
+    /// Asks the driver to read from the WAL the entries that a follower needs and that have left
+    /// memory.
     pub(super) fn catch_up_from_disk(&mut self, cx: &mut Context) {
         let log = self.raft.store();
         for (&follower, progress) in self.raft.prs().iter() {
@@ -91,20 +97,22 @@ impl RaftGroup {
         }
     }
 
-    /// Sends what [`Self::catch_up_from_disk`] asked for, if it is still wanted.
+    /// Sends the entries that were read from the WAL for a follower, if it still needs them.
     pub fn send_old_entries(&mut self, follower: u64, spans: &[Bytes]) {
         rare!("old entries were read back for a follower");
         if self.reading_for.remove(&follower).is_none() {
             return;
         }
         if spans.is_empty() {
-            // They will be gone after the next checkpoint, and then the follower skips.
+            // A later checkpoint lets us truncate these entries, and the follower then gets a
+            // snapshot.
             rare!("old entries could not be read back");
-            return self.readable_from = self.raft.store().first_in_memory();
+            self.readable_from = self.raft.store().first_in_memory();
+            return;
         }
         let entries = spans.iter().map(|span| match read_record(span) {
             Ok((group, WalRecord::Entry(entry))) if group == self.group => entry.into(),
-            // Storage has verified the bytes, so the fault is in where we looked.
+            // Storage has verified the bytes, so our record of the entry's location must be wrong.
             other => {
                 panic!("no entry is where it was written: {:?}", other.map(|(group, _)| group))
             }
@@ -116,8 +124,8 @@ impl RaftGroup {
         self.raft.mut_store().supplied = None;
     }
 
-    /// The follower's log may match ours no further than `index`. Raft trusts an acknowledgement
-    /// for ever, and would never send again what an old disk has lost.
+    /// Handles evidence that the follower's log matches ours no further than `index`. The library
+    /// never doubts an acknowledgement, so it would never resend entries that an old disk has lost.
     pub(super) fn rewind_if_forgotten(&mut self, follower: NodeId, index: u64) {
         if self.is_leader()
             && let Some(progress) = self.raft.prs().get(follower.0.into())
@@ -125,11 +133,13 @@ impl RaftGroup {
         {
             rare!("a follower lacked what it had acknowledged");
             raft_internals::reset_progress(&mut self.raft, follower);
-            // Raft now takes the rejection for stale, and would not probe until the next heartbeat.
+            // The library now takes the rejection for stale, and would not probe until the next
+            // heartbeat.
             self.raft.send_append(follower.0.into());
         }
     }
 
+    /// Whether the follower has all that was committed at our last check, and has the state for it.
     pub(super) fn is_caught_up(&self, follower: NodeId) -> bool {
         let progress = self.raft.prs().get(follower.0.into());
         progress
@@ -137,24 +147,25 @@ impl RaftGroup {
             && !self.restoring_peers.contains_key(&follower)
     }
 
-    /// The last index that no live follower still needs.
+    /// The highest index that every follower has matched, leaving out retired nodes.
     pub(super) fn replicated(&self, cx: &Context) -> u64 {
         let followers = self.raft.prs().iter().filter(|_| self.is_leader());
         let live = followers.filter(|(id, _)| !cx.state.map.is_retired(node_id(**id)));
         live.map(|(_, progress)| progress.matched).min().unwrap_or(u64::MAX)
     }
 
-    /// Takes the next step towards the replicas that the map names.
+    /// Proposes the next change of membership towards the replicas that the cluster map names.
     pub(super) fn follow_map(&mut self, cx: &Context) {
         let membership = self.membership();
-        // A roster that names a node which we have not heard of comes from a newer map.
+        // If the membership names a node that our map lacks, then our map is stale.
         let mut members = membership.voters.iter().chain(&membership.learners);
         let is_current = members.all(|node| cx.state.map.members.contains_key(node));
         if is_current
             && self.can_propose()
             && !self.raft.has_pending_conf()
             && let Some(next) = membership.step(cx.replicas(self.group), |it| self.is_caught_up(it))
-            // A leader hands over first, and its heir takes the step that drops it.
+            // A leader never removes itself. It transfers leadership, and the new leader removes
+            // it.
             && next.has_voter(cx.id())
         {
             rare!("a group changed its membership");

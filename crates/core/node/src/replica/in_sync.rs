@@ -1,7 +1,9 @@
-//! Which voters a leader could count on now: what Kafka calls the in-sync replicas.
+//! Tracks which voters are keeping up with the leader: what Kafka calls the in-sync replicas.
 //!
-//! Only status and speed depend on this. Raft's own record of a follower never ages, so on an idle
-//! partition it shows a follower that was cut off an hour ago as fully caught up.
+//! Only status and speed depend on this, never safety. The library's `Progress` has no age, so on
+//! an idle partition it shows a follower that was cut off an hour ago as fully caught up.
+//!
+//! See `journal/health.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,10 +13,12 @@ use kore_model::{Instant, NodeId};
 use super::RaftGroup;
 use crate::context::{Interval, Context};
 
-/// Ten heartbeats, and longer than a follower waits before it calls an election.
+/// This is ten heartbeats, and longer than a follower waits before it campaigns.
 const WINDOW: Duration = Duration::from_secs(1);
+/// A log that grows by this many entries between samples has writers, as an election adds only one.
 const BUSY_ENTRIES: u64 = 3;
 
+/// A leader's recent evidence of its followers, and of its own log's growth.
 #[derive(Debug, Default)]
 pub(super) struct InSync {
     /// When each follower last answered us as its leader, which shows that the link works both ways.
@@ -49,8 +53,8 @@ impl RaftGroup {
         self.voters_led().filter(|&voter| voter != cx.id()).filter(is_silent).collect()
     }
 
-    /// The voters that have yet to sync what our log held one to two windows ago. Empty unless we
-    /// lead.
+    /// The voters that have yet to sync what our log held one to two windows ago. It is empty
+    /// unless we lead.
     pub(super) fn lagging_voters(&self) -> Vec<NodeId> {
         let due = self.in_sync.log_ends[0].min(self.last_log_id().index).max(1);
         let matched = |voter: NodeId| self.raft.prs().get(voter.0.into()).map(|it| it.matched);

@@ -1,8 +1,12 @@
-//! When a leader hands over, and to whom. Only speed depends on this.
+//! Leadership transfer: when a leader gives up its role, and to whom. Only speed depends on this,
+//! never safety.
 //!
-//! Nothing can be proposed during a handover, so one is offered only to a voter that has just said
-//! that it is fit, and has kept up. The leader first names its *heir* and takes no new work, until
-//! what is in its log has been applied and answered. Only then is Raft told.
+//! Nothing can be proposed during a transfer. So the *transferee* is always a voter that is caught
+//! up and has just reported that it is eligible. The leader first picks the transferee and takes no
+//! new work, until all that is in its log has been applied and answered. Only then does it start
+//! Raft's transfer.
+//!
+//! See `journal/failover.md`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,17 +21,18 @@ use super::RaftGroup;
 use super::election::CHECK_TICKS;
 use crate::context::Context;
 
-/// After how many good checks in a row the replica that should lead gets to. The range keeps a
-/// returning node from getting all its groups at once.
+/// The preferred leader takes over after it has been ready at this many checks in a row. The number
+/// is random, so that a returning node does not get all its groups at once.
 const CHECKS_BEFORE_TRANSFER: Range<usize> = 5..15;
-/// How long a leader waits for its log to drain, and then for its heir to be elected.
+/// How long a leader waits for its log to drain, and then again for the transferee to be elected.
 const TRANSFER_TIMEOUT_TICKS: usize = 2;
 
-/// How well a replica could lead, worst first. Each of its messages says.
+/// How well a replica could lead, worst first. A replica sends it with its Raft messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Eligibility {
+    /// It has installed a snapshot, and has yet to save the checkpoint for it.
     Restoring,
-    /// It is on probation, its disk hangs, or its node is stopping.
+    /// It is on probation, its disk is hung, or its node is stopping.
     Ineligible,
     /// Its disk is at its limit, so it takes no entries that add data.
     AtDiskLimit,
@@ -35,38 +40,42 @@ pub(super) enum Eligibility {
     NearDiskLimit,
     /// Its node is much slower than its peers.
     Slow,
-    /// Its node is catching up, or its shard is loading other partitions. It keeps what it leads, and is given no more.
+    /// Its node is catching up, or its shard is loading other partitions. It keeps the groups that
+    /// it leads, but is given no more.
     Loading,
     Eligible,
 }
 
+/// What a leader knows of possible transferees, and the transfer that is under way.
 #[derive(Debug, Default)]
 pub(super) struct LeaderTransfer {
-    /// Of the ticks spent leading.
+    /// How many ticks we have spent as leader.
     ticks: usize,
-    /// What each peer last said, and at which tick.
+    /// The eligibility that each peer last reported, and the tick at which it did.
     peers: BTreeMap<NodeId, (Eligibility, usize)>,
+    /// At how many checks in a row the preferred leader has been ready.
     good_checks: usize,
     pending: Option<PendingTransfer>,
 }
 
+/// A leadership transfer that is under way.
 #[derive(Clone, Copy, Debug)]
 struct PendingTransfer {
     transferee: NodeId,
-    /// We cannot go on leading, so it is made even if the log does not drain.
+    /// Whether to go ahead even if the log does not drain, because we should not go on leading.
     is_forced: bool,
-    /// Raft has been told.
+    /// Whether Raft's own transfer has been started.
     is_with_raft: bool,
     ticks: usize,
 }
 
 impl LeaderTransfer {
-    /// Somebody has been elected.
+    /// Ends any transfer, because a leader has been elected.
     pub fn finish(&mut self) {
         self.pending = None;
     }
 
-    /// Due every Raft tick. Gives up a bequest that has come to nothing.
+    /// Must be called every Raft tick. Abandons a transfer that has timed out.
     pub fn tick(&mut self, is_with_raft: bool) {
         self.pending.take_if(|pending| {
             pending.ticks += 1;
@@ -84,13 +93,13 @@ impl LeaderTransfer {
 }
 
 impl RaftGroup {
-    /// Who is about to lead in our place.
+    /// The replica that is about to lead in our place.
     pub fn transferee(&self) -> Option<NodeId> {
         self.leader_transfer.pending.map(|pending| pending.transferee)
     }
 
-    /// Lets the heir stand, if nothing is left to answer. `is_idle` says that nothing more is to be
-    /// proposed.
+    /// Starts Raft's transfer once the log has drained. `is_idle` says that the caller has no more
+    /// work that needs this leader.
     pub fn advance_leader_transfer(&mut self, is_idle: bool) {
         let Some(pending) = self.leader_transfer.pending.filter(|it| !it.is_with_raft) else {
             return;
@@ -126,11 +135,13 @@ impl RaftGroup {
         }
     }
 
-    /// Hands over at once if we are leaving the group, or another replica is fitter.
-    pub(super) fn transfer_if_unfit_or_leaving(&mut self, cx: &Context) {
+    /// Begins a forced transfer if we are leaving the group, or if we lead badly and another
+    /// replica would do better.
+    pub(super) fn transfer_if_impaired_or_leaving(&mut self, cx: &Context) {
         self.leader_transfer.ticks += 1;
         let (replicas, ours) = (cx.replicas(self.group), self.eligibility(cx));
-        // Halfway through a joint step the map may have changed its mind, but the step must end.
+        // The map may change back during joint consensus, but the change of membership must still
+        // finish.
         let voters = Some(&self.membership().voters).filter(|it| !it.contains(&cx.id()));
         let is_leaving = !replicas.contains(&cx.id()) || voters.is_some();
         if self.transferee().is_some() || (ours >= Eligibility::Loading && !is_leaving) {
@@ -139,7 +150,7 @@ impl RaftGroup {
         let successors =
             self.election_priority(cx).into_iter().chain(voters.into_iter().flatten().copied());
         let candidates = successors.filter_map(|node| Some((node, self.eligibility_of(node)?)));
-        // Of equals, the first.
+        // Of equally eligible replicas, take the first in election priority.
         let best = candidates.rev().max_by_key(|&(_, eligibility)| eligibility);
         if let Some((transferee, _)) = best.filter(|&(_, theirs)| is_leaving || theirs > ours) {
             rare!("a leader transferred to a more eligible replica");
@@ -147,7 +158,7 @@ impl RaftGroup {
         }
     }
 
-    /// Due every [`CHECK_TICKS`].
+    /// Gives leadership back to the preferred leader. Must be called every [`CHECK_TICKS`].
     pub(super) fn transfer_if_preferred_is_ready(&mut self, cx: &mut Context) {
         let preferred = cx.replicas(self.group).first().copied();
         let ready = preferred.filter(|&node| {
@@ -172,13 +183,13 @@ impl RaftGroup {
         });
     }
 
-    /// Whether the peer has all that we had applied a tick ago.
+    /// Whether the peer has all that we had applied at the last tick.
     fn is_up_to_date(&self, peer: NodeId) -> bool {
         let progress = self.raft.prs().get(peer.0.into());
         progress.is_some_and(|progress| progress.matched >= self.applied_by_last_tick)
     }
 
-    /// The peer's fitness, if it could take over now.
+    /// The peer's eligibility, if it could take over now.
     fn eligibility_of(&self, peer: NodeId) -> Option<Eligibility> {
         let &(eligibility, heard) = self.leader_transfer.peers.get(&peer)?;
         let is_ready = self.leader_transfer.ticks - heard <= CHECK_TICKS

@@ -1,7 +1,7 @@
-//! One replica's Raft log: its tail in memory, and for the rest, where the write-ahead log has it.
+//! One replica's Raft log: the recent entries in memory, and the WAL location of every entry.
 //!
-//! Only applied entries leave memory, so Raft can always have at once those that it needs in
-//! order to apply or to campaign. Older ones are wanted only for a follower that lags.
+//! Only applied entries leave memory, so the library never waits for the disk in order to apply or
+//! to campaign. Older entries are needed only for a lagging follower.
 
 use std::collections::VecDeque;
 
@@ -18,55 +18,62 @@ use super::term_history::TermHistory;
 use super::{LogEntry, Membership};
 use crate::wal::{WalLocation, WalRecord};
 
-/// The end of a log. The greater of two is the more up to date, as Raft has it.
+/// The term and index of an entry. Of two logs, the one whose last entry has the greater ID is the
+/// more up to date, as Raft defines that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct LogId {
     pub term: u64,
     pub index: u64,
 }
 
+/// The library's [`Storage`] for one replica. It also rebuilds itself from the WAL after a restart.
 #[derive(Debug, Default)]
 pub(crate) struct LogStorage {
     /// The entry before the first that we have.
     base: LogId,
-    /// The first index of each later term.
+    /// For each term after `base`, its first index and the term.
     terms: Vec<(u64, u64)>,
+    /// Where each entry after `base` is in the WAL.
     locations: VecDeque<WalLocation>,
+    /// The last entries, which are in memory.
     tail: VecDeque<LogEntry>,
     tail_bytes: usize,
-    /// Old entries, lent for one message. Lending none lets an empty one go.
+    /// Old entries that the leader supplies to the library for one append. An empty list lets it
+    /// send an empty append.
     pub(super) supplied: Option<Vec<Entry>>,
-    /// Raft gets the entries up to this one only when they are lent, even if they are in memory. All
-    /// are applied. See [`super::pacing`].
+    /// The library gets entries up to this index only through `supplied`, even if they are in
+    /// memory. All of them are applied. See [`super::pacing`].
     pub(super) withheld_through: u64,
-    /// As last written.
+    /// The hard state as last written to the WAL.
     pub(super) hard_state: HardState,
-    /// The last entry handed out as committed.
+    /// The index of the last entry that was handed out to be applied.
     pub(super) applied: u64,
-    /// As of `applied`.
+    /// The term history as of `applied`.
     pub(super) term_history: TermHistory,
-    /// As of `applied`. `None` is the group's founders.
+    /// The membership as of `applied`. `None` stands for the group's founders.
     pub(super) membership: Option<Membership>,
-    /// During replay, the index as of which the roster is known.
+    /// During replay, the index as of which the membership is known.
     membership_index: u64,
-    /// As of `applied`, for a group whose state is small enough to need no checkpoint.
+    /// The group's state as of `applied`, if it is small enough to need no checkpoint.
     pub(super) state: Bytes,
-    /// The index of the last anchor, and where it is. Before the first, our oldest record.
+    /// The index and location of the last truncation point. Until there is one, this is index 0 and
+    /// our oldest record.
     pub(super) truncation: Option<(u64, WalLocation)>,
-    /// Replay has met entries whose forerunners were trimmed, and no anchor for them yet.
+    /// Whether replay has met entries whose predecessors were trimmed, and no truncation point that
+    /// covers those.
     is_missing_base: bool,
-    /// The base of the last anchor that replay has met.
+    /// The base of the last truncation point that replay has met.
     replayed_base: LogId,
-    /// The group's log is known to reach this far, though ours was discarded.
+    /// The least floor for probation: the group's log reaches this far, though we discarded ours.
     pub(super) least_floor: LogId,
 }
 
-/// What a record from before the restart has to tell the group's state.
+/// What one replayed WAL record means for the group's state.
 #[derive(Default)]
 pub(crate) struct ReplayedRecord {
-    /// Those that it shows committed. Some may be missing before them.
+    /// The entries that the record shows to be committed. Earlier entries may be missing.
     pub committed: Vec<LogEntry>,
-    /// If it is an anchor: its index, and the state that it carries.
+    /// If the record is a truncation point, its index and the state that it carries.
     pub truncated_at: Option<(u64, Bytes)>,
 }
 
@@ -96,6 +103,7 @@ impl LogStorage {
         self.tail_bytes
     }
 
+    /// Whether the WAL has no record of this replica.
     pub fn is_blank(&self) -> bool {
         self.truncation.is_none()
     }
@@ -124,12 +132,14 @@ impl LogStorage {
         self.tail.iter().filter(|entry| entry.index > self.applied)
     }
 
-    /// As it would be if every entry were committed.
+    /// The term history as it would be if every entry were committed.
     pub(super) fn whole_term_history(&self) -> TermHistory {
         let mut term_history = self.term_history.clone();
         let ends = self.terms.iter().map(|&(first, _)| first - 1).chain([self.last()]);
         let ends = ends.filter(|&index| index > self.applied);
-        ends.filter_map(|index| self.log_id_at(index)).for_each(|log_id| term_history.note(log_id));
+        for log_id in ends.filter_map(|index| self.log_id_at(index)) {
+            term_history.note(log_id);
+        }
         term_history
     }
 
@@ -137,11 +147,12 @@ impl LogStorage {
         SnapshotMeta {
             applied: self.log_id_at(self.applied).expect("the log reaches back to what is applied"),
             term_history: self.term_history.clone(),
-            membership: self.membership.clone().expect("a replica starts with a roster"),
+            membership: self.membership.clone().expect("a replica starts with a membership"),
             state: self.state.clone(),
         }
     }
 
+    /// Adds an entry, which replaces any entry at its index and all after it.
     pub fn append(&mut self, entry: LogEntry, location: WalLocation) {
         assert!((self.first_in_memory()..=self.last() + 1).contains(&entry.index));
         while self.last() >= entry.index {
@@ -168,7 +179,7 @@ impl LogStorage {
         self.term_history.note(log_id);
     }
 
-    /// Takes the oldest entry out of memory, unless it is past `index`.
+    /// Takes the oldest entry out of memory, unless its index is greater than `index`.
     pub fn evict(&mut self, index: u64) -> Option<LogEntry> {
         self.tail.front().filter(|entry| entry.index <= index)?;
         self.tail.pop_front().inspect(|entry| self.tail_bytes -= entry.payload.len())
@@ -184,23 +195,30 @@ impl LogStorage {
         self.base = base;
     }
 
-    /// Drops every entry, and goes on after `base`.
+    /// Drops every entry. The next one to be appended follows `base`.
     pub(super) fn restart(&mut self, base: LogId) {
-        (self.terms, self.locations, self.tail, self.tail_bytes) = Default::default();
+        self.terms = Vec::new();
+        self.locations = VecDeque::new();
+        self.tail = VecDeque::new();
+        self.tail_bytes = 0;
         self.base = base;
     }
 
     pub(super) fn restore_meta(&mut self, meta: SnapshotMeta) {
         let index = meta.applied.index;
         (self.applied, self.state) = (self.applied.max(index), meta.state);
-        meta.term_history.last_entries().for_each(|log_id| self.term_history.note(log_id));
+        for log_id in meta.term_history.last_entries() {
+            self.term_history.note(log_id);
+        }
         if index >= self.membership_index {
             (self.membership, self.membership_index) = (Some(meta.membership), index);
         }
     }
 
-    /// Takes a record from before the restart. The write-ahead log is trimmed wherever all groups
-    /// allow, so ours may start in mid-air. Its last anchor, and all after that, are always there.
+    /// Takes one of this replica's records from before the restart.
+    ///
+    /// The WAL is trimmed wherever all groups allow, so our oldest records may be gone. The last
+    /// truncation point and all that follows it are always there.
     pub fn replay(
         &mut self,
         record: WalRecord,
@@ -210,7 +228,8 @@ impl LogStorage {
         match record {
             WalRecord::Entry(entry) => {
                 if !(self.first_in_memory()..=self.last() + 1).contains(&entry.index) {
-                    // Once a tail is overwritten, its start may be trimmed and its end not.
+                    // This entry does not connect to ours. It may be the end of an overwritten
+                    // suffix whose start has been trimmed.
                     let before = LogId { term: 0, index: entry.index.saturating_sub(1) };
                     self.is_missing_base = before.index != self.replayed_base.index;
                     self.restart(if self.is_missing_base { before } else { self.replayed_base });
@@ -243,8 +262,8 @@ impl LogStorage {
         Ok(replayed)
     }
 
-    /// Damage can cut off the anchor that made sense of what came before it. Then only the term
-    /// and the vote are worth keeping. Returns whether that happened.
+    /// Ends the replay. Damage to the WAL can remove the truncation point that earlier records
+    /// depend on, and then only the term and the vote are kept. Returns whether that happened.
     pub(super) fn end_replay(&mut self) -> bool {
         let is_lost =
             self.is_missing_base || self.hard_state.commit.max(self.applied) > self.last();
@@ -257,6 +276,7 @@ impl LogStorage {
         is_lost
     }
 
+    /// During replay, moves the entries up to `index` into `committed`.
     fn commit(&mut self, index: u64, committed: &mut Vec<LogEntry>) -> postcard::Result<()> {
         while let Some(entry) = self.evict(index) {
             if entry.is_membership {
@@ -284,9 +304,10 @@ impl Storage for LogStorage {
     ) -> raft::Result<Vec<Entry>> {
         let first = self.first_in_memory();
         if low < first || low <= self.withheld_through {
-            let fits = |lent: &Vec<Entry>| lent.first().is_none_or(|entry| entry.index == low);
-            let lent = self.supplied.clone().filter(fits);
-            return lent.ok_or(StorageError::LogTemporarilyUnavailable.into());
+            let fits =
+                |supplied: &Vec<Entry>| supplied.first().is_none_or(|entry| entry.index == low);
+            let supplied = self.supplied.clone().filter(fits);
+            return supplied.ok_or(StorageError::LogTemporarilyUnavailable.into());
         }
         let (max, mut size) = (max_size.into().unwrap_or(u64::MAX), 0);
         let entries = self.tail.range((low - first) as usize..(high - first) as usize);
@@ -322,10 +343,14 @@ mod tests {
     use crate::wal::WorkerWal;
 
     #[test]
-    fn the_remains_of_an_overwritten_tail_do_not_set_a_log_adrift() {
+    fn the_remains_of_an_overwritten_tail_do_not_cost_a_log_its_base() {
         let base = LogId { term: 4, index: 189 };
-        let (term_history, membership, state) = Default::default();
-        let meta = SnapshotMeta { applied: base, term_history, membership, state };
+        let meta = SnapshotMeta {
+            applied: base,
+            term_history: TermHistory::default(),
+            membership: Membership::default(),
+            state: Bytes::new(),
+        };
         let entry = |term, index| {
             WalRecord::Entry(LogEntry { term, index, is_membership: false, payload: Bytes::new() })
         };

@@ -1,7 +1,7 @@
-//! Who belongs to a group, and the steps by which that follows the map.
+//! A group's voters and learners, and the changes by which they follow the cluster map.
 //!
-//! A newcomer is a learner until it has the log. Then it takes the place of those who leave in
-//! one joint step, so the group never depends on a replica that knows nothing.
+//! A new replica is a learner until it has caught up. It then replaces the voters that are leaving
+//! in one change, by joint consensus. So the group never depends on a replica with an empty log.
 
 use std::collections::BTreeSet;
 
@@ -9,10 +9,11 @@ use kore_model::NodeId;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
 
+/// A group's voters and learners: Raft's `ConfState`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Membership {
     pub voters: BTreeSet<NodeId>,
-    /// During a joint step, the voters before it. A majority of each set must agree.
+    /// During joint consensus, the old voters. A quorum is then a majority of each set.
     pub outgoing: BTreeSet<NodeId>,
     pub learners: BTreeSet<NodeId>,
 }
@@ -26,12 +27,12 @@ impl Membership {
         self.voters.contains(&node) || self.outgoing.contains(&node)
     }
 
-    /// Those whose word counts towards a majority.
+    /// The voters, both new and outgoing.
     pub fn all_voters(&self) -> impl Iterator<Item = NodeId> {
         self.voters.union(&self.outgoing).copied()
     }
 
-    /// `nodes` has no repeats.
+    /// Whether `nodes`, which must have no duplicates, are a quorum.
     pub fn has_quorum(&self, nodes: &[NodeId]) -> bool {
         let agrees = |voters: &BTreeSet<NodeId>| {
             nodes.iter().filter(|node| voters.contains(node)).count() > voters.len() / 2
@@ -39,7 +40,8 @@ impl Membership {
         agrees(&self.voters) && (self.outgoing.is_empty() || agrees(&self.outgoing))
     }
 
-    /// Those who pass the test, if they are a majority of the voters or of the outgoing ones.
+    /// The voters that pass the test, if they are a majority of the new or of the outgoing voters.
+    /// Otherwise it is empty.
     pub fn majority_where(&self, test: impl Fn(&NodeId) -> bool) -> Vec<NodeId> {
         let majority = |voters: &BTreeSet<NodeId>| {
             let passing: Vec<_> = voters.iter().copied().filter(&test).collect();
@@ -48,22 +50,23 @@ impl Membership {
         majority(&self.voters).or_else(|| majority(&self.outgoing)).unwrap_or_default()
     }
 
-    /// The voters and the learners. A joint step shows as not yet taken, since until it ends the
-    /// group still needs its old majority.
+    /// The voters and the learners, for status. During joint consensus it shows the old voters,
+    /// because the group needs a majority of them until that ends.
     pub fn voters_and_learners(&self) -> (Vec<NodeId>, Vec<NodeId>) {
         let voters = if self.outgoing.is_empty() { &self.voters } else { &self.outgoing };
         let learners = self.voters.difference(voters).chain(&self.learners);
         (voters.iter().copied().collect(), learners.copied().collect())
     }
 
-    /// The next roster on the way to `target`, if a step can be taken now.
+    /// The next membership on the way to `target`, if a change can be made now.
     pub fn step(&self, target: &[NodeId], caught_up: impl Fn(NodeId) -> bool) -> Option<Self> {
         let target = Self::of(target).voters;
         let newcomers: BTreeSet<_> = target.difference(&self.voters).copied().collect();
         if !self.outgoing.is_empty() {
             Some(Self { outgoing: BTreeSet::new(), ..self.clone() })
         } else if let Some(&node) = newcomers.symmetric_difference(&self.learners).next() {
-            // One at a time, for Raft would make a joint step of two.
+            // Add or remove one learner at a time, because the library would enter joint consensus
+            // for two.
             Some(Self { learners: &self.learners ^ &BTreeSet::from([node]), ..self.clone() })
         } else if target != self.voters && newcomers.iter().copied().all(caught_up) {
             Some(Self { voters: target, outgoing: self.voters.clone(), learners: BTreeSet::new() })
@@ -72,7 +75,7 @@ impl Membership {
         }
     }
 
-    /// The step to `next`, in Raft's terms.
+    /// The library's form of the change from this membership to `next`.
     pub fn change_to(&self, next: &Self) -> ConfChangeV2 {
         let members = |membership: &Self| &membership.voters | &membership.learners;
         let changes = [
@@ -111,7 +114,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn during_a_joint_step_a_majority_of_the_old_voters_counts_too() {
+    fn during_joint_consensus_a_majority_of_the_old_voters_counts_too() {
         let old = Membership::of(&[1, 2, 3].map(NodeId));
         let joint = Membership { outgoing: old.voters, ..Membership::of(&[3, 4, 5].map(NodeId)) };
         assert_eq!(joint.majority_where(|node| node.0 <= 2), [1, 2].map(NodeId));

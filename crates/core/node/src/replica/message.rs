@@ -1,5 +1,5 @@
-//! What replicas say to each other, in our own encoding: Raft's own parser must not meet bytes
-//! from the network (RUSTSEC-2024-0437).
+//! The messages between the replicas of a group. They have Kore's own encoding, because the
+//! library's Protobuf parser must not see bytes from the network (RUSTSEC-2024-0437).
 
 use bytes::Bytes;
 use kore_model::NodeId;
@@ -15,6 +15,7 @@ use super::probation::RecoveryRequest;
 use super::read_index::ReadIndexId;
 use crate::Urgency;
 
+/// A message from one replica of a group to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     FastAppend(FastAppend),
@@ -26,15 +27,17 @@ pub(crate) enum Message {
     ReadIndexAck(ReadIndexId),
 }
 
+/// One entry of a group's Raft log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LogEntry {
     pub term: u64,
     pub index: u64,
-    /// If so the payload is a [`super::Membership`], and otherwise the group's own business.
+    /// Whether the payload is a [`super::Membership`]. Otherwise it holds the group's commands.
     pub is_membership: bool,
     pub payload: Bytes,
 }
 
+/// One of the library's messages, with what Kore adds to it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RaftMessage {
     kind: MessageKind,
@@ -47,15 +50,15 @@ pub(crate) struct RaftMessage {
     reject_hint: u64,
     context: Bytes,
     entries: Vec<LogEntry>,
-    meta: Option<Box<SnapshotMeta>>,
-    /// Of the sender.
+    snapshot: Option<Box<SnapshotMeta>>,
+    /// How well the sender could lead.
     pub(super) eligibility: Eligibility,
-    /// Of the sender's log, if it leads and its log has a [gap](super::EpochGap).
+    /// The sender's term history, if it leads and its log has an [epoch gap](super::EpochGap).
     pub(super) term_history: TermHistory,
 }
 
-/// The kinds that cross the network. Proposals are not among them: a Decide that was forwarded
-/// could be appended in a term that is not its own.
+/// The kinds of message that cross the network. Proposals are never forwarded, because a forwarded
+/// Decide could be appended in a term that is not its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum MessageKind {
     Append,
@@ -94,7 +97,7 @@ pub(super) fn is_response(kind: MessageType) -> bool {
 }
 
 impl Message {
-    /// If it is an append, how far its leader had committed.
+    /// The leader's commit index, if this is an append.
     pub fn append_commit(&self) -> Option<u64> {
         match self {
             Self::Raft(message) => (message.kind == MessageKind::Append).then_some(message.commit),
@@ -107,20 +110,20 @@ impl Message {
         let Self::Raft(message) = self else { return Urgency::Now };
         match message.kind {
             MessageKind::Heartbeat | MessageKind::HeartbeatResponse => Urgency::Later,
-            // It only tells of the commit index, or probes a follower that is behind.
+            // An empty append only carries the commit index, or probes a lagging follower.
             MessageKind::Append if message.entries.is_empty() => Urgency::Soon,
             _ => Urgency::Now,
         }
     }
 
-    /// Where it would have us skip to, if it would.
+    /// The snapshot's metadata, if this message asks us to install one.
     pub fn snapshot(&self) -> Option<&SnapshotMeta> {
-        if let Self::Raft(message) = self { message.meta.as_deref() } else { None }
+        if let Self::Raft(message) = self { message.snapshot.as_deref() } else { None }
     }
 }
 
 impl LogEntry {
-    /// What the entry has for the group's state.
+    /// The entry's commands, unless it is a change of membership or is empty.
     pub fn command_bytes(&self) -> Option<&[u8]> {
         (!self.is_membership && !self.payload.is_empty()).then_some(&self.payload)
     }
@@ -162,7 +165,7 @@ impl RaftMessage {
             reject: message.reject,
             reject_hint: message.reject_hint,
             entries: message.entries.into_iter().map(LogEntry::from).collect(),
-            meta: message.snapshot.as_ref().map(|snapshot| Box::new(snapshot.into())),
+            snapshot: message.snapshot.as_ref().map(|snapshot| Box::new(snapshot.into())),
             eligibility,
             term_history,
             context: message.context,
@@ -183,7 +186,7 @@ impl RaftMessage {
             reject_hint: self.reject_hint,
             context: self.context,
             entries: self.entries.into_iter().map(Entry::from).collect(),
-            snapshot: self.meta.map(|meta| (*meta).into()).into(),
+            snapshot: self.snapshot.map(|meta| (*meta).into()).into(),
             ..Default::default()
         }
     }

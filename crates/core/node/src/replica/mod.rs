@@ -1,7 +1,14 @@
 //! One node's replica of one Raft group. It turns proposals into committed entries, and does not
-//! know what they mean.
+//! know what they mean. Only a leader proposes, and only into its own log.
 //!
-//! Only a leader proposes, and only into its own log.
+//! [`RaftGroup`] wraps the `raft` library, and each file here adds one mechanism to it:
+//!
+//! - Replication: `fast_path`, `persistence`, `followers`, `pacing`, `in_sync` and `membership`.
+//! - Leadership: `election`, `leader_transfer`, and `read_index` for linearizable reads.
+//! - Compaction: `truncation` lets old entries go, and `snapshot` serves followers that need them.
+//! - Disks that may have lost data: `probation`, `recovery_round` and `divergence`.
+//!
+//! See `journal/consensus-library.md`.
 
 mod snapshot;
 mod truncation;
@@ -57,52 +64,62 @@ use crate::context::{Interval, Context};
 use crate::wal::ChunkId;
 use crate::{Effect, LocalReplicaStatus};
 
+/// One node's replica of one Raft group: the library's state machine, and what Kore adds to it.
 pub(crate) struct RaftGroup {
     group: GroupId,
     raft: Raft<LogStorage>,
+    /// `None` once the replica has shown that its disk lost nothing that matters.
     probation: Option<Probation>,
-    /// See [`Self::note_arrival`].
+    /// The number of the group's last move that is known to be finished. See
+    /// [`Self::note_arrival`].
     arrival: Option<u32>,
-    /// The end of our log when voters last left the roster. We have sent them nothing later.
+    /// The end of our log when voters were last removed. We have sent them nothing later.
     last_before_removal: LogId,
     election: Election,
     leader_transfer: LeaderTransfer,
     read_index: ReadIndexState,
     in_sync: InSync,
     log_samples: LogSamples,
+    /// What waits for each unsynced chunk of the write-ahead log (WAL), oldest first.
     unsynced: VecDeque<PendingSync>,
     /// The highest index at which an entry or a snapshot has been synced. Only assertions use it.
     highest_synced_index: u64,
-    /// The one that a restart would bring back, until this chunk is synced.
+    /// The membership that a restart would bring back, until this chunk is synced.
     old_membership: Option<(Membership, ChunkId)>,
+    /// Limits how often the fast path takes up the commit index and writes it to the WAL.
     commit_interval: Interval,
-    /// Of the entries that we have accepted since we last heeded the commit index.
+    /// The bytes that we have appended as follower since we last took up the leader's commit index.
     deferred_commit_bytes: usize,
-    /// The followers for which old entries are being read, and `needs_from` when that began.
+    /// The followers for which old entries are being read from the WAL, each with the value that
+    /// `needs_from` had when its read began.
     reading_for: BTreeMap<u64, u64>,
-    /// Entries before this one may lie in a damaged part of the write-ahead log.
+    /// Entries before this index may lie in a damaged part of the WAL.
     readable_from: u64,
     restoring_peers: BTreeMap<NodeId, RestoringPeer>,
-    /// See [`Self::set_state_log_id`].
+    /// The last entry in the group's state. See [`Self::set_state_log_id`].
     state_log_id: LogId,
-    /// See [`Self::set_state_membership`].
+    /// The membership in the group's state. See [`Self::set_state_membership`].
     state_membership: Option<Membership>,
-    /// Where our committed entries part from a leader's log.
+    /// Set once our committed entries are found to differ from a leader's log.
     diverged: Option<EpochGap>,
     /// See [`Self::apply_only_synced`].
     applies_only_synced: bool,
+    /// The index that the group's checkpoint on this disk reaches.
     checkpoint_index: u64,
+    /// The WAL position before which we need nothing, apart from reads under way.
     needs_from: u64,
-    /// A follower that has as much is abreast of us.
+    /// The applied index at the last tick. A follower that has matched it is up to date.
     applied_by_last_tick: u64,
+    /// The leader and the term that we last reported in an [`Effect::Leader`].
     announced: (Option<NodeId>, u64),
 }
 
-/// What has come out of the group. The entries must be applied before anything else is asked.
+/// What a group has ready to apply. The caller must apply it before it uses the group again.
 pub(crate) struct CommittedEntries {
-    /// The log has skipped to this index, and the group's state there, if it is small, is this.
+    /// The index of a snapshot that has just been installed, and the state that came with it. Only
+    /// the control group's state is small enough to come with a snapshot.
     pub snapshot: Option<(u64, Bytes)>,
-    /// For [`RaftGroup::entry`].
+    /// The indexes of the entries, which [`RaftGroup::entry`] returns.
     pub indexes: Range<u64>,
 }
 
@@ -111,7 +128,7 @@ fn node_id(raft_id: u64) -> NodeId {
 }
 
 impl RaftGroup {
-    /// `checkpoint_index` is the index that the group's checkpoint reaches.
+    /// Opens a replica on a replayed or empty log. It starts on probation.
     pub fn new(group: GroupId, mut log: LogStorage, checkpoint_index: u64, cx: &Context) -> Self {
         let placement = cx.state.map.placement(group).expect("the group is placed");
         let is_newcomer = log.end_replay() || (log.is_blank() && placement.moves > 0);
@@ -169,12 +186,12 @@ impl RaftGroup {
         self.raft.state == StateRole::Leader
     }
 
-    /// Whether a majority is likely to make us leader in a moment.
+    /// Whether we have won the pre-vote, and so are likely to lead in a moment.
     pub fn is_candidate(&self) -> bool {
         self.raft.state == StateRole::Candidate
     }
 
-    /// Our term, if we lead and have applied an entry of it, and so all of earlier terms.
+    /// Our term, if we lead and have applied an entry of this term, and so every earlier entry.
     pub fn established_term(&self) -> Option<u64> {
         (self.is_leader() && self.raft.apply_to_current_term()).then_some(self.raft.term)
     }
@@ -191,16 +208,17 @@ impl RaftGroup {
         self.raft.store().bytes_in_memory()
     }
 
-    /// Not while leadership is being handed over.
+    /// Whether we lead, and Raft is not transferring leadership.
     pub fn can_propose(&self) -> bool {
         self.is_leader() && self.raft.lead_transferee.is_none()
     }
 
-    /// One that has just been harvested.
+    /// Returns an entry that [`Self::advance`] has just reported as committed.
     pub fn entry(&self, index: u64) -> &LogEntry {
         self.raft.store().in_memory(index)
     }
 
+    /// Handles a message from another replica of the group.
     pub fn receive(&mut self, from: NodeId, message: Message, cx: &mut Context) {
         if self.check_divergence(&message) {
             return;
@@ -211,8 +229,8 @@ impl RaftGroup {
             Message::Raft(message) => {
                 self.note_eligibility(from, message.eligibility, cx);
                 let message = message.into_raft(from, cx.id());
-                let reach = message.index.saturating_add(message.entries.len() as u64);
-                if message.msg_type == MessageType::MsgAppend && reach < message.commit {
+                let last_in_message = message.index.saturating_add(message.entries.len() as u64);
+                if message.msg_type == MessageType::MsgAppend && last_in_message < message.commit {
                     cx.note_catching_up();
                 }
                 self.step(message, cx);
@@ -224,7 +242,7 @@ impl RaftGroup {
         }
     }
 
-    /// Due every [`RAFT_TICK`]. When `is_cache_full`, followers that lag are left to the disk.
+    /// Must be called every [`RAFT_TICK`]. See [`Self::evict`] for `is_cache_full`.
     pub fn tick(&mut self, is_cache_full: bool, cx: &mut Context) {
         if cx.is_disk_hung() && self.is_leader() && self.membership().all_voters().count() > 1 {
             rare!("a leader stepped down for its hung disk");
@@ -241,15 +259,17 @@ impl RaftGroup {
         self.evict(is_cache_full, cx);
     }
 
-    /// Frees the entries that have been applied, unless a follower still needs them. The sooner that
-    /// is, the likelier their memory is still in the cache for the next.
+    /// Frees the applied entries that no follower needs. If `is_cache_full`, frees all applied
+    /// entries, and lagging followers are served from the WAL. Memory that is freed early is likely
+    /// to be still in the CPU's cache when the next entry takes it.
     pub fn evict(&mut self, is_cache_full: bool, cx: &Context) {
         let unwanted =
             self.applied().min(if is_cache_full { u64::MAX } else { self.replicated(cx) });
         while self.raft.mut_store().evict(unwanted).is_some() {}
     }
 
-    /// Writes and sends what Raft has ready. Call it until it returns `None`.
+    /// Writes and sends what Raft has ready, and returns what may be applied. The caller must
+    /// repeat it until it returns `None`.
     pub fn advance(&mut self, cx: &mut Context) -> Option<CommittedEntries> {
         self.advance_probation(cx);
         self.install_own_checkpoint(cx);
@@ -271,7 +291,8 @@ impl RaftGroup {
             if is_membership {
                 let old = self.membership().clone();
                 self.apply_membership(postcard::from_bytes(payload).expect("a leader wrote it"));
-                // Or a restart would bring back the old roster, whose majority may be gone by then.
+                // Record the commit index. Otherwise a restart would bring back the old membership,
+                // whose quorum may be gone by then.
                 let chunk = self.write_hard_state(self.raft.hard_state(), cx);
                 self.keep_old_membership(old, chunk);
             }
@@ -284,7 +305,7 @@ impl RaftGroup {
         })
     }
 
-    /// All but what the group's entries mean.
+    /// The replica's status. The caller fills in the figures that describe the applied state.
     pub fn status(&self, cx: &Context) -> LocalReplicaStatus {
         let (voters, learners) = self.durable_membership().voters_and_learners();
         LocalReplicaStatus {
@@ -312,9 +333,11 @@ impl RaftGroup {
         }
     }
 
+    /// Passes a peer's message to the library, unless one of Kore's own rules forbids it.
     fn step(&mut self, mut message: eraftpb::Message, cx: &Context) {
         let from = node_id(message.from);
         let floor = self.probation.as_ref().map(|probation| probation.floor);
+        // A replica takes no part in the first stage of probation, or while its disk is hung.
         if floor == Some(None) || cx.is_disk_hung() {
             return;
         }
@@ -327,8 +350,13 @@ impl RaftGroup {
             message.msg_type,
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
         );
-        // Probation no longer asks a voter that has left, so it could hold a vote that is forgotten.
-        // One that knows of a later commit than we have applied may have joined since.
+        // Ignore vote requests from a node that is no longer a voter. A replica restored from an
+        // old disk learns its forgotten terms only from current members. It may have voted for the
+        // removed node in a term that none of them reports, and vote again in that term: with our
+        // vote too, the term could have two leaders.
+        //
+        // Exception: a candidate whose commit index is past our applied index may be a new voter
+        // that we have yet to hear of. See `journal/review-of-groups.md`.
         if is_vote_request && !self.membership().has_voter(from) && message.commit <= self.applied()
         {
             return;
@@ -346,8 +374,9 @@ impl RaftGroup {
             {
                 return;
             }
-            // The leader goes by what we once acknowledged, which we may have forgotten. Only an
-            // entry of its own term shows how far our log is the same as its.
+            // The leader bounds a heartbeat's commit index by what we once acknowledged, but an old
+            // disk may have lost that. Only an entry of the leader's own term proves that our log
+            // matches its log up to there.
             MessageType::MsgHeartbeat => {
                 let log_id = self.last_log_id();
                 let shared = if log_id.term == message.term { log_id.index } else { 0 };
@@ -359,12 +388,13 @@ impl RaftGroup {
             MessageType::MsgAppendResponse if message.reject => {
                 self.rewind_if_forgotten(from, message.reject_hint);
             }
-            // Raft finds out that appends were lost by sending another now, so it must be able to
-            // even if the follower's next entries have left memory.
+            // Raft detects lost appends by sending another one now. Supplying no entries lets it
+            // send an empty one, even if the follower's next entries have left memory.
             MessageType::MsgHeartbeatResponse => self.raft.mut_store().supplied = Some(Vec::new()),
             _ => {}
         }
-        // A newcomer learns of the group from its leader, but a stranger's answer means nothing.
+        // Requests are taken from any node, because a new replica learns the membership from its
+        // leader. Responses are taken only from members.
         if !message::is_response(message.msg_type) || self.raft.prs().get(message.from).is_some() {
             self.raft.step(message).expect("only a proposal can fail");
         }
@@ -372,15 +402,15 @@ impl RaftGroup {
         raft_internals::clamp_next_index(&mut self.raft, from);
     }
 
-    /// Gives Raft one of the messages that it takes from its own node.
-    fn step_local(&mut self, kind: MessageType, about: u64) {
-        // Of them all only the report of a skip reads this, and we report only failures.
+    /// Gives the library a local message, such as `MsgHup`. `peer` is the replica that it is about.
+    fn step_local(&mut self, kind: MessageType, peer: u64) {
+        // Only `MsgSnapStatus` reads this field, and we report only failed snapshots.
         let reject = true;
-        let message =
-            eraftpb::Message { msg_type: kind, from: about, reject, ..Default::default() };
+        let message = eraftpb::Message { msg_type: kind, from: peer, reject, ..Default::default() };
         self.raft.step(message).expect("only a proposal can fail");
     }
 
+    /// Records the eligibility that came with a peer's message.
     fn note_eligibility(&mut self, peer: NodeId, eligibility: Eligibility, cx: &Context) {
         let (now, earlier) = (cx.now.instant, self.restoring_peers.remove(&peer));
         if eligibility == Eligibility::Restoring {
@@ -392,25 +422,28 @@ impl RaftGroup {
     }
 
     fn membership(&self) -> &Membership {
-        self.raft.store().membership.as_ref().expect("a replica starts with a roster")
+        self.raft.store().membership.as_ref().expect("a replica starts with a membership")
     }
 
+    /// Applies a committed change of membership.
     fn apply_membership(&mut self, membership: Membership) {
         if !self.membership().outgoing.is_empty() {
             self.last_before_removal = self.last_log_id();
         }
         let change = self.membership().change_to(&membership);
-        self.raft.apply_conf_change(&change).expect("each roster follows from the last");
+        self.raft.apply_conf_change(&change).expect("each membership follows from the last");
         self.raft.mut_store().membership = Some(membership);
-        // Raft would go on leading a group that it has left.
+        // The library would go on leading a group that it has been removed from.
         let raft = &mut self.raft;
         if raft.state != StateRole::Follower && !raft.promotable() {
             raft.become_follower(raft.term, INVALID_ID);
         }
     }
 
+    /// Tells the driver and the shards if the leader or the term has changed.
     fn announce_leader(&mut self, cx: &mut Context) {
-        // Clients take the control leader's map for the latest, so it must first have caught up.
+        // Clients take the control leader's map for the latest. So a new control leader is not
+        // announced until it has applied every earlier entry.
         let is_early =
             self.group == GroupId::Control && self.is_leader() && self.established_term().is_none();
         let (leader, term) = (self.leader().filter(|_| !is_early), self.raft.term);
@@ -428,8 +461,9 @@ impl RaftGroup {
         }
     }
 
-    /// Tells the nodes without a replica, whose coordinators and clients would otherwise wait for
-    /// their timers. Only the old leader knew who was sending, but to a busy partition nearly all do.
+    /// Announces our election to the nodes that have no replica. Their coordinators and clients
+    /// would otherwise wait for a timeout. Only the old leader knew which nodes were sending to it,
+    /// but nearly all nodes send to a busy partition.
     fn broadcast_election(&self, cx: &mut Context) {
         rare!("a new leader told the whole cluster");
         let nodes = cx.state.map.nodes().map(|(node, _)| node);

@@ -1,9 +1,12 @@
 //! Paces the old entries that a leader sends to a follower that is catching up. Only speed depends
-//! on this.
+//! on this, never safety.
 //!
-//! Left to itself, Raft sends a returning follower all that it lacks in one turn. For a node's worth
-//! of groups that took healthy leaders away from their clients for half a second. So old entries
-//! are withheld from Raft, and lent to it a message at a time as the shard's budget allows.
+//! The library would send a returning follower all that it lacks at once. When a whole node
+//! returned, that kept healthy leaders from their clients for half a second. So storage withholds
+//! old entries from the library, and the leader supplies them one message at a time, as its
+//! worker's budget allows.
+//!
+//! See `journal/catch-up.md`.
 
 use std::time::Duration;
 
@@ -13,14 +16,15 @@ use super::RaftGroup;
 use crate::NodeConfig;
 use crate::context::{Interval, Context};
 
-/// An entry is old once it has been applied for one to two of these. A follower with a slow disk
-/// is then still sent its entries at once.
+/// An entry is old once it has been applied for one to two of these periods. That is long enough
+/// for a follower with a slow disk to be sent its entries without pacing.
 const SAMPLE_PERIOD: Duration = Duration::from_millis(200);
-/// A few milliseconds of work.
+/// The size of the token bucket, which is a few milliseconds of work.
 const BURST_BYTES: i64 = 2 << 20;
-/// Each byte that is proposed earns this many, so that a follower gains on any rate of writes.
+/// Each proposed byte adds this many to the budget, so that a follower gains on any rate of writes.
 const EARNED_PER_BYTE: i64 = 2;
-/// Besides, a node may send this share of its catch-up rate, as a follower has about four senders.
+/// The budget also refills at the configured catch-up rate divided by this, because a returning
+/// node has about four leaders' nodes sending to it.
 const SENDERS: u64 = 4;
 const BYTES_PER_SECOND_MIN: u64 = 16 << 20;
 
@@ -31,10 +35,9 @@ pub(crate) struct CatchUpBudget {
     refilled: Instant,
 }
 
-/// Where one replica's log stood a moment ago.
+/// One replica's applied and last indexes at the last two samples, oldest first.
 #[derive(Debug, Default)]
 pub(super) struct LogSamples {
-    /// Oldest first.
     applied: [u64; 2],
     last: [u64; 2],
     samples: Interval,
@@ -59,7 +62,7 @@ impl CatchUpBudget {
 }
 
 impl RaftGroup {
-    /// Due every Raft tick.
+    /// Must be called every Raft tick.
     pub(super) fn withhold_old_entries(&mut self, cx: &Context) {
         let (applied, last, log) =
             (self.applied(), self.last_log_id().index, &mut self.log_samples);
@@ -69,7 +72,8 @@ impl RaftGroup {
         self.raft.mut_store().withheld_through = self.log_samples.applied[0];
     }
 
-    /// Whether more old entries may go now. If commits are waiting for a follower, they always may.
+    /// Whether more old entries may be sent now. They always may if commits are waiting for a
+    /// follower.
     pub(super) fn may_send_old_entries(&self, cx: &mut Context) -> bool {
         self.raft.raft_log.committed < self.log_samples.last[0].min(self.last_log_id().index)
             || cx.state.catch_up.has_room(&cx.state.config, cx.now.instant)

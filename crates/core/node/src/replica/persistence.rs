@@ -1,10 +1,13 @@
-//! Takes to the disk what Raft has decided, and holds back what must wait for it.
+//! Writes Raft's entries, snapshots and hard state to the WAL, and holds back the messages that
+//! depend on them. This takes the place of the library's `Ready` loop.
 //!
-//! - No vote and no acknowledgement leaves before what it promises is synced.
-//! - Raft hears that an entry is stable when it is written, and persisted when it is synced. Only
-//!   then does it count towards a commit here.
+//! - No vote and no acknowledgement is sent before what it promises is synced.
+//! - The library is told that an entry is stable when it is written, and persisted when it is
+//!   synced. Only then does our copy count towards a commit.
 //! - A partition's leader applies what its followers have committed without it, so its own disk
-//!   delays nobody. Any other entry is applied only once it is synced here.
+//!   delays no request. Any other entry is applied only once it is synced here.
+//!
+//! See `journal/usual-journey.md`.
 
 use kore_model::NodeId;
 use kore_partition::rare;
@@ -14,21 +17,24 @@ use super::{LogEntry, RaftGroup, Membership, SnapshotMeta, LogId, raft_internals
 use crate::context::Context;
 use crate::wal::{ChunkId, WalRecord};
 
-/// What waits for a chunk of the write-ahead log.
+/// What must be done once one chunk of the WAL is synced.
 pub(super) struct PendingSync {
     chunk: ChunkId,
-    /// The index that the chunk skips to.
+    /// The index of a snapshot that the chunk installs.
     snapshot: Option<u64>,
-    /// The last entry in it, after any skip.
+    /// The last entry in the chunk, after any snapshot.
     log_id: Option<LogId>,
     /// The highest index in the chunk, even if that entry has since been overwritten.
     highest_index: u64,
-    /// A leader, and the last of its entries that we have [accepted](super::fast_path).
+    /// The leader to which we owe a [fast-path](super::fast_path) acknowledgement, and for which
+    /// entry.
     pub fast_ack: Option<(NodeId, LogId)>,
+    /// The library's votes and acknowledgements that must wait for the chunk.
     messages: Vec<Message>,
 }
 
 impl RaftGroup {
+    /// Handles the sync of `chunk` and all before it, and sends the messages that waited for them.
     pub fn synced(&mut self, chunk: ChunkId, cx: &mut Context) {
         self.old_membership.take_if(|(_, until)| *until <= chunk);
         while self.unsynced.front().is_some_and(|waiting| waiting.chunk <= chunk) {
@@ -50,9 +56,11 @@ impl RaftGroup {
         }
     }
 
-    /// Whether to take entries from a leader that has got to `commit`. At its disk's limit a
-    /// follower falls behind. But if it has kept up with a group that refuses new data, what comes
-    /// is deletes and elections, and they may need it.
+    /// Whether to take entries from a leader whose commit index is `commit`.
+    ///
+    /// A follower at its disk's limit takes none, and falls behind. The exception is one that has
+    /// kept up with a group that refuses new data. The entries are then deletes and elections,
+    /// which may need this follower in order to commit.
     pub fn has_room(&self, commit: u64, cx: &Context) -> bool {
         !cx.state.is_at_disk_limit
             || (cx.limiting_node(self.group).is_some() && commit <= self.last_log_id().index)
@@ -67,7 +75,7 @@ impl RaftGroup {
             || self.has_new_term_or_vote()
     }
 
-    /// Makes Raft calm. Returns what the log has skipped to, if it has.
+    /// Writes and sends all that Raft has ready. Returns the snapshot that was installed, if any.
     pub(super) fn write_and_send(&mut self, cx: &mut Context) -> Option<SnapshotMeta> {
         let snapshot = self.raft.snap().map(SnapshotMeta::from);
         if let Some(meta) = snapshot.clone() {
@@ -82,11 +90,14 @@ impl RaftGroup {
         }
         let entries = raft_internals::take_unstable_entries(&mut self.raft);
         let has_written = snapshot.is_some() || !entries.is_empty();
-        entries.into_iter().for_each(|entry| _ = self.extend(entry.into(), cx));
+        for entry in entries {
+            self.extend(entry.into(), cx);
+        }
         if has_written || self.has_new_term_or_vote() {
             self.update_hard_state(cx);
         }
-        // A leader's messages promise nothing about its disk, nor does the answer to a heartbeat.
+        // Hold messages back until all that we have written is synced. A leader's messages and
+        // heartbeat responses go at once, because they promise nothing about our disk.
         let is_leader = self.is_leader();
         let mut messages = raft_internals::take_messages(&mut self.raft);
         if let Some(waiting) = self.unsynced.back_mut().filter(|_| !is_leader) {
@@ -97,7 +108,7 @@ impl RaftGroup {
         snapshot
     }
 
-    /// Makes the entry the last of the log, both ours and Raft's.
+    /// Writes the entry, and makes it the last one of the log, both in storage and in the library.
     pub(super) fn extend(&mut self, entry: LogEntry, cx: &mut Context) -> &mut PendingSync {
         let log_id = LogId { term: entry.term, index: entry.index };
         let chunk = self.write_entry(entry, cx);
@@ -108,6 +119,7 @@ impl RaftGroup {
         waiting
     }
 
+    /// Writes the hard state, if it has changed.
     pub(super) fn update_hard_state(&mut self, cx: &mut Context) {
         let hard_state = self.raft.hard_state();
         if hard_state != self.raft.store().hard_state {
@@ -133,22 +145,25 @@ impl RaftGroup {
         cx.state.wal.open_chunk()
     }
 
-    /// The roster that we would have after a restart. Others are let go on the strength of it.
+    /// The membership that we would have after a restart. Status reports this one, because the
+    /// planner removes other replicas on the strength of it.
     pub(super) fn durable_membership(&self) -> &Membership {
         self.old_membership.as_ref().map_or(self.membership(), |(old, _)| old)
     }
 
-    /// `old` has just been replaced, as `chunk` will record.
+    /// Records that `old` has been replaced, but that a restart would bring it back until `chunk`
+    /// is synced.
     pub(super) fn keep_old_membership(&mut self, old: Membership, chunk: ChunkId) {
         let oldest = self.old_membership.take().map_or(old, |(older, _)| older);
         self.old_membership = Some((oldest, chunk));
     }
 
-    /// The last entry that may be applied now.
+    /// The index of the last entry that may be applied now.
     ///
-    /// A commit that is ahead of our disk is on a majority of other disks, so no crash of ours can
-    /// undo it. Replay does not mind either, since all that we log on the strength of an entry comes
-    /// after it in the same log. A new roster waits, as Raft must take it in step with its log.
+    /// A leader may apply committed entries that it has yet to sync. They are on a quorum of other
+    /// disks, so no crash of ours can undo them. Replay is safe too, because whatever we write as a
+    /// result of an entry comes after it in the same WAL. A change of membership waits for the
+    /// sync, because the library must apply it in step with its log.
     pub(super) fn apply_limit(&self) -> u64 {
         let log = &self.raft.raft_log;
         let may_run_ahead = self.group.partition().is_some()
@@ -162,8 +177,8 @@ impl RaftGroup {
         log.committed.min(log.persisted)
     }
 
-    /// A checkpoint is another file, which could outlast the entries that it covers. So a leader
-    /// waits for its own disk while it makes one.
+    /// Stops a leader from applying entries that it has yet to sync. This is on while it makes a
+    /// checkpoint, which is a separate file and could survive a crash that loses those entries.
     pub fn apply_only_synced(&mut self, is_on: bool) {
         self.applies_only_synced = is_on;
     }
@@ -173,13 +188,16 @@ impl RaftGroup {
         index.min(self.applied()) > self.raft.raft_log.persisted
     }
 
-    /// Whether a skip, or an entry that we applied as leader, has yet to reach the disk.
+    /// Whether we have a snapshot that is not yet written, or have applied anything that is not yet
+    /// synced.
     pub(super) fn is_ahead_of_disk(&self) -> bool {
         self.raft.snap().is_some() || self.applied() > self.raft.raft_log.persisted
     }
 
+    /// Tells the library the applied index.
     pub(super) fn report_applied(&mut self) {
-        // Raft must not hear of more than is synced. A leader has no skip under way.
+        // The library requires applied <= persisted. A leader never has a snapshot pending, so it
+        // can always report the lesser of the two.
         if self.is_leader() || !self.is_ahead_of_disk() {
             self.raft.commit_apply(self.applied().min(self.raft.raft_log.persisted));
         }

@@ -1,20 +1,25 @@
-//! Keeps a replica that may have forgotten from undoing what it once promised.
+//! Probation keeps a replica that may have lost data from breaking what it once promised. Its
+//! nearest relative is the recovering status of Viewstamped Replication.
 //!
-//! From inside, an old copy of a disk looks just like a restart. So unless its disk is new,
-//! a replica starts on probation, in two stages:
+//! To the node itself, an old copy of its disk looks just like a restart. So unless its disk is
+//! new, a replica starts on probation, which has two stages:
 //!
-//! 1. It takes no part at all until **every** other replica has reported its term and the end
-//!    of its log. Whatever ours helped to commit is in one of those logs, and any vote that it
-//!    gave was in one of those terms. It then moves to the highest term, with its vote spent.
-//! 2. It follows a leader, but neither stands nor votes for a log that ends before the longest
-//!    one reported: its *floor*. Probation ends when its own log reaches the floor.
+//! 1. It takes no part at all until **every** other replica has reported its term and the end of
+//!    its log. Whatever this replica helped to commit is in one of those logs, and any vote that it
+//!    gave was in one of those terms. It then moves to the highest term, and gives no vote in it.
+//! 2. It follows a leader, but does not campaign, and does not vote for a log that ends before its
+//!    *floor*: the end of the longest log reported. Probation ends when its own log reaches the
+//!    floor. The replica is then *proven*.
 //!
-//! With an attestor for the disk, a majority's reports will do for the first stage. Nor need a node
-//! that is leaving the group be heard, dead as it may be, once a leader is shown to be the latest
-//! by voters that do not count on us: all that ever committed is then in that leader's log.
+//! There are two shortcuts through the first stage. If a peer has attested the disk, responses from
+//! a quorum are enough. And a node that is leaving the group, which may be dead, need not respond
+//! once the other voters have shown a leader to be the latest: that leader's log has all that ever
+//! committed.
 //!
-//! This holds while only a minority has forgotten. If a majority is known to have, we wait, or go
-//! on at an operator's word in a new [epoch](super::divergence).
+//! This is safe while only a minority has lost data. If a majority is known to have, the replica
+//! waits until an operator lets it go on in a new [epoch](super::divergence).
+//!
+//! See `journal/old-disks.md`.
 
 use std::time::Duration;
 
@@ -31,59 +36,65 @@ use crate::system::DiskTrust;
 use crate::context::{Interval, Context};
 
 const REQUEST_PERIOD: Duration = Duration::from_millis(100);
-/// A floor may be an entry that never commits and is lost, so it is measured again this often.
+/// How often the floor is measured again, because it may be an entry that never commits and is
+/// overwritten.
 const ROUND_PERIOD: Duration = Duration::from_secs(1);
 
+/// Asks a peer for a [`RecoveryResponse`]. It also tells a leader where the sender's log now ends.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct RecoveryRequest {
     round: RoundId,
     last_log_id: LogId,
 }
 
+/// The state of a replica that is on probation.
 #[derive(Debug)]
 pub(super) struct Probation {
     recovery: RecoveryRound,
-    /// `None` in the first stage.
+    /// The entry that our log must reach. It is `None` in the first stage.
     pub floor: Option<LogId>,
+    /// The round for which requests were last sent.
     requested: Option<RoundId>,
     request_interval: Interval,
     round_interval: Interval,
-    /// This node may have had a log of the group and dropped it, so a sound disk proves nothing.
+    /// Whether this node may once have had a log of the group and discarded it. If so, an intact
+    /// disk proves nothing.
     is_newcomer: bool,
 }
 
 impl Probation {
     pub fn new(is_newcomer: bool, cx: &Context) -> Self {
-        let (recovery, (request_interval, round_interval)) =
-            (RecoveryRound::new(cx.state.config.incarnation), Default::default());
         Self {
-            recovery,
+            recovery: RecoveryRound::new(cx.state.config.incarnation),
             floor: None,
             requested: None,
-            request_interval,
-            round_interval,
+            request_interval: Interval::default(),
+            round_interval: Interval::default(),
             is_newcomer,
         }
     }
 }
 
 impl RaftGroup {
+    /// Whether the replica is past probation, and has not diverged since.
     pub fn is_proven(&self) -> bool {
         self.probation.is_none() && !self.has_diverged()
     }
 
-    /// The planner has seen the group arrive after so many moves. That stays true even if its word
-    /// never gets into the map, and the one node that knew it to be there may have forgotten.
+    /// Records that the planner has seen the group finish its move number `moves`. That stays true
+    /// even if it never gets into the map, and the one node that knew it to be committed may have
+    /// lost it.
     pub fn note_arrival(&mut self, moves: Option<u32>) {
         self.arrival = self.arrival.max(moves);
     }
 
-    /// Whether it has learned which terms it may have forgotten.
+    /// Whether the replica is past the first stage, so that its term is at least any that it
+    /// forgot.
     pub(super) fn knows_its_term(&self) -> bool {
         self.probation.as_ref().is_none_or(|it| it.floor.is_some())
     }
 
-    /// The nodes that must be heard from before this replica can take part.
+    /// The nodes that must respond before this replica can take part.
     pub(super) fn waiting_for(&self, cx: &Context) -> Vec<NodeId> {
         let Some(probation) = self.probation.as_ref().filter(|it| it.floor.is_none()) else {
             return Vec::new();
@@ -101,7 +112,7 @@ impl RaftGroup {
     pub(super) fn send_recovery_requests(&mut self, cx: &mut Context) {
         let (now, last_log_id) = (cx.now.instant, self.last_log_id());
         let Some(probation) = &mut self.probation else { return };
-        probation.recovery.ask(peers_to_ask(self.group, self.arrival, cx));
+        probation.recovery.set_peers(peers_to_ask(self.group, self.arrival, cx));
         if probation.floor.is_some() && probation.round_interval.is_due(now, ROUND_PERIOD) {
             probation.recovery.begin_round();
         }
@@ -109,10 +120,9 @@ impl RaftGroup {
         let is_new = probation.requested.replace(round) != Some(round);
         if probation.request_interval.is_due(now, REQUEST_PERIOD) || is_new {
             let request = RecoveryRequest { round, last_log_id };
-            let others = peers_to_ask(self.group, self.arrival, cx);
-            others
-                .into_iter()
-                .for_each(|peer| self.send(peer, Message::RecoveryRequest(request), cx));
+            for peer in peers_to_ask(self.group, self.arrival, cx) {
+                self.send(peer, Message::RecoveryRequest(request), cx);
+            }
         }
     }
 
@@ -122,6 +132,8 @@ impl RaftGroup {
         request: RecoveryRequest,
         cx: &mut Context,
     ) {
+        // We count as a stable leader only once there is an entry that the removed voters never
+        // got.
         if self.can_propose() && self.last_log_id() == self.last_before_removal {
             self.propose(Vec::new(), cx);
         }
@@ -133,8 +145,8 @@ impl RaftGroup {
             incarnation: cx.state.config.incarnation,
             term: self.raft.term,
             knows_its_term: self.knows_its_term(),
-            // A learner helps to commit nothing, and cannot stand: a floor that only it reaches
-            // would leave nobody to elect.
+            // A learner reports an empty log. It helps to commit nothing and cannot campaign, so a
+            // floor that only it reaches would leave nobody to elect.
             last_log_id: if self.is_voter(cx) { self.last_log_id() } else { LogId::default() },
             map_version: cx.state.map.version,
             incomplete: self.is_incomplete(cx),
@@ -155,15 +167,16 @@ impl RaftGroup {
         if let Some(probation) = &mut self.probation
             && response.map_version <= cx.state.map.version
         {
-            probation.recovery.take(from, response);
+            probation.recovery.record(from, response);
         }
     }
 
-    /// Moves probation along, as far as the evidence allows.
+    /// Moves through the stages of probation, as far as the responses and our trust in the disk
+    /// allow.
     pub(super) fn advance_probation(&mut self, cx: &Context) {
         let Some(mut probation) = self.probation.take() else { return };
         let least_floor = self.raft.store().least_floor;
-        probation.recovery.ask(peers_to_ask(self.group, self.arrival, cx));
+        probation.recovery.set_peers(peers_to_ask(self.group, self.arrival, cx));
         if cx.state.pending_attestors.is_empty() && self.has_enough_responses(&probation, cx) {
             let responses = || probation.recovery.responses.values();
             let longest = responses()
@@ -176,12 +189,15 @@ impl RaftGroup {
                 );
             }
             let longest = longest.max(least_floor);
-            // Each full round gives a safe floor. The lowest spares us chasing a growing log.
+            // Every complete round gives a safe floor. Keep the lowest, so as not to chase a
+            // growing log.
             probation.floor = Some(probation.floor.map_or(longest, |floor| floor.min(longest)));
         }
-        // Without its log it does not know the roster, unless that has never changed.
+        // A newcomer has no log from which to learn the membership, so it knows that only if the
+        // group has never moved.
         let has_moved = cx.state.map.placement(self.group).is_none_or(|it| it.moves > 0);
-        // An attestor that has not seen this run could vouch for a copy from before it.
+        // An attestor that has not noticed this incarnation could later attest a copy of the disk
+        // from before it.
         let is_noticed =
             cx.state.pending_attestors.is_empty() || cx.state.config.disk == DiskState::New;
         let is_trusted = cx.state.trust == DiskTrust::Full
@@ -203,7 +219,8 @@ impl RaftGroup {
         }
     }
 
-    /// Nobody can show it that its disk is old, yet other nodes may hold maps that it has forgotten.
+    /// Whether we are the control group's only voter in a cluster of several nodes. No replica can
+    /// then show that our disk is old, yet other nodes may hold maps that it has lost.
     fn is_lone_control_voter(&self, cx: &Context) -> bool {
         let map = &cx.state.map;
         self.group == GroupId::Control
@@ -211,6 +228,7 @@ impl RaftGroup {
             && map.nodes().any(|(node, _)| node != cx.id())
     }
 
+    /// Whether the current round has enough responses to give a safe floor.
     fn has_enough_responses(&self, probation: &Probation, cx: &Context) -> bool {
         let recovery = &probation.recovery;
         let votes = |(node, response): &(&NodeId, &RecoveryResponse)| {
@@ -226,8 +244,10 @@ impl RaftGroup {
             || (has_heard_enough && self.majority_with_data_loss(probation, cx).is_empty())
     }
 
-    /// A voter that has left may still stand, with a vote that `asker` has forgotten giving it.
-    /// It cannot win once a majority without `asker` holds an entry that it was never sent.
+    /// Whether we lead, no change of membership is under way, and no removed voter can be elected.
+    ///
+    /// A removed voter may still campaign, with a vote that `asker` has forgotten giving it. It
+    /// cannot win once a quorum without `asker` holds an entry that it was never sent.
     fn is_stable_leader_without(&self, asker: NodeId) -> bool {
         let (raft, membership) = (&self.raft, self.membership());
         let Some(term) = self.established_term() else { return false };
@@ -242,7 +262,8 @@ impl RaftGroup {
             && membership.has_quorum(&others.filter(is_past).collect::<Vec<_>>())
     }
 
-    /// We may have voted in any term up to `term`, and forgotten for whom.
+    /// Gives up our vote in every term up to `term`, because we may have voted and forgotten for
+    /// whom.
     fn forgo_votes_through(&mut self, term: u64) {
         let raft = &mut self.raft;
         if term > raft.term {
@@ -252,7 +273,8 @@ impl RaftGroup {
         raft_internals::withhold_vote(raft);
     }
 
-    /// The voters that are known to have lost some of their log, if they are a majority.
+    /// The voters that are known to have lost some of their log, if they are a majority. Otherwise
+    /// it is empty.
     fn majority_with_data_loss(&self, probation: &Probation, cx: &Context) -> Vec<NodeId> {
         let has_lost = |node: &NodeId| match probation.recovery.responses.get(node) {
             Some(response) => response.incomplete,
@@ -267,13 +289,15 @@ impl RaftGroup {
         membership.majority_where(has_lost)
     }
 
-    /// A newcomer is made a voter only once it has some of the log.
+    /// Whether our log is known to lack what it once held, if others take us for a voter. An empty
+    /// log shows that, because a new replica becomes a voter only once it has entries.
     fn is_incomplete(&self, cx: &Context) -> bool {
         let is_blank = self.last_log_id() == LogId::default() && !self.is_voter(cx);
         is_blank || (cx.state.config.disk == DiskState::Damaged && !self.is_proven())
     }
 
-    /// One that is on its way out helps to commit until the joint step is over.
+    /// Whether we are a voter. An outgoing voter counts, because it helps to commit until joint
+    /// consensus ends.
     fn is_voter(&self, cx: &Context) -> bool {
         self.membership().has_voter(cx.id())
     }
@@ -284,11 +308,12 @@ impl RaftGroup {
     }
 }
 
-/// Who must report. Those who are leaving a group that has arrived may have been switched off.
+/// The peers that must respond. Once a move has finished, the replicas that it removes are left
+/// out, because their nodes may have been switched off.
 fn peers_to_ask(group: GroupId, arrival: Option<u32>, cx: &Context) -> Vec<NodeId> {
-    let mut fellows = cx.peers(group);
+    let mut peers = cx.peers(group);
     if let Some(arrived) = cx.state.map.placement(group).filter(|it| Some(it.moves) == arrival) {
-        fellows.retain(|node| arrived.replicas.contains(node));
+        peers.retain(|node| arrived.replicas.contains(node));
     }
-    fellows
+    peers
 }

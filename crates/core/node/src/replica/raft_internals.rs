@@ -1,10 +1,10 @@
 //! Every write to the Raft library's own fields.
 //!
 //! The library makes these fields public, but documents no contract for changing them. Each
-//! function here says which of the library's invariants it relies on. They were checked against
-//! the source of `raft` 0.7.0, which is why `Cargo.toml` pins that version: check each of them
-//! again before an upgrade. `journal/consensus-library.md` explains why Kore drives `Raft` directly
-//! and not through `RawNode`.
+//! function here says which of the library's invariants it relies on. They hold in `raft` 0.7.0,
+//! which is why `Cargo.toml` pins that version: check each of them again before an upgrade.
+//!
+//! `journal/usual-journey.md` explains why Kore drives `Raft` directly and not through `RawNode`.
 
 use std::mem::take;
 

@@ -1,9 +1,12 @@
-//! Finds out whether a leader still leads, for reads.
+//! ReadIndex: a leader confirms with a quorum that it still leads, before it serves linearizable
+//! reads.
 //!
-//! If a majority has been in no later term at some time after a read arrived, no other leader
-//! had committed anything when it did. This is Raft's ReadIndex. The library does it with a
-//! heartbeat to every follower, whose answers set off appends; a roll call asks only as many as it
-//! needs, and does not disturb Raft at all.
+//! If a quorum was in no later term at some time after a read arrived, then no later leader had
+//! committed anything when it arrived. The library's ReadIndex sends a heartbeat to every follower,
+//! and the responses set off appends. This one asks only as many voters as a quorum needs, and
+//! changes none of Raft's state.
+//!
+//! A client can also collect the terms itself. See `journal/one-round-trip-reads.md`.
 
 use std::time::Duration;
 
@@ -14,30 +17,35 @@ use serde::{Deserialize, Serialize};
 use super::{Message, RaftGroup};
 use crate::context::Context;
 
-/// After this long, everybody is asked. Whoever answers is then the one asked first.
+/// Without a quorum after this long, the leader asks every voter. The next round begins with those
+/// that answered first.
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(10);
 const RETRY_PERIOD: Duration = Duration::from_millis(50);
 
+/// Identifies one round of ReadIndex. The acknowledgement echoes it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ReadIndexId {
     term: u64,
     round: u64,
 }
 
+/// A leader's latest round of ReadIndex.
 #[derive(Debug, Default)]
 pub(super) struct ReadIndexState {
     request: ReadIndexId,
-    /// The commit index when it began, until the outcome has been taken.
+    /// The commit index when the round began. It is `None` once the result has been taken.
     index: Option<u64>,
-    /// Those who have answered, ourselves included.
+    /// The voters that have acknowledged the round, including this one.
     acked: Vec<NodeId>,
     retry_at: Instant,
-    /// A follower has said since it began that it is unfit, and so may be about to stop.
+    /// Whether a follower has reported since the round began that it is ineligible. It may be about
+    /// to stop, so the next round asks every voter.
     pub must_ask_all: bool,
 }
 
 impl RaftGroup {
-    /// Begins a roll call, in place of any that is under way.
+    /// Begins a round, in place of any that is under way. It asks the voters that made up the last
+    /// quorum.
     pub fn begin_read_index(&mut self, cx: &mut Context) {
         let term = self.established_term().expect("only an established leader has reads");
         let were_enough = self.membership().has_quorum(&self.read_index.acked);
@@ -46,7 +54,8 @@ impl RaftGroup {
             asked = self.membership().all_voters().collect();
         }
         if asked.iter().any(|node| *node != cx.id() && cx.state.slow_nodes.contains(node)) {
-            // A slow node may have answered first by luck. It is asked again if the others fail to.
+            // A slow node may have answered first by luck. It is asked again if the others do not
+            // answer.
             let quick =
                 self.membership().all_voters().filter(|it| !cx.state.slow_nodes.contains(it));
             let quick: Vec<_> = quick.collect();
@@ -68,13 +77,15 @@ impl RaftGroup {
         };
     }
 
-    /// Once a majority has answered, the index up to which the log must be applied for the reads.
+    /// Once a quorum has acknowledged the round, returns the index that must be applied before its
+    /// reads are served.
     pub fn take_read_index(&mut self) -> Option<u64> {
         let ReadIndexState { request, index, acked, .. } = &self.read_index;
         index.filter(|_| request.term == self.raft.term && self.membership().has_quorum(acked))?;
         self.read_index.index.take()
     }
 
+    /// Asks every voter, if the round is overdue.
     pub fn retry_read_index(&mut self, cx: &mut Context) {
         let ReadIndexState { request, index, retry_at, .. } = self.read_index;
         if index.is_some()
@@ -87,14 +98,15 @@ impl RaftGroup {
         }
     }
 
-    /// A replica that has yet to learn which terms it may have forgotten says nothing.
+    /// Acknowledges a round, unless we are in a later term. A replica in the first stage of
+    /// probation does not answer, because it may have forgotten a later term.
     pub fn answer_read_index(&self, leader: NodeId, request: ReadIndexId, cx: &mut Context) {
         if self.knows_its_term() && self.raft.term <= request.term {
             self.send(leader, Message::ReadIndexAck(request), cx);
         }
     }
 
-    /// The same for a client that confirms a get.
+    /// Reports our term to a client that is confirming a get itself, under the same rule.
     pub fn report_term(&self, cx: &Context) -> Option<TermReport> {
         if !self.knows_its_term() {
             return None;
@@ -102,7 +114,7 @@ impl RaftGroup {
         Some(TermReport::new(cx.id(), self.raft.term, self.membership().all_voters()))
     }
 
-    /// A row that this leader has read, with what a client needs to confirm it.
+    /// Wraps a row that this leader has read with what a client needs to confirm the read.
     pub fn unconfirmed_read(&self, row: Option<Row>, cx: &Context) -> UnconfirmedRead {
         let term = self.established_term().expect("only an established leader has reads");
         rare!("a get was left to its client to confirm");
@@ -134,8 +146,8 @@ impl RaftGroup {
         cx: &mut Context,
     ) {
         let id = cx.id();
-        nodes
-            .filter(|&node| node != id)
-            .for_each(|it| self.send(it, Message::ReadIndex(request), cx));
+        for node in nodes.filter(|&node| node != id) {
+            self.send(node, Message::ReadIndex(request), cx);
+        }
     }
 }

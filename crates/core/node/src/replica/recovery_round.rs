@@ -1,8 +1,12 @@
-//! Gathers, for a replica on probation, reports that were all true of one moment.
+//! The round in which a replica on probation asks its peers for their terms and the ends of their
+//! logs. Its nearest relative is the recovery protocol of Viewstamped Replication.
 //!
-//! Only a minority has forgotten at any one time, but over a while anybody may. One replica could
-//! report, then catch up from another, which could forget or lose its disk before it reports. So a
-//! round counts only the runs that were known when it began, and ends if those who are asked change.
+//! The responses of a round must all have been true at one moment. Only a minority has lost data at
+//! any one time, but over a while any replica may. One peer could respond and then catch up from
+//! another, which could lose its disk before it responds in turn. So a round counts only the
+//! incarnations that were known when it began, and starts again if the set of peers changes.
+//!
+//! See `journal/old-disks.md`.
 
 use std::collections::BTreeMap;
 
@@ -12,46 +16,55 @@ use serde::{Deserialize, Serialize};
 use super::{Membership, LogId};
 use crate::Incarnation;
 
-/// Shows that a report was made after this round of this run began.
+/// Identifies a round. A response that echoes it was made after that round began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RoundId {
     incarnation: Incarnation,
     number: u64,
 }
 
+/// A replica's answer to a peer that is on probation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RecoveryResponse {
     pub(super) round: RoundId,
     pub(super) incarnation: Incarnation,
     pub(super) term: u64,
-    /// It is past the first stage, so it has voted in no term that it has forgotten.
+    /// Whether the sender is past the first stage of probation, and so has voted in no term that it
+    /// has forgotten.
     pub(super) knows_its_term: bool,
     pub(super) last_log_id: LogId,
-    /// A newer map may name replicas that we do not know to ask.
+    /// The version of the sender's map. A newer map may name replicas that we do not know to ask.
     pub(super) map_version: u64,
-    /// If this replica is a voter, its log is known to lack what it once held.
+    /// Whether the sender's log is known to lack what it once held, should the sender be a voter.
     pub(super) incomplete: bool,
-    /// As of the entry that it has applied.
+    /// The sender's applied index, and its membership at that index.
     pub(super) membership: (u64, Box<Membership>),
-    /// It leads, no change of that roster is under way, and nobody who has left could be elected.
+    /// Whether the sender leads, no change of membership is under way, and no removed voter could
+    /// still be elected.
     pub(super) is_stable_leader: bool,
-    /// The last move that it knows to be over, whatever its map says.
+    /// The number of the group's last move that the sender knows to be finished, whatever its map
+    /// says.
     pub(super) arrival: Option<u32>,
 }
 
+/// The current round: which peers were asked, and what they have answered.
 #[derive(Debug)]
 pub(super) struct RecoveryRound {
     pub round: RoundId,
     pub asked: Vec<NodeId>,
     pub responses: BTreeMap<NodeId, RecoveryResponse>,
-    /// The run of each replica that last reported.
+    /// The incarnation from which each peer last responded.
     incarnations: BTreeMap<NodeId, Incarnation>,
 }
 
 impl RecoveryRound {
     pub fn new(incarnation: Incarnation) -> Self {
-        let (asked, responses, incarnations) = Default::default();
-        Self { round: RoundId { incarnation, number: 0 }, asked, responses, incarnations }
+        Self {
+            round: RoundId { incarnation, number: 0 },
+            asked: Vec::new(),
+            responses: BTreeMap::new(),
+            incarnations: BTreeMap::new(),
+        }
     }
 
     pub fn begin_round(&mut self) {
@@ -59,7 +72,8 @@ impl RecoveryRound {
         self.responses.clear();
     }
 
-    pub fn ask(&mut self, nodes: Vec<NodeId>) {
+    /// Sets the peers to be asked, and begins a new round if they have changed.
+    pub fn set_peers(&mut self, nodes: Vec<NodeId>) {
         let is_same =
             nodes.len() == self.asked.len() && nodes.iter().all(|it| self.asked.contains(it));
         if !is_same {
@@ -68,7 +82,8 @@ impl RecoveryRound {
         }
     }
 
-    pub fn take(&mut self, from: NodeId, response: RecoveryResponse) {
+    /// Records a response. One from a new incarnation begins a new round.
+    pub fn record(&mut self, from: NodeId, response: RecoveryResponse) {
         if self.incarnations.insert(from, response.incarnation) != Some(response.incarnation) {
             self.begin_round();
         }
@@ -81,8 +96,8 @@ impl RecoveryRound {
         self.asked.iter().copied().filter(|node| !self.responses.contains_key(node))
     }
 
-    /// Whether a leader has reported, and any majority that could have elected a later one has a
-    /// voter other than `us` who has reported no later term.
+    /// Whether a stable leader has responded, and no later leader can exist. That is so if every
+    /// quorum contains a voter other than `us` that has reported that leader's term.
     pub fn has_found_latest_leader(&self, us: NodeId) -> bool {
         self.responses.values().filter(|response| response.is_stable_leader).any(|leader| {
             let voters = &leader.membership.1.voters;
@@ -91,7 +106,7 @@ impl RecoveryRound {
             if voters.contains(&us) {
                 agreeing.count() == voters.len() - 1
             } else {
-                // Two majorities may share only one voter, so it must not have forgotten.
+                // Two quorums may share only one voter, so each must be sure of its term.
                 agreeing.filter(|response| response.knows_its_term).count() > voters.len() / 2
             }
         })
@@ -120,12 +135,12 @@ mod tests {
         }
     }
 
-    /// In a round that began when their runs were known.
+    /// In a round that began when their incarnations were known.
     fn heard_from(nodes: &[u32]) -> RecoveryRound {
         let mut recovery = RecoveryRound::new(Incarnation(1));
-        recovery.ask(VOTERS.to_vec());
+        recovery.set_peers(VOTERS.to_vec());
         for &node in nodes.iter().chain(nodes) {
-            recovery.take(NodeId(node), response(&recovery, node));
+            recovery.record(NodeId(node), response(&recovery, node));
         }
         recovery
     }
@@ -134,16 +149,18 @@ mod tests {
     fn a_voter_that_may_have_forgotten_a_later_term_does_not_confirm_a_leader() {
         let mut recovery = heard_from(&[1, 2, 3]);
         assert!(recovery.has_found_latest_leader(NodeId(6)));
-        recovery
-            .take(NodeId(3), RecoveryResponse { knows_its_term: false, ..response(&recovery, 3) });
+        recovery.record(
+            NodeId(3),
+            RecoveryResponse { knows_its_term: false, ..response(&recovery, 3) },
+        );
         assert!(!recovery.has_found_latest_leader(NodeId(6)));
     }
 
     #[test]
-    fn reports_that_were_never_true_together_confirm_no_leader() {
+    fn responses_that_were_never_true_together_confirm_no_leader() {
         assert!(heard_from(&[1, 2, 3, 4]).has_found_latest_leader(NodeId(5)));
         let mut recovery = heard_from(&[1, 2, 3]);
-        recovery.take(NodeId(4), response(&recovery, 4));
+        recovery.record(NodeId(4), response(&recovery, 4));
         assert!(!recovery.has_found_latest_leader(NodeId(5)));
     }
 }

@@ -1,4 +1,14 @@
-//! Snapshots.
+//! Sends and installs snapshots, for a follower that needs entries which its leader has truncated.
+//!
+//! Unlike Raft's InstallSnapshot, the message carries only metadata. The follower installs that at
+//! once, and takes new entries from then on. Meanwhile it is *restoring*: its shard fetches the
+//! data, which is a peer's checkpoint (`shard/snapshot_transfer.rs`). So one transfer is enough,
+//! however fast the log grows.
+//!
+//! - A follower installs a snapshot only after it has checkpointed all that it helped to commit.
+//! - A replica that is restoring neither leads nor counts towards a commit.
+//!
+//! See `journal/catch-up.md`.
 
 use std::time::Duration;
 
@@ -14,9 +24,10 @@ use super::{LogId, Membership, RaftGroup, TruncationPoint, raft_internals};
 use crate::context::Context;
 use crate::wal::ChunkId;
 
-/// A peer that is restoring keeps others from skipping only while it answers, and only for so long.
-/// Nothing may commit meanwhile, and it may never finish: its disk may be full, or keep failing.
+/// A restoring peer delays snapshots for other voters only while it answers within this time.
 const RESTORING_SILENCE_MAX: Duration = Duration::from_secs(1);
+/// Nor does it delay them for longer than this. The group may be unable to commit meanwhile, and
+/// the peer may never finish: its disk may be full, or keep failing.
 const RESTORING_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// A peer whose last message said that it is restoring.
@@ -26,12 +37,14 @@ pub(super) struct RestoringPeer {
     pub last_heard: Instant,
 }
 
-/// What stands for the entries up to `applied`, apart from a checkpoint. Raft's snapshot.
+/// A snapshot without its data. Together with a checkpoint, it stands for the entries up to
+/// `applied`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SnapshotMeta {
     pub(super) applied: LogId,
     pub(super) term_history: TermHistory,
     pub(super) membership: Membership,
+    /// The control group's whole state, which is small. A partition leaves this empty.
     pub(super) state: Bytes,
 }
 
@@ -48,30 +61,32 @@ impl From<SnapshotMeta> for Snapshot {
 
 impl From<&Snapshot> for SnapshotMeta {
     fn from(snapshot: &Snapshot) -> Self {
-        postcard::from_bytes(&snapshot.data).expect("it was made from a summary")
+        postcard::from_bytes(&snapshot.data).expect("it was made from a SnapshotMeta")
     }
 }
 
 impl RaftGroup {
-    /// Whether our disk lacks the state before our log. Such a replica follows, but
-    /// neither leads nor counts towards a commit, and no other replica is let go on the strength of it.
+    /// Whether our disk lacks the state up to the start of our log. Such a replica follows, but
+    /// neither leads nor counts towards a commit, and the planner does not count it as a copy.
     pub fn is_restoring(&self) -> bool {
         self.checkpoint_index < self.truncation_index()
     }
 
-    /// For a group with no checkpoint: its whole state, to go in anchors and summaries.
+    /// Sets the state that snapshots and truncation points carry, for a group with no checkpoint.
     pub fn set_state(&mut self, state: Bytes) {
         self.raft.mut_store().state = state;
     }
 
-    /// A peer that is restoring can neither lead nor help us to commit. So it may be the
-    /// only one to tell us that we may apply as far as it needs.
+    /// Commits up to an entry that a restoring peer knows to be committed. That peer can neither
+    /// lead nor help to commit, so we may have no other way to learn that we can apply as far as it
+    /// needs.
     pub fn learn_committed(&mut self, log_id: LogId) {
         raft_internals::commit_if_present(&mut self.raft, log_id);
     }
 
-    /// Commits all that we hold of what `meta` stands for, and returns whether that is applied.
-    /// We may have acknowledged it, and be the only one besides the leader to have it.
+    /// Commits those of our entries that the snapshot shows to be committed, and returns whether
+    /// they are all applied. Installing it discards our log, and we may be the only replica besides
+    /// the leader that has them.
     pub fn commit_covered_entries(&mut self, meta: &SnapshotMeta) -> bool {
         for committed in meta.term_history.last_entries() {
             if let Some(ours) = self.raft.store().last_within(committed) {
@@ -81,8 +96,9 @@ impl RaftGroup {
         self.raft.raft_log.committed == self.applied()
     }
 
-    /// A replica that has skipped cannot lead, so a majority of the voters should be left that can.
-    /// That is only a precaution: whoever skips has first saved all that it helped to commit.
+    /// Whether the follower may be sent a snapshot now. A restoring replica cannot lead, so a
+    /// quorum of voters should be left that can. This is only a precaution, because a follower
+    /// checkpoints all that it helped to commit before it installs one.
     pub(super) fn may_send_snapshot(&self, follower: NodeId, cx: &Context) -> bool {
         let (voters, now) = (&self.membership().voters, cx.now.instant);
         let may_finish_soon = |peer: &&RestoringPeer| {
@@ -95,6 +111,7 @@ impl RaftGroup {
             || others < ((voters.len() - 1) / 2).max(1)
     }
 
+    /// Replaces our log with the snapshot's metadata. Returns the chunk of the WAL that records it.
     pub(super) fn install_snapshot(&mut self, meta: SnapshotMeta, cx: &mut Context) -> ChunkId {
         rare!("a follower installed a snapshot");
         let log = self.raft.mut_store();
@@ -106,13 +123,15 @@ impl RaftGroup {
         )
     }
 
-    /// A follower that is restoring will pass over the entries that its checkpoint turns out to
-    /// cover, and never have their events from its log. So none may commit on the strength of it.
+    /// Whether the follower's acknowledgements must not count towards a commit, because it is
+    /// restoring. It will skip the entries that its fetched checkpoint turns out to cover, and so
+    /// never get their events from its log.
     pub(super) fn is_excluded_from_quorum(&self, follower: NodeId, term: u64) -> bool {
         self.is_leader() && term == self.raft.term && self.restoring_peers.contains_key(&follower)
     }
 
-    /// A follower skips only when it has room for a transfer, and Raft would wait for ever.
+    /// Reports every snapshot in flight as failed, so that the library sends it again. A follower
+    /// ignores a snapshot until it is ready for the transfer, and the library would wait for ever.
     pub(super) fn retry_snapshots(&mut self) {
         let waiting = self.raft.prs().iter().filter(|(_, it)| it.state == ProgressState::Snapshot);
         for follower in waiting.map(|(&follower, _)| follower).collect::<Vec<_>>() {

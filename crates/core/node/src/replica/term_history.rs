@@ -1,7 +1,8 @@
-//! Tells a follower how much of its log is committed, when the leader's no longer reaches it.
+//! The last committed index of each recent term, much like Kafka's leader-epoch cache.
 //!
-//! One leader wrote all the entries of a term, in order. So if one of them is committed, so is any
-//! earlier entry of that term, in whichever log it is found.
+//! It tells a follower how much of its log is committed, when the leader has truncated that part of
+//! its own. One leader wrote all the entries of a term, in order. So if one of them is committed,
+//! so is every earlier entry of that term, in whichever log it is found.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::LogId;
 use super::divergence::EpochGap;
 
-/// A follower that has slept through more leaders than this learns nothing.
+/// How many terms are kept. A follower that has missed more than this learns nothing from them.
 const TERMS_MAX: usize = 64;
 
 /// For each of the latest terms, the index of its last entry that is known to be committed.
@@ -31,17 +32,17 @@ impl TermHistory {
         self.0.is_empty()
     }
 
-    /// Whether the entry is known to be in the log. Every log has the place before its first entry.
+    /// Whether the entry is known to be in the log. Index 0 counts as being in every log.
     pub fn contains(&self, entry: LogId) -> bool {
         entry.index == 0 || self.0.get(&entry.term).is_some_and(|&last| entry.index <= last)
     }
 
-    /// Whether the log may have entries of this term, though none is known.
+    /// Whether this term may have been dropped from the history to keep it short.
     pub fn may_have_forgotten(&self, term: u64) -> bool {
         self.0.len() >= TERMS_MAX && !self.0.contains_key(&term)
     }
 
-    /// Where one epoch follows another, oldest first.
+    /// The places where one epoch follows another, oldest first.
     pub fn gaps(&self) -> Vec<EpochGap> {
         let pairs =
             std::iter::once(LogId::default()).chain(self.last_entries()).zip(self.last_entries());
@@ -49,16 +50,19 @@ impl TermHistory {
         gaps.map(|(after, next)| EpochGap { after, next_term: next.term }).collect()
     }
 
-    /// The terms on both sides of a gap are kept for ever, as a replica may return at any time.
+    /// Drops the oldest term that is not beside a gap. Those beside one are kept for ever, because
+    /// a diverged replica may return at any time.
     fn forget_oldest(&mut self) {
         let terms = || self.0.keys().copied();
         let mut triples = std::iter::once(0).chain(terms()).zip(terms()).zip(terms().skip(1));
-        if let Some(((_, term), _)) = triples.find(|&((a, _), z)| epoch(a) == epoch(z)) {
+        if let Some(((_, term), _)) =
+            triples.find(|&((before, _), after)| epoch(before) == epoch(after))
+        {
             self.0.remove(&term);
         }
     }
 
-    /// Oldest first.
+    /// The last known entry of each term, oldest first.
     pub fn last_entries(&self) -> impl Iterator<Item = LogId> {
         self.0.iter().map(|(&term, &index)| LogId { term, index })
     }

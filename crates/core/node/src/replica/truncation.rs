@@ -1,10 +1,12 @@
-//! Lets go of old entries, and lets a follower that needs them skip them.
+//! Log compaction: lets a group's old entries go, so that the node's shared WAL can be trimmed.
 //!
-//! An *anchor* is a record from which a group's log can be replayed with nothing before it. One
-//! is written after each checkpoint, and again whenever the last grows old, so a quiet group does
-//! not pin the write-ahead log. Nor does a follower: if its entries are gone, the leader tells it
-//! to *skip* to the present. It then takes the live tail at once, while its host fetches the state
-//! that it skipped. So however fast the log grows, one transfer is enough.
+//! A *truncation point* is a WAL record from which a group's log can be replayed with nothing
+//! before it. One is written after each checkpoint, and again whenever the last one grows old, so a
+//! quiet group does not pin the WAL. Nor does a lagging follower: once its entries are gone, it
+//! gets a [snapshot](super::snapshot).
+//!
+//! The *age* of a record is the fraction of the WAL's budget that the node has written since. See
+//! `journal/checkpoints.md`.
 
 use std::collections::VecDeque;
 
@@ -16,14 +18,16 @@ use super::{LogEntry, LogId, RaftGroup, SnapshotMeta};
 use crate::context::Context;
 use crate::wal::{ChunkId, WalLocation, WalRecord, REWRITE_AGE};
 
-/// The share of the log's budget for which entries that a checkpoint has are kept for laggards.
+/// Entries that a checkpoint covers are kept for lagging followers until they reach this age.
 const RETAIN_AGE_MAX: f64 = 0.75;
 
+/// A WAL record from which a group's log can be replayed with nothing before it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct TruncationPoint {
-    /// The entries up to this one are no longer the log's to keep.
+    /// The log need no longer keep the entries up to this one.
     pub(super) base: LogId,
-    /// Whether the later entries that we had are void too: skipped, or about to be written again.
+    /// Whether our entries after `base` are void too, because a snapshot replaces them or they are
+    /// about to be written again.
     pub(super) discards_suffix: bool,
     pub(super) meta: SnapshotMeta,
 }
@@ -38,12 +42,12 @@ impl RaftGroup {
         self.checkpoint_index = index;
     }
 
-    /// How much of the log's budget has gone by since the first entry that is not yet saved.
+    /// The age of the first entry that no checkpoint covers.
     pub fn uncheckpointed_age(&self, cx: &Context) -> f64 {
         self.age(self.checkpoint_index + 1, cx)
     }
 
-    /// Moves the anchor up to the checkpoint, if that lets entries go.
+    /// Moves the truncation point up to the checkpoint, if that lets entries go.
     pub fn truncate_to_checkpoint(&mut self, cx: &mut Context) {
         let index = self.checkpoint_index.min(self.applied());
         if index > self.truncation_index() {
@@ -51,22 +55,26 @@ impl RaftGroup {
         }
     }
 
-    /// The position before which the write-ahead log has nothing that we need.
+    /// The position before which the WAL has nothing that this replica needs.
     pub fn needs_from(&self) -> u64 {
         self.reading_for.values().copied().fold(self.needs_from, u64::min)
     }
 
-    /// Readies it for another worker. All that it has written must be synced.
+    /// Prepares the replica to migrate to another worker. All that it has written must be synced.
     pub fn make_locations_absolute(&mut self, cx: &Context) {
-        self.raft.mut_store().locations_mut().for_each(|it| *it = cx.state.wal.absolute(*it));
+        for location in self.raft.mut_store().locations_mut() {
+            *location = cx.state.wal.absolute(*location);
+        }
     }
 
-    /// Lets go of what has grown old, and writes again what is old but still needed.
+    /// Lets go of old entries, and rewrites old records that are still needed, so that `needs_from`
+    /// can advance.
     pub(super) fn release_log(&mut self, cx: &mut Context) {
         let Some((_, truncation)) = self.raft.store().truncation else {
-            return self.needs_from = cx.state.wal.end();
+            self.needs_from = cx.state.wal.end();
+            return;
         };
-        // Until the new anchor is synced, the old one is needed.
+        // The old truncation point is needed until the new one is synced.
         let Some(position) = cx.state.wal.position(truncation) else { return };
         self.forget_old_entries(cx);
         let log = self.raft.store();
@@ -77,33 +85,38 @@ impl RaftGroup {
         }
     }
 
-    /// Keeps the entries that wait for a transfer from pinning the log, while nobody serves it. Each
-    /// time, more than their own size has gone by, so they cannot keep the disk busy themselves.
+    /// Rewrites the committed entries that are waiting for a snapshot's data, so that they do not
+    /// pin the WAL while no peer sends it. Between two rewrites the node has written more than
+    /// twice their size, so the rewrites alone cannot keep the disk busy.
     pub fn rewrite_backlog(
         &mut self,
         backlog: &VecDeque<LogEntry>,
         bytes: usize,
         cx: &mut Context,
     ) {
-        let (first, share) =
+        let (first, size) =
             (self.truncation_index() + 1, bytes as f64 / cx.state.config.log_bytes as f64);
         let ends = backlog.front().zip(backlog.back());
-        let is_all = ends.is_some_and(|(a, z)| (a.index, z.index) == (first, self.applied()));
-        if is_all && self.is_quiescent() && self.age(first, cx) > RETAIN_AGE_MAX + 2.0 * share {
+        let is_whole_backlog = ends.is_some_and(|(oldest, newest)| {
+            (oldest.index, newest.index) == (first, self.applied())
+        });
+        if is_whole_backlog
+            && self.is_quiescent()
+            && self.age(first, cx) > RETAIN_AGE_MAX + 2.0 * size
+        {
             rare!("entries that wait for a transfer were written again");
             self.rewrite_entries(backlog.iter().cloned().collect(), cx);
         }
     }
 
-    /// The committed entry at `index`, which must not have been forgotten.
+    /// The ID of the committed entry at `index`, which must still be in the log.
     pub fn committed_log_id(&self, index: u64) -> LogId {
         self.raft.store().log_id_at(index).expect("the entry is still in the log")
     }
 
     fn forget_old_entries(&mut self, cx: &Context) {
-        let truncated_at = self.raft.store().first()..=self.truncation_index();
-        if let Some(last) =
-            truncated_at.take_while(|&index| self.age(index, cx) > RETAIN_AGE_MAX).last()
+        let covered = self.raft.store().first()..=self.truncation_index();
+        if let Some(last) = covered.take_while(|&index| self.age(index, cx) > RETAIN_AGE_MAX).last()
         {
             let base = self.committed_log_id(last);
             self.raft.mut_store().forget(base);
@@ -123,18 +136,21 @@ impl RaftGroup {
         }
     }
 
-    /// Writes anew all the entries after the anchor. Those that are `applied` have left memory.
+    /// Writes all the entries after the truncation point to the WAL again. The caller provides
+    /// those that are `applied`, because they may have left memory.
     fn rewrite_entries(&mut self, mut applied: Vec<LogEntry>, cx: &mut Context) {
         let base = self.committed_log_id(self.truncation_index());
         self.truncate_at(base.index, true, cx);
         applied.extend(self.raft.store().unapplied().cloned());
         self.raft.mut_store().restart(base);
-        applied.into_iter().for_each(|entry| _ = self.write_entry(entry, cx));
-        // Replay goes by a ballot that follows the entries.
+        for entry in applied {
+            self.write_entry(entry, cx);
+        }
+        // Replay learns which entries are committed from a hard state that follows them.
         self.write_hard_state(self.raft.store().hard_state.clone(), cx);
     }
 
-    /// How much of the log's budget has gone by since the entry, if we have it.
+    /// The age of the entry, or 0 if we do not have it.
     fn age(&self, index: u64, cx: &Context) -> f64 {
         self.raft.store().location(index).map_or(0.0, |location| cx.wal_age(location))
     }
@@ -143,7 +159,7 @@ impl RaftGroup {
         self.raft.store().truncation.map_or(0, |(index, _)| index)
     }
 
-    /// Whether the log that we store is Raft's whole log, and nothing committed is unapplied.
+    /// Whether storage holds Raft's whole log, and every committed entry is applied.
     fn is_quiescent(&self) -> bool {
         !self.has_ready() && self.raft.raft_log.committed == self.applied()
     }
@@ -157,7 +173,8 @@ impl RaftGroup {
         );
     }
 
-    /// With the ballot, as the last one written may be trimmed along with the last anchor.
+    /// Writes the hard state too, because the last copy of it may be trimmed along with the last
+    /// truncation point.
     pub(super) fn write_truncation_point(
         &mut self,
         truncation: TruncationPoint,

@@ -1,16 +1,20 @@
-//! Lets a node restart while another is down, without letting an old disk pass for a sound one.
+//! Attestation lets a node restart while another is down, without letting an old copy of its disk
+//! pass for the current one.
 //!
-//! A node writes a [`WalMark`] to its log before each heartbeat, and the heartbeat repeats it. It also
-//! tells its peers of every flush, before it acts on it. A peer may vouch for how a run ended only
-//! if it
+//! A node writes a [`WalMark`] before each heartbeat, and the heartbeat repeats it. The node also
+//! tells its peers of every flush, before it acts on that flush. A peer, the *attestor*, may attest
+//! how an incarnation ended only if it
 //!
-//! 1. heard the node until its process ended, so that what it heard last really was the last, and
-//! 2. has watched the node's address ever since, so that no other run came and went unseen.
+//! 1. heard the node until its process ended, so that the last mark that it heard really was the
+//!    last, and
+//! 2. has watched the node's address ever since, so that no other incarnation came and went unseen.
 //!
 //! A peer that was cut off, paused or merely behind fails one of these, and says nothing. If the
-//! restarted node finds that mark and that flush on its disk, it has forgotten nothing that it
-//! acted on, and need not wait for replicas that are away. Of the peers that could vouch, only
-//! [one does](super::designation).
+//! restarted node finds the attested mark and flush on its disk, it has lost nothing that it acted
+//! on. Its replicas on probation then need not wait for peers that are down. Of the peers that
+//! could attest, only [one does](super::designation).
+//!
+//! See `journal/old-disks.md`.
 
 use std::time::Duration;
 
@@ -21,32 +25,39 @@ use serde::{Deserialize, Serialize};
 use super::designation::Designation;
 use crate::Incarnation;
 
-/// The longest that an attestor may look away.
+/// The longest gap that an attestor may leave in its watch of a peer's address.
 pub(super) const WATCH_GAP_MAX: Duration = Duration::from_secs(1);
-/// A run takes no part until each attestor has seen it, or for this long. One that has not seen it
-/// by then has looked away for too long to vouch for the run before it.
+/// A new incarnation takes no part until each attestor has noticed it, or for this long. An
+/// attestor that has not noticed it by then has too long a gap in its watch to attest the previous
+/// incarnation.
 pub(super) const NOTICE_WAIT: Duration = WATCH_GAP_MAX.saturating_mul(2);
 
-/// How much a node knows of its own disk.
+/// How sure a node is that its disk has lost nothing, least sure first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum DiskTrust {
+    /// The disk may be an old copy.
     None,
-    /// A peer has shown that it holds all that the last run acted on.
+    /// A peer has attested that the disk holds all that the last incarnation acted on.
     Attested,
-    /// It is new, or an operator answers for it.
+    /// The disk is new, or an operator has declared that it is to be trusted.
     Full,
 }
 
+/// A numbered WAL record that a node writes before each heartbeat. By it, a peer can say how far
+/// the node's WAL had got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct WalMark {
     pub incarnation: Incarnation,
+    /// The mark's number within the incarnation.
     pub count: u64,
-    /// Every replica was past its probation, so the log up to here is whole.
+    /// Whether every replica was past probation, so that the WAL up to here is complete.
     pub proven: bool,
+    /// The peers that may attest this incarnation's end.
     pub(super) designation: Designation,
 }
 
-/// "The run before `to` had written `mark`, and acted on nothing after the chunk at `flushed`."
+/// States that the incarnation before `to` had written `mark`, and acted on nothing after the chunk
+/// at `flushed`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Attestation {
     pub to: Incarnation,
@@ -54,22 +65,17 @@ pub(super) struct Attestation {
     flushed: u64,
 }
 
-/// What we could say of one peer.
+/// This node's state as an attestor of one peer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) enum Attestor {
+    /// We can attest nothing.
     #[default]
     Unknown,
-    /// It was running at `seen`, by our clock.
-    Running {
-        mark: WalMark,
-        seen: Instant,
-    },
-    /// It has ended, and nothing had taken its place by `seen`.
-    Ended {
-        mark: WalMark,
-        flushed: u64,
-        seen: Instant,
-    },
+    /// The peer was running at `seen`, by our clock.
+    Running { mark: WalMark, seen: Instant },
+    /// Its process has ended, and no other had taken its place by `seen`.
+    Ended { mark: WalMark, flushed: u64, seen: Instant },
+    /// We have met its next incarnation, without a gap in our watch.
     Attesting(Attestation),
 }
 
@@ -81,25 +87,27 @@ impl WalMark {
 }
 
 impl Attestation {
-    /// The last that the attestor heard.
+    /// The designation in the last mark that the attestor heard.
     pub fn designation(self) -> Designation {
         self.mark.designation
     }
 
-    /// Whether it speaks for a log whose last mark is `last`, and whose chunks end at `end`.
+    /// Whether a WAL whose last mark is `last`, and whose chunks end at `end`, holds all that is
+    /// attested.
     pub fn fits(self, last: WalMark, end: u64) -> bool {
         last.reaches(self.mark) && end > self.flushed
     }
 }
 
 impl Attestor {
-    /// `sent_after` is a time of ours that the heartbeat is known to follow.
+    /// Handles a heartbeat's mark. The heartbeat is known to have been sent after `sent_after`, by
+    /// our clock.
     pub fn hear(&mut self, mark: WalMark, sent_after: Option<Instant>, now: Instant) {
         self.note_incarnation(mark.incarnation, now);
         *self = match (*self, sent_after) {
             (Self::Running { mark: last, .. }, _) if last.reaches(mark) => return,
             (Self::Ended { mark: last, .. }, _) if last.reaches(mark) => return,
-            // A later mark has turned up, so we had not heard the run to its end after all.
+            // A later mark has arrived, so we had not heard the incarnation to its end after all.
             (Self::Ended { .. }, _) => Self::Unknown,
             (Self::Attesting(said), _) if said.mark.reaches(mark) => return,
             (Self::Attesting(said), _) if said.to != mark.incarnation => Self::Unknown,
@@ -109,6 +117,7 @@ impl Attestor {
         };
     }
 
+    /// Handles the orderly end of an incarnation's connection.
     pub fn note_end(&mut self, incarnation: Incarnation, flushed: u64, now: Instant) {
         *self = match *self {
             Self::Running { mark, seen }
@@ -122,7 +131,8 @@ impl Attestor {
         };
     }
 
-    /// The news may have waited in our inbox, so it speaks only for the time when we `dialled`.
+    /// Handles a refused connection, which shows that nothing was listening. The report may have
+    /// waited in our inbox, so it extends the watch only to the time when we `dialled`.
     pub fn note_refused(&mut self, dialled: Instant, now: Instant) {
         match self {
             Self::Ended { seen, .. } if now - *seen <= WATCH_GAP_MAX => *seen = dialled.max(*seen),
@@ -134,7 +144,7 @@ impl Attestor {
         }
     }
 
-    /// Any sign of a run of the peer.
+    /// Handles any sign that this incarnation of the peer exists.
     pub fn note_incarnation(&mut self, incarnation: Incarnation, now: Instant) {
         *self = match *self {
             Self::Running { mark, .. } | Self::Ended { mark, .. }

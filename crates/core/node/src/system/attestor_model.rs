@@ -1,7 +1,8 @@
-//! Looks for a way to fool the real [`Attestor`], given one node, one write, and one copy of its
-//! disk to put back. The node runs three times, and may be cut off from the attestor at any moment.
+//! A model check of the real [`Attestor`]. It looks for an attestation of a disk that lacks a
+//! write, given one node, one write, and one copy of its disk to put back. The node has three
+//! incarnations, and may be cut off from the attestor at any moment.
 //!
-//! [`two_copies`] looks for a way to have two attestors vouch for two copies of one disk.
+//! [`two_copies`] looks for a way to have two attestors attest two copies of one disk.
 
 mod two_copies;
 
@@ -16,15 +17,15 @@ use crate::Incarnation;
 
 const TICK: Duration = Duration::from_millis(500);
 const HORIZON: Duration = Duration::from_secs(3);
-const RUNS: u64 = 3;
-/// The first run has two, the second one and the last none.
-const BEATS: u64 = 2;
+const INCARNATIONS: u64 = 3;
+/// Bounds the heartbeats: the first incarnation sends two, the second one, and the last none.
+const HEARTBEATS: u64 = 2;
 const INBOX: usize = 2;
 
 #[test]
 fn an_attestor_attests_no_disk_that_lacks_a_write() {
     for lag in [TICK, 2 * WATCH_GAP_MAX] {
-        assert_eq!(Trial { lag, flaw: None }.findings(), [SOUND]);
+        assert_eq!(AttestorModel { lag, flaw: None }.findings(), [SOUND]);
     }
 }
 
@@ -32,7 +33,7 @@ fn an_attestor_attests_no_disk_that_lacks_a_write() {
 fn each_part_of_the_rule_is_needed() {
     for flaw in [Flaw::FlushUntold, Flaw::NoNoticeWait, Flaw::RefusalUndated] {
         assert!(
-            Trial { lag: 2 * WATCH_GAP_MAX, flaw: Some(flaw) }.findings().contains(&LOSS),
+            AttestorModel { lag: 2 * WATCH_GAP_MAX, flaw: Some(flaw) }.findings().contains(&LOSS),
             "{flaw:?}"
         );
     }
@@ -41,7 +42,8 @@ fn each_part_of_the_rule_is_needed() {
 const SOUND: &str = "a sound disk is trusted";
 const LOSS: &str = "a write is lost";
 
-struct Trial {
+/// The model, with or without one planted flaw.
+struct AttestorModel {
     /// How long an input may wait in the attestor's inbox.
     lag: Duration,
     flaw: Option<Flaw>,
@@ -57,21 +59,22 @@ enum Flaw {
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 struct State {
     now: Instant,
-    runs: u64,
-    run: Option<Run>,
+    incarnations: u64,
+    process: Option<Process>,
     disk: Disk,
     copy: Option<Disk>,
     has_written: bool,
     attestor: Attestor,
-    inbox: VecDeque<(Instant, Sign)>,
+    inbox: VecDeque<(Instant, Observation)>,
 }
 
+/// The node's running process.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
-struct Run {
-    /// Its last. A count of 0 has not been written.
+struct Process {
+    /// Its last mark. A count of 0 means that it has written none.
     mark: WalMark,
     started: Instant,
-    inherited: Disk,
+    disk_at_start: Disk,
     /// Whether the attestor has echoed a heartbeat of it.
     is_echoed: bool,
     /// Whether its connection to the attestor has carried its last heartbeat.
@@ -86,10 +89,11 @@ struct Disk {
     has_write: bool,
 }
 
+/// What the attestor's driver reports about the node.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
-enum Sign {
+enum Observation {
     Heartbeat(WalMark),
-    Ended { run: Incarnation, flushed: u64 },
+    Ended { incarnation: Incarnation, flushed: u64 },
     Refused,
     Met(Incarnation),
 }
@@ -98,10 +102,10 @@ enum Sign {
 enum Step {
     Tick,
     Start,
-    /// The run catches up and leaves probation, or another attestor vouches for it.
+    /// The process catches up and leaves probation, or another attestor attests its disk.
     Prove,
     Write,
-    Beat {
+    Heartbeat {
         is_heard: bool,
     },
     Kill {
@@ -110,10 +114,10 @@ enum Step {
     Copy,
     PutBack,
     Dial,
-    Notice,
+    Deliver,
 }
 
-impl Trial {
+impl AttestorModel {
     fn findings(self) -> Vec<&'static str> {
         let checker = self.checker().finish_when(HasDiscoveries::AnyOf([LOSS].into()));
         let checker = checker.spawn_dfs().join();
@@ -122,7 +126,7 @@ impl Trial {
     }
 }
 
-impl Model for Trial {
+impl Model for AttestorModel {
     type State = State;
     type Action = Step;
 
@@ -132,60 +136,79 @@ impl Model for Trial {
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
         use Step::*;
-        steps.extend([Tick, Start, Prove, Write, Copy, PutBack, Dial, Notice]);
-        steps.extend([true, false].map(|is_heard| Beat { is_heard }));
+        steps.extend([Tick, Start, Prove, Write, Copy, PutBack, Dial, Deliver]);
+        steps.extend([true, false].map(|is_heard| Heartbeat { is_heard }));
         steps.extend([true, false].map(|is_seen| Kill { is_seen }));
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut state = state.clone();
-        let State { now, runs, run, disk, copy, has_written, attestor, inbox } = &mut state;
-        match (step, run.as_mut()) {
+        let State { now, incarnations, process, disk, copy, has_written, attestor, inbox } =
+            &mut state;
+        match (step, process.as_mut()) {
             (Step::Tick, _) => *now = *now + TICK,
-            (Step::Start, None) if *runs < RUNS => {
-                *runs += 1;
-                let (incarnation, designation) = (Incarnation(*runs), Default::default());
-                let mark = WalMark { incarnation, count: 0, proven: *runs == 1, designation };
-                let (started, inherited) = (*now, *disk);
-                *run = Some(Run { mark, started, inherited, is_echoed: false, is_heard: false });
+            (Step::Start, None) if *incarnations < INCARNATIONS => {
+                *incarnations += 1;
+                let (incarnation, designation) = (Incarnation(*incarnations), Default::default());
+                let mark =
+                    WalMark { incarnation, count: 0, proven: *incarnations == 1, designation };
+                let (started, disk_at_start) = (*now, *disk);
+                *process = Some(Process {
+                    mark,
+                    started,
+                    disk_at_start,
+                    is_echoed: false,
+                    is_heard: false,
+                });
             }
-            (Step::Prove, Some(run)) if !run.mark.proven && *runs < RUNS => {
-                let is_noticed = run.is_echoed || *now - run.started >= NOTICE_WAIT;
+            (Step::Prove, Some(process))
+                if !process.mark.proven && *incarnations < INCARNATIONS =>
+            {
+                let is_noticed = process.is_echoed || *now - process.started >= NOTICE_WAIT;
                 (is_noticed || self.flaw == Some(Flaw::NoNoticeWait)).then_some(())?;
-                (run.mark.proven, disk.has_write) = (true, *has_written);
+                (process.mark.proven, disk.has_write) = (true, *has_written);
             }
-            (Step::Write, Some(run)) if run.mark.proven && !*has_written && copy.is_some() => {
+            (Step::Write, Some(process))
+                if process.mark.proven && !*has_written && copy.is_some() =>
+            {
                 (*has_written, disk.has_write, disk.end) = (true, true, disk.end + 1);
             }
-            (Step::Beat { is_heard }, Some(run)) if run.mark.count + *runs <= BEATS => {
-                run.mark.count += 1;
-                (disk.mark, disk.end, run.is_heard) = (Some(run.mark), disk.end + 1, is_heard);
-                inbox.extend(is_heard.then_some((*now, Sign::Heartbeat(run.mark))));
+            (Step::Heartbeat { is_heard }, Some(process))
+                if process.mark.count + *incarnations <= HEARTBEATS =>
+            {
+                process.mark.count += 1;
+                (disk.mark, disk.end, process.is_heard) =
+                    (Some(process.mark), disk.end + 1, is_heard);
+                inbox.extend(is_heard.then_some((*now, Observation::Heartbeat(process.mark))));
             }
-            (Step::Kill { is_seen }, Some(&mut Run { mark, is_heard, .. })) => {
+            (Step::Kill { is_seen }, Some(&mut Process { mark, is_heard, .. })) => {
                 let flushed =
                     if self.flaw == Some(Flaw::FlushUntold) { 0 } else { disk.end.max(1) - 1 };
-                let end = Sign::Ended { run: mark.incarnation, flushed };
+                let end = Observation::Ended { incarnation: mark.incarnation, flushed };
                 inbox.extend((is_seen && is_heard).then_some((*now, end)));
-                *run = None;
+                *process = None;
             }
             (Step::Copy, _) if copy.is_none() => *copy = Some(*disk),
             (Step::PutBack, None) => *disk = (*copy)?,
-            (Step::Dial, None) => inbox.push_back((*now, Sign::Refused)),
-            (Step::Dial, Some(run)) => inbox.push_back((*now, Sign::Met(run.mark.incarnation))),
-            (Step::Notice, running) => match inbox.pop_front()? {
-                (sent, Sign::Heartbeat(mark)) => {
+            (Step::Dial, None) => inbox.push_back((*now, Observation::Refused)),
+            (Step::Dial, Some(process)) => {
+                inbox.push_back((*now, Observation::Met(process.mark.incarnation)))
+            }
+            (Step::Deliver, running) => match inbox.pop_front()? {
+                (sent, Observation::Heartbeat(mark)) => {
                     attestor.hear(mark, Some(sent), *now);
-                    running
-                        .into_iter()
-                        .for_each(|it| it.is_echoed |= it.mark.incarnation == mark.incarnation);
+                    if let Some(process) = running {
+                        process.is_echoed |= process.mark.incarnation == mark.incarnation;
+                    }
                 }
-                (_, Sign::Ended { run, flushed }) => attestor.note_end(run, flushed, *now),
-                (dialled, Sign::Refused) => {
+                (_, Observation::Ended { incarnation, flushed }) => {
+                    attestor.note_end(incarnation, flushed, *now)
+                }
+                (dialled, Observation::Refused) => {
                     let is_undated = self.flaw == Some(Flaw::RefusalUndated);
                     attestor.note_refused(if is_undated { *now } else { dialled }, *now);
                 }
-                (_, Sign::Met(run)) => attestor.note_incarnation(run, *now),
+                (_, Observation::Met(incarnation)) => attestor.note_incarnation(incarnation, *now),
             },
             _ => return None,
         }
@@ -207,12 +230,13 @@ impl Model for Trial {
 }
 
 impl State {
-    /// What would come of the attestor's testimony, if it has any that convinces the node.
+    /// What would come of the attestation, if there is one that the node would accept.
     fn finding(&self) -> Option<&'static str> {
-        let (run, attestation) =
-            (self.run.filter(|run| !run.mark.proven)?, self.attestor.attestation()?);
-        let Disk { mark, end, has_write } = run.inherited;
-        let convinces = attestation.to == run.mark.incarnation && attestation.fits(mark?, end);
-        convinces.then_some(if self.has_written && !has_write { LOSS } else { SOUND })
+        let (process, attestation) =
+            (self.process.filter(|process| !process.mark.proven)?, self.attestor.attestation()?);
+        let Disk { mark, end, has_write } = process.disk_at_start;
+        let is_accepted =
+            attestation.to == process.mark.incarnation && attestation.fits(mark?, end);
+        is_accepted.then_some(if self.has_written && !has_write { LOSS } else { SOUND })
     }
 }

@@ -1,8 +1,10 @@
-//! Bounds on a clock, and the vote among several.
+//! Bounds on a clock, and the vote among several clocks.
 //!
-//! Of three or more clocks we take the middle one, so one that is wrong counts for nothing. Two
-//! cannot outvote each other, so we keep both: lifetimes start by the later and end by the
-//! earlier. Either way, one wrong clock expires nothing early.
+//! Of three or more clocks we take the median, so one that is wrong counts for nothing. Two cannot
+//! outvote each other, so we keep both: lifetimes start by the later and end by the earlier. Either
+//! way, one wrong clock expires nothing early.
+//!
+//! See `journal/time.md`.
 
 use std::ops::Sub;
 use std::time::Duration;
@@ -10,7 +12,8 @@ use std::time::Duration;
 use kore_model::{Instant, Timestamp};
 use kore_partition::TimeBounds;
 
-/// A wall clock, as milliseconds ahead of our own monotonic one. It holds even if ours jumps.
+/// A wall clock, as milliseconds ahead of our own monotonic clock. It stays valid even if our wall
+/// clock jumps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ClockReading(i64);
 
@@ -21,10 +24,10 @@ pub(crate) struct ClockBounds {
     pub(super) latest: ClockReading,
 }
 
-/// What the shards go by.
+/// The two clocks that the system worker gives the shards.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct NodeClocks {
-    /// For all that expires.
+    /// Cluster time, which decides all that expires.
     pub cluster: ClockBounds,
     /// The vote of the wall clocks, which clients are likely to share even when it is wrong.
     pub walls: ClockBounds,
@@ -51,19 +54,20 @@ impl ClockReading {
 impl Sub for ClockReading {
     type Output = Duration;
 
-    /// Zero if `earlier` is in fact later.
+    /// Returns zero if `earlier` is in fact later.
     fn sub(self, earlier: Self) -> Duration {
         Duration::from_millis(self.0.saturating_sub(earlier.0).max(0) as u64)
     }
 }
 
 impl ClockBounds {
-    /// A clock that showed `wall` at some instant from `after` to `by`. A heartbeat that was slow
-    /// on its way makes the bounds wide, and never wrong.
+    /// Bounds a clock that showed `wall` at some instant from `after` to `by`. A heartbeat that was
+    /// slow in transit makes the bounds wide, but never wrong.
     pub(super) fn read(wall: Timestamp, after: Instant, by: Instant) -> Self {
         Self { earliest: ClockReading::new(wall, by), latest: ClockReading::new(wall, after) }
     }
 
+    /// The vote among the clocks: the median of their earliest bounds, and of their latest.
     pub(super) fn agree(mut clocks: Vec<Self>) -> Self {
         clocks.sort_unstable_by_key(|clock| clock.earliest);
         let earliest = clocks[(clocks.len() - 1) / 2].earliest;
@@ -71,7 +75,8 @@ impl ClockBounds {
         Self { earliest, latest: clocks[clocks.len() / 2].latest }
     }
 
-    /// In milliseconds, from the nearer bound to the nearer bound. Zero if the two overlap.
+    /// How many milliseconds this clock is ahead of `other`, between their nearer bounds. It is
+    /// zero if the two overlap.
     pub(super) fn ahead_of(self, other: Self) -> i64 {
         let ahead = self.earliest.0.saturating_sub(other.latest.0);
         if ahead > 0 { ahead } else { self.latest.0.saturating_sub(other.earliest.0).min(0) }
@@ -85,7 +90,7 @@ impl ClockBounds {
         self.ahead_of(other) == 0
     }
 
-    /// The part that is within `bounds`, or else their nearer end.
+    /// The part of these bounds that lies within `bounds`, or else the nearer end of `bounds`.
     pub(super) fn clamp(self, bounds: Self) -> Self {
         let clamp = |reading: ClockReading| reading.min(bounds.latest).max(bounds.earliest);
         Self { earliest: clamp(self.earliest), latest: clamp(self.latest) }
@@ -101,7 +106,7 @@ impl ClockBounds {
         Self { earliest: self.shift(-millis).earliest, latest: self.shift(millis).latest }
     }
 
-    pub fn stamp(self, now: Instant) -> TimeBounds {
+    pub fn time_at(self, now: Instant) -> TimeBounds {
         TimeBounds { earliest: self.earliest.at(now), latest: self.latest.at(now) }
     }
 }
@@ -117,8 +122,8 @@ mod tests {
     fn agreed(walls: &[u64]) -> (u64, u64) {
         let now = Instant(5_000);
         let clocks = walls.iter().map(|&wall| ClockBounds::read(Timestamp(wall), now, now));
-        let stamp = ClockBounds::agree(clocks.collect()).stamp(Instant(6_000));
-        (stamp.earliest.0, stamp.latest.0)
+        let time = ClockBounds::agree(clocks.collect()).time_at(Instant(6_000));
+        (time.earliest.0, time.latest.0)
     }
 
     #[test]

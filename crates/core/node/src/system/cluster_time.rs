@@ -1,17 +1,21 @@
-//! Cluster time: what TTLs, request IDs and retention go by. It starts from the wall clocks, and
-//! from then on runs with the monotonic ones.
+//! Cluster time, which decides when TTLs, request IDs and retained events expire. It starts from
+//! the wall clocks, and from then on runs with the monotonic clocks.
 //!
-//! The time in a log only rises, so a leap forward cannot be taken back: keys and events are gone,
-//! and new request IDs are too old until the true time catches up. A leap back starts lifetimes in
-//! the past. One bad NTP source can make every wall clock leap, so no vote among them is enough.
+//! The time in a log only rises, so a leap forward cannot be undone: keys and events are gone, and
+//! new request IDs are too old until the true time catches up. A leap back starts lifetimes in the
+//! past. One bad NTP source can make every wall clock leap, so no vote among them is enough.
 //!
-//! - While a node runs, the wall clocks move its time by [`SLEW_PERIOD`]'s one part in a thousand at
+//! - While a node runs, it slews its time towards the wall clocks by one part in a thousand at
 //!   most, and not at all if they are more than [`TOLERANCE`] away.
-//! - A node that starts takes the time from its last run if the machine has not rebooted, as its
-//!   uptime shows how long the stop was. Otherwise it takes it from its peers.
-//! - If every machine has rebooted, only a lower bound is known. Beyond a [`SHORT_STOP`], lifetimes
-//!   then end by that bound and start by the wall clocks, so that nothing goes early.
-//! - An operator can accept the wall clocks. That begins a new epoch, which heartbeats spread.
+//! - A node that starts takes the time from its last incarnation if the machine has not rebooted,
+//!   because the uptime shows how long it was stopped. Otherwise it takes the time from its peers.
+//! - If every machine has rebooted, only a lower bound is known. After a stop longer than
+//!   [`SHORT_STOP`], lifetimes end by that bound and start by the wall clocks, so that nothing
+//!   expires early.
+//! - An operator can accept the wall clocks. That begins a new clock epoch, which heartbeats
+//!   spread.
+//!
+//! See `journal/cluster-time.md`.
 
 use std::time::Duration;
 
@@ -25,29 +29,31 @@ use crate::{Boot, Now};
 
 /// Wall clocks that are further than this from cluster time are not followed.
 const TOLERANCE: Duration = Duration::from_secs(10);
-/// Cluster time follows them by a millisecond in each of these, which is ten times a poor
-/// crystal's drift.
+/// Cluster time moves towards the wall clocks by one millisecond in each of these periods, which is
+/// ten times a poor crystal's drift.
 const SLEW_PERIOD: Duration = Duration::from_secs(1);
 /// Nodes slew at different instants, so they may differ by this much without being corrected.
 const SLACK: Duration = Duration::from_millis(3);
 /// After a reboot of all machines, a stop of this length is believed at once. If the clocks were
 /// wrong, the error is well within the usual window for request IDs.
 const SHORT_STOP: Duration = Duration::from_secs(30);
-/// One shorter than this is believed once the clocks have been steady for [`STEADY`], which gives NTP
-/// its chance. A clock that is set to another time zone is at least this wrong.
+/// A stop shorter than this is believed once the clocks have been steady for [`STEADY_WAIT`]. A
+/// clock that is set to another time zone is wrong by at least this much.
 const MEDIUM_STOP: Duration = Duration::from_secs(3600);
-const STEADY: Duration = Duration::from_secs(300);
+/// This is long enough for NTP to correct a clock after a reboot.
+const STEADY_WAIT: Duration = Duration::from_secs(300);
 /// How long a node that joined later waits to be told the time, before it goes by the wall clocks.
 const NEWCOMER_WAIT: Duration = Duration::from_secs(10);
 
 /// One node's knowledge of cluster time.
 #[derive(Debug, Default)]
 pub(super) struct ClusterTime {
-    /// `None` on a disk that has never known it.
+    /// Our estimate. It is `None` on a disk that has never known the time.
     ours: Option<TimeEstimate>,
     /// When the wall clocks were first compared.
     began: Option<Instant>,
-    /// Where the wall clocks stand, and since when, while the time is unconfirmed.
+    /// Since when the wall clocks have been steady, and their reading then. It is kept only while
+    /// the time is unconfirmed.
     steady: Option<(Instant, ClockBounds)>,
     slews: Interval,
     reported: ClockStatus,
@@ -64,7 +70,7 @@ pub(super) struct TimeEstimate {
 
 #[derive(Clone, Copy, Debug)]
 enum Bounds {
-    /// An unknown time has passed since this.
+    /// Only a lower bound is known, because the length of a stop is not.
     AtLeast(ClockReading),
     Within(ClockBounds),
 }
@@ -78,7 +84,7 @@ pub(crate) struct TimeReport {
     latest: Option<Timestamp>,
 }
 
-/// What a run leaves in its log for the next.
+/// The cluster time that an incarnation leaves in the WAL for the next.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct SavedTime {
     report: TimeReport,
@@ -86,17 +92,18 @@ pub(crate) struct SavedTime {
     boot: Option<(u64, Duration)>,
 }
 
-/// What a node has heard lately.
+/// The clocks that a node has recently read.
 pub(super) struct PeerClocks {
     /// The vote of its own wall clock and its neighbours'.
     pub walls: ClockBounds,
+    /// The neighbours' estimates of cluster time.
     pub peers: Vec<TimeEstimate>,
-    /// No neighbour is missing from them. One that is may know the time.
+    /// Whether every neighbour was heard. One that was not may know the time.
     pub is_complete: bool,
 }
 
 impl TimeReport {
-    /// It was made at some instant from `after` to `by`.
+    /// Converts a report that was made at some instant from `after` to `by` on our monotonic clock.
     pub(super) fn read(self, after: Instant, by: Instant) -> TimeEstimate {
         let earliest = ClockReading::new(self.earliest, by);
         let bounds = self.latest.map_or(Bounds::AtLeast(earliest), |latest| {
@@ -119,6 +126,7 @@ impl TimeEstimate {
 }
 
 impl ClusterTime {
+    /// Starts from the time that the last incarnation saved, if any.
     pub fn restore(saved: Option<SavedTime>, boot: Option<Boot>, now: Instant) -> Self {
         let ours = saved.map(|SavedTime { mut report, boot: last }| {
             let same_boot = boot.zip(last).filter(|(boot, (id, _))| boot.id == *id);
@@ -152,8 +160,9 @@ impl ClusterTime {
         self.ours.map(|ours| ours.skipped).unwrap_or_default()
     }
 
-    /// Returns the time to go by, if there is one. `may_begin` says that the node was there when
-    /// the partitions were placed, and has lost nothing since.
+    /// Returns cluster time, if it is known. `may_begin` says whether this node may start it from
+    /// the wall clocks: the node was there when the partitions were placed, and has lost nothing
+    /// since.
     pub fn update(
         &mut self,
         heard: &PeerClocks,
@@ -173,7 +182,7 @@ impl ClusterTime {
         }
     }
 
-    /// Sets cluster time to the wall clocks on an operator's word, however far that is.
+    /// Sets cluster time to the wall clocks at an operator's command, however far that is.
     pub fn accept(&mut self, walls: ClockBounds, now: Instant) {
         self.leap_to(walls, now);
         self.ours.as_mut().expect("it has just been set").epoch += 1;
@@ -188,7 +197,8 @@ impl ClusterTime {
         self.ours = Some(TimeEstimate { epoch, skipped, bounds: Bounds::Within(walls) });
     }
 
-    /// It changes only by whole seconds, so that jitter does not look like a new problem.
+    /// How the wall clocks compare with cluster time. The figures change only by a second or more,
+    /// so that jitter does not look like a new problem.
     pub fn status(&mut self, walls: Option<ClockBounds>, now: Now) -> ClockStatus {
         let (old, new) = (self.reported, self.compare(walls, now));
         let moved = old
@@ -218,10 +228,10 @@ impl ClusterTime {
     /// Takes the peers' time if theirs is of a later epoch, or if we have only a lower bound.
     fn learn_from(&mut self, peers: &[TimeEstimate]) {
         let known = || peers.iter().filter(|peer| peer.known().is_some());
-        let is_news = |peer: &&TimeEstimate| {
+        let is_newer = |peer: &&TimeEstimate| {
             self.ours.is_none_or(|ours| (peer.epoch, true) > (ours.epoch, ours.known().is_some()))
         };
-        if let Some(&newest) = known().filter(is_news).max_by_key(|peer| peer.epoch) {
+        if let Some(&newest) = known().filter(is_newer).max_by_key(|peer| peer.epoch) {
             let clocks = known().filter(|peer| peer.epoch == newest.epoch);
             let bounds =
                 Bounds::Within(ClockBounds::agree(clocks.flat_map(|it| it.known()).collect()));
@@ -233,6 +243,7 @@ impl ClusterTime {
         }
     }
 
+    /// Keeps a known time in line with the peers', and slews it towards the wall clocks.
     fn follow(&mut self, mut time: ClockBounds, heard: &PeerClocks, now: Instant) -> ClockBounds {
         let (ours, walls) = (self.ours.as_mut().expect("the time is known"), heard.walls);
         let peers = heard.peers.iter().filter(|peer| peer.epoch == ours.epoch);
@@ -241,7 +252,7 @@ impl ClusterTime {
         // A monotonic clock can be wrong too: it stands still while a virtual machine is paused.
         let voted = vote(time);
         time = time.clamp(voted.widen(SLACK));
-        // Where that vote is a tie, the wall clocks say who is right.
+        // If that vote is a tie, the wall clocks decide which node is right.
         let is_right = |peer: &&ClockBounds| peer.overlaps(voted) && peer.overlaps(walls);
         if let Some(peer) = peers.iter().find(is_right).filter(|_| !time.overlaps(walls)) {
             time = time.clamp(peer.widen(SLACK));
@@ -257,7 +268,8 @@ impl ClusterTime {
         vote(time)
     }
 
-    /// Judges the length of a stop that no monotonic clock has measured.
+    /// Decides how far to believe the wall clocks about a stop that no monotonic clock has
+    /// measured. `floor` is the last time known.
     fn confirm(
         &mut self,
         floor: ClockReading,
@@ -275,11 +287,11 @@ impl ClusterTime {
         }
         let time =
             ClockBounds { earliest: walls.earliest.max(floor), latest: walls.latest.max(floor) };
-        let is_steady = self.steady.is_some_and(|(since, _)| now - since >= STEADY);
+        let is_steady = self.steady.is_some_and(|(since, _)| now - since >= STEADY_WAIT);
         if time.latest - floor <= SHORT_STOP {
             self.ours.as_mut().expect("it has a bound").bounds = Bounds::Within(time);
         } else if time.latest - floor < MEDIUM_STOP && is_steady && heard.is_complete {
-            // With no new epoch, which would overrule the nodes that never stopped.
+            // Do not begin a new epoch, which would overrule the nodes that never stopped.
             self.leap_to(time, now);
         } else if time.earliest - floor > SHORT_STOP {
             rare!("the length of a stop was in doubt");

@@ -1,4 +1,5 @@
-//! The node's replica of the control group, if it has one.
+//! The node's replica of the control group, if it has one. That group's state is the cluster map,
+//! and its entries are changes to the map.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,38 +14,50 @@ use crate::context::Context;
 use crate::wal::{WalLocation, WalRecord};
 use crate::{Caller, Corrupt, Effect};
 
-/// Room for a whole fleet to join at once.
+/// How many changes may be waiting for an answer. It is enough for a whole fleet to join at once.
 const WAITING_MAX: usize = 4096;
 const BUSY: NotAttempted = NotAttempted::Busy { retry_after: Duration::from_millis(100) };
 
+/// Applies the control group's log to the cluster map, and answers the callers who proposed
+/// changes.
 pub(super) struct ControlReplica {
-    /// What the log has come to so far. The node may have had a newer one from a neighbour.
+    /// The map as of the last applied entry. The node may have got a newer one from a neighbour.
     pub map: ClusterMap,
-    /// The entry that `map` reaches.
+    /// The index of that entry.
     index: u64,
     pub replica: Option<RaftGroup>,
-    /// Until there is a replica.
+    /// The log from the WAL, until a replica is opened on it.
     replayed: LogStorage,
     waiting: VecDeque<PendingChange>,
-    /// For each drop in the map, the partitions that are known to have logged it.
+    /// For each table or stream that is being dropped, the partitions that are known to have logged
+    /// the drop.
     drops: BTreeMap<Collection, BTreeSet<PartitionId>>,
     /// The term and the version of the last [`MetadataChange::Restore`] that we proposed.
     restored: (u64, u64),
 }
 
+/// A proposed change whose caller is waiting for the result.
 struct PendingChange {
     token: u64,
     caller: Caller,
     deadline: Instant,
-    /// A drop is acknowledged only once no partition can serve this name any more.
+    /// The name that the change drops. A drop is acknowledged only once no partition can serve that
+    /// name.
     dropped: Option<Name>,
     is_applied: bool,
 }
 
 impl ControlReplica {
     pub fn new(first: ClusterMap) -> Self {
-        let (replayed, waiting, drops) = Default::default();
-        Self { map: first, index: 0, replica: None, replayed, waiting, drops, restored: (0, 0) }
+        Self {
+            map: first,
+            index: 0,
+            replica: None,
+            replayed: LogStorage::default(),
+            waiting: VecDeque::new(),
+            drops: BTreeMap::new(),
+            restored: (0, 0),
+        }
     }
 
     pub fn replay(&mut self, record: WalRecord, location: WalLocation) -> Result<(), Corrupt> {
@@ -61,7 +74,7 @@ impl ControlReplica {
         Ok(())
     }
 
-    /// Opens or discards the replica.
+    /// Opens the replica if the map places one on this node, and discards it if not.
     pub fn follow_map(&mut self, cx: &mut Context) {
         match (cx.holds(GroupId::Control), &self.replica) {
             (true, None) => {
@@ -70,7 +83,7 @@ impl ControlReplica {
                 let replica =
                     self.replica.insert(RaftGroup::new(GroupId::Control, log, u64::MAX, cx));
                 replica.note_arrival(arrival);
-                // Damage may have left a log that starts over.
+                // Damage to the WAL may have made replay discard the log.
                 if replica.applied() != self.index {
                     (self.map, self.index) = (self.map.first(), 0);
                 }
@@ -86,6 +99,7 @@ impl ControlReplica {
         }
     }
 
+    /// Proposes a change to the map, or refuses it if we cannot.
     pub fn submit(
         &mut self,
         caller: Caller,
@@ -114,8 +128,9 @@ impl ControlReplica {
         }
     }
 
-    /// Frees a name once every partition has logged its drop. They repeat themselves until then,
-    /// so neither a lost proposal nor a new leader holds it up for long.
+    /// Records which drops a partition has logged, and frees a name once every partition has.
+    /// Partitions repeat their reports until then, so neither a lost proposal nor a new leader
+    /// delays that for long.
     pub fn count_drops(
         &mut self,
         partition: PartitionId,
@@ -135,7 +150,8 @@ impl ControlReplica {
         }
     }
 
-    /// Returns replies, to be sent once the node has taken up the map that they speak of.
+    /// Applies what has committed. Returns replies, which must be sent only once the node has
+    /// installed the map that they refer to.
     pub fn process_ready(&mut self, cx: &mut Context) -> Vec<(Caller, Response)> {
         let mut replies = Vec::new();
         if let Some(replica) = self.replica.as_mut().filter(|it| it.has_diverged()) {
@@ -155,13 +171,17 @@ impl ControlReplica {
                 };
                 let is_theirs = |waiting: &PendingChange| waiting.token == token;
                 match result {
-                    Ok(()) => self.waiting.iter_mut().for_each(|it| it.is_applied |= is_theirs(it)),
-                    Err(refusal) => {
+                    Ok(()) => {
+                        for waiting in &mut self.waiting {
+                            waiting.is_applied |= is_theirs(waiting);
+                        }
+                    }
+                    Err(reason) => {
                         let is_refused = |it: &PendingChange| is_theirs(it) && !it.is_applied;
                         answer(
                             &mut self.waiting,
                             is_refused,
-                            &Response::NotAttempted(refusal),
+                            &Response::NotAttempted(reason),
                             &mut replies,
                         );
                     }
@@ -193,19 +213,23 @@ impl ControlReplica {
     }
 
     fn apply(&mut self, entry: &LogEntry) -> Result<Option<Applied>, Corrupt> {
-        // Entries after a gap are covered by an anchor that is still to be replayed.
+        // If earlier entries were trimmed, a truncation point that is still to be replayed covers
+        // this one.
         if entry.index != self.index + 1 {
             return Ok(None);
         }
         self.index = entry.index;
         let proposal =
             entry.command_bytes().map(postcard::from_bytes::<MetadataProposal>).transpose()?;
-        Ok(proposal.map(|proposal| (proposal.token, self.amend(proposal, entry.term))))
+        Ok(proposal.map(|proposal| (proposal.token, self.apply_change(proposal, entry.term))))
     }
 
-    /// A lost part of the log may have made later versions of the map, which some node still has.
-    /// So the first change in a new epoch takes its term for its version, which is above them all.
-    fn amend(&mut self, proposal: MetadataProposal, term: u64) -> Result<(), NotAttempted> {
+    /// Applies a change to the map.
+    ///
+    /// Entries that were lost with a trusted disk may have made later versions of the map, which
+    /// some node still has. So the first change in a new epoch takes its term as the map's version,
+    /// which is above all of those.
+    fn apply_change(&mut self, proposal: MetadataProposal, term: u64) -> Result<(), NotAttempted> {
         let is_restore = matches!(proposal.change, MetadataChange::Restore(_));
         if is_restore || epoch(term) <= epoch(self.map.version) {
             return self.map.apply(proposal);
@@ -219,8 +243,9 @@ impl ControlReplica {
         Ok(())
     }
 
-    /// A map is committed even if the log that made it is lost. Partitions may have moved by it, so
-    /// a leader in a new epoch goes on from the newest that it has heard of.
+    /// Proposes the node's map, if we lead in a new epoch and that map is newer than the log's. A
+    /// map stays committed even if the entries that made it are lost, because partitions may have
+    /// moved by it.
     fn restore_newer_map(&mut self, cx: &mut Context) {
         let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
         let restoring = (replica.term(), cx.state.map.version);
@@ -231,12 +256,16 @@ impl ControlReplica {
         }
     }
 
-    /// The map is small, so it needs no checkpoint: anchors and skips carry it whole.
+    /// Gives the Raft group the current map. It is small, so snapshots and truncation points carry
+    /// it whole, and it needs no checkpoint.
     fn update_snapshot_state(&mut self) {
         let state = postcard::to_stdvec(&(self.index, &self.map)).expect("memory has no limit");
-        self.replica.iter_mut().for_each(|replica| replica.set_state(state.clone().into()));
+        if let Some(replica) = &mut self.replica {
+            replica.set_state(state.into());
+        }
     }
 
+    /// Takes the map from a snapshot or a truncation point, if that is ahead of ours.
     fn restore_state(&mut self, state: &[u8]) -> Result<(), Corrupt> {
         let (index, map) = postcard::from_bytes(state)?;
         if index > self.index {
@@ -246,6 +275,7 @@ impl ControlReplica {
     }
 }
 
+/// Removes the `chosen` changes from `waiting`, and adds a reply for each.
 fn answer(
     waiting: &mut VecDeque<PendingChange>,
     chosen: impl Fn(&PendingChange) -> bool,
@@ -256,7 +286,7 @@ fn answer(
     waiting.retain(|it| !chosen(it));
 }
 
-/// After how many moves the control group has arrived, if the entry tells of that.
+/// The number of the control group's move that the entry finishes, if it finishes one.
 fn arrival(entry: &LogEntry) -> Option<u32> {
     let MetadataProposal { change, .. } = postcard::from_bytes(entry.command_bytes()?).ok()?;
     let MetadataChange::FinishMoves(groups) = change else { return None };
@@ -267,5 +297,5 @@ fn propose(replica: &mut RaftGroup, proposal: &MetadataProposal, cx: &mut Contex
     replica.propose(postcard::to_stdvec(proposal).expect("memory has no limit"), cx);
 }
 
-/// A proposal's token, and what came of it.
+/// A proposal's token, and its result.
 type Applied = (u64, Result<(), NotAttempted>);

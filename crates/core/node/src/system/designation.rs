@@ -1,16 +1,17 @@
-//! Lets at most one attestor vouch for the end of a run.
+//! Lets at most one attestor attest the end of an incarnation.
 //!
 //! Two copies of a killed node's disk can start on the two sides of a network cut. Both are
-//! complete, so every [attestor](super::attestor) could vouch for one, and both would serve. A run
-//! therefore names its attestors in each mark, from the neighbours that it hears:
+//! complete, so an [attestor](super::attestor) on each side could attest one, and both would serve.
+//! An incarnation therefore designates its attestors in each mark, from the neighbours that it
+//! hears:
 //!
-//! - The *primary* may testify. An attestor testifies to one successor only.
-//! - The *backup* may testify once it knows that the primary's process ended without doing so. That
+//! - The *primary* may attest. An attestor does so for one successor only.
+//! - The *backup* may attest once it knows that the primary's process ended without doing so. That
 //!   keeps a node able to restart when it and its primary have both been killed.
 //!
-//! The backup knows this from a count. An attestor counts each testimony in its heartbeats, and holds
-//! it back for [`ATTESTATION_DELAY`]. A process that ends within [`WATCH_GAP_MAX`] of a heartbeat has therefore given no
-//! testimony that the heartbeat did not count.
+//! The backup knows this from a count. An attestor counts each attestation in its heartbeats, and
+//! holds it back for [`ATTESTATION_DELAY`]. A process that ends within [`WATCH_GAP_MAX`] of a
+//! heartbeat has therefore given no attestation that the heartbeat did not count.
 //!
 //! See `journal/two-copies.md`.
 
@@ -23,12 +24,12 @@ use serde::{Deserialize, Serialize};
 use super::attestor::{WATCH_GAP_MAX, Attestation};
 use crate::Incarnation;
 
-/// A tenth more than [`WATCH_GAP_MAX`], which another machine's clock measures.
+/// This is a tenth more than [`WATCH_GAP_MAX`], because another machine's clock measures that.
 const ATTESTATION_DELAY: Duration = WATCH_GAP_MAX.saturating_add(Duration::from_millis(100));
-/// A neighbour that is silent for this long, which is three heartbeats, is no longer named.
+/// A neighbour that is silent for this long, which is three heartbeats, is no longer designated.
 const CANDIDATE_TIMEOUT: Duration = Duration::from_millis(300);
 
-/// A process that could be an attestor, and how many testimonies it has counted so far.
+/// A process that could be an attestor, and how many attestations it has counted so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct AttestorId {
     pub node: NodeId,
@@ -36,16 +37,17 @@ pub(super) struct AttestorId {
     pub attestations: u32,
 }
 
-/// The attestors that a run has named.
+/// The attestors that an incarnation has designated.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Designation {
-    /// Rises by one with each change in the run.
+    /// Rises by one each time that the incarnation changes its attestors.
     version: u64,
     primary: Option<AttestorId>,
     backup: Option<AttestorId>,
 }
 
-/// A node's part on both sides: it names its own attestors, and decides when it may be one.
+/// A node's part on both sides: it designates its own attestors, and decides when it may attest for
+/// a peer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Designations {
     ours: Designation,
@@ -56,12 +58,13 @@ pub(super) struct Designations {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct PeerRecord {
     last: Option<CountReport>,
-    /// The last of its processes that we saw end, with a count that is known to be final.
+    /// The last of the peer's processes that we saw end, with a count that is known to be final.
     ended: Option<AttestorId>,
-    /// The run of it for which we last counted a testimony, and when.
+    /// The peer's incarnation for which we last counted an attestation, and when we did.
     counted: Option<(Incarnation, Instant)>,
 }
 
+/// A peer's count of attestations, from one of its heartbeats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct CountReport {
     attestor: AttestorId,
@@ -76,11 +79,11 @@ impl AttestorId {
 }
 
 impl Designation {
-    /// Whether a disk that ends with this designation may take the word of `attestor`, which was
-    /// entitled to give it under `heard`.
+    /// Whether a disk that ends with this designation may accept an attestation from `attestor`,
+    /// which was entitled to give it under the designation that it had `heard`.
     ///
-    /// A run can die with a mark that is synced and that nobody has heard of, so its copies can
-    /// differ by one designation. The attestor must then be entitled under both.
+    /// An incarnation can die after it has synced a mark that no peer has heard of, so copies of
+    /// its disk can differ by one designation. The attestor must then be entitled under both.
     pub fn admits(self, attestor: AttestorId, heard: Self) -> bool {
         let was_held = heard.backup.is_some();
         self == heard
@@ -91,7 +94,7 @@ impl Designation {
 }
 
 impl Designations {
-    /// What our heartbeats report.
+    /// The count that our heartbeats report.
     pub fn attestations(&self) -> u32 {
         self.attestations
     }
@@ -100,7 +103,7 @@ impl Designations {
         self.peers.retain(|&node, _| is_member(node));
     }
 
-    /// `sent_after` is a time of ours that the heartbeat is known to follow.
+    /// Records a peer's count, from a heartbeat that was sent after `sent_after` by our clock.
     pub fn hear(&mut self, attestor: AttestorId, sent_after: Instant, now: Instant) {
         let last = Some(CountReport { attestor, sent_after, received: now });
         self.peers.entry(attestor.node).or_default().last = last;
@@ -115,20 +118,23 @@ impl Designations {
         }
     }
 
-    /// For our next mark. The order is fixed, so the choice changes only when a neighbour does.
+    /// Chooses the attestors for our next mark. The order is fixed, so the choice changes only when
+    /// a neighbour does.
     pub fn designate(&mut self, neighbours: &BTreeSet<NodeId>, now: Instant) -> Designation {
         let reports = neighbours.iter().rev().filter_map(|node| self.peers.get(node)?.last);
         let mut live =
             reports.filter(|it| now - it.received <= CANDIDATE_TIMEOUT).map(|it| it.attestor);
         let (primary, backup) = (live.next(), live.next());
-        // If all are silent, it is more likely that we were paused.
+        // If all neighbours are silent, keep the designation: it is more likely that we were
+        // paused.
         if primary.is_some() && (primary, backup) != (self.ours.primary, self.ours.backup) {
             self.ours = Designation { version: self.ours.version + 1, primary, backup };
         }
         self.ours
     }
 
-    /// Counts what we could say of `peer`. Call it for every peer before any heartbeat is made.
+    /// Counts an attestation that we could give to `peer`. It must be called for every peer before
+    /// any heartbeat is made.
     pub fn count(&mut self, us: AttestorId, peer: NodeId, attestation: Attestation, now: Instant) {
         let Designation { primary, backup, .. } = attestation.designation();
         let counted = &mut self.peers.entry(peer).or_default().counted;
@@ -139,6 +145,7 @@ impl Designations {
         }
     }
 
+    /// Whether we are entitled to give the attestation, and have held it back for long enough.
     pub fn may_attest(
         &self,
         us: AttestorId,

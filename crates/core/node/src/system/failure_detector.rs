@@ -1,10 +1,14 @@
-//! Tells a neighbour that has stopped from one that is only busy. Only speed depends on this.
+//! The failure detector, which tells a neighbour that has stopped from one that is only busy. Only
+//! the speed of failover depends on it, never safety.
 //!
-//! Heartbeats wait for the disk, and a shard may be deep in a long turn, so the silence of neither
-//! proves much. But a system worker has next to nothing to do. One whose heartbeat is overdue is
-//! *hailed*, and answers at once if its process runs and can be reached.
+//! Node heartbeats wait for the disk, and Raft's heartbeats wait for a shard that may be busy, so
+//! the absence of either proves little. But a system worker has almost nothing to do. The detector
+//! pings a peer whose heartbeat is late, and that peer's system worker answers at once if it is
+//! running and can be reached.
 //!
-//! Silence is counted in our own ticks, so a node that was itself held up blames nobody.
+//! Silence is counted in our own ticks, so a node that was itself paused suspects nobody.
+//!
+//! See `journal/failover.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,17 +22,19 @@ use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
 use crate::context::Context;
 
-/// Heartbeats are ten ticks apart.
+/// After how many ticks of silence a peer is pinged. Heartbeats are ten ticks apart.
 const PING_TICKS: [u32; 2] = [12, 16];
+/// After how many it is declared silent, which is 200 ms.
 const SILENT_TICKS: u32 = 20;
-/// A peer that is back within this long had not stopped.
+/// A peer that is heard again within this many ticks had not stopped.
 const FALSE_ALARM_TICKS: u32 = 60;
-/// For this long afterwards it is left to the groups' own timeouts.
+/// For this long after a false alarm, the peer is left to Raft's own election timeouts.
 const FALSE_ALARM_BACKOFF: Duration = Duration::from_secs(30);
 
+/// Pings a peer whose heartbeat is late, and declares it silent after 200 ms without a message.
 #[derive(Debug, Default)]
 pub(super) struct FailureDetector {
-    /// Those that have been heard in this run.
+    /// The neighbours that this incarnation has heard from.
     peers: BTreeMap<NodeId, Peer>,
 }
 
@@ -39,6 +45,7 @@ struct Peer {
 }
 
 impl FailureDetector {
+    /// Records that a message of any kind has come from the peer's system worker.
     pub fn hear(&mut self, from: NodeId, cx: &mut Context) {
         let peer = self.peers.entry(from).or_default();
         let quiet_ticks = std::mem::take(&mut peer.quiet_ticks);

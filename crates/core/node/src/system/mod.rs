@@ -1,5 +1,10 @@
-//! The worker that keeps what concerns the node as a whole: the map, the time, and whether the
-//! disk is to be trusted. It tells the shards of each.
+//! The system worker, which handles what concerns the node as a whole and tells the shards of it:
+//!
+//! - The cluster map, and the node's replica of the control group (`control`).
+//! - Heartbeats between nodes (`neighbours`), and what they show: a peer that has stopped
+//!   (`failure_detector`), or that this node is slow (`slow_node`).
+//! - Cluster time (`cluster_time`), and which nodes are near a limit (`pressure`).
+//! - Whether the node's disk holds all that its last incarnation acted on (`attestor`).
 
 mod clock;
 mod cluster_time;
@@ -44,32 +49,35 @@ use crate::{NodeConfig, Corrupt, DiskState, Effect, Input, LinkEvent, WorkerStat
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 
+/// The worker that runs the control group, node heartbeats and cluster time. A node has one.
 pub(crate) struct SystemWorker {
     control: ControlReplica,
     neighbours: Neighbours,
     time: ClusterTime,
-    /// The last that an earlier run left in the log.
+    /// The last cluster time that an earlier incarnation left in the WAL.
     saved_time: Option<SavedTime>,
     pressure: PressureReports,
     failure_detector: FailureDetector,
     gauges: SpeedGauges,
     slow_node: SlowNodeDetector,
-    /// The newest map that we know of, until the end of the turn makes it the node's.
+    /// A newer map than the node's. It is installed at the end of the iteration.
     next_map: Option<Arc<ClusterMap>>,
-    /// Where the map and the last synced mark are in the log.
+    /// Where the map and the last synced mark are in the WAL.
     map_at: Option<WalLocation>,
     mark_at: Option<WalLocation>,
     previous: PreviousIncarnation,
+    /// How many marks this incarnation has written.
     marks: u64,
-    /// The mark that is on its way to the disk, and then to our neighbours.
+    /// The mark that is being synced. Heartbeats carry it to our neighbours once it is.
     unsynced_mark: Option<(WalLocation, WalMark)>,
-    /// For each shard, the version of the last map by which it is proven.
+    /// For each shard, the version of the last map by which all its replicas are past probation.
     proven: Vec<Option<u64>>,
+    /// Whether the WAL was found damaged, and peers have yet to make up for what it lost.
     awaits_repair: bool,
     heartbeats: Interval,
     raft_ticks: Interval,
-    seconds: Interval,
-    reports: Interval,
+    time_reports: Interval,
+    clock_reports: Interval,
     samples: Interval,
 }
 
@@ -94,12 +102,13 @@ impl SystemWorker {
             awaits_repair: config.disk == DiskState::Damaged,
             heartbeats: Interval::default(),
             raft_ticks: Interval::default(),
-            seconds: Interval::default(),
-            reports: Interval::default(),
+            time_reports: Interval::default(),
+            clock_reports: Interval::default(),
             samples: Interval::default(),
         }
     }
 
+    /// Takes one of the control group's or the node's own records from before the restart.
     pub fn replay(&mut self, record: WalRecord, location: WalLocation) -> Result<(), Corrupt> {
         match record {
             WalRecord::Map(map) => {
@@ -121,7 +130,8 @@ impl SystemWorker {
                 self.previous.start(&map, cx);
                 self.time =
                     ClusterTime::restore(self.saved_time, cx.state.config.boot, cx.now.instant);
-                // Ahead of all that a shard writes, so no run adds to a log under another's mark.
+                // Write a mark before any shard writes, so that no incarnation adds to a WAL whose
+                // last mark is another's.
                 self.write_mark(cx);
                 cx.state.wal.close_chunk(cx.now.instant, cx.effects);
                 self.install_map(map, cx);
@@ -182,7 +192,7 @@ impl SystemWorker {
                 LocalMessage::LoadReport { shard, sent, work, logged_bytes } => {
                     self.gauges.note_answer(shard, sent, work, logged_bytes, cx.now.instant);
                 }
-                _ => unreachable!("all other news comes from the system worker"),
+                _ => unreachable!("all other local messages come from the system worker"),
             },
             Input::DiskFull(_)
             | Input::AtDiskLimit(_)
@@ -199,6 +209,8 @@ impl SystemWorker {
         }
     }
 
+    /// Ends an iteration: applies the control group's entries, writes the WAL, and installs any new
+    /// map.
     pub fn finish(&mut self, cx: &mut Context) {
         let earlier = cx.effects.len();
         let replies = self.control.process_ready(cx);
@@ -216,13 +228,15 @@ impl SystemWorker {
             self.write_mark(cx);
         }
         cx.state.wal.close_chunk(cx.now.instant, cx.effects);
-        // After the write, so that the log has a map ahead of any entry that needs it.
+        // Install the map after the write, so that the WAL has it ahead of any entry that needs it.
         if let Some(map) = map {
             self.install_map(map, cx);
-            // Whoever hears that we lead must find this map.
+            // Move leader announcements last, so that whoever hears that we lead finds this map.
             cx.effects[earlier..].sort_by_key(|effect| matches!(effect, Effect::Leader { .. }));
         }
-        replies.into_iter().for_each(|(caller, response)| cx.reply(caller, response));
+        for (caller, response) in replies {
+            cx.reply(caller, response);
+        }
     }
 
     fn receive(&mut self, from: NodeId, body: PeerMessage, cx: &mut Context) {
@@ -260,13 +274,15 @@ impl SystemWorker {
             announce(LocalMessage::PeerJoined(from), cx);
         }
         let attestor = heartbeat.attestor_id(from);
-        let convinces = |attestation| self.previous.is_confirmed_by(attestor, attestation, cx);
-        if cx.state.trust == DiskTrust::None && heartbeat.attestation.is_some_and(convinces) {
+        let is_accepted = |attestation| self.previous.is_confirmed_by(attestor, attestation, cx);
+        if cx.state.trust == DiskTrust::None && heartbeat.attestation.is_some_and(is_accepted) {
             rare!("a disk was attested");
             announce(LocalMessage::Trust(DiskTrust::Attested), cx);
         }
     }
 
+    /// Passes what the driver saw of a peer's process to its attestor, and reports a peer that is
+    /// down.
     fn note_link(&mut self, peer: NodeId, link: LinkEvent, cx: &mut Context) {
         let (attestor, now) = (self.neighbours.attestor(peer), cx.now.instant);
         match link {
@@ -304,17 +320,18 @@ impl SystemWorker {
         if self.samples.is_due(cx.now.instant, SAMPLE_PERIOD) {
             self.sample_speed(cx);
         }
-        if self.reports.is_due(cx.now.instant, Duration::from_secs(1)) {
+        if self.clock_reports.is_due(cx.now.instant, Duration::from_secs(1)) {
             let walls = self.neighbours.clocks(cx).map(|heard| heard.walls);
             cx.effects.push(Effect::Clocks(self.time.status(walls, cx.now)));
         }
-        if let Some(stamp) = cx.cluster_time()
-            && self.seconds.is_due(cx.now.instant, Duration::from_secs(1))
+        if let Some(time) = cx.cluster_time()
+            && self.time_reports.is_due(cx.now.instant, Duration::from_secs(1))
         {
-            cx.effects.push(Effect::Time { now: stamp.earliest, skipped: self.time.skipped() });
+            cx.effects.push(Effect::Time { now: time.earliest, skipped: self.time.skipped() });
         }
     }
 
+    /// Gives the slow-node detector a sample, and announces any change in which nodes are demoted.
     fn sample_speed(&mut self, cx: &mut Context) {
         self.slow_node.sample(self.gauges.sample(cx), cx.id(), cx.now.instant);
         let ourselves = self.slow_node.slowness().map(|_| cx.id());
@@ -325,7 +342,8 @@ impl SystemWorker {
         }
     }
 
-    /// Cluster time begins with the partitions, so that it does not rest on the first node's clock.
+    /// Updates cluster time. It begins only once the partitions are placed, so that it does not
+    /// rest on the first node's clock alone.
     fn update_time(&mut self, cx: &mut Context) {
         let partitions = &cx.state.map.partitions;
         let Some(heard) = self.neighbours.clocks(cx).filter(|_| !partitions.is_empty()) else {
@@ -340,16 +358,18 @@ impl SystemWorker {
         }
     }
 
+    /// Lets the driver trim the WAL up to the oldest record that this worker needs.
     fn release_log(&mut self, cx: &mut Context) {
         let wal = &mut cx.state.wal;
         let ours = [self.map_at, self.mark_at].into_iter().flatten().map(|it| wal.position(it));
-        // A record that is not yet synced leaves the one before it needed.
+        // While a record is unsynced, its previous copy is still needed.
         if let Some(positions) = ours.collect::<Option<Vec<_>>>() {
             let control = self.control.replica.as_ref().map(RaftGroup::needs_from);
             wal.trim(positions.into_iter().chain(control), cx.effects);
         }
     }
 
+    /// Writes the next mark. The heartbeats go out when it is synced.
     fn write_mark(&mut self, cx: &mut Context) {
         let proven = cx.state.map.is_formed()
             && self.proven.iter().all(|version| *version == Some(cx.state.map.version))
@@ -358,7 +378,7 @@ impl SystemWorker {
         let (incarnation, designation) =
             (cx.state.config.incarnation, self.neighbours.designate(cx));
         let mark = WalMark { incarnation, count: self.marks, proven, designation };
-        // In the mark's chunk, and so kept for as long as that is.
+        // The time goes in the same chunk as the mark, so it is kept for as long as the mark is.
         if let Some(time) = self.time.save(cx.state.config.boot, cx.now.instant) {
             cx.state.wal.append(GroupId::Control, &WalRecord::Time(time));
         }
@@ -384,8 +404,8 @@ impl SystemWorker {
     }
 }
 
-/// Tells every worker of the node, ourselves first.
-fn announce(news: LocalMessage, cx: &mut Context) {
-    cx.state.learn(&news);
-    cx.send_to_shards(&news);
+/// Gives a message to every worker of the node, this one first.
+fn announce(message: LocalMessage, cx: &mut Context) {
+    cx.state.learn(&message);
+    cx.send_to_shards(&message);
 }

@@ -1,5 +1,8 @@
-//! Heartbeats between nodes. They carry a mark, a clock reading and a map's version, and they
-//! go out only as the disk syncs.
+//! Heartbeats between *neighbours*: nodes that share a group, or are next to each other on the
+//! cluster map's ring.
+//!
+//! A heartbeat carries a WAL mark, a clock reading, the sender's speed and the version of its map.
+//! It is sent only once its mark is synced.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,34 +21,39 @@ use crate::Incarnation;
 use crate::envelope::PeerMessage;
 use crate::context::{Interval, Context};
 
-/// A peer that has been silent for this long has no say in the time.
+/// A peer that has been silent for this long no longer counts in the vote on the time.
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
-/// Status names a peer that has been silent for this long. Heartbeats wait for the disk, so this is
-/// as long as a disk may take.
+/// Status reports a peer that has been silent for this long. Heartbeats wait for the disk, so this
+/// is as long as a sync may take.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-/// The least gap between two maps sent to a peer that is behind.
+/// The shortest time between two maps sent to a peer whose map is older.
 const MAP_PERIOD: Duration = Duration::from_millis(200);
 
+/// What a system worker sends each of its neighbours every 100 ms.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct NodeHeartbeat {
     mark: WalMark,
+    /// The sender's monotonic clock, for the receiver to echo.
     sent: Instant,
     wall: Timestamp,
     time: Option<TimeReport>,
-    /// From the last heartbeat that came the other way. It bounds how old this one can be.
+    /// The incarnation and `sent` of the last heartbeat that came the other way. They bound how old
+    /// this one can be.
     echo: Option<(Incarnation, Instant)>,
-    /// For how many microseconds the sender had had that one.
+    /// How many microseconds ago the sender received that heartbeat.
     echo_age: u32,
     map_version: u64,
     pub(super) speed: SpeedReport,
+    /// An attestation of the receiver's previous incarnation.
     pub(super) attestation: Option<Attestation>,
-    /// How many testimonies the sender has counted, for any peer.
+    /// How many attestations the sender has counted, for all peers together.
     attestations: u32,
 }
 
+/// Sends this node's heartbeats, and keeps what those of its peers have said.
 #[derive(Debug, Default)]
 pub(super) struct Neighbours {
-    /// By the map. We also answer any other node that sends to us.
+    /// Our neighbours by the map. We also answer any other node that sends us heartbeats.
     placed: BTreeSet<NodeId>,
     peers: BTreeMap<NodeId, Peer>,
     designations: Designations,
@@ -53,9 +61,11 @@ pub(super) struct Neighbours {
 
 #[derive(Debug, Default)]
 struct Peer {
+    /// Its last heartbeat, and when that arrived.
     last: Option<(Instant, NodeHeartbeat)>,
-    /// When its heartbeats were last found to come from another run.
+    /// When its heartbeats were last found to come from another incarnation.
     changed: Instant,
+    /// When its clocks were last read, its wall clock, and its estimate of cluster time.
     reading: Option<(Instant, ClockBounds, Option<TimeEstimate>)>,
     attestor: Attestor,
     maps: Interval,
@@ -70,12 +80,13 @@ impl NodeHeartbeat {
         }
     }
 
-    /// A time of ours that it is known to follow, if its sender had heard this run of ours.
+    /// A time by our clock after which the heartbeat was sent, if its sender had heard this
+    /// incarnation.
     pub(super) fn sent_after(&self, cx: &Context) -> Option<Instant> {
         self.echo.filter(|(ours, _)| *ours == cx.state.config.incarnation).map(|(_, sent)| sent)
     }
 
-    /// The time that our heartbeat and this answer to it spent on their way.
+    /// The time that our heartbeat and this answer to it spent in transit.
     pub(super) fn round_trip(&self, cx: &Context) -> Option<Duration> {
         let since_ours = cx.now.instant - self.sent_after(cx)?;
         Some(since_ours.saturating_sub(Duration::from_micros(self.echo_age.into())))
@@ -96,7 +107,7 @@ impl Neighbours {
         self.placed.contains(&peer)
     }
 
-    /// The peers whose heartbeats we should get, and lately have not.
+    /// The neighbours from which no heartbeat has come within [`STATUS_TIMEOUT`].
     pub fn silent(&self, now: Instant) -> Vec<NodeId> {
         let last = |node| self.peers.get(node).and_then(|peer| peer.last);
         let is_heard = |node| last(node).is_some_and(|(heard, _)| now - heard <= STATUS_TIMEOUT);
@@ -119,7 +130,8 @@ impl Neighbours {
     pub fn hear(&mut self, from: NodeId, heartbeat: NodeHeartbeat, cx: &Context) {
         let (now, sent_after) = (cx.now.instant, heartbeat.sent_after(cx));
         let peer = self.peers.entry(from).or_default();
-        // A straggler from an earlier run must not make us forget that we have seen a later one.
+        // A late heartbeat from an earlier incarnation must not make us forget that we have seen a
+        // later one.
         if peer.last.is_some_and(|(_, last)| last.mark.incarnation != heartbeat.mark.incarnation) {
             peer.changed = now;
         }
@@ -131,13 +143,15 @@ impl Neighbours {
         {
             peer.maps = Interval::default();
         }
-        // One that was long on its way says too little of the peer's clock.
+        // A heartbeat that was long in transit says too little about the peer's clock.
         if let Some(after) = sent_after.filter(|&after| now - after <= WATCH_GAP_MAX) {
             let time = heartbeat.time.map(|time| time.read(after, now));
             peer.reading = Some((now, ClockBounds::read(heartbeat.wall, after, now), time));
         }
     }
 
+    /// Sends each peer a heartbeat with `mark`, which must be synced, and our map if the peer's is
+    /// older.
     pub fn send_heartbeats(
         &mut self,
         mark: WalMark,
@@ -173,7 +187,7 @@ impl Neighbours {
                 attestations: self.designations.attestations(),
             };
             cx.send(node, GroupId::Control, PeerMessage::Heartbeat(heartbeat.into()));
-            // A silent peer may be waiting to learn that we exist.
+            // A silent peer is sent the map too, because it may not know that we exist.
             let is_behind = recent.is_none_or(|theirs| theirs.map_version < map_version);
             let period = if recent.is_some() { MAP_PERIOD } else { PEER_TIMEOUT };
             if is_behind && map_version > 1 && peer.maps.is_due(now, period) {
@@ -182,8 +196,9 @@ impl Neighbours {
         }
     }
 
-    /// `None` while we have neighbours and have heard from none. One that is known to be down and
-    /// holds nothing is not waited for: it may never be back, and nothing else needs it.
+    /// The recent readings of our neighbours' clocks. It is `None` while we have neighbours and
+    /// have heard from none. We do not wait for a neighbour that is known to be down and holds no
+    /// replica, because it may never return.
     pub fn clocks(&self, cx: &Context) -> Option<PeerClocks> {
         let now = cx.now.instant;
         let reading = |peer: &Peer| peer.reading.filter(|(taken, ..)| now - *taken < PEER_TIMEOUT);

@@ -1,8 +1,11 @@
-//! Which nodes are near a limit, so that a home can tell whether there is room for a batch.
+//! Pressure reports tell every node which nodes are near their memory or disk limit, so that a
+//! coordinator can refuse a batch for which there is no room.
 //!
-//! A replica cannot decline what its group has committed, and any node may be home to a batch that
-//! lands on it. So a node that is near a limit pleads with every other, and keeps on pleading. A
-//! plea that is not repeated lapses: a node that has died or is cut off holds up no writes.
+//! A replica cannot decline what its group has committed, and any node may coordinate a batch that
+//! writes to it. So a node that is near a limit reports that to every node, and repeats the report.
+//! A report that is not repeated expires, so a node that has died or is cut off holds up no writes.
+//!
+//! See `journal/limits.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,11 +21,13 @@ use crate::context::{Interval, Context};
 const PERIOD: Duration = Duration::from_millis(250);
 const REPORT_TTL: Duration = Duration::from_secs(2);
 
+/// Sends this node's pressure reports, and expires those of other nodes.
 #[derive(Debug, Default)]
 pub(super) struct PressureReports {
-    /// What this node is short of.
+    /// The resource that this node is short of.
     ours: Option<Resource>,
     repeats: Interval,
+    /// When each node that is near a limit last said so.
     heard: BTreeMap<NodeId, Instant>,
 }
 
@@ -30,9 +35,9 @@ impl PressureReports {
     pub fn broadcast(&mut self, short_of: Option<Resource>, cx: &mut Context) {
         self.ours = short_of;
         let nodes: Vec<_> = cx.state.map.nodes().map(|(node, _)| node).collect();
-        nodes.into_iter().for_each(|node| {
-            cx.send(node, GroupId::Control, PeerMessage::PressureReport(short_of))
-        });
+        for node in nodes {
+            cx.send(node, GroupId::Control, PeerMessage::PressureReport(short_of));
+        }
     }
 
     pub fn hear(&mut self, node: NodeId, short_of: Option<Resource>, cx: &mut Context) {

@@ -1,8 +1,10 @@
-//! What a run finds on its disk, and the peers that may speak for it.
+//! What the node's previous incarnation left on its disk, and which peers may attest it.
 //!
-//! - Only a neighbour by the map that the run starts with can be its attestor.
-//! - The run is *exposed* once none of those could later vouch for the run before it. Until then
-//!   it promises nothing, or it could come and go between two looks of an attestor.
+//! - Only a neighbour by the map that this incarnation starts with can be its attestor.
+//! - This incarnation promises nothing until none of those could still attest the previous one to a
+//!   later one. Otherwise it could start, act and end within a gap in an attestor's watch.
+//!
+//! See `journal/old-disks.md`.
 
 use std::collections::BTreeSet;
 
@@ -16,29 +18,35 @@ use crate::DiskState;
 use crate::local_message::LocalMessage;
 use crate::context::Context;
 
+/// The end of the WAL as this incarnation found it, against which attestations are checked.
 #[derive(Debug, Default)]
 pub(super) struct PreviousIncarnation {
-    /// The last mark that an earlier run left, and the end of its log.
+    /// The last mark that an earlier incarnation left.
     pub mark: Option<WalMark>,
+    /// The position at which the replayed WAL ended.
     end: u64,
+    /// When this incarnation started.
     started: Instant,
     attestors: BTreeSet<NodeId>,
 }
 
 impl PreviousIncarnation {
-    /// Once the log is replayed, and before anything is added to it.
+    /// Must be called after the WAL is replayed, and before anything is added to it.
     pub fn start(&mut self, map: &ClusterMap, cx: &mut Context) {
         (self.end, self.started) = (cx.state.wal.end(), cx.now.instant);
         self.attestors = map.neighbours(cx.id());
         announce(LocalMessage::PendingAttestors(self.attestors.iter().copied().collect()), cx);
     }
 
+    /// Stops waiting for attestors after [`NOTICE_WAIT`].
     pub fn tick(&self, cx: &mut Context) {
         if !cx.state.pending_attestors.is_empty() && cx.now.instant - self.started >= NOTICE_WAIT {
             announce(LocalMessage::PendingAttestors(Vec::new()), cx);
         }
     }
 
+    /// Whether the attestation shows that our disk holds all that the previous incarnation acted
+    /// on.
     pub fn is_confirmed_by(
         &self,
         attestor: AttestorId,
@@ -46,18 +54,20 @@ impl PreviousIncarnation {
         cx: &Context,
     ) -> bool {
         let config = &cx.state.config;
+        let Some(mark) = self.mark else { return false };
         config.disk == DiskState::Intact
             && self.attestors.contains(&attestor.node)
-            // Otherwise the epochs that peers accepted could not be compared with that run's.
-            && config.previous.map(|it| it.incarnation) == self.mark.map(|it| it.incarnation)
+            // The saved node epoch must be of the same incarnation as the mark. Otherwise we could
+            // not tell from the epochs that peers accepted whether a clone has run since.
+            && config.previous.map(|it| it.incarnation) == Some(mark.incarnation)
             && attestation.to == config.incarnation
-            && self.mark.is_some_and(|mark| {
- attestation.fits(mark, self.end) && mark.designation.admits(attestor, attestation.designation())
-})
+            && attestation.fits(mark, self.end)
+&& mark.designation.admits(attestor, attestation.designation())
     }
 }
 
-/// The peer has heard this run, or has no process that could remember an earlier one.
+/// Stops waiting for a peer that has heard this incarnation, or that has no process which could
+/// remember an earlier one.
 pub(super) fn note_noticed_by(peer: NodeId, cx: &mut Context) {
     if cx.state.pending_attestors.contains(&peer) {
         let others = cx.state.pending_attestors.iter().copied().filter(|&node| node != peer);

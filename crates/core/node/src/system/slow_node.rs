@@ -1,5 +1,5 @@
-//! Finds out whether this node is much slower than its peers, and should lead nothing. Only speed
-//! depends on this.
+//! The slow-node detector, which *demotes* this node if it is much slower than its peers, so that
+//! it leads nothing. Only speed depends on this, never safety.
 //!
 //! Each node measures itself, puts the figures in its heartbeats, and compares its own with the
 //! median of its neighbours'. That needs neither the control group nor the node's own disk.
@@ -7,10 +7,10 @@
 //! - A cluster that is slow everywhere demotes nobody, since no node stands out.
 //! - Of two neighbours at most one stays demoted, so every group keeps replicas that may lead.
 //! - A node that does more work than its peers is allowed to be slower than they are.
-//! - A node without leaders has less to do, and so may only look well. Each relapse therefore
-//!   doubles the time for which it must look well.
+//! - A node without leaders has less to do, and so may only seem to have recovered. Each relapse
+//!   therefore doubles the time for which it must look healthy.
 //!
-//! `journal/slow-nodes.md` has the alternatives and the measurements.
+//! See `journal/slow-nodes.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -20,40 +20,43 @@ use kore_partition::rare;
 use serde::{Deserialize, Serialize};
 
 pub(super) const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
-/// A figure is the value that a third of the last two seconds' samples reach. One pause of the
-/// whole process makes one sample, however long it is.
+/// How many samples are kept, which is two seconds' worth. A figure is the value that a third of
+/// them reach. One pause of the whole process spoils only one sample, however long it is.
 const WINDOW: usize = 20;
 /// A node is slow at this multiple of its peers' median, and only above [`floor`].
 const FACTOR: u64 = 3;
-/// Severities are percentages of that limit. The gap between these two prevents flapping.
+/// A severity is a figure as a percentage of that limit. The gap between these two thresholds
+/// prevents flapping.
 const SLOW: u32 = 100;
-const WELL: u32 = 70;
-/// Long enough for the peers to report it, if they have all slowed down at the same moment.
-const CONFIRMATION: Duration = Duration::from_millis(500);
-/// Older reports are not compared with. A peer that has stopped sending may be as slow as we are.
+const HEALTHY: u32 = 70;
+/// How long a node must be slow before it is demoted. If its peers have slowed down at the same
+/// moment, they report that within this time.
+const CONFIRM_WAIT: Duration = Duration::from_millis(500);
+/// Older reports are ignored, because a peer that has stopped sending may be as slow as we are.
 const REPORT_AGE_MAX: Duration = Duration::from_millis(400);
-/// One peer cannot show which of the two is unusual.
+/// With only one peer, a node cannot tell which of the two is unusual.
 const PEERS_MIN: usize = 2;
-/// A demoted peer may have a disk that lets few heartbeats out.
+/// How long a peer's last report is kept. It is long, because a demoted peer's disk may let few
+/// heartbeats out.
 const DEMOTED_PEER_TIMEOUT: Duration = Duration::from_secs(3);
-/// For how long a demoted node must look well, at first and at most.
+/// How long a demoted node must look healthy, at first and at most.
 const RECOVERY_MIN: Duration = Duration::from_secs(10);
 const RECOVERY_MAX: Duration = Duration::from_secs(320);
 /// A demotion within this long of the end of the last is a relapse.
-const RELAPSE: Duration = Duration::from_secs(60);
+const RELAPSE_WINDOW: Duration = Duration::from_secs(60);
 
 /// What a node says of its own speed in each heartbeat.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct SpeedReport {
-    /// By [`Bottleneck`], in the units of [`Slowness`].
+    /// One figure for each [`Bottleneck`], in the units of [`Slowness`].
     figures: [u32; 4],
-    /// See [`crate::context::WorkerState::work`]. For each second.
+    /// The node's work per second. See [`crate::context::WorkerState::work`].
     work: u32,
     severity: u32,
     pub is_demoted: bool,
 }
 
-/// One period's measurements of this node, but for those of its links.
+/// One period's measurements of this node, apart from the round trips of its links.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct SpeedSample {
     pub sync: Duration,
@@ -88,14 +91,16 @@ struct Peer {
 #[derive(Clone, Copy, Debug)]
 struct Demotion {
     cause: Slowness,
-    last_unwell: Instant,
+    last_unhealthy: Instant,
     recovery: Duration,
 }
 
+/// The last [`WINDOW`] samples of one measurement.
 #[derive(Debug, Default)]
 struct Window(VecDeque<u32>);
 
-/// Below this, moving leaders would cost clients more than it saves them.
+/// The least figure that counts as slow. Below it, moving leaders would cost clients more than it
+/// saves them.
 fn floor(bottleneck: Bottleneck) -> u64 {
     match bottleneck {
         Bottleneck::Disk => 20_000,
@@ -130,7 +135,7 @@ impl SlowNodeDetector {
         (peer.heard, peer.report, peer.round_trip) = (now, report, round_trip.or(peer.round_trip));
     }
 
-    /// Due every [`SAMPLE_PERIOD`].
+    /// Must be called every [`SAMPLE_PERIOD`].
     pub fn sample(&mut self, sample: SpeedSample, id: NodeId, now: Instant) {
         self.peers.retain(|_, peer| now - peer.heard < DEMOTED_PEER_TIMEOUT);
         self.measure(sample);
@@ -149,14 +154,15 @@ impl SlowNodeDetector {
         self.report.figures = [
             self.syncs.push(micros(sample.sync)),
             self.shard_delays.push(micros(sample.shard_delay)),
-            // A slow peer spoils one of our links. Only our own slowness spoils them all.
+            // A slow peer spoils one of our links, but only our own slowness spoils them all.
             links.min().unwrap_or(0),
             self.losses.push(sample.loss_ppm),
         ];
         self.report.work = self.work.push(sample.work_per_second);
     }
 
-    /// The figure that is furthest over its limit, and its severity. `None` with too few peers.
+    /// The figure that is furthest over its limit, and its severity. It is `None` with too few
+    /// peers.
     fn compare(&self, now: Instant) -> Option<(u32, Slowness)> {
         let recent = self.peers.values().filter(|peer| now - peer.heard <= REPORT_AGE_MAX);
         let reports: Vec<_> = recent.map(|peer| peer.report).collect();
@@ -176,7 +182,8 @@ impl SlowNodeDetector {
             let usual = sorted(&|it| it.figures[bottleneck as usize])[reports.len() / 2];
             let limit = floor(bottleneck).max(FACTOR * u64::from(usual));
             let limit = match bottleneck {
-                // Its queues would only move with its leaders. Sharing out load is the planner's job.
+                // The busiest node's queues would only move with its leaders. Balancing load is the
+                // planner's job.
                 Bottleneck::Cpu if is_busier => return None,
                 _ if is_busier => 2 * limit,
                 _ => limit,
@@ -188,7 +195,8 @@ impl SlowNodeDetector {
     }
 
     fn consider_demotion(&mut self, worst: Option<(u32, Slowness)>, now: Instant) {
-        // We may be short of CPU only because we took over that neighbour's leaders.
+        // Beside a demoted neighbour, we must be at least twice as bad. CPU does not count then,
+        // because we may be short of it only from taking over that neighbour's leaders.
         let is_clearly_worst = |&(severity, cause): &(u32, Slowness)| {
             let mut demoted = self.peers.values().map(|it| it.report).filter(|it| it.is_demoted);
             demoted.all(|other| {
@@ -196,27 +204,28 @@ impl SlowNodeDetector {
             })
         };
         let Some((_, cause)) = worst.filter(|it| it.0 >= SLOW).filter(is_clearly_worst) else {
-            return self.suspect_since = None;
+            self.suspect_since = None;
+            return;
         };
-        if now - *self.suspect_since.get_or_insert(now) >= CONFIRMATION {
+        if now - *self.suspect_since.get_or_insert(now) >= CONFIRM_WAIT {
             rare!("a slow node was demoted");
             let recovery = match self.last_recovery {
-                Some((ended, took)) if now - ended < RELAPSE => (2 * took).min(RECOVERY_MAX),
+                Some((ended, took)) if now - ended < RELAPSE_WINDOW => (2 * took).min(RECOVERY_MAX),
                 _ => RECOVERY_MIN,
             };
-            self.demotion = Some(Demotion { cause, last_unwell: now, recovery });
+            self.demotion = Some(Demotion { cause, last_unhealthy: now, recovery });
             self.suspect_since = None;
         }
     }
 
     fn consider_recovery(&mut self, mut demotion: Demotion, id: NodeId, now: Instant) {
-        if self.report.severity >= WELL {
-            demotion.last_unwell = now;
+        if self.report.severity >= HEALTHY {
+            demotion.last_unhealthy = now;
         }
         let is_displaced = self.peers.iter().any(|(&node, Peer { report, .. })| {
             report.is_demoted && (report.severity, node) > (self.report.severity, id)
         });
-        let is_over = is_displaced || now - demotion.last_unwell >= demotion.recovery;
+        let is_over = is_displaced || now - demotion.last_unhealthy >= demotion.recovery;
         self.demotion = (!is_over).then_some(demotion);
         if is_over {
             self.last_recovery = Some((now, demotion.recovery));
@@ -225,14 +234,16 @@ impl SlowNodeDetector {
 }
 
 impl Window {
-    /// Returns the new figure.
+    /// Adds a sample, and returns the new figure.
     fn push(&mut self, sample: u32) -> u32 {
         if self.0.len() == WINDOW {
             self.0.pop_front();
         }
         self.0.push_back(sample);
         let mut samples = [0; WINDOW];
-        samples.iter_mut().zip(&self.0).for_each(|(slot, &sample)| *slot = sample);
+        for (slot, &sample) in samples.iter_mut().zip(&self.0) {
+            *slot = sample;
+        }
         *samples.select_nth_unstable(2 * WINDOW / 3).1
     }
 }

@@ -1,4 +1,5 @@
-//! Takes the measurements of this node that the [slow-node detector](super::slow_node) goes by.
+//! Measures this node for the [slow-node detector](super::slow_node): how long a sync takes, how
+//! long a shard takes to answer, and how many packets are lost.
 
 use std::time::Duration;
 
@@ -9,16 +10,17 @@ use crate::WorkerId;
 use crate::local_message::LocalMessage;
 use crate::context::Context;
 
-/// A node that has logged nothing for this long is left to sleep, and its shards are not timed.
+/// The shards of a node that has logged nothing for this long are not timed, so that they can
+/// sleep.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
 
-/// The latest of each measurement.
+/// The latest value of each measurement.
 #[derive(Debug)]
 pub(super) struct SpeedGauges {
     pub sync: Duration,
     pub loss_ppm: u32,
     shard_delay: Duration,
-    /// When the timed probe was sent that no shard has answered yet.
+    /// When we sent the timed probe that no shard has answered yet.
     probed: Option<Instant>,
     /// When a shard was last found to have logged anything.
     last_logged: Option<Instant>,
@@ -48,14 +50,16 @@ impl SpeedGauges {
         }
     }
 
-    /// What is still under way counts for as long as it has taken so far.
+    /// Takes a sample. A sync or a probe that is still under way counts for as long as it has taken
+    /// so far.
     pub fn sample(&mut self, cx: &mut Context) -> SpeedSample {
         let now = cx.now.instant;
         let waited = self.probed.map_or(Duration::ZERO, |sent| now - sent);
         if self.probed.is_none() {
             self.probe(cx);
         }
-        // A full disk has its own way of handing over, and is well as soon as it has room.
+        // A full disk does not count as slow. It already makes its leaders transfer, and it
+        // recovers as soon as it has room.
         let sync = self.sync.max(cx.state.wal.oldest_unsynced_wait(now));
         SpeedSample {
             sync: if cx.state.is_disk_full { Duration::ZERO } else { sync },
@@ -68,6 +72,8 @@ impl SpeedGauges {
         }
     }
 
+    /// Records a shard's answer to the probe that was `sent`, with its running totals of work and
+    /// of logged bytes.
     pub fn note_answer(
         &mut self,
         shard: WorkerId,
@@ -88,7 +94,8 @@ impl SpeedGauges {
         *last = ShardWork { count, logged_bytes, at: now, per_second };
     }
 
-    /// Two shards are asked and the quicker counts, so that one hot shard is not a slow node.
+    /// Probes the next two shards. The quicker answer counts, so that one hot shard does not make
+    /// the node look slow.
     fn probe(&mut self, cx: &mut Context) {
         let sent = cx.now.instant;
         let is_timed = self.last_logged.is_some_and(|at| sent - at < IDLE_AFTER);

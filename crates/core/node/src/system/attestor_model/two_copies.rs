@@ -49,7 +49,7 @@ enum Flaw {
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 struct State {
     now: Instant,
-    /// The node's, until it is killed.
+    /// The node's own designations, until it is killed.
     designations: Designations,
     /// Every mark that it has synced, each in a flush of its own.
     marks: Vec<WalMark>,
@@ -62,7 +62,7 @@ struct Peer {
     attestor: Attestor,
     designations: Designations,
     is_killed: bool,
-    /// Its copy has been convinced.
+    /// Whether the copy that it met has accepted its attestation.
     has_attested: bool,
 }
 
@@ -81,7 +81,7 @@ enum Step {
     },
     Tick,
     Meet(usize),
-    Beat {
+    Heartbeat {
         from: usize,
         is_heard: bool,
     },
@@ -100,8 +100,8 @@ impl TwoCopies {
         self.0 == Some(flaw)
     }
 
-    /// Whether any prefix of the node's log would believe it.
-    fn convinces(&self, marks: &[WalMark], from: AttestorId, attestation: Attestation) -> bool {
+    /// Whether any prefix of the node's WAL would accept the attestation.
+    fn is_accepted(&self, marks: &[WalMark], from: AttestorId, attestation: Attestation) -> bool {
         marks.iter().any(|mark| {
             let is_admitted = mark.designation.admits(from, attestation.designation())
                 || self.has(Flaw::AnyAttestor)
@@ -118,7 +118,7 @@ impl TwoCopies {
             let then = if self.has(Flaw::NotHeld) { now + HORIZON } else { now };
             let is_given = peer.designations.may_attest(us, NODE, attestation, then)
                 || self.has(Flaw::AnyAttestor);
-            peer.has_attested |= is_given && self.convinces(&state.marks, us, attestation);
+            peer.has_attested |= is_given && self.is_accepted(&state.marks, us, attestation);
         }
         if is_heard {
             let mut us = state.attestor_id(from);
@@ -173,7 +173,7 @@ impl Model for TwoCopies {
             steps.push(Step::Tick);
             for from in (0..2).filter(|&peer| !state.peers[peer].is_killed) {
                 steps.extend([Step::Meet(from), Step::KillAttestor(from)]);
-                steps.extend([true, false].map(|is_heard| Step::Beat { from, is_heard }));
+                steps.extend([true, false].map(|is_heard| Step::Heartbeat { from, is_heard }));
             }
             return;
         }
@@ -211,10 +211,9 @@ impl Model for TwoCopies {
             Step::Kill { has_told, last_reached } => {
                 state.send_last_mark(last_reached);
                 let flushed = state.marks.last()?.count - u64::from(!has_told);
-                state
-                    .peers
-                    .iter_mut()
-                    .for_each(|peer| peer.attestor.note_end(INCARNATION, flushed, now));
+                for peer in &mut state.peers {
+                    peer.attestor.note_end(INCARNATION, flushed, now);
+                }
                 (state.is_killed, state.designations) = (true, Designations::default());
                 state.marks.retain(|mark| mark.count >= flushed);
             }
@@ -227,7 +226,7 @@ impl Model for TwoCopies {
             Step::Meet(peer) => {
                 state.peers[peer].attestor.note_incarnation(Incarnation(10 + peer as u64), now)
             }
-            Step::Beat { from, is_heard } => self.send_heartbeats(&mut state, from, is_heard),
+            Step::Heartbeat { from, is_heard } => self.send_heartbeats(&mut state, from, is_heard),
             Step::KillAttestor(peer) => {
                 let AttestorId { node, incarnation, .. } = state.attestor_id(peer);
                 let has_attested = state.peers[peer].has_attested;
