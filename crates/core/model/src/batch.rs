@@ -1,4 +1,4 @@
-//! The batch: everything that one commit checks, reads, writes and publishes.
+//! The batch, which is Kore's transaction: one request that checks, reads, writes and publishes.
 
 use std::time::Duration;
 
@@ -7,19 +7,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Name, Offset, PartitionId, OffsetCommit, RequestId, StreamPartition, Timestamp, Version};
 
-/// Commits whole or not at all. Conditions and reads see the state just before the writes.
+/// An atomic write across any tables, streams and partitions. Its conditions and reads see the
+/// state just before its own writes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
-    /// Makes retries safe. Only a batch that changes nothing can do without one.
+    /// Makes retries safe. Only a read-only batch can run without one.
     pub id: Option<RequestId>,
-    /// The partition that coordinates the batch, if the default of [`crate::Catalog::home`] is
-    /// not wanted. It affects speed alone.
+    /// The partition that decides the batch, in place of the default of [`crate::Catalog::home`].
+    /// The choice affects only speed.
     pub home: Option<PartitionId>,
+    /// The batch is aborted unless all of these hold.
     pub conditions: Vec<Condition>,
     pub reads: Vec<Key>,
-    /// At most one for each key.
+    /// At most one write for each key.
     pub writes: Vec<Write>,
     pub events: Vec<Append>,
+    /// Consumer-group offsets that commit together with the rest of the batch.
     pub offset_commits: Vec<OffsetCommit>,
 }
 
@@ -28,17 +31,20 @@ pub struct Batch {
 pub struct Key {
     pub table: Name,
     pub bytes: Bytes,
-    /// Chooses the partition in place of `bytes`. It is part of the key's identity: the same bytes
-    /// with another routing key, or with none, name another row.
+    /// If set, it is hashed in place of `bytes` to choose the partition. It is part of the key's
+    /// identity: the same bytes with another routing key, or with none, name another row.
     pub routing_key: Option<Bytes>,
 }
 
+/// Something that must be true for a batch to commit: that a key is in some state, or that a stream
+/// partition's next event would get some offset.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
     Key { key: Key, expect: Expect },
     NextOffset { stream: Name, partition: StreamPartition, offset: Offset },
 }
 
+/// The state that a condition expects of a key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Expect {
     Absent,
@@ -47,15 +53,17 @@ pub enum Expect {
     Value(Bytes),
 }
 
+/// A change to one key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
     pub key: Key,
     pub mutation: Mutation,
 }
 
+/// What a [`Write`] does to its key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Mutation {
-    /// The key lives for at least `ttl`, or for ever.
+    /// Sets the value. The key lives for at least `ttl`, or never expires if there is none.
     Put {
         value: Bytes,
         ttl: Option<Duration>,
@@ -64,17 +72,18 @@ pub enum Mutation {
     Add(Add),
 }
 
-/// Adds to a counter: a value that is a signed 64-bit integer in decimal. An absent key counts
-/// as 0, and a present one keeps its expiry.
+/// Adds to a counter, which is a value that holds a signed 64-bit integer as decimal text. An
+/// absent key counts as 0, and an existing key keeps its expiry time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Add {
     pub delta: i64,
-    /// The batch is rejected if the sum would be below this.
+    /// The batch is aborted if the sum would be below this.
     pub floor: Option<i64>,
-    /// The batch is rejected if the sum would be above this.
+    /// The batch is aborted if the sum would be above this.
     pub ceiling: Option<i64>,
 }
 
+/// Appends one event to a stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Append {
     pub stream: Name,
@@ -83,17 +92,19 @@ pub struct Append {
     pub event: Event,
 }
 
-/// An absent key or value differs from an empty one, as in Kafka.
+/// An event, which Kafka calls a record. As in Kafka, an absent key or value differs from an empty
+/// one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Event {
     pub key: Option<Bytes>,
     pub value: Option<Bytes>,
     pub headers: Vec<Header>,
-    /// By its producer's clock: Kafka's timestamp. Unset, it is the time of the commit, and
-    /// a consumer finds it unset whenever it is that.
+    /// When the event was created, by its producer's clock. This is Kafka's timestamp. `None`
+    /// stands for the time of the commit, and a consumer sees `None` whenever the two are equal.
     pub created: Option<Timestamp>,
 }
 
+/// A name and a value attached to an event. Names may repeat.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Header {
     pub name: String,
@@ -105,12 +116,13 @@ impl Key {
         Self { table: table.into(), bytes: bytes.into(), routing_key: None }
     }
 
-    /// Puts the key on the partition of the keys and events that `routing_key` names.
+    /// Gives the key a routing key, which puts it on the partition that `routing_key` hashes to.
     pub fn routed_by(self, routing_key: impl Into<Bytes>) -> Self {
         Self { routing_key: Some(routing_key.into()), ..self }
     }
 
-    /// The bytes under which its row is stored, unless they are just [`Self::bytes`].
+    /// Returns the bytes under which the key's row is stored, or `None` if they are just
+    /// [`Self::bytes`].
     pub fn qualified(&self) -> Option<Bytes> {
         crate::routing::qualify(self.routing_key.as_deref(), &self.bytes)
     }
@@ -131,7 +143,7 @@ impl Event {
         Self { key: Some(key.into()), value: Some(value.into()), ..Self::default() }
     }
 
-    /// The bytes of its key, value and headers.
+    /// Returns the size in bytes of the key, the value and the headers.
     pub fn size(&self) -> usize {
         let len = |bytes: &Option<Bytes>| bytes.as_ref().map_or(0, Bytes::len);
         let headers = self.headers.iter().map(|header| header.name.len() + len(&header.value));
@@ -185,12 +197,13 @@ impl Batch {
         self
     }
 
+    /// Adds a consumer group's offsets to the batch.
     pub fn commit_offsets(mut self, commit: OffsetCommit) -> Self {
         self.offset_commits.push(commit);
         self
     }
 
-    /// The keys of its conditions, reads and writes, with repeats.
+    /// Returns the keys of the conditions, reads and writes. A key may appear more than once.
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
         let checked = self.conditions.iter().filter_map(|condition| match condition {
             Condition::Key { key, .. } => Some(key),
@@ -199,11 +212,13 @@ impl Batch {
         checked.chain(&self.reads).chain(self.writes.iter().map(|write| &write.key))
     }
 
+    /// Counts the conditions, reads, writes, events and committed offsets.
     pub fn parts(&self) -> usize {
         let offsets: usize = self.offset_commits.iter().map(|it| it.partitions.len()).sum();
         self.conditions.len() + self.reads.len() + self.writes.len() + self.events.len() + offsets
     }
 
+    /// Counts the headers of all events.
     pub fn headers(&self) -> usize {
         self.events.iter().map(|append| append.event.headers.len()).sum()
     }

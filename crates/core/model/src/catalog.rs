@@ -1,4 +1,4 @@
-//! The names of tables and streams.
+//! The catalog, which maps the names of tables and streams to their IDs. See `journal/names.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,14 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Invalid, PartitionId, StreamId, StreamPartition, TableId};
 
+/// The name of a table, stream, group, member or user. It is cheap to clone.
 pub type Name = smol_str::SmolStr;
 
-/// The table in which every cluster keeps how far its Kafka producers have come. Nobody could
-/// create one of this name, and the numbers that are given out never reach its own.
+/// The built-in table that holds the sequence numbers of idempotent Kafka producers. No user can
+/// create a table with this name, and the IDs of users' tables never reach its ID.
 pub const PRODUCERS: &str = "$producers";
 const PRODUCERS_ID: TableId = TableId(1 << 30);
 
-/// All that is needed to say which partition a request belongs to.
+/// The cluster's tables and streams. It is all that is needed to find a request's partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     /// How many partitions the cluster has. It never changes, and is at least 1.
@@ -23,28 +24,29 @@ pub struct Catalog {
     pub streams: BTreeMap<Name, StreamInfo>,
 }
 
+/// A stream's entry in the [`Catalog`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamInfo {
     pub id: StreamId,
-    /// The stream spans `partitions` consecutive partitions of the cluster from `first`,
-    /// wrapping around. One that spans all starts at 0.
+    /// The stream spans `partitions` consecutive partitions of the cluster, starting at `first` and
+    /// wrapping around. A stream that spans all of them starts at 0.
     pub first: PartitionId,
     pub partitions: u32,
     pub retention: Retention,
 }
 
-/// A table or a stream.
+/// The ID of a table or of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Collection {
     Table(TableId),
     Stream(StreamId),
 }
 
-/// How much of a stream must be kept.
+/// How much of a stream is retained. The oldest events are removed once either limit is passed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
     pub age: Duration,
-    /// For each stream partition.
+    /// The limit for each stream partition.
     pub bytes: Option<u64>,
 }
 
@@ -69,7 +71,7 @@ impl Catalog {
         self.streams.get(name).ok_or_else(|| Invalid::UnknownStream(name.clone()))
     }
 
-    /// The partition whose log carries this stream partition.
+    /// Returns the cluster's partition whose Raft log holds this stream partition.
     pub fn raft_partition(
         &self,
         stream: &StreamInfo,

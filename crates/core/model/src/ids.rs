@@ -1,4 +1,4 @@
-//! Numbers that must not be mixed up.
+//! Newtypes for numbers that must not be mixed up.
 
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
@@ -14,43 +14,44 @@ macro_rules! number {
 }
 
 number! {
-    /// A member of the cluster, counted from 1. It names a data directory: an emptied one comes
-    /// back as a new member.
+    /// A member of the cluster, counted from 1. It identifies a data directory, so a node whose
+    /// directory was emptied comes back as a new member.
     NodeId(u32)
 }
 
 number! {
-    /// One of the cluster's replicated logs, counted from 0.
+    /// One of the cluster's partitions, counted from 0. Each is a Raft group.
     PartitionId(u32)
 }
 
 number! {
-    /// A table. A dropped table's number is never used again, though its name may be.
+    /// A table's ID. It is never used again after a drop, though the table's name may be.
     TableId(u32)
 }
 
 number! {
-    /// A stream. A dropped stream's number is never used again, though its name may be.
+    /// A stream's ID. It is never used again after a drop, though the stream's name may be.
     StreamId(u32)
 }
 
 number! {
-    /// A stream's own numbering of the partitions that it spans, counted from 0.
+    /// A partition of a stream, in the stream's own numbering from 0.
+    /// [`crate::Catalog::raft_partition`] maps it to a [`PartitionId`].
     StreamPartition(u32)
 }
 
 number! {
-    /// An event's place in a stream partition. Offsets start at 0 and have no gaps.
+    /// An event's position in a stream partition. Offsets start at 0 and have no gaps.
     Offset(u64)
 }
 
 number! {
-    /// Names one write to a key. A key's versions only rise, even across deletion and expiry,
+    /// Identifies one write to a key. A key's versions only rise, even across deletion and expiry,
     /// but they are not consecutive.
     Version(u64)
 }
 
 number! {
-    /// Counts the changes to who holds what in a consumer group.
+    /// A consumer group's generation, which rises when its assignment of partitions changes.
     Generation(u32)
 }

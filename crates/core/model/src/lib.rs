@@ -1,4 +1,5 @@
-//! The words of Kore, shared by the server, the client and the tools.
+//! The types that Kore's server, client and tools share: batches, outcomes, request IDs, and the
+//! routing of keys to partitions.
 //!
 //! Nothing here knows about logs, sockets or disks.
 

@@ -1,41 +1,43 @@
-//! How large things may be. Checked before a request comes near a log, because an entry that
-//! hurts one replica hurts them all.
+//! Size limits on requests. They are checked before a request is proposed to Raft, because an entry
+//! that harms one replica harms them all.
 
 use std::time::Duration;
 
 use crate::{Append, Batch, Mutation, Condition, Event, Expect, Invalid, Key, OffsetCommit, RequestId};
 
+/// The longest name of a table, stream or group. It is Kafka's limit for a topic.
 pub const NAME_BYTES: usize = 249;
-/// With its routing key.
+/// The largest key, including its routing key.
 pub const KEY_BYTES: usize = 4 << 10;
 pub const VALUE_BYTES: usize = 1 << 20;
-/// Key, value and headers together.
+/// The largest event, including its key and headers.
 pub const EVENT_BYTES: usize = 1 << 20;
 pub const EVENT_HEADERS: usize = 128;
-/// All keys, values and events of a batch together.
+/// The total size of a batch's keys, values and events.
 pub const BATCH_BYTES: usize = 4 << 20;
-/// Conditions, reads, writes, events and positions together.
+/// The total number of a batch's conditions, reads, writes, events and committed offsets.
 pub const BATCH_PARTS: usize = 4096;
-/// Instead, if the events all name one stream partition, and so take one lock. Kafka's producers
-/// send such runs, which must get consecutive offsets.
+/// The limit on events, in place of [`BATCH_PARTS`], if they all name one stream partition and so
+/// take one lock. A Kafka producer sends such a record batch, and its events must get consecutive
+/// offsets.
 pub const SINGLE_PARTITION_EVENTS: usize = 16 * BATCH_PARTS;
-/// Of all a batch's events together.
+/// The total number of headers in a batch's events.
 pub const BATCH_HEADERS: usize = 16 * BATCH_PARTS;
-/// All values that a batch reads, together.
+/// The total size of the values that a batch reads.
 pub const READ_BYTES: usize = 4 << 20;
-/// A verdict is kept for as long as its request ID. So a batch that has an ID may read only this
-/// much beyond its own size, and a failed condition shows no larger value.
+/// A final outcome is stored for as long as its request ID. So a batch that has an ID may read only
+/// this much more than its own size, and a failed condition returns no value larger than this.
 pub const STORED_OUTCOME_BYTES: usize = 64 << 10;
-/// With its routing key.
+/// The largest chosen request ID, including its routing key.
 pub const CHOSEN_ID_BYTES: usize = 256;
-/// For a TTL, and for how long a chosen ID is kept.
+/// The longest TTL, and the longest time to keep a chosen ID.
 pub const LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
-/// A minted ID has 16 bits for its partition.
+/// The most partitions in a cluster. A generated ID has 16 bits for its partition.
 pub const PARTITIONS: u32 = 1 << 16;
-/// Longer timeouts are cut to this, so that no request is held for ever.
+/// The longest timeout. Longer ones are reduced to this, so that no request is held for ever.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// A table's or a stream's name follows the rules for a Kafka topic.
+/// Checks the name of a table or a stream against the rules for a Kafka topic.
 pub fn check_name(name: &str) -> Result<(), Invalid> {
     check_name_size(name)?;
     let allowed = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '_' | '-');
@@ -45,7 +47,7 @@ pub fn check_name(name: &str) -> Result<(), Invalid> {
     Ok(())
 }
 
-/// Returns the key's size.
+/// Checks a key, and returns its size.
 pub fn check_key(key: &Key) -> Result<usize, Invalid> {
     check_name_size(&key.table)?;
     if key.bytes.is_empty() {
@@ -55,7 +57,8 @@ pub fn check_key(key: &Key) -> Result<usize, Invalid> {
     at_most("a key's size in bytes", size, KEY_BYTES)
 }
 
-/// Returns its size. An empty one is refused, as it is too easily taken for none.
+/// Checks a routing key, and returns its size. An empty one is invalid, because it is too easily
+/// mistaken for none.
 fn check_routing_key(routing_key: Option<&[u8]>) -> Result<usize, Invalid> {
     match routing_key {
         Some([]) => malformed("a routing key is empty"),
@@ -63,7 +66,7 @@ fn check_routing_key(routing_key: Option<&[u8]>) -> Result<usize, Invalid> {
     }
 }
 
-/// Returns the batch's size.
+/// Checks a batch against every limit, and returns its size.
 pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
     if check_parts(batch)? == 0 {
         return malformed("the batch is empty");
@@ -156,10 +159,10 @@ fn check_offset_commit(
 ) -> Result<usize, Invalid> {
     check_name_size(stream)?;
     if partitions.is_empty() {
-        return malformed("a member's progress has no position in it");
+        return malformed("an offset commit has no partitions");
     }
     if partitions.iter().any(|commit| commit.expected > Some(commit.offset)) {
-        return malformed("a batch would move a position back");
+        return malformed("a batch would move a committed offset back");
     }
     Ok(partitions.len() * (2 * check_name_size(group)? + check_name_size(member)?))
 }
@@ -171,7 +174,7 @@ fn check_lifetime(lifetime: Duration) -> Result<(), Invalid> {
     Ok(())
 }
 
-/// Returns `size`.
+/// Returns `size` if it is within `limit`. `what` names the quantity in the error.
 pub fn at_most(what: &str, size: usize, limit: usize) -> Result<usize, Invalid> {
     if size > limit {
         return Err(Invalid::TooLarge {

@@ -1,4 +1,4 @@
-//! The four answers to a batch.
+//! The four outcomes of a batch: committed, aborted, not attempted and unknown.
 
 use std::time::Duration;
 
@@ -8,20 +8,23 @@ use thiserror::Error;
 
 use crate::{Name, NodeId, Offset, PartitionId, StreamPartition, Timestamp, Version};
 
+/// What happened to a batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[must_use = "a batch that did not commit is not an error, so check"]
 pub enum Outcome {
-    /// Applied exactly once, and on a majority's disks.
+    /// The batch was applied exactly once, and is on the disks of a majority. This is final.
     Committed(Receipt),
-    /// Final: this request ID will never apply.
+    /// Nothing was written, and nothing ever will be under this request ID. This is final.
     Aborted(AbortReason),
-    /// This copy changed nothing. It says nothing of other copies with the same ID.
+    /// This copy of the request changed nothing, and may be sent again. That says nothing about
+    /// other copies with the same request ID.
     NotAttempted(NotAttempted),
-    /// It may have committed, or may yet. Send the same ID again to find out.
+    /// The batch may have committed, or may still commit. Send the same request ID again to find
+    /// out.
     Unknown(UnknownOutcome),
 }
 
-/// The two final outcomes. Every retry of a request ID gets the same one.
+/// Committed or aborted. Every retry of a request ID gets the same final outcome.
 pub type FinalOutcome = Result<Receipt, AbortReason>;
 
 impl From<FinalOutcome> for Outcome {
@@ -30,7 +33,7 @@ impl From<FinalOutcome> for Outcome {
     }
 }
 
-/// One result for each read, write and event of the batch, in the batch's order.
+/// The results of a committed batch: one for each read, write and event, in the batch's order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Receipt {
     pub reads: Vec<Option<Row>>,
@@ -38,33 +41,38 @@ pub struct Receipt {
     pub events: Vec<EventOffset>,
 }
 
-/// What a table holds under a key.
+/// A key's value and metadata.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Row {
     pub value: Bytes,
     pub version: Version,
-    /// The row goes soon after this time, and not before.
+    /// The row is removed soon after this time, and never before.
     pub expires: Option<Timestamp>,
 }
 
+/// The result of one write of a committed batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum WriteResult {
-    /// A put or a delete.
+    /// A put or a delete gave the key this version.
     Version(Version),
-    /// A bounded add, and the sum that it left.
+    /// An add with a floor or a ceiling left this sum.
     Counter { version: Version, value: i64 },
-    /// An unbounded add. It runs alongside others, so it learns neither sum nor version.
+    /// An add with no bounds runs concurrently with other adds, so it has no sum or version to
+    /// return.
     Added,
 }
 
-/// Where an event is found.
+/// The stream partition and the offset that an event was given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EventOffset {
     pub partition: StreamPartition,
     pub offset: Offset,
 }
 
-/// `condition`, `write` and `position` count from 0, in the batch's order.
+/// Why a batch was aborted.
+///
+/// `condition` and `write` are indexes into the batch's lists. `index` counts the batch's
+/// [`crate::PartitionCommit`]s, across all its offset commits. All start at 0.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Error, Serialize, Deserialize)]
 pub enum AbortReason {
     #[error("condition {condition} failed: {found}")]
@@ -79,28 +87,31 @@ pub enum AbortReason {
     ReadsTooLarge,
     #[error("a table or stream of the batch has been dropped")]
     Dropped,
-    #[error("position {index} is of a partition that this member of the group no longer holds")]
+    #[error("offset commit {index} is for a partition that this member no longer owns")]
     Fenced { index: u32 },
-    #[error("position {index} is at {found}, which is not where the batch would move it from")]
+    #[error("offset commit {index} expected another committed offset, and found {found}")]
     OffsetMoved { index: u32, found: Offset },
 }
 
-/// What a failed condition saw instead.
+/// What a failed condition found in place of what it expected.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Error, Serialize, Deserialize)]
 pub enum FoundState {
     #[error("the key is absent")]
     Absent,
-    /// The value comes only when the key was expected absent: it tells the loser of a claim
-    /// what the winner stored, unless that is over [`crate::limits::STORED_OUTCOME_BYTES`].
+    /// The value is included only if the key was expected to be absent, so that the loser of a race
+    /// sees what the winner stored. A value over [`crate::limits::STORED_OUTCOME_BYTES`] is left
+    /// out.
     #[error("the key is at version {version}")]
     Present { version: Version, value: Option<Bytes> },
     #[error("the next offset is {0}")]
     NextOffset(Offset),
 }
 
+/// Why a node refused a request. The refused copy changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
 pub enum NotAttempted {
-    /// Ask `leader`, or another replica. `partition` is `None` for the control group.
+    /// The caller should try `leader`, or another replica. `partition` is `None` for the control
+    /// group.
     #[error("this node is not the leader")]
     NotLeader { partition: Option<PartitionId>, leader: Option<NodeId> },
     #[error("too busy; try again in {retry_after:?}")]
@@ -111,13 +122,14 @@ pub enum NotAttempted {
     Unavailable { partition: Option<PartitionId> },
     #[error("the node's disk is full")]
     DiskFull,
-    /// Batches that only read or delete are still taken.
+    /// The node still accepts batches that only read or delete.
     #[error("node {node} is near its {resource} limit, and this batch would add to it")]
     NearLimit { node: NodeId, resource: Resource },
     #[error(transparent)]
     Invalid(#[from] Invalid),
 }
 
+/// A resource of which a node has a limited amount.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, derive_more::Display,
 )]
@@ -130,13 +142,13 @@ pub enum Resource {
 }
 
 impl NotAttempted {
-    /// Whether the very same request could succeed later, or at another node.
+    /// Whether the same request could succeed later, or at another node.
     pub fn is_retryable(&self) -> bool {
         !matches!(self, Self::Invalid(_))
     }
 }
 
-/// The caller's mistakes.
+/// A mistake in a request. Sending the request again will not help.
 #[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
 pub enum Invalid {
     #[error("{what} is {size}, and the limit is {limit}")]
@@ -151,7 +163,7 @@ pub enum Invalid {
     AlreadyExists(Name),
     #[error("this request ID was used before, for a different batch")]
     IdReused,
-    #[error("this request ID was minted in the future; check the client's clock")]
+    #[error("this request ID was generated in the future; check the client's clock")]
     IdFromFuture,
     #[error("offset {asked} is no longer kept; the first is {first}")]
     OffsetDropped { asked: Offset, first: Offset },
@@ -173,14 +185,14 @@ pub enum Invalid {
     PermissionDenied { user: Name, needs: String },
 }
 
-/// Why an outcome is unknown.
+/// Why the outcome of a request is unknown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
 pub enum UnknownOutcome {
     #[error("no answer came before the deadline")]
     TimedOut,
     #[error("the leader changed or the connection broke")]
     Interrupted,
-    /// Asking again will not help, and this ID will not be run again.
+    /// A retry will not help, and this request ID will not be run again.
     #[error("the request ID is too old for its outcome to be remembered")]
     TooOld,
 }

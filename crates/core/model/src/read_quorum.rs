@@ -1,13 +1,16 @@
-//! ReadIndex with the client as the one who counts, which makes a get take one round trip.
+//! A variant of Raft's ReadIndex in which the client counts the quorum, so that a get takes one
+//! round trip.
 //!
-//! The client asks the leader for the row and, at the same time, followers for their terms. If a
-//! quorum was in no later term than the leader's at some time after the get began, then no later
+//! The client asks the leader for the row and, at the same time, asks followers for their terms. If
+//! a quorum was in no later term than the leader's at some time after the get began, then no later
 //! leader had committed anything when it began, and the row is linearizable. No clock is involved.
 //!
-//! - Every report must have been asked for after the get began, and counts for that get alone.
-//! - The quorum is of the membership that the leader reports. The client's map may be out of date.
-//! - A report counts only if the two processes have accepted each other, just as they must for a
-//!   message to pass between them. Otherwise a node's fenced original could stand in for its clone.
+//! - Every report must have been requested after the get began, and counts only for that get.
+//! - The quorum is of the membership that the leader reports, because the client's map may be out
+//!   of date.
+//! - A report counts only if the follower and the leader have accepted each other's incarnation,
+//!   just as they must to exchange a message. Otherwise a node's fenced original could answer in
+//!   place of its clone.
 //!
 //! See `journal/one-round-trip-reads.md`.
 
@@ -15,11 +18,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, Row};
 
-/// What a leader found, without having checked that it still leads.
+/// A row that a leader has read without checking that it is still the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnconfirmedRead {
     pub row: Option<Row>,
-    /// The leader's own term, and its view of the voters' processes.
+    /// The leader's own term, and the incarnations that it has accepted of the voters.
     pub leader: TermReport,
     pub voters: Vec<NodeId>,
     /// During a joint change of membership, the voters before it. Otherwise it is empty.
@@ -31,11 +34,12 @@ pub struct UnconfirmedRead {
 pub struct TermReport {
     pub node: NodeId,
     pub term: u64,
-    /// The one process that it talks with of each of the group's nodes, and its own.
+    /// This node's own incarnation, and the one that it has accepted of each other node in the
+    /// group.
     pub incarnations: Vec<NodeIncarnation>,
 }
 
-/// One run of a node, from a start to a stop.
+/// One life of a node's process, from a start to a stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeIncarnation {
     pub node: NodeId,
@@ -43,6 +47,8 @@ pub struct NodeIncarnation {
 }
 
 impl UnconfirmedRead {
+    /// Whether these followers' reports and the leader make a quorum, so that the row is
+    /// linearizable.
     pub fn is_confirmed_by(&self, reports: &[TermReport]) -> bool {
         let agrees = |voter: &&NodeId| {
             **voter == self.leader.node
@@ -55,8 +61,8 @@ impl UnconfirmedRead {
 }
 
 impl TermReport {
-    /// A worker's report, which names the nodes but has yet to be [given](Self::name_processes) their
-    /// processes.
+    /// Returns a report that lists the nodes but not yet their incarnations, which a worker does
+    /// not know. [`Self::set_incarnations`] must fill them in before the report leaves the node.
     pub fn new(node: NodeId, term: u64, others: impl IntoIterator<Item = NodeId>) -> Self {
         let nodes = others.into_iter().filter(|&it| it != node).chain([node]);
         Self {
@@ -66,17 +72,19 @@ impl TermReport {
         }
     }
 
-    /// Nodes of which no process has been accepted are left out.
+    /// Fills in each node's accepted incarnation, and removes the nodes that have none.
     pub fn set_incarnations(&mut self, accepted: impl Fn(NodeId) -> Option<u64>) {
         self.incarnations
             .retain_mut(|it| accepted(it.node).map(|found| it.incarnation = found).is_some());
     }
 
     fn confirms(&self, leader: &Self) -> bool {
-        let is_same_process = |node| {
+        let is_same_incarnation = |node| {
             self.incarnation_of(node).is_some_and(|it| leader.incarnation_of(node) == Some(it))
         };
-        self.term <= leader.term && is_same_process(self.node) && is_same_process(leader.node)
+        self.term <= leader.term
+            && is_same_incarnation(self.node)
+            && is_same_incarnation(leader.node)
     }
 
     fn incarnation_of(&self, node: NodeId) -> Option<&NodeIncarnation> {
@@ -130,12 +138,13 @@ mod tests {
     }
 
     #[test]
-    fn both_must_name_the_same_process_of_each() {
+    fn both_must_name_the_same_incarnation_of_each() {
         for (node, confirms) in [(1, false), (2, false), (3, true)] {
-            for process in [None, Some(99)] {
+            for incarnation in [None, Some(99)] {
                 let mut report = report(2, TERM);
-                report
-                    .set_incarnations(|it| if it.0 == node { process } else { Some(it.0.into()) });
+                report.set_incarnations(
+                    |it| if it.0 == node { incarnation } else { Some(it.0.into()) },
+                );
                 assert_eq!(read(&[1, 2, 3], &[]).is_confirmed_by(&[report]), confirms);
             }
         }

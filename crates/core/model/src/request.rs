@@ -1,4 +1,4 @@
-//! The calls that go to a partition's leader.
+//! The requests that a partition's leader serves, and the responses that a node gives.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,40 +7,43 @@ use crate::{
     TermReport, UnconfirmedRead, FinalOutcome,
 };
 
+/// A request for a partition's leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     Batch(Batch),
-    /// Linearizable. To get several keys at one instant, send a batch of reads.
+    /// Reads one key, linearizably. To read several keys at one instant, send a batch of reads.
     Get(Key),
-    /// The offset of the next event. Linearizable.
+    /// Reads the offset that the next event will get, linearizably.
     EndOffset {
         stream: Name,
         partition: StreamPartition,
     },
 }
 
+/// The response to a [`Request`], or to a change of the cluster's metadata.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
-    /// To a batch.
+    /// The batch committed or was aborted.
     Final(FinalOutcome),
-    /// To a get.
+    /// The result of a get.
     Row(Option<Row>),
-    /// To a request for the end offset.
+    /// The result of a request for the end offset.
     Offset(Offset),
-    /// To a change of members or names, which is in the cluster's map from this version on.
+    /// The metadata change is in every cluster map of this version or later.
     Changed {
         map_version: u64,
     },
     NotAttempted(NotAttempted),
     Unknown(UnknownOutcome),
-    /// To a get that its client has offered to confirm.
+    /// The result of a get that the client has offered to confirm.
     Unconfirmed(Box<UnconfirmedRead>),
-    /// To the question by which it does so.
+    /// A follower's term, with which the client confirms such a get.
     Term(Box<TermReport>),
 }
 
 impl Response {
-    /// The part of it, if any, that must be given its processes before it leaves the node.
+    /// Returns the report, if any, whose incarnations must be set before the response leaves the
+    /// node.
     pub fn term_report_mut(&mut self) -> Option<&mut TermReport> {
         match self {
             Self::Unconfirmed(read) => Some(&mut read.leader),

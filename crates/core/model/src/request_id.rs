@@ -1,4 +1,4 @@
-//! Request IDs, by which a batch is applied at most once however often it is sent.
+//! Request IDs, which ensure that a batch is applied at most once, however often it is sent.
 
 use std::fmt;
 use std::str::FromStr;
@@ -9,27 +9,32 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Invalid, PartitionId, Timestamp};
 
+/// Identifies a batch across its retries.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RequestId {
-    /// Made by a client library. Once older than the cluster's window it is never run again.
+    /// An ID that a client library or a node generated. Once it is older than the cluster's ID
+    /// window, it is never run again.
     Generated(GeneratedId),
-    /// Chosen by the caller. It has no age, so after `keep` it is simply new again.
+    /// An ID that the application chose. It has no creation time, so after `keep` it is new again.
     Chosen {
         name: Bytes,
-        /// Chooses the partition that remembers the ID, in place of `name`. It is part of the
-        /// ID: the same name with another routing key, or with none, is another ID.
+        /// If set, it is hashed in place of `name` to choose the partition that remembers the ID.
+        /// It is part of the ID: the same name with another routing key, or with none, is another
+        /// ID.
         routing_key: Option<Bytes>,
         keep: Duration,
     },
 }
 
-/// From the top: a zero bit, 47 bits of creation time, 16 of partition and 64 of chance.
+/// A generated request ID. From the most significant bit, it has a zero bit, 47 bits of creation
+/// time, 16 bits of partition and 64 random bits.
 ///
-/// The partition is where the ID is remembered. Naming the batch's home costs no extra work.
+/// The partition is the one that remembers the ID. The batch's home is the cheapest choice, because
+/// it takes part in the batch anyway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GeneratedId(pub u128);
 
-/// Set in the digest of every chosen ID, so that none can equal a minted one.
+/// This bit is set in the digest of every chosen ID, so that none can equal a generated ID.
 const CHOSEN_BIT: u128 = 1 << 127;
 
 impl GeneratedId {
@@ -48,12 +53,13 @@ impl GeneratedId {
 }
 
 impl RequestId {
-    /// A chosen ID with no routing key.
+    /// Returns a chosen ID with no routing key.
     pub fn chosen(name: Bytes, keep: Duration) -> Self {
         Self::Chosen { name, routing_key: None, keep }
     }
 
-    /// A fixed-size stand-in, unique in practice even against a caller who seeks a collision.
+    /// Returns a fixed-size digest of the ID. It is unique in practice, even against a caller who
+    /// looks for a collision.
     pub fn digest(&self) -> u128 {
         match self {
             Self::Generated(id) => id.0 & !CHOSEN_BIT,
@@ -78,7 +84,7 @@ impl FromStr for GeneratedId {
 
     fn from_str(text: &str) -> Result<Self, Invalid> {
         let id = u128::from_str_radix(text, 16).ok().filter(|_| text.len() == 32);
-        id.map(Self).ok_or_else(|| Invalid::Malformed("a minted ID has 32 hex digits".into()))
+        id.map(Self).ok_or_else(|| Invalid::Malformed("a generated ID has 32 hex digits".into()))
     }
 }
 

@@ -1,6 +1,7 @@
-//! Which partition a key, an event, a request ID or a whole request belongs to.
+//! Maps a key, an event, a request ID or a whole request to its partition.
 //!
-//! Clients and servers must agree on all of this for ever: it says where data already is.
+//! Clients and servers must agree on these functions, and they can never change, because they say
+//! where existing data is. See `journal/routing-keys.md`.
 
 use bytes::Bytes;
 
@@ -9,7 +10,7 @@ use crate::{
     StreamPartition,
 };
 
-/// Starts the stored form of a name that has a routing key. No UTF-8 text has this byte.
+/// The first byte of the stored form of a key that has a routing key. It never occurs in UTF-8.
 const ESCAPE: u8 = 0xff;
 
 /// The default partitioner of Kafka's Java client. No byte of a key is special.
@@ -17,11 +18,11 @@ fn hash_to_partition(key: &[u8], partitions: u32) -> u32 {
     (murmur2::murmur2(key, murmur2::KAFKA_SEED) & 0x7fff_ffff) % partitions
 }
 
-/// Joins a routing key and a name into bytes that no other such pair has. Returns `None` if the
-/// name serves as it is, which is the usual case.
+/// Returns the stored form of a name and its routing key, which no other such pair has. Returns
+/// `None` if the name is stored as it is, which is the usual case.
 ///
-/// Two routing keys may share a partition. If only the name were stored, their keys would be the
-/// same row in some clusters and different rows in others.
+/// Two routing keys may hash to the same partition. If only the name were stored, their keys would
+/// be the same row in some clusters and different rows in others.
 pub(crate) fn qualify(routing_key: Option<&[u8]>, name: &[u8]) -> Option<Bytes> {
     if routing_key.is_none() && name.first() != Some(&ESCAPE) {
         return None;
@@ -35,7 +36,8 @@ impl StreamInfo {
         StreamPartition(hash_to_partition(key, self.partitions))
     }
 
-    /// An event with no key goes by its value: that spreads well, and a retry goes the same way.
+    /// Returns the event's stream partition. An event with no key is hashed by its value, which
+    /// spreads events well and sends a retry to the same partition.
     pub fn partition_of(&self, append: &Append) -> StreamPartition {
         let key = append.event.key.as_deref().or(append.event.value.as_deref());
         append.partition.unwrap_or_else(|| self.partition_of_key(key.unwrap_or_default()))
@@ -47,18 +49,19 @@ impl Catalog {
         PartitionId(hash_to_partition(key, self.partitions))
     }
 
-    /// Where a table's key is: by its routing key if it has one, and otherwise by its bytes.
+    /// Returns a table key's partition, from its routing key if it has one, and otherwise from its
+    /// bytes.
     pub fn partition_of_row(&self, key: &Key) -> PartitionId {
         self.partition_of_key(key.routing_key.as_ref().unwrap_or(&key.bytes))
     }
 
-    /// Where a consumer group's rows are. Its leader coordinates the group.
+    /// Returns the partition that stores a consumer group. Its leader is the group's coordinator.
     pub fn partition_of_group(&self, group: &str) -> PartitionId {
         self.partition_of_key(group.as_bytes())
     }
 
-    /// Where the request ID is remembered. It depends on nothing but the ID, so that a second
-    /// batch under the same ID meets the first.
+    /// Returns the partition that remembers the request ID. It depends only on the ID, so a second
+    /// batch with the same ID always finds the first.
     pub fn partition_of_id(&self, id: &RequestId) -> Result<PartitionId, Invalid> {
         match id {
             RequestId::Generated(id) => self.existing(id.partition()),
@@ -68,9 +71,9 @@ impl Catalog {
         }
     }
 
-    /// The partition that coordinates the batch: the one it names, else that of its first
-    /// event, write, read, position or condition. Home's share takes no locks, so it suits the
-    /// hot key.
+    /// Returns the batch's home, which is the partition that decides it. That is the one that the
+    /// batch names, or else that of its first event, write, read, offset commit or condition. The
+    /// home holds no locks across a round trip, so it is the best place for a hot key.
     pub fn home(&self, batch: &Batch) -> Result<PartitionId, Invalid> {
         if let Some(home) = batch.home {
             return self.existing(home);
@@ -94,7 +97,7 @@ impl Catalog {
         }
     }
 
-    /// The partition whose leader answers the request.
+    /// Returns the partition whose leader serves the request.
     pub fn route(&self, request: &Request) -> Result<PartitionId, Invalid> {
         match request {
             Request::Batch(batch) => self.home(batch),

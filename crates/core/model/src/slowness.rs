@@ -1,4 +1,4 @@
-//! Why a node has been found much slower than its peers.
+//! The reason why a node was found to be much slower than its peers. See `journal/slow-nodes.md`.
 
 use std::fmt::{self, Display};
 
@@ -8,18 +8,18 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Bottleneck {
-    /// How long a write to its log takes to sync.
+    /// The time to sync a write to its log.
     Disk,
-    /// How long a shard takes to answer a message from its own node.
+    /// The time that a shard takes to answer a message from its own node.
     Cpu,
-    /// The round trip to its nearest peer.
+    /// The round-trip time to its nearest peer.
     Link,
-    /// The share of its TCP segments that are retransmissions.
+    /// The fraction of its TCP segments that are retransmissions.
     Loss,
 }
 
-/// The measurement for which a node gave up its leaders. The figures are in microseconds, or for
-/// [`Bottleneck::Loss`] in parts per million.
+/// The measurement that made a node give up its leaderships. The figures are in microseconds, or in
+/// parts per million for [`Bottleneck::Loss`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct Slowness {
     pub bottleneck: Bottleneck,

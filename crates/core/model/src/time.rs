@@ -1,4 +1,8 @@
-//! Two kinds of time, both plain numbers so that a simulation can supply them.
+//! Wall-clock time and monotonic time. Both are plain numbers, so that the simulator can supply
+//! them.
+//!
+//! *Cluster time* is the agreed time by which keys and request IDs expire. See
+//! `journal/cluster-time.md`.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
@@ -6,7 +10,8 @@ use std::time::Duration;
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-/// Milliseconds since the Unix epoch, by somebody's wall clock. It may be wrong, and may jump.
+/// Milliseconds since the Unix epoch, by a wall clock or by cluster time. A wall clock may be
+/// wrong, and may jump.
 #[derive(
     Clone,
     Copy,
@@ -24,52 +29,55 @@ use serde::{Deserialize, Serialize};
 #[serde(transparent)]
 pub struct Timestamp(pub u64);
 
-/// Microseconds since a moment of one process's choosing. It never goes back.
+/// Monotonic time, in microseconds since an origin that each process chooses.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 #[serde(transparent)]
 pub struct Instant(pub u64);
 
-/// How a node finds the wall clocks, against the cluster time by which things expire.
+/// How the wall clocks compare with cluster time, as one node sees them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ClockStatus {
     pub state: ClockState,
-    /// The node's own wall clock, less cluster time.
+    /// The node's own wall clock minus cluster time.
     pub own_ahead_ms: i64,
-    /// The middle one of its own wall clock and its neighbours', less cluster time.
+    /// The median of its own and its neighbours' wall clocks, minus cluster time.
     pub vote_ahead_ms: i64,
 }
 
-/// What a node makes of the wall clocks.
+/// Whether cluster time is following the wall clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ClockState {
-    /// It has no peer to compare clocks with.
+    /// The node has no peer to compare clocks with.
     #[default]
     Unknown,
-    /// They are within seconds of cluster time.
+    /// The wall clocks are within seconds of cluster time.
     Following,
-    /// They have jumped, and cluster time runs on without them.
+    /// The wall clocks have jumped, and cluster time has not followed them.
     Holding,
-    /// Every machine has rebooted, and they say that the stop was long. Until that is confirmed,
-    /// everything lasts that much longer.
+    /// Every machine has rebooted, and the wall clocks say that the outage was long. Until that is
+    /// confirmed, keys and request IDs last that much longer.
     Unconfirmed,
-    /// Every machine has rebooted, and they show a time before the stop. The node serves nothing.
+    /// Every machine has rebooted, and the wall clocks show a time before the outage. The node
+    /// serves nothing.
     Behind,
 }
 
-/// The leaps by which cluster time has caught up with the wall clocks.
+/// The forward jumps by which cluster time has caught up with the wall clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SkippedTime {
-    /// Where the last one ended.
+    /// The time at which the last jump ended.
     pub until: Timestamp,
+    /// The sum of all jumps.
     pub total: Duration,
 }
 
 impl SkippedTime {
-    /// How old an event must look before it is surely `age` old. One that was written just before
-    /// a leap looks older by all of it, and must not be dropped for that.
+    /// Returns how old an event must appear before it is certainly `age` old. An event that was
+    /// written just before a jump appears older by the whole jump, and retention must not remove it
+    /// for that.
     pub fn stretch(self, age: Duration, now: Timestamp) -> Duration {
         if now <= self.until + age { age.saturating_add(self.total) } else { age }
     }
@@ -88,7 +96,7 @@ macro_rules! saturating_arithmetic {
         impl Sub for $time {
             type Output = Duration;
 
-            /// Zero if `earlier` is in fact later.
+            /// Returns zero if `earlier` is in fact later.
             fn sub(self, earlier: Self) -> Duration {
                 Duration::$from_units(self.0.saturating_sub(earlier.0))
             }

@@ -1,6 +1,6 @@
-//! Bytes into events, whose keys and values are slices of those bytes.
+//! Decodes record batches. The events' keys and values are slices of the input, and are not copied.
 //!
-//! No event is given out before its record batch's checksum has passed.
+//! No event is returned before its record batch's checksum has been verified.
 
 use bytes::Bytes;
 use kore_model::{Event, Header, Offset, Timestamp, limits};
@@ -8,12 +8,13 @@ use kore_model::{Event, Header, Offset, Timestamp, limits};
 use crate::DecodeError::Malformed;
 use crate::{DecodeError, Record, RecordBatch, varint};
 
-/// The events in any number of whole record batches, laid end to end.
+/// Returns the events of any number of whole record batches, laid end to end.
 pub fn decode(bytes: Bytes) -> Records {
     Records { bytes, position: DecodePosition::default() }
 }
 
-/// The `count` events of a record batch whose header the caller has read. They are numbered from 0.
+/// Returns the `count` events of one record batch whose header the caller has already read and
+/// removed. Their offsets start at 0.
 pub fn decode_records(count: u32, time: Timestamp, bytes: Bytes) -> Records {
     let header =
         RecordBatch { first: Offset(0), count, time, max_timestamp: time, len: bytes.len() };
@@ -21,15 +22,15 @@ pub fn decode_records(count: u32, time: Timestamp, bytes: Bytes) -> Records {
     Records { bytes, position: DecodePosition { at: 0, current } }
 }
 
-/// Ends after its first error.
+/// An iterator over decoded records. It ends after its first error.
 #[derive(Clone, Debug)]
 pub struct Records {
     bytes: Bytes,
     position: DecodePosition,
 }
 
-/// A record that is only looked at. Unlike a [`Record`], it costs no allocation and no counting of
-/// references.
+/// A record that borrows from its buffer. Unlike a [`Record`], it needs no allocation and no
+/// reference counting.
 #[derive(Clone, Copy, Debug)]
 pub struct RecordRef<'a> {
     pub offset: Offset,
@@ -41,8 +42,10 @@ pub struct RecordRef<'a> {
     buffer: &'a Bytes,
 }
 
+/// How far a [`Records`] has read.
 #[derive(Clone, Copy, Debug, Default)]
 struct DecodePosition {
+    /// The index of the next byte to read.
     at: usize,
     current: Option<OpenBatch>,
 }
@@ -64,7 +67,7 @@ impl Iterator for Records {
 }
 
 impl Records {
-    /// Takes the next record that is at `first` or later.
+    /// Returns the next record whose offset is `first` or later.
     #[inline]
     pub fn next_ref_from(&mut self, first: Offset) -> Option<Result<RecordRef<'_>, DecodeError>> {
         let Self { bytes, position } = self;
@@ -119,7 +122,7 @@ impl From<RecordRef<'_>> for Record {
         let mut headers = Vec::new();
         let add =
             |name: &str, value| headers.push(Header { name: name.into(), value: to_bytes(value) });
-        fields.headers(add).expect("they were checked");
+        fields.headers(add).expect("the headers were checked when the record was read");
         Self {
             offset,
             time,
@@ -128,7 +131,8 @@ impl From<RecordRef<'_>> for Record {
     }
 }
 
-/// A cursor whose methods give `None` for malformed bytes, and `Some(None)` for an absent field.
+/// A cursor over a record's fields. Its methods return `None` for malformed bytes, and `Some(None)`
+/// for an absent field.
 #[derive(Clone, Copy, Debug)]
 struct Fields<'a>(&'a [u8]);
 
@@ -144,7 +148,7 @@ impl<'a> Fields<'a> {
         Some([self.slice()?, self.slice()?])
     }
 
-    /// They end a record.
+    /// Reads the headers, and checks that they end the record.
     fn headers(mut self, mut each: impl FnMut(&'a str, Option<&'a [u8]>)) -> Option<()> {
         let count = usize::try_from(self.number()?).ok().filter(|&n| n <= limits::EVENT_HEADERS)?;
         for _ in 0..count {

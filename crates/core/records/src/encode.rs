@@ -1,4 +1,4 @@
-//! Events into bytes. The same events always give the same bytes.
+//! Encodes events as a record batch. The same events always give the same bytes.
 
 use std::ops::DerefMut;
 
@@ -39,7 +39,7 @@ pub fn encode(
         .write_header(whole);
 }
 
-/// How many bytes [`encode`] would append.
+/// Returns how many bytes [`encode`] would append.
 pub fn encoded_len(time: Timestamp, events: &[Event]) -> usize {
     if events.is_empty() {
         return 0;
@@ -49,7 +49,8 @@ pub fn encoded_len(time: Timestamp, events: &[Event]) -> usize {
     RecordBatch::HEADER_BYTES + records.sum::<usize>()
 }
 
-/// The header has the time of the commit, which only rises, and so can be searched and expired by.
+/// Returns the event's timestamp relative to the header's. The header holds the commit time, which
+/// only rises, so searches by time and retention can use it.
 fn time_delta(committed: Timestamp, event: &Event) -> i64 {
     event.created.map_or(0, |created| created.0.wrapping_sub(committed.0) as i64)
 }

@@ -8,8 +8,8 @@
 //! 17 checksum       4
 //! ```
 //!
-//! The checksum covers byte 21 onwards. So it does not cover the first offset, which a reader
-//! must compare with the one that it expected.
+//! The checksum covers byte 21 onwards. It does not cover the first offset, so a reader must
+//! compare that with the offset that it expected.
 
 use bytes::{Buf, BufMut};
 use kore_model::{Offset, Timestamp};
@@ -21,28 +21,29 @@ const LENGTH_ENDS: usize = 12;
 const CHECKSUM_STARTS: usize = 17;
 const CHECKSUM_ENDS: usize = 21;
 
-/// What a record batch's header says of it. All its events were committed at one time.
+/// The header of a record batch. All of its events committed at the same time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecordBatch {
     pub first: Offset,
-    /// At least 1.
+    /// The number of events, which is at least 1.
     pub count: u32,
+    /// When the events committed.
     pub time: Timestamp,
     /// The greatest of its events' timestamps, as Kafka's clients see them.
     pub max_timestamp: Timestamp,
-    /// In bytes, header included.
+    /// The record batch's size in bytes, including the header.
     pub len: usize,
 }
 
 impl RecordBatch {
     pub const HEADER_BYTES: usize = 61;
 
-    /// The offset after its last.
+    /// Returns the offset after that of the last event.
     pub fn end(&self) -> Offset {
         Offset(self.first.0 + u64::from(self.count))
     }
 
-    /// Reads the header at the start of `bytes`, and takes it on trust.
+    /// Reads the header at the start of `bytes`, without verifying the checksum.
     pub fn peek(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut header = bytes.get(..Self::HEADER_BYTES).ok_or(DecodeError::Truncated)?;
         let (first, rest) = (header.get_i64(), header.get_i32());
@@ -77,7 +78,7 @@ impl RecordBatch {
         Ok(header)
     }
 
-    /// Fills in the header of `whole`, whose records are in place.
+    /// Writes the header and the checksum into `whole`, which already holds the records.
     pub(crate) fn write_header(&self, whole: &mut [u8]) {
         let rest = i32::try_from(self.len - LENGTH_ENDS).expect("a record batch is under 2 GiB");
         let mut header = &mut whole[..Self::HEADER_BYTES];

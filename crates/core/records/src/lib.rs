@@ -1,10 +1,11 @@
-//! The one format of events, on disk and on the wire: Kafka's record batch, version 2.
+//! The format of events, both on disk and on the wire: Kafka's record batch, version 2.
 //!
-//! Events are encoded once, when they commit. A fetch then only moves bytes, whichever protocol
-//! it came by. A *record batch* is a run of events that share a header and a checksum; it has
-//! nothing to do with the atomic batch that wrote them.
+//! Events are encoded once, when they commit. After that a fetch only copies bytes, whichever
+//! protocol it uses. A *record batch* is a run of events that share a header and a checksum. It is
+//! not the atomic batch that wrote them.
 //!
-//! Decoding trusts nothing: no input makes it panic, or allocate out of proportion.
+//! The decoder does not trust its input: no bytes make it panic, or allocate much more than their
+//! own size. See `journal/event-format.md`.
 
 mod decode;
 mod encode;
@@ -18,15 +19,16 @@ pub use decode::{RecordRef, Records, decode, decode_records};
 pub use encode::{encode, encoded_len};
 pub use header::RecordBatch;
 
-/// An event as a consumer gets it.
+/// An event with its offset and its commit time.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     pub offset: Offset,
-    /// Of its commit.
+    /// When the event committed.
     pub time: Timestamp,
     pub event: Event,
 }
 
+/// Why some bytes are not a valid record batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 pub enum DecodeError {
     #[error("a record batch is cut short")]

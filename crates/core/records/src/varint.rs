@@ -1,4 +1,4 @@
-//! Kafka's signed numbers of varying length: zigzag, then seven bits to a byte, low bits first.
+//! Kafka's signed varints: zigzag encoding, then seven bits in each byte, low bits first.
 
 use bytes::BufMut;
 
@@ -19,7 +19,7 @@ pub fn put(number: i64, out: &mut impl BufMut) {
     out.put_u8(rest as u8);
 }
 
-/// `None` if the number does not end within `bytes`, or within ten of them.
+/// Reads one varint. Returns `None` if it does not end within `bytes`, or within ten bytes.
 pub fn take(bytes: &mut &[u8]) -> Option<i64> {
     let mut zigzag = 0_u64;
     for (index, &byte) in bytes.iter().take(10).enumerate() {

@@ -1,4 +1,7 @@
-//! What can be asked of a group's coordinator.
+//! The requests that a consumer group's coordinator serves.
+//!
+//! A *native* member uses Kore's own protocol. A *classic* member uses Kafka's classic group
+//! protocol.
 
 use std::time::Duration;
 
@@ -7,127 +10,140 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Generation, Name, CommittedOffset, StreamPartition};
 
+/// A request for a group's coordinator.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupRequest {
-    /// All that a native member ever says, but for leaving.
+    /// A native member's heartbeat. It is that member's only request, apart from leaving.
     Heartbeat(GroupHeartbeat),
-    /// From a Kafka member, as are the next two. Held until the others have joined too.
+    /// Kafka's JoinGroup. The response waits until the other members have joined too.
     Join(JoinGroup),
-    /// Held until the leader has said who gets what.
+    /// Kafka's SyncGroup. The response waits until the group's leader has sent the assignments.
     Sync(SyncGroup),
+    /// Kafka's Heartbeat.
     ClassicHeartbeat(MemberIdentity),
-    /// A static member may be named by its instance alone.
+    /// Removes a member. A static member may be identified by its instance ID alone.
     Leave {
         member: Name,
         instance: Option<Name>,
     },
-    /// By a Kafka member, or by anyone while the group has no members.
+    /// Commits offsets for a Kafka member, or for anyone while the group has no members.
     CommitOffsets {
         identity: Option<MemberIdentity>,
         offsets: Vec<(StreamPartitionRef, CommittedOffset)>,
     },
-    /// Removes positions that no member is using.
+    /// Deletes committed offsets that no member is using.
     DeleteOffsets(Vec<StreamPartitionRef>),
-    /// Those of these lanes, or all. Linearizable.
+    /// Reads the committed offsets of these partitions, or of all if `None`. The read is
+    /// linearizable.
     FetchOffsets(Option<Vec<StreamPartitionRef>>),
     Describe,
-    /// With its positions, unless it has members.
+    /// Deletes the group and its committed offsets, unless it has members.
     Delete,
 }
 
-/// One partition of one stream.
+/// One partition of one stream, like Kafka's `TopicPartition`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StreamPartitionRef {
     pub stream: Name,
     pub partition: StreamPartition,
 }
 
-/// Who a member is, for an operator to read.
+/// A member's client ID and host, which are shown to operators.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientInfo {
     pub id: Name,
     pub host: Name,
 }
 
-/// Joins a group, or stays in it. The answer is held for a while unless there is news.
+/// Joins a native member to a group, or keeps it there. This is a long poll: the response waits for
+/// up to [`Self::max_wait`] unless the member's assignment has changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupHeartbeat {
-    /// Drawn at random by the member, and never used again once it has been told that it is unknown.
+    /// A random ID that the member chooses. After [`super::GroupError::UnknownMember`] it never
+    /// uses that ID again.
     pub member: Name,
     pub client: ClientInfo,
     pub subscription: GroupSubscription,
-    /// For how long the member may be silent.
+    /// The member is removed if it sends no heartbeat for this long.
     pub session_timeout: Duration,
-    /// For how long it may keep a partition that it has been told to release.
+    /// The member is removed if it takes longer than this to release a revoked partition.
     pub release_timeout: Duration,
-    /// Of the last assignment that it has heard of. Zero asks to join.
+    /// The generation of the latest assignment that the member has received. Zero asks to join.
     pub known_generation: Generation,
-    /// Of an assignment outside which it now holds nothing.
+    /// The generation of the latest assignment that the member has applied. It has released every
+    /// partition that is not in that assignment.
     pub acked_generation: Generation,
 }
 
 impl GroupHeartbeat {
-    /// For how long an answer with no news is held. That sets the pace of a member's heartbeats.
+    /// Returns how long the coordinator delays a response that changes nothing. That sets the rate
+    /// of a member's heartbeats.
     pub fn max_wait(session_timeout: Duration) -> Duration {
         (session_timeout / 4).min(Duration::from_secs(1))
     }
 }
 
-/// The members of a group that follow one stream must all follow the same partitions of it.
+/// The partitions that a native member wants its group to read. All members that subscribe to one
+/// stream must give the same partitions.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupSubscription {
     pub stream: Name,
-    /// Empty for all.
+    /// If empty, all of the stream's partitions.
     pub partitions: Vec<StreamPartition>,
 }
 
-/// By which a Kafka member is known.
+/// Identifies a Kafka member, and the generation that it believes is current.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MemberIdentity {
     pub member: Name,
-    /// A static member's own name for itself, which outlasts its restarts.
+    /// A static member's `group.instance.id`, which stays the same across its restarts.
     pub instance: Option<Name>,
     pub generation: Generation,
 }
 
+/// Kafka's JoinGroup request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct JoinGroup {
-    /// Empty for a newcomer.
+    /// Empty for a new member.
     pub member: Name,
     pub instance: Option<Name>,
     pub client: ClientInfo,
     pub session_timeout: Duration,
-    /// For how long the others wait for it in a rebalance.
+    /// How long a rebalance waits for this member to join.
     pub rebalance_timeout: Duration,
     pub protocol_type: Name,
-    /// The most wanted first.
+    /// The member's assignment strategies, most preferred first.
     pub protocols: Vec<GroupProtocol>,
-    /// Whether a newcomer is to be given its ID first, so that its retries make no more members.
+    /// Whether a new member must first be given an ID and join again, so that its retries create no
+    /// further members (KIP-394).
     pub needs_id: bool,
+    /// Whether the client understands [`super::JoinGroupResult::skip_assignment`].
     pub can_skip_assignment: bool,
 }
 
-/// A way of assigning, with what the leader needs to know of this member to use it.
+/// An assignment strategy, with the metadata that the group's leader needs about this member to use
+/// it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupProtocol {
     pub name: Name,
     pub metadata: Bytes,
 }
 
+/// Kafka's SyncGroup request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SyncGroup {
     pub identity: MemberIdentity,
     pub protocol_type: Option<Name>,
     pub protocol: Option<Name>,
-    /// From the leader.
+    /// Only the group's leader sends these.
     pub assignments: Vec<MemberAssignment>,
 }
 
-/// What a leader gives to one member.
+/// What a Kafka group's leader assigns to one member.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MemberAssignment {
     pub member: Name,
     pub assignment: Bytes,
-    /// What those bytes say, if they are a consumer's.
+    /// The partitions that `assignment` encodes, if the group uses the consumer protocol.
     pub partitions: Vec<StreamPartitionRef>,
 }

@@ -1,4 +1,4 @@
-//! What a group's coordinator says.
+//! The responses of a consumer group's coordinator.
 
 use std::collections::BTreeMap;
 
@@ -9,27 +9,30 @@ use thiserror::Error;
 use super::{StreamPartitionRef, ClientInfo};
 use crate::{Generation, Invalid, Name, NotAttempted, CommittedOffset, StreamPartition};
 
+/// The result of a [`super::GroupRequest`].
 pub type GroupResult = Result<GroupResponse, GroupError>;
 
+/// The response to a [`super::GroupRequest`] that succeeded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupResponse {
     Done,
-    /// To a heartbeat.
+    /// The response to a native member's heartbeat.
     Assigned(Assignment),
     Joined(JoinGroupResult),
     Synced(SyncGroupResult),
-    /// A lane that has none is left out.
+    /// A partition that has no committed offset is left out.
     Offsets(Vec<(StreamPartitionRef, CommittedOffset)>),
     Described(GroupDescription),
     Listed(Vec<GroupSummary>),
 }
 
+/// Why a [`super::GroupRequest`] failed.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum GroupError {
-    /// [`NotAttempted::NotLeader`] comes from a node that does not coordinate the group.
+    /// [`NotAttempted::NotLeader`] means that the node is not the group's coordinator.
     #[error(transparent)]
     NotAttempted(#[from] NotAttempted),
-    #[error("the group's coordinator could not find out in time whether the change was saved")]
+    #[error("the group's coordinator could not find out in time whether the change was written")]
     UnknownOutcome,
     #[error("a group's name has 1 to 249 bytes")]
     InvalidName,
@@ -45,7 +48,7 @@ pub enum GroupError {
     Rebalancing,
     #[error("another process has joined as this instance")]
     InstanceReplaced,
-    #[error("the group's members are of another kind, or follow other partitions of the stream")]
+    #[error("the group's members are of another kind, or read other partitions of the stream")]
     Incompatible,
     #[error("a session's timeout is between half a second and half an hour")]
     InvalidTimeout,
@@ -53,15 +56,16 @@ pub enum GroupError {
     NotEmpty,
 }
 
-/// What a native member is to hold.
+/// The partitions that a native member owns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
-    /// In which it last changed.
+    /// The generation in which this assignment last changed.
     pub generation: Generation,
-    /// With the generation in which each was given.
+    /// Each partition, with the generation in which it was assigned to this member.
     pub partitions: BTreeMap<StreamPartition, Generation>,
 }
 
+/// The response to Kafka's JoinGroup.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct JoinGroupResult {
     pub member: Name,
@@ -69,12 +73,14 @@ pub struct JoinGroupResult {
     pub protocol_type: Name,
     pub protocol: Name,
     pub leader: Name,
-    /// For a static leader that has come back to a group that needs no rebalance.
+    /// Tells the leader not to assign partitions. It is set when a static leader returns to a group
+    /// that needs no rebalance (KIP-814).
     pub skip_assignment: bool,
-    /// For the leader.
+    /// Only the leader gets these.
     pub members: Vec<JoinedMember>,
 }
 
+/// One member and its subscription metadata, as the group's leader is told of it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct JoinedMember {
     pub member: Name,
@@ -82,6 +88,7 @@ pub struct JoinedMember {
     pub metadata: Bytes,
 }
 
+/// The response to Kafka's SyncGroup.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SyncGroupResult {
     pub protocol_type: Name,
@@ -89,52 +96,58 @@ pub struct SyncGroupResult {
     pub assignment: Bytes,
 }
 
+/// A group's entry in a list of groups.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupSummary {
     pub group: Name,
     pub state: GroupState,
-    /// That of its latest members, which for native ones is [`Self::NATIVE`].
+    /// The protocol type of its latest members, which is [`Self::NATIVE`] for native ones.
     pub protocol_type: Name,
     pub members: u32,
 }
 
+/// Where a group is in a rebalance.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GroupState {
     #[default]
     Empty,
-    /// Kafka members are being waited for.
+    /// The coordinator is waiting for Kafka members to join (Kafka's `PreparingRebalance`).
     Joining,
-    /// Partitions are on their way to new holders.
+    /// Partitions are moving to new owners (Kafka's `CompletingRebalance`).
     Assigning,
     Stable,
 }
 
+/// A group and its members, for an operator.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupDescription {
     pub summary: GroupSummary,
     pub generation: Generation,
-    /// How partitions are assigned.
+    /// The name of the assignment strategy.
     pub protocol: Name,
     pub members: Vec<MemberDescription>,
 }
 
+/// One member and the partitions that it owns.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MemberDescription {
     pub member: Name,
     pub instance: Option<Name>,
     pub client: ClientInfo,
     pub partitions: Vec<StreamPartitionRef>,
-    /// A Kafka member's, as is the next.
+    /// A Kafka member's encoded subscription.
     pub metadata: Bytes,
+    /// A Kafka member's encoded assignment.
     pub assignment: Bytes,
 }
 
 impl GroupSummary {
+    /// The protocol type of native members.
     pub const NATIVE: Name = Name::new_static("kore");
 }
 
 impl GroupError {
-    /// Whether the very same request could succeed in a moment, or at another node.
+    /// Whether the same request could succeed later, or at another node.
     pub fn is_retryable(&self) -> bool {
         match self {
             Self::NotAttempted(reason) => reason.is_retryable(),
