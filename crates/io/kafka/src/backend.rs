@@ -102,7 +102,7 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// The page that all who tail the bell's `nth` partition share, unless `from` is too far back.
     fn cached_page(
         &self,
-        bell: &Self::Watcher,
+        watcher: &Self::Watcher,
         nth: usize,
         topic_partition: &TopicPartition,
         from: Offset,

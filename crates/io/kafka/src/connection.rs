@@ -193,14 +193,15 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
         it: ProduceRequest,
         claim: MemoryClaim,
     ) -> Result<(), CloseReason> {
-        let wants_answer = it.acks != 0;
+        let wants_response = it.acks != 0;
         let map = self.broker.map_with_topics(it.topic_data.iter().map(|topic| &topic.name)).await;
-        let answer = self.broker.produce(&map, it, &mut self.produce_order);
+        let response = self.broker.produce(&map, it, &mut self.produce_order);
         self.producing.push_back(tokio::spawn(async move {
-            let answer = answer.await;
-            let mut results = answer.responses.iter().flat_map(|topic| &topic.partition_responses);
-            if wants_answer {
-                Ok(Some((EncodedResponse::new(&head, &answer)?, claim)))
+            let response = response.await;
+            let mut results =
+                response.responses.iter().flat_map(|topic| &topic.partition_responses);
+            if wants_response {
+                Ok(Some((EncodedResponse::new(&head, &response)?, claim)))
             } else if results.all(|result| result.error_code == 0) {
                 Ok(None)
             } else {
@@ -231,10 +232,10 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
 
 /// A version that is too new is answered in the oldest, which every client can read.
 pub fn api_versions(head: &RequestHead) -> Result<EncodedResponse, CloseReason> {
-    let answer = request::api_versions();
+    let response = request::api_versions();
     if request::is_served(head.key, head.version) {
-        return EncodedResponse::new(head, &answer);
+        return EncodedResponse::new(head, &response);
     }
-    let answer = answer.with_error_code(Code::UnsupportedVersion.code());
-    EncodedResponse::new(&RequestHead { version: 0, ..head.clone() }, &answer)
+    let response = response.with_error_code(Code::UnsupportedVersion.code());
+    EncodedResponse::new(&RequestHead { version: 0, ..head.clone() }, &response)
 }

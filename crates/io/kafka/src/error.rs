@@ -22,7 +22,7 @@ pub enum CloseReason {
     MemoryExhausted,
     #[error("the client stalled in the middle of a message")]
     Stalled,
-    #[error("a producer that wants no answers was refused")]
+    #[error("a produce request with acks=0 failed")]
     UnackedProduceFailed,
 }
 
@@ -53,9 +53,9 @@ impl KafkaError {
     /// For a response that is not the success that was hoped for.
     pub fn from_response(response: Response) -> Self {
         match response {
-            Response::NotAttempted(refusal) => refusal.into(),
+            Response::NotAttempted(reason) => reason.into(),
             Response::Final(Err(AbortReason::Dropped)) => Code::UnknownTopicOrPartition.into(),
-            Response::Unknown(doubt) => Self::new(Code::RequestTimedOut, doubt),
+            Response::Unknown(reason) => Self::new(Code::RequestTimedOut, reason),
             other => Self::new(Code::UnknownServerError, format!("{other:?}")),
         }
     }
@@ -76,8 +76,8 @@ impl From<Code> for KafkaError {
 
 /// To Kafka's clients too, each of these codes means that nothing was written.
 impl From<NotAttempted> for KafkaError {
-    fn from(refusal: NotAttempted) -> Self {
-        let code = match &refusal {
+    fn from(reason: NotAttempted) -> Self {
+        let code = match &reason {
             NotAttempted::NotLeader { .. } | NotAttempted::Unavailable { .. } => {
                 Code::NotLeaderOrFollower
             }
@@ -96,7 +96,7 @@ impl From<NotAttempted> for KafkaError {
                 _ => Code::InvalidRequest,
             },
         };
-        Self::new(code, refusal)
+        Self::new(code, reason)
     }
 }
 

@@ -75,9 +75,9 @@ impl<H: BrokerBackend> Broker<H> {
             if chosen.is_empty() {
                 return leaders;
             }
-            let answers =
+            let responses =
                 join_all(chosen.iter().map(|&node| self.backend.leaders_known_to(node))).await;
-            let mut known: Vec<_> = answers.into_iter().flatten().flatten().collect();
+            let mut known: Vec<_> = responses.into_iter().flatten().flatten().collect();
             known.sort_by_key(|it| it.term);
             leaders.extend(known.iter().filter_map(|it| it.group.partition().zip(it.leader)));
             asked.append(&mut chosen);

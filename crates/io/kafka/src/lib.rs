@@ -85,7 +85,7 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     /// The same broker, for the user of another host.
-    pub fn with_host(&self, backend: H) -> Arc<Self> {
+    pub fn with_backend(&self, backend: H) -> Arc<Self> {
         Arc::new(Self { backend, shared: self.shared.clone() })
     }
 }

@@ -34,11 +34,11 @@ impl<H: BrokerBackend> Broker<H> {
         let mut topics = Vec::new();
         for topic in request.topics {
             let name = self.authorize(Right::Read, &topic.name).map(|()| topic.name.as_str());
-            let answers =
+            let responses =
                 topic.partitions.into_iter().map(|it| self.list_partition(&map, name, it));
-            let answers = stream::iter(answers).buffered(CONCURRENT_LOOKUPS).collect().await;
-            let answered = ListOffsetsTopicResponse::default().with_name(topic.name);
-            topics.push(answered.with_partitions(answers));
+            let responses = stream::iter(responses).buffered(CONCURRENT_LOOKUPS).collect().await;
+            let topic_response = ListOffsetsTopicResponse::default().with_name(topic.name);
+            topics.push(topic_response.with_partitions(responses));
         }
         ListOffsetsResponse::default().with_topics(topics)
     }
@@ -66,13 +66,14 @@ impl<H: BrokerBackend> Broker<H> {
         asked: ListOffsetsPartition,
     ) -> ListOffsetsPartitionResponse {
         let ListOffsetsPartition { partition_index, timestamp, .. } = asked;
-        let answer = ListOffsetsPartitionResponse::default().with_partition_index(partition_index);
+        let response =
+            ListOffsetsPartitionResponse::default().with_partition_index(partition_index);
         match async { self.find(map, topic?, partition_index, timestamp).await }.await {
-            Ok(Some((offset, time))) => answer
+            Ok(Some((offset, time))) => response
                 .with_offset(offset.0 as i64)
                 .with_timestamp(time.map_or(-1, |it| it.0 as i64)),
-            Ok(None) => answer,
-            Err(code) => answer.with_error_code(code.code()),
+            Ok(None) => response,
+            Err(code) => response.with_error_code(code.code()),
         }
     }
 

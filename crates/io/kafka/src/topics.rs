@@ -82,7 +82,7 @@ impl<H: BrokerBackend> Broker<H> {
                 Response::NotAttempted(NotAttempted::Busy { retry_after }) => {
                     sleep(retry_after).await
                 }
-                Response::NotAttempted(refusal) if refusal.is_retryable() => break,
+                Response::NotAttempted(reason) if reason.is_retryable() => break,
                 other => return Err(KafkaError::from_response(other)),
             }
         }

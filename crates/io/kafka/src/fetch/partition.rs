@@ -167,13 +167,14 @@ impl SessionPartition {
     /// A leader sends its client to a replica in the client's own rack.
     fn preferred_read_replica<H: BrokerBackend>(&self, cx: &FetchContext<H>) -> Option<NodeId> {
         let (Broker { backend, .. }, map, rack) = (cx.broker, cx.map, cx.rack?);
-        let is_near = |node: &NodeId| {
+        let is_in_client_rack = |node: &NodeId| {
             map.members.get(node).is_some_and(|it| it.rack == rack && it.kafka.is_some())
         };
-        let may_send = backend.leader(self.topic_partition.raft_partition) == Some(backend.id())
-            && !is_near(&backend.id());
+        let may_redirect = backend.leader(self.topic_partition.raft_partition)
+            == Some(backend.id())
+            && !is_in_client_rack(&backend.id());
         live_replicas(map, self.topic_partition.raft_partition)
-            .find(|node| may_send && is_near(node))
+            .find(|node| may_redirect && is_in_client_rack(node))
     }
 
     /// The first record batch of a response is sent whatever its size, so that no limit hides one.
@@ -223,7 +224,7 @@ impl SessionPartition {
     ) -> Result<Page, Code> {
         let page = backend.read(&self.topic_partition, Start::Offset(from), room).await;
         self.refresh(backend);
-        page.map_err(|refusal| match refusal {
+        page.map_err(|reason| match reason {
             NotAttempted::Invalid(Invalid::OffsetDropped { .. }) => Code::OffsetOutOfRange,
             _ => Code::NotLeaderOrFollower,
         })

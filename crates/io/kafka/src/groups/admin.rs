@@ -51,30 +51,30 @@ impl<H: BrokerBackend> Broker<H> {
         head: &RequestHead,
         request: DescribeGroupsRequest,
     ) -> DescribeGroupsResponse {
-        let mut answer = DescribeGroupsResponse::default();
+        let mut response = DescribeGroupsResponse::default();
         for id in request.groups.into_iter().unique() {
             let dead = DescribedGroup::default().with_group_state(text("Dead"));
             let group = match self.backend.call_coordinator(name(&id), GroupRequest::Describe).await
             {
                 Ok(GroupResponse::Described(description)) => describe(description),
                 Err(GroupError::UnknownGroup) if head.version < GROUP_NOT_FOUND_SINCE => dead,
-                reply => dead.with_error_code(code_of(&reply)),
+                result => dead.with_error_code(code_of(&result)),
             };
-            answer.groups.push(group.with_group_id(id));
+            response.groups.push(group.with_group_id(id));
         }
-        answer
+        response
     }
 
     pub(crate) async fn delete_groups(&self, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
-        let mut answer = DeleteGroupsResponse::default();
+        let mut response = DeleteGroupsResponse::default();
         for id in request.groups_names {
             let code =
                 code_of(&self.backend.call_coordinator(name(&id), GroupRequest::Delete).await);
-            answer
+            response
                 .results
                 .push(DeletableGroupResult::default().with_group_id(id).with_error_code(code));
         }
-        answer
+        response
     }
 }
 

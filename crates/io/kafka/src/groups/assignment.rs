@@ -14,20 +14,20 @@ pub const CONSUMER: &str = "consumer";
 const VERSION: i16 = 0;
 
 /// None, if the bytes are not a consumer's.
-pub fn lanes(mut assignment: Bytes) -> impl Iterator<Item = StreamPartitionRef> {
+pub fn decode(mut assignment: Bytes) -> impl Iterator<Item = StreamPartitionRef> {
     let decoded = assignment
         .try_get_i16()
         .ok()
         .and_then(|_version| decode_part::<ConsumerProtocolAssignment>(assignment, VERSION).ok());
     let topics = decoded.into_iter().flat_map(|it| it.assigned_partitions);
-    topics.flat_map(|it| super::lanes(&it.topic, it.partitions))
+    topics.flat_map(|it| super::partition_refs(&it.topic, it.partitions))
 }
 
 /// Shows what a native member holds to Kafka's tools.
-pub fn encode(lanes: &[StreamPartitionRef]) -> Bytes {
-    let topics = lanes.chunk_by(|a, b| a.stream == b.stream).map(|lanes| {
-        let partitions = lanes.iter().map(|lane| lane.partition.0 as i32).collect();
-        TopicPartition::default().with_topic(text(&lanes[0].stream)).with_partitions(partitions)
+pub fn encode(assigned: &[StreamPartitionRef]) -> Bytes {
+    let topics = assigned.chunk_by(|a, b| a.stream == b.stream).map(|assigned| {
+        let partitions = assigned.iter().map(|it| it.partition.0 as i32).collect();
+        TopicPartition::default().with_topic(text(&assigned[0].stream)).with_partitions(partitions)
     });
     let assignment =
         ConsumerProtocolAssignment::default().with_assigned_partitions(topics.collect());

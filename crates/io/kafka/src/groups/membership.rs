@@ -12,7 +12,7 @@ use kore_model::group::{
     GroupRequest, JoinedMember, SyncGroup,
 };
 
-use super::{assignment, code_of, credentials, name};
+use super::{assignment, code_of, member_identity, name};
 use crate::topic_partition::text;
 use crate::request::{RequestHead, millis};
 use crate::{Broker, BrokerBackend};
@@ -46,15 +46,15 @@ impl<H: BrokerBackend> Broker<H> {
             needs_id: head.version >= MEMBER_ID_REQUIRED_SINCE,
             can_skip_assignment: head.version >= SKIP_ASSIGNMENT_SINCE,
         };
-        let reply =
+        let result =
             self.backend.call_coordinator(name(&request.group_id), GroupRequest::Join(join)).await;
-        let answer = JoinGroupResponse::default().with_error_code(code_of(&reply));
+        let response = JoinGroupResponse::default().with_error_code(code_of(&result));
         let member = |JoinedMember { member, instance, metadata }| {
             let it = JoinGroupResponseMember::default().with_member_id(text(member));
             it.with_group_instance_id(instance.map(text)).with_metadata(metadata)
         };
-        match reply {
-            Ok(GroupResponse::Joined(joined)) => answer
+        match result {
+            Ok(GroupResponse::Joined(joined)) => response
                 .with_member_id(text(joined.member))
                 .with_generation_id(joined.generation.0 as i32)
                 .with_protocol_type(Some(text(joined.protocol_type)))
@@ -62,34 +62,34 @@ impl<H: BrokerBackend> Broker<H> {
                 .with_leader(text(joined.leader))
                 .with_skip_assignment(joined.skip_assignment)
                 .with_members(joined.members.into_iter().map(member).collect()),
-            Err(GroupError::MemberIdRequired(member)) => answer.with_member_id(text(member)),
-            _ => answer.with_member_id(request.member_id),
+            Err(GroupError::MemberIdRequired(member)) => response.with_member_id(text(member)),
+            _ => response.with_member_id(request.member_id),
         }
     }
 
     pub(crate) async fn sync_group(&self, request: SyncGroupRequest) -> SyncGroupResponse {
         let mut room = ASSIGNED_PARTITIONS_MAX;
-        let shares = request.assignments.into_iter().map(|it| {
-            let lanes: Vec<_> = assignment::lanes(it.assignment.clone()).take(room).collect();
-            room -= lanes.len();
+        let assignments = request.assignments.into_iter().map(|it| {
+            let partitions: Vec<_> = assignment::decode(it.assignment.clone()).take(room).collect();
+            room -= partitions.len();
             MemberAssignment {
                 member: name(&it.member_id),
                 assignment: detach(&it.assignment),
-                partitions: lanes,
+                partitions,
             }
         });
         let instance = request.group_instance_id.as_deref();
         let sync = SyncGroup {
-            identity: credentials(&request.member_id, instance, request.generation_id),
+            identity: member_identity(&request.member_id, instance, request.generation_id),
             protocol_type: request.protocol_type.as_deref().map(name),
             protocol: request.protocol_name.as_deref().map(name),
-            assignments: shares.collect(),
+            assignments: assignments.collect(),
         };
-        let reply =
+        let result =
             self.backend.call_coordinator(name(&request.group_id), GroupRequest::Sync(sync)).await;
-        let answer = SyncGroupResponse::default().with_error_code(code_of(&reply));
-        let Ok(GroupResponse::Synced(synced)) = reply else { return answer };
-        answer
+        let response = SyncGroupResponse::default().with_error_code(code_of(&result));
+        let Ok(GroupResponse::Synced(synced)) = result else { return response };
+        response
             .with_protocol_type(Some(text(synced.protocol_type)))
             .with_protocol_name(Some(text(synced.protocol)))
             .with_assignment(synced.assignment)
@@ -97,12 +97,12 @@ impl<H: BrokerBackend> Broker<H> {
 
     pub(crate) async fn heartbeat(&self, request: HeartbeatRequest) -> HeartbeatResponse {
         let instance = request.group_instance_id.as_deref();
-        let by = credentials(&request.member_id, instance, request.generation_id);
-        let reply = self
+        let identity = member_identity(&request.member_id, instance, request.generation_id);
+        let result = self
             .backend
-            .call_coordinator(name(&request.group_id), GroupRequest::ClassicHeartbeat(by))
+            .call_coordinator(name(&request.group_id), GroupRequest::ClassicHeartbeat(identity))
             .await;
-        HeartbeatResponse::default().with_error_code(code_of(&reply))
+        HeartbeatResponse::default().with_error_code(code_of(&result))
     }
 
     pub(crate) async fn leave_group(
@@ -117,25 +117,25 @@ impl<H: BrokerBackend> Broker<H> {
             };
             self.backend.call_coordinator(name(&request.group_id), leave)
         };
-        let mut answer = LeaveGroupResponse::default();
+        let mut response = LeaveGroupResponse::default();
         if head.version < BATCHED_LEAVE_SINCE {
-            return answer.with_error_code(code_of(&leave(&request.member_id, &None).await));
+            return response.with_error_code(code_of(&leave(&request.member_id, &None).await));
         }
         for it in request.members {
-            let reply = leave(&it.member_id, &it.group_instance_id).await;
+            let result = leave(&it.member_id, &it.group_instance_id).await;
             if matches!(
-                reply,
+                result,
                 Err(GroupError::NotAttempted(_)
                     | GroupError::UnknownOutcome
                     | GroupError::InvalidName)
             ) {
-                return LeaveGroupResponse::default().with_error_code(code_of(&reply));
+                return LeaveGroupResponse::default().with_error_code(code_of(&result));
             }
             let member = MemberResponse::default().with_member_id(it.member_id);
             let member = member.with_group_instance_id(it.group_instance_id);
-            answer.members.push(member.with_error_code(code_of(&reply)));
+            response.members.push(member.with_error_code(code_of(&result)));
         }
-        answer
+        response
     }
 }
 

@@ -27,8 +27,8 @@ impl<H: BrokerBackend> Broker<H> {
         head: &RequestHead,
         request: FindCoordinatorRequest,
     ) -> FindCoordinatorResponse {
-        let is_many = head.version >= BATCHED_KEYS_SINCE;
-        let keys = if is_many { request.coordinator_keys } else { vec![request.key] };
+        let is_batched = head.version >= BATCHED_KEYS_SINCE;
+        let keys = if is_batched { request.coordinator_keys } else { vec![request.key] };
         let map = self.backend.map();
         let partition = |key: &StrBytes| map.catalog.partition_of_group(key);
         let leaders = self.leaders(&map, keys.iter().map(partition).collect()).await;
@@ -49,14 +49,14 @@ impl<H: BrokerBackend> Broker<H> {
                 Err(_) => it.with_node_id(BrokerId(-1)).with_port(-1),
             }
         });
-        let answer = FindCoordinatorResponse::default();
-        if is_many {
-            return answer.with_coordinators(coordinators.collect());
+        let response = FindCoordinatorResponse::default();
+        if is_batched {
+            return response.with_coordinators(coordinators.collect());
         }
         let Coordinator { node_id, host, port, error_code, error_message, .. } =
             coordinators.next().unwrap_or_default();
-        let answer = answer.with_node_id(node_id).with_host(host).with_port(port);
-        answer.with_error_code(error_code).with_error_message(error_message)
+        let response = response.with_node_id(node_id).with_host(host).with_port(port);
+        response.with_error_code(error_code).with_error_message(error_message)
     }
 }
 
@@ -65,25 +65,28 @@ fn name(text: &str) -> Name {
 }
 
 /// None, if no stream could have that name.
-fn lanes(topic: &str, partitions: Vec<i32>) -> impl Iterator<Item = StreamPartitionRef> + use<> {
+fn partition_refs(
+    topic: &str,
+    partitions: Vec<i32>,
+) -> impl Iterator<Item = StreamPartitionRef> + use<> {
     let stream = limits::check_name_size(topic).ok().map(|_| name(topic));
-    let lane = move |it| {
+    let partition_ref = move |it| {
         Some(StreamPartitionRef { stream: stream.clone()?, partition: StreamPartition(it as u32) })
     };
-    partitions.into_iter().map_while(lane)
+    partitions.into_iter().map_while(partition_ref)
 }
 
-fn credentials(member: &str, instance: Option<&str>, generation: i32) -> MemberIdentity {
+fn member_identity(member: &str, instance: Option<&str>, generation: i32) -> MemberIdentity {
     let generation = Generation(generation as u32);
     MemberIdentity { member: name(member), instance: instance.map(name), generation }
 }
 
-fn code_of<T>(reply: &Result<T, GroupError>) -> i16 {
-    reply.as_ref().err().map_or(0, |denial| code(denial).code())
+fn code_of<T>(result: &Result<T, GroupError>) -> i16 {
+    result.as_ref().err().map_or(0, |error| code(error).code())
 }
 
-fn code(denial: &GroupError) -> Code {
-    match denial {
+fn code(error: &GroupError) -> Code {
+    match error {
         GroupError::NotAttempted(NotAttempted::NotLeader { .. }) => Code::NotCoordinator,
         GroupError::NotAttempted(NotAttempted::Invalid(invalid)) => match invalid {
             Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. } => {

@@ -87,12 +87,12 @@ impl<H: BrokerBackend> Broker<H> {
         };
         let topics = topic_data.into_iter().map(|topic| {
             let name = self.authorize(Right::Write, &topic.name).map(|()| topic.name.as_str());
-            let answers = topic.partition_data.into_iter().map(|data| {
+            let responses = topic.partition_data.into_iter().map(|data| {
                 self.clone().produce_partition(issue_ticket(name, data.index), data, timeout)
             });
-            let answers = join_all(answers);
-            let answered = TopicProduceResponse::default().with_name(topic.name);
-            answers.map(|answers| answered.with_partition_responses(answers))
+            let responses = join_all(responses);
+            let topic_response = TopicProduceResponse::default().with_name(topic.name);
+            responses.map(|responses| topic_response.with_partition_responses(responses))
         });
         join_all(topics).map(|topics| ProduceResponse::default().with_responses(topics))
     }

@@ -28,12 +28,12 @@ impl ProducerIdIssuer {
         now: Timestamp,
         request: InitProducerIdRequest,
     ) -> InitProducerIdResponse {
-        let answer = InitProducerIdResponse::default();
+        let response = InitProducerIdResponse::default();
         if request.transactional_id.is_some() {
-            return answer.with_error_code(KafkaError::no_transactions().code.code());
+            return response.with_error_code(KafkaError::no_transactions().code.code());
         }
         let serial = node.0 % NODES * SERIALS + self.0.fetch_add(1, Relaxed) % SERIALS;
-        answer.with_producer_id(((second(now) << 32 | u64::from(serial)) as i64).into())
+        response.with_producer_id(((second(now) << 32 | u64::from(serial)) as i64).into())
     }
 }
 

@@ -108,8 +108,8 @@ impl PriorSequence {
         (follows && at.elapsed() < PRIOR_SEQUENCE_TTL).then_some(state)
     }
 
-    pub fn failed(by: ProducerSequence) -> Self {
-        Self::Failed(by.producer, by.end())
+    pub fn failed(sequence: ProducerSequence) -> Self {
+        Self::Failed(sequence.producer, sequence.end())
     }
 }
 
@@ -227,7 +227,7 @@ impl<H: BrokerBackend> Broker<H> {
             }
         };
         let batch = batch
-            .with_id(step_id(&key, from, after.next_sequence, map.settings.id_window))
+            .with_id(request_id(&key, from, after.next_sequence, map.settings.id_window))
             .expect(key.clone(), expect)
             .put_with_ttl(key.clone(), after.encode(), PRODUCER_LIFETIME);
         let first = match self.backend.call(Request::Batch(batch), timeout).await {
@@ -285,7 +285,12 @@ fn not_a_retry() -> KafkaError {
 }
 
 /// The request ID of the batch that takes the producer's row from one place to another.
-fn step_id(key: &Key, from: Option<NextSequence>, to: NextSequence, keep: Duration) -> RequestId {
+fn request_id(
+    key: &Key,
+    from: Option<NextSequence>,
+    to: NextSequence,
+    keep: Duration,
+) -> RequestId {
     let from = from.map(NextSequence::encode).unwrap_or_default();
     let name = [&key.bytes, PRODUCERS.as_bytes(), &to.encode(), &from].concat();
     RequestId::Chosen { name: name.into(), routing_key: key.routing_key.clone(), keep }

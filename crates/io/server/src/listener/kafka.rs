@@ -100,7 +100,7 @@ async fn serve_secured(
         _ => return,
     };
     let (broker, (incoming, outgoing)) =
-        (broker.with_host(KafkaHost(api, principal.clone())), socket.into_split());
+        (broker.with_backend(KafkaHost(api, principal.clone())), socket.into_split());
     tokio::select! {
         biased;
         () = node.auth.revocation(&principal) => {}
