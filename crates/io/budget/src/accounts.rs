@@ -1,10 +1,11 @@
-//! Who holds how much of one budget, and who must go. It has no locks and no clock.
+//! Tracks how much of one budget each holder has, and chooses whom to evict. It has no locks and no
+//! clock.
 //!
-//! - The holders that have not been evicted never have more than the limit together.
-//! - With those that have been evicted and have yet to let go, they never have more than one and a
-//!   half times the limit.
-//! - Large and small holders are evicted apart, from whichever kind has more. So a few huge requests
-//!   cannot push out many ordinary ones, nor the reverse.
+//! - Live holders, which are those not evicted, never have more than the limit together.
+//! - With the evicted holders that have yet to release their memory, they never have more than one
+//!   and a half times the limit.
+//! - Holders are classed as small or large, and the victim comes from the class that holds more
+//!   bytes. So a few huge requests cannot push out many ordinary ones, nor the reverse.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,9 +14,11 @@ use slab::Slab;
 
 use crate::{BudgetExceeded, STALL_TIMEOUT};
 
+/// A holder of at most this many bytes is in the small class.
 const SMALL_BYTES: usize = 64 << 10;
 
-/// `T` says whom to tell of an eviction. Times are from any fixed origin.
+/// The holders of one budget. `T` identifies the owner to notify of an eviction. Times are measured
+/// from any fixed origin.
 #[derive(Debug)]
 pub struct Accounts<T> {
     limit: usize,
@@ -31,13 +34,14 @@ struct Holder<T> {
     owner: Option<T>,
     bytes: usize,
     last_progress: Duration,
+    /// Whether it holds a partly received request, and so is evicted if it stalls.
     is_receiving: bool,
 }
 
 #[derive(Debug, Default)]
 struct HolderClass {
     bytes: usize,
-    /// Stalest first.
+    /// The live holders' keys, ordered by the time of their last progress.
     by_progress: BTreeSet<(Duration, usize)>,
 }
 
@@ -46,10 +50,12 @@ impl<T> Accounts<T> {
         Self { limit, holders: Slab::new(), classes: Default::default(), evicted_bytes: 0 }
     }
 
+    /// The bytes of all holders, including the evicted ones that have not closed.
     pub fn held(&self) -> usize {
         self.live_bytes() + self.evicted_bytes
     }
 
+    /// Adds a holder of zero bytes, and returns its key.
     pub fn open(&mut self, owner: T) -> usize {
         let last_progress = Duration::ZERO;
         self.holders.insert(Holder {
@@ -60,7 +66,8 @@ impl<T> Accounts<T> {
         })
     }
 
-    /// Resizes a holder, which has made progress. Returns who is evicted to make room for it.
+    /// Resizes a holder, which counts as progress. Returns the owners that were evicted to make
+    /// room.
     pub fn set(
         &mut self,
         key: usize,
@@ -89,6 +96,7 @@ impl<T> Accounts<T> {
         Ok(evicted)
     }
 
+    /// Removes a holder and releases its bytes.
     pub fn close(&mut self, key: usize) {
         match self.holders[key].owner {
             Some(_) => self.remove_from_class(key),
@@ -103,7 +111,8 @@ impl<T> Accounts<T> {
             |&&(last_progress, _): &&(Duration, usize)| last_progress + STALL_TIMEOUT <= now;
         let old = self.classes.iter().flat_map(|class| class.by_progress.iter().take_while(is_old));
         let stalled = old.map(|&(_, key)| key).filter(|&key| self.holders[key].is_receiving);
-        stalled.collect::<Vec<_>>().into_iter().map(|key| self.evict(key)).collect()
+        let stalled: Vec<_> = stalled.collect();
+        stalled.into_iter().map(|key| self.evict(key)).collect()
     }
 
     fn live_bytes(&self) -> usize {
@@ -179,7 +188,9 @@ mod tests {
                 now += Duration::from_millis(millis);
                 let mut evicted = accounts.expire(now);
                 if action == 0 {
-                    model[who].take().into_iter().for_each(|(key, ..)| accounts.close(key));
+                    if let Some((key, ..)) = model[who].take() {
+                        accounts.close(key);
+                    }
                     evicted.retain(|&it| it != who);
                 } else {
                     let (key, bytes, _) =
@@ -190,7 +201,9 @@ mod tests {
                         evicted.extend(more);
                     }
                 }
-                evicted.into_iter().for_each(|it| model[it].as_mut().unwrap().2 = true);
+                for it in evicted {
+                    model[it].as_mut().unwrap().2 = true;
+                }
                 let all = || model.iter().flatten();
                 let live: usize = all().filter(|it| !it.2).map(|it| it.1).sum();
                 prop_assert_eq!(accounts.held(), all().map(|it| it.1).sum::<usize>());

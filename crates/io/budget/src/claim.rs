@@ -1,4 +1,4 @@
-//! The accounts, shared between threads.
+//! The thread-safe interface to a budget's [`Accounts`].
 
 use std::future::poll_fn;
 use std::io;
@@ -16,7 +16,8 @@ use thiserror::Error;
 use crate::PROGRESS_BYTES;
 use crate::accounts::Accounts;
 
-/// A smaller answer is less than what the library keeps for its request anyway.
+/// A response up to this size is not tracked. The HTTP library keeps more than that for its request
+/// anyway.
 const UNCOUNTED_BYTES: usize = 1 << 10;
 
 /// The connection must be closed: it has been evicted, or wants more than can be freed.
@@ -24,7 +25,7 @@ const UNCOUNTED_BYTES: usize = 1 << 10;
 #[error("the connection stalled, or clients are taking too much of this node's memory")]
 pub struct BudgetExceeded;
 
-/// A number of bytes that connections share.
+/// A limit on the bytes that all connections hold together. Its clones share the limit.
 #[derive(Clone)]
 pub struct MemoryBudget(Arc<Shared>);
 
@@ -39,17 +40,20 @@ struct Shared {
 #[derive(Clone, Debug, Default)]
 pub struct Evictor(Arc<(AtomicBool, AtomicWaker)>);
 
-/// One connection's part of a budget, until it is dropped. An empty one costs the budget nothing.
+/// One connection's reservation in a budget, which is released on drop. An empty claim costs the
+/// budget nothing.
 pub struct MemoryClaim {
     budget: MemoryBudget,
     evictor: Evictor,
+    /// Its key in the accounts, unless it is empty.
     key: Option<usize>,
     bytes: usize,
-    /// How much of an arriving request had come at its last progress, in steps.
+    /// While a request is arriving, the bytes received at its last progress, in units of
+    /// [`PROGRESS_BYTES`].
     progress_steps: Option<usize>,
 }
 
-/// Counts against the budget until the connection drops it.
+/// Bytes that count against the budget until they are dropped.
 struct TrackedBytes {
     bytes: Bytes,
     _claim: MemoryClaim,
@@ -67,6 +71,7 @@ impl MemoryBudget {
         Self(Arc::new(Shared { limit, origin, accounts, evictions: 0.into() }))
     }
 
+    /// Returns an empty claim for the connection that `evictor` closes.
     pub fn claim(&self, evictor: &Evictor) -> MemoryClaim {
         MemoryClaim {
             budget: self.clone(),
@@ -113,7 +118,7 @@ impl Evictor {
         self.0.0.load(Acquire)
     }
 
-    /// Only the task that asked last is woken.
+    /// Is ready once the connection is evicted. Only the task that polled last is woken.
     pub fn poll_evicted(&self, cx: &Context<'_>) -> Poll<BudgetExceeded> {
         self.0.1.register(cx.waker());
         if self.is_evicted() { Poll::Ready(BudgetExceeded) } else { Poll::Pending }
@@ -134,7 +139,8 @@ impl MemoryClaim {
         self.budget.claim(&self.evictor)
     }
 
-    /// For bytes that a library sends: they have a sibling of this claim for as long as they live.
+    /// Wraps bytes that a library will send, so that they count against the budget until the
+    /// library drops them.
     pub fn track(&self, bytes: Bytes) -> Result<Bytes, BudgetExceeded> {
         if bytes.len() <= UNCOUNTED_BYTES {
             return Ok(bytes);
@@ -144,7 +150,7 @@ impl MemoryClaim {
         Ok(Bytes::from_owner(TrackedBytes { bytes, _claim: claim }))
     }
 
-    /// Resizes the claim, which counts as progress. It is never timed out.
+    /// Resizes the claim, which counts as progress. A claim that is set this way never times out.
     pub fn set(&mut self, bytes: usize) -> Result<(), BudgetExceeded> {
         if bytes == 0 {
             self.clear();
@@ -153,8 +159,8 @@ impl MemoryClaim {
         self.update(bytes, None)
     }
 
-    /// Claims the buffer of a request of which `received` bytes have come. The connection is evicted
-    /// if that stops rising. Clear the claim between one request and the next.
+    /// Claims the buffer of a request of which `received` bytes have come. The connection is
+    /// evicted if that stops rising. Clear the claim between one request and the next.
     pub fn set_receiving(
         &mut self,
         buffer_bytes: usize,

@@ -1,9 +1,11 @@
 //! Bounds the memory that clients can make a node hold, on all its ports together.
 //!
-//! A connection takes a [`MemoryClaim`] for the bytes that the node keeps on its behalf: a request that
-//! has partly arrived, or answers that it has yet to read. When a [`MemoryBudget`] is full, the
-//! connection that has gone longest without progress is evicted. Refusing the newcomer instead
+//! A connection takes a [`MemoryClaim`] for the bytes that the node keeps on its behalf: a request
+//! that has partly arrived, or responses that it has yet to read. When a [`MemoryBudget`] is full,
+//! the connection that has gone longest without progress is evicted. Refusing the newcomer instead
 //! would let whoever filled the budget shut everybody else out.
+//!
+//! See `journal/client-memory.md`.
 
 mod accounts;
 mod claim;
@@ -15,25 +17,30 @@ pub use claim::{MemoryBudget, MemoryClaim, Evictor, BudgetExceeded};
 
 /// A request that has begun to arrive must advance by [`PROGRESS_BYTES`] in this time.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Less does not count as progress, so a sender cannot keep its place a byte at a time.
+/// Fewer bytes do not count as progress, so a sender cannot avoid eviction by sending a byte at a
+/// time.
 pub const PROGRESS_BYTES: usize = 16 << 10;
 
-/// Each budget is this fraction of the memory limit. The two, with what they have evicted and not
-/// yet freed, then fit in the 15% of the limit that data may not take.
+/// Each budget is the memory limit divided by this. The two budgets, with what they have evicted
+/// and not yet freed, then fit in the 15% of the limit that data may not take.
 const LIMIT_DIVISOR: u64 = 32;
-/// Room for the largest native message.
+/// A budget always has room for the largest native message.
 const BUDGET_BYTES_MIN: usize = 24 << 20;
 const BUDGET_BYTES_MAX: usize = 512 << 20;
-/// An idle gRPC or Kafka connection takes about a tenth of this.
+/// One connection is allowed for each this many bytes of the memory limit. An idle gRPC or Kafka
+/// connection takes about a tenth of that.
 const LIMIT_PER_CONNECTION: u64 = 256 << 10;
 const CONNECTIONS_MIN: usize = 1024;
 
 /// A node's budgets, sized from its memory limit.
 #[derive(Clone)]
 pub struct ClientMemory {
+    /// The budget for requests that are arriving or being handled.
     pub requests: MemoryBudget,
+    /// The budget for responses that clients have yet to read.
     pub responses: MemoryBudget,
     limit: u64,
+    /// Its reference count counts the connection slots.
     connections: Arc<()>,
 }
 
@@ -48,12 +55,14 @@ impl ClientMemory {
         Self { requests: budget(), responses: budget(), limit, connections: Arc::default() }
     }
 
-    /// The size for some other pool of clients' memory.
+    /// Sizes another pool of memory for clients: the same fraction of the limit as a budget,
+    /// clamped to `min` and `max`.
     pub fn pool_bytes(&self, min: usize, max: usize) -> usize {
         fraction_of(self.limit, min, max)
     }
 
-    /// For a connection that has buffers even when it is idle. `None` if there are too many.
+    /// Takes a slot for a connection that has buffers even when it is idle. Returns `None` if there
+    /// are too many.
     pub fn connection_slot(&self) -> Option<ConnectionSlot> {
         let max = CONNECTIONS_MIN.max((self.limit / LIMIT_PER_CONNECTION) as usize);
         let slot = ConnectionSlot { _count: self.connections.clone() };
@@ -65,7 +74,8 @@ impl ClientMemory {
         self.requests.held() + self.responses.held()
     }
 
-    /// It rises whenever a connection is evicted, for a thread that cannot be woken by each.
+    /// The number of evictions so far. An event loop that has no waker for each connection polls
+    /// this.
     pub fn evictions(&self) -> u64 {
         self.requests.evictions() + self.responses.evictions()
     }

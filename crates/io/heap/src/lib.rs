@@ -1,13 +1,15 @@
-//! The allocator, and a thread that takes its page faults.
+//! The global allocator, and a background thread that takes page faults ahead of need.
 //!
 //! A busy node spends much of its time waiting for memory, and huge pages halve each wait. But in a
-//! virtual machine the first touch of one can take 5 ms, or hundreds if the kernel must make room.
-//! So a process has small pages, unless it starts a *warmer*: a thread that touches free memory
-//! before the allocator gives it to anybody who is in a hurry.
+//! virtual machine the first touch of a huge page can take 5 ms, or hundreds if the kernel must
+//! make room. So a process uses small pages unless it starts the *prefaulter*, a thread that
+//! touches free memory before the allocator gives it to a latency-sensitive thread.
 //!
-//! - While the process is busy it keeps what it frees, so that nothing need be touched twice.
-//! - Once it is quiet, it gives back the huge pages that are free, and has nothing in reserve.
-//! - Near its limit it is as if there were no warmer, and resident memory is memory in use.
+//! - While the process is busy it keeps the memory that it frees, so that no page faults twice.
+//! - Once it is idle, it returns free huge pages to the kernel, and keeps no reserve.
+//! - Near its memory limit it goes back to small pages, so that resident memory is memory in use.
+//!
+//! See `journal/waiting-for-memory.md`.
 
 mod page_policy;
 mod thread_cache;
@@ -25,27 +27,31 @@ use rustix::time::{ClockId, clock_gettime};
 use self::page_policy::{BLOCK_BYTES, PagePolicy};
 pub use self::thread_cache::{Allocator, with_thread_cache};
 
-/// With a lower limit, a reserve would be too much of it.
+/// Under a lower memory limit the prefaulter does not start, because its reserve would be too large
+/// a part of it.
 const LIMIT_MIN: u64 = 2 << 30;
-/// Percentages of the limit, both short of that at which a node refuses work.
+/// The percentages of the memory limit at which the page policy changes. They differ so that it
+/// does not flap, and both are below the level at which a node refuses work.
 const SMALL_PAGES_ABOVE_PERCENT: u64 = 70;
 const HUGE_PAGES_BELOW_PERCENT: u64 = 60;
-/// The allocator may want a fresh block for each of three sizes at nearly the same time.
+/// How many blocks are kept prefaulted. The allocator may need a new block for each of three size
+/// classes at nearly the same time.
 const BLOCKS_AHEAD: usize = 3;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A process is busy while it uses half a core, and for this long after.
+/// A process counts as busy while it uses half a core, and for this long afterwards.
 const IDLE_AFTER: Duration = Duration::from_secs(3);
-/// A touch takes milliseconds, and a process uses up memory only as fast as it works.
+/// The process's CPU time between two prefaults. Each takes milliseconds, and a process consumes
+/// memory only as fast as it works.
 const CPU_PER_PREFAULT: Duration = Duration::from_millis(400);
 const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Call it first of all.
+/// Selects small pages. Call it at the start of `main`.
 pub fn use_small_pages() {
     PagePolicy::SmallPages.apply();
 }
 
-/// For a process that expects to keep several cores busy, and to stay within `limit` bytes. Only the
-/// first call counts.
+/// Selects huge pages and starts the prefaulter. It is for a process that expects to keep several
+/// cores busy, and to stay within `limit` bytes. Only the first call has an effect.
 pub fn start_prefaulter(limit: u64) -> io::Result<()> {
     static IS_STARTED: AtomicBool = AtomicBool::new(false);
     if limit >= LIMIT_MIN && !IS_STARTED.swap(true, Relaxed) {
@@ -55,6 +61,7 @@ pub fn start_prefaulter(limit: u64) -> io::Result<()> {
     Ok(())
 }
 
+/// The process's resident set size, or `None` where there is no `/proc`.
 pub fn resident_bytes() -> Option<u64> {
     let statm = read_to_string("/proc/self/statm").ok()?;
     Some(statm.split(' ').nth(1)?.parse::<u64>().ok()? * page_size() as u64)
@@ -96,8 +103,9 @@ fn run_prefaulter(limit: u64) {
     }
 }
 
-/// The allocator offers what it has had before it takes more, so only the last block can be cold.
-/// The others are free again by the time that it is touched.
+/// Allocates a few blocks, touches each of their pages, and frees them. The allocator reuses memory
+/// before it maps more, so only the last block can fault. The others are free again by the time
+/// that it is touched.
 fn prefault() {
     for mut block in [BLOCK_BYTES; BLOCKS_AHEAD].map(Vec::<u8>::with_capacity) {
         block.spare_capacity_mut().iter_mut().step_by(page_size()).for_each(|it| _ = it.write(0));

@@ -1,4 +1,4 @@
-//! What we know of mimalloc, and ask of it.
+//! Sets mimalloc's page size, and when it returns free memory to the kernel.
 
 #![expect(unsafe_code, reason = "its options have no safe wrapper")]
 
@@ -7,23 +7,25 @@ use std::ffi::c_long;
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use rustix::thread::disable_transparent_huge_pages;
 
-/// It takes memory in blocks of 32 MiB, and this is enough to need a whole one.
+/// mimalloc maps memory in blocks of 32 MiB, and an allocation of this size needs a whole one.
 pub const BLOCK_BYTES: usize = 31 << 20;
 
-/// The bindings have no names for these. A test checks that they have not moved.
+/// These are mimalloc's option numbers, which its bindings do not name. A test checks that they
+/// have not changed.
 const PURGE_DELAY_MILLIS: mi_option_t = 15;
 const PURGE_KIB_MIN: mi_option_t = 44;
 
+/// A trade between speed and resident memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PagePolicy {
-    /// Small pages, each given back within a second of falling free.
+    /// Uses small pages, and returns each to the kernel within a second of its being freed.
     SmallPages,
-    /// Huge pages, given back only whole, and only by [`purge`].
+    /// Uses huge pages, and returns only whole ones, and only on [`purge`].
     HugePages,
 }
 
 impl PagePolicy {
-    /// If the kernel declines, the process is only slower.
+    /// Applies the policy to the process. If the kernel refuses, the process is only slower.
     pub fn apply(self) {
         let (delay, kib) = match self {
             Self::SmallPages => (1000, 0),
@@ -38,6 +40,7 @@ impl PagePolicy {
     }
 }
 
+/// Returns free memory to the kernel now.
 pub fn purge() {
     // SAFETY: it may be called at any time, from any thread.
     unsafe { mi_collect(true) }
@@ -49,7 +52,8 @@ mod tests {
 
     use super::*;
 
-    /// By their defaults, and that of the option before the second: whether to allow huge pages.
+    /// Recognizes the options by their default values, and by those of the neighbours of the
+    /// second.
     #[test]
     fn the_options_are_where_we_think() {
         let options = [PURGE_DELAY_MILLIS, PURGE_KIB_MIN - 1, PURGE_KIB_MIN, PURGE_KIB_MIN + 1];

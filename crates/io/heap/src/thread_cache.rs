@@ -1,8 +1,11 @@
-//! Hands a thread the block that it freed last, which is still in its cache.
+//! A per-thread cache of freed small blocks, in front of mimalloc.
 //!
-//! mimalloc goes through all the free blocks of a page before it comes back to one, and a busy
-//! thread has more such pages than its cache holds. It also sends each block home to the thread that
-//! allocated it. A *shelf* of blocks for each small size avoids both.
+//! The block that a thread freed last is likely to be in its CPU cache, so it is the best one to
+//! reuse. But mimalloc goes through all the free blocks of a page before it comes back to one, and
+//! a busy thread has more such pages than its CPU cache holds. mimalloc also returns each block to
+//! the thread that allocated it. A last-in, first-out free list for each size class avoids both.
+//!
+//! See `journal/waiting-for-memory.md`.
 
 #![expect(unsafe_code, reason = "an allocator deals in raw memory")]
 
@@ -19,22 +22,24 @@ const SMALL_BYTES: usize = 2048;
 const LIST_BYTES_MAX: usize = 32 << 10;
 const LIST_BLOCKS_MAX: usize = 128;
 
-/// mimalloc, with shelves on the threads that [ask](with_shelves) for them.
+/// The global allocator: mimalloc, with a cache on each thread that runs [`with_thread_cache`].
 pub struct Allocator;
 
+/// The cached blocks of one size class.
 struct FreeList {
-    /// Each block begins with the address of the next.
+    /// The block that was freed last, or null. Each block begins with the address of the next.
     head: Cell<*mut u8>,
+    /// How many more blocks the list may take. It is zero on a thread whose cache is off.
     spare_slots: Cell<usize>,
 }
 
 thread_local! {
-    /// By size, in grains.
+    /// One list for each size class, indexed by the size divided by `SIZE_STEP`.
     static THREAD_CACHE: [FreeList; SMALL_BYTES / SIZE_STEP + 1] =
         const { [const { FreeList { head: Cell::new(ptr::null_mut()), spare_slots: Cell::new(0) } }; _] };
 }
 
-/// Does a busy thread's work.
+/// Runs `work` with this thread's cache turned on, and then frees the cached blocks.
 pub fn with_thread_cache<T>(work: impl FnOnce() -> T) -> T {
     THREAD_CACHE.with(|lists| {
         let sized = || (0..).step_by(SIZE_STEP).zip(lists).skip(1);
@@ -44,7 +49,8 @@ pub fn with_thread_cache<T>(work: impl FnOnce() -> T) -> T {
         let outcome = work();
         for (size, FreeList { head, spare_slots }) in sized() {
             while !head.get().is_null() {
-                // It is taken off the shelf, and then finds no room there.
+                // Allocating pops a block. With no spare slot, dropping it then frees it to
+                // mimalloc.
                 let block = Vec::<u8>::with_capacity(size);
                 spare_slots.set(0);
                 drop(black_box(block));
@@ -64,8 +70,9 @@ fn rounded(layout: Layout) -> Option<Layout> {
 }
 
 // SAFETY: a small block always comes from mimalloc with its rounded layout, and goes back with it.
-// So any block on a shelf suits any layout of that shelf, and has room and alignment for an address.
-// It is on one shelf only from its `dealloc` to an `alloc`, and only that thread sees the shelf.
+// So any block on a free list suits any layout of that size class, and has room and alignment for
+// an address. It is on one list only from its `dealloc` to an `alloc`, and only that thread sees
+// the list.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {

@@ -1,4 +1,4 @@
-//! All that the protocol needs of the node that it runs on.
+//! What the Kafka protocol needs from the node that it runs on.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,20 +14,22 @@ use kore_wire::{Leadership, Page, Start};
 
 use crate::TopicPartition;
 
-/// It acts for one user. [`Self::call`], [`Self::alter_cluster`], [`Self::call_coordinator`] and [`Self::groups`] check
-/// that user's rights themselves. Before reading events, the protocol must call [`Self::authorize`].
+/// The node, acting for one user.
+///
+/// [`Self::call`], [`Self::alter_cluster`], [`Self::call_coordinator`] and [`Self::groups`] check
+/// that user's rights themselves. Before reading events, the caller must use [`Self::authorize`].
 pub trait BrokerBackend: Send + Sync + 'static {
     type Watcher: PartitionWatcher;
 
     fn id(&self) -> NodeId;
 
-    /// `None` where there is no security.
+    /// The user's name, or `None` if security is off.
     fn user(&self) -> Option<&str>;
 
-    /// A refusal goes to the audit log.
+    /// Checks a permission, and records a failure in the audit log.
     fn authorize(&self, needed: Permission<'_>) -> Result<(), Invalid>;
 
-    /// For leaving things out of a list, which is no refusal.
+    /// Checks a permission without auditing. It is for filtering lists.
     fn allows(&self, needed: Permission<'_>) -> bool;
 
     /// Waits until the user's quotas have room for a request of this size.
@@ -39,18 +41,21 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// Cluster time, which unlike a wall clock does not jump.
     fn now(&self) -> Timestamp;
 
+    /// This node's copy of the cluster map, which may be stale.
     fn map(&self) -> Arc<ClusterMap>;
 
-    /// A map with every amendment made before the call, unless the control group is too slow.
+    /// Returns a map with every metadata change committed before the call, or `None` if the control
+    /// group is too slow.
     fn latest_map(&self) -> impl Future<Output = Option<Arc<ClusterMap>>> + Send;
 
-    /// As far as this node's replica knows.
+    /// The partition's leader, as far as this node's replica knows.
     fn leader(&self, partition: PartitionId) -> Option<NodeId>;
 
-    /// What a node, this one or another, believes of the groups that it has replicas of.
+    /// The leaders that node `of` knows for the Raft groups that it has replicas of. It may be this
+    /// node. Returns `None` if that node does not answer.
     fn leaders_known_to(&self, of: NodeId) -> impl Future<Output = Option<Vec<Leadership>>> + Send;
 
-    /// It rises after each change to the map or to a leader.
+    /// A counter that rises after each change to the map or to a leader.
     fn change_count(&self) -> u64;
 
     /// Runs the request wherever its leader is. A batch that needs an ID is given one.
@@ -62,28 +67,28 @@ pub trait BrokerBackend: Send + Sync + 'static {
         timeout: Duration,
     ) -> impl Future<Output = Response> + Send;
 
-    /// Asks this node's coordinator, which answers only for the groups that are its own.
+    /// Sends a request to this node's group coordinator, which serves only the groups that it owns.
     fn call_coordinator(
         &self,
         group: Name,
         request: kore_model::group::GroupRequest,
     ) -> impl Future<Output = GroupResult> + Send;
 
-    /// Those that this node coordinates, unless some of them have yet to be loaded.
+    /// The groups that this node coordinates, or `None` while some are still being loaded.
     fn groups(&self) -> impl Future<Output = Option<Vec<GroupSummary>>> + Send;
 
-    /// From the first offset that this node's replica has not dropped, to its end.
+    /// The range from the log start offset of this node's replica to its log end offset.
     fn retained_offsets(&self, topic_partition: &TopicPartition) -> Range<Offset>;
 
-    /// Like the start of [`Self::retained_offsets`], but if this replica lacks those events, it first learns
-    /// from the others how many of them have been dropped.
+    /// The earliest offset that can be fetched. If this replica has a hole at its log start, it
+    /// first asks the other replicas how much of it retention has deleted.
     fn earliest(
         &self,
         topic_partition: &TopicPartition,
     ) -> impl Future<Output = Result<Offset, NotAttempted>> + Send;
 
-    /// An offset from `from` on, before which this replica's index shows every event's timestamp to
-    /// be older than `timestamp`.
+    /// Returns an offset from `from` on, such that this replica's index shows every event in
+    /// between to be older than `timestamp`.
     fn skip_older(
         &self,
         topic_partition: &TopicPartition,
@@ -91,7 +96,7 @@ pub trait BrokerBackend: Send + Sync + 'static {
         timestamp: Timestamp,
     ) -> impl Future<Output = Offset> + Send;
 
-    /// From this node's replica. The page has at least one record batch, if there is any.
+    /// Reads from this node's replica. The page has at least one record batch, if there is any.
     fn read(
         &self,
         topic_partition: &TopicPartition,
@@ -99,7 +104,8 @@ pub trait BrokerBackend: Send + Sync + 'static {
         max_bytes: usize,
     ) -> impl Future<Output = Result<Page, NotAttempted>> + Send;
 
-    /// The page that all who tail the bell's `nth` partition share, unless `from` is too far back.
+    /// Returns the page at `from` from the tail cache of the watcher's `nth` partition, or `None`
+    /// if `from` is too far behind.
     fn cached_page(
         &self,
         watcher: &Self::Watcher,
@@ -108,14 +114,16 @@ pub trait BrokerBackend: Send + Sync + 'static {
         from: Offset,
     ) -> Option<Page>;
 
-    /// Every partition starts out marked.
+    /// Starts watching these partitions of a stream. Each starts out marked as changed.
     fn watch(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Self::Watcher;
 }
 
-/// Marks those of its partitions that get new events, and then rings.
+/// Marks those of its partitions that get new events, and wakes the fetch that is waiting for them.
 pub trait PartitionWatcher: Send + Sync {
+    /// Waits until some partition has been marked as changed.
     fn changed(&self) -> impl Future<Output = ()> + Send;
 
-    /// Clears the mark of the `nth` partition. Read the partition afterwards, not before.
+    /// Returns and clears the mark of the `nth` partition. Read the partition after this call, or
+    /// an append in between would be missed.
     fn take_changed(&self, nth: usize) -> bool;
 }

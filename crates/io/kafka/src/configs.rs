@@ -17,17 +17,19 @@ use crate::error::KafkaError;
 use crate::topic_partition::{Topic, text};
 use crate::{Broker, BrokerBackend, topics};
 
+/// Kafka's code for the resource type of a topic.
 const TOPIC: i8 = 2;
+/// Kafka's codes for where a setting's value came from.
 const SET_FOR_TOPIC: i8 = 1;
 const DEFAULT: i8 = 5;
 const UNLIMITED: &str = "-1";
-/// Whatever number these have, Kore does what they are for. It flushes every write, sizes segments
-/// by the retention, and has no tombstones to keep.
+/// These settings are accepted with any number, because Kore already meets their purpose. It syncs
+/// every write, sizes segments by the retention, and has no tombstones to keep.
 const SATISFIED: &[&str] =
     &["delete.retention.ms", "flush.messages", "flush.ms", "segment.bytes", "segment.ms"];
 
 impl<H: BrokerBackend> Broker<H> {
-    /// Whatever is not a topic has no configuration.
+    /// Answers DescribeConfigs. Resources other than topics have no configuration.
     pub(crate) async fn describe_configs(
         &self,
         request: DescribeConfigsRequest,
@@ -54,6 +56,7 @@ impl<H: BrokerBackend> Broker<H> {
     }
 }
 
+/// Checks the settings of a new topic, and returns the retention that they ask for.
 pub fn retention(
     map: &ClusterMap,
     configs: &[CreatableTopicConfig],

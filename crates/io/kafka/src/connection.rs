@@ -1,7 +1,7 @@
-//! One client's connection. Its requests are answered in their order.
+//! One client's connection. Its requests are answered in the order that they arrived.
 //!
-//! Produce requests run side by side, as some clients send one for each partition. Any other waits
-//! for those before it, and runs alone.
+//! Produce requests run concurrently, because some clients send one for each partition. Any other
+//! request waits for those before it, and runs alone.
 
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
 use std::net::{IpAddr, SocketAddr};
@@ -24,29 +24,31 @@ use crate::request::{self, RequestBody, RequestHead, KafkaRequest};
 use crate::response::EncodedResponse;
 use crate::{Broker, BrokerBackend};
 
-/// Beyond this, the connection is not read.
+/// The most produce requests in flight. At this limit the connection is not read.
 const PRODUCING_MAX: usize = 256;
 /// A connection may have this many small requests under way that do not count against the budget.
 const UNCOUNTED_MAX: usize = 8;
 const SMALL_BYTES: usize = 16 << 10;
 
-/// `None` if the producer wants no answer. A response counts as its request did until it is sent.
+/// A produce request's response, or `None` for `acks=0`. The request's memory claim is held until
+/// the response is sent.
 type ProduceResult = Result<Option<(EncodedResponse, MemoryClaim)>, CloseReason>;
 
 struct Connection<H: BrokerBackend, W> {
     broker: Arc<Broker<H>>,
     caller: IpAddr,
     outgoing: W,
-    /// For the response that is being sent.
+    /// The memory claim of the response that is being sent.
     unsent: MemoryClaim,
-    /// Each is a task, so that it lets go of what others need though its client stops reading.
+    /// The produce requests in flight. Each is a task, so that it finishes and releases shared
+    /// memory even if its client stops reading.
     producing: FuturesOrdered<JoinHandle<ProduceResult>>,
     produce_order: ProduceOrder,
     session: FetchSession<H>,
 }
 
 impl<H: BrokerBackend> Broker<H> {
-    /// Returns when the connection has ended.
+    /// Serves one connection until it ends.
     pub async fn serve(
         self: Arc<Self>,
         incoming: impl AsyncRead + Unpin,
@@ -59,15 +61,15 @@ impl<H: BrokerBackend> Broker<H> {
         let evictor = Evictor::default();
         let frames = RequestFrames::new(incoming, self.memory.requests.claim(&evictor));
         let unsent = self.memory.responses.claim(&evictor);
-        let (producing, produce_order, session) = Default::default();
+
         let connection = Connection {
             broker: self,
             caller: caller.ip(),
             outgoing,
             unsent,
-            producing,
-            produce_order,
-            session,
+            producing: FuturesOrdered::new(),
+            produce_order: ProduceOrder::default(),
+            session: FetchSession::default(),
         };
         let served = tokio::select! {
             biased;
@@ -101,7 +103,8 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
                     if bytes > SMALL_BYTES || self.producing.len() >= UNCOUNTED_MAX {
                         claim.set(bytes)?;
                     }
-                    // Only now, or the wait would count as the sender's stall.
+                    // Throttle only after the whole request has arrived, or the wait would count as
+                    // the sender's stall.
                     self.broker.backend.throttle(frame_bytes).await;
                     self.handle(request, claim).await?;
                 }
@@ -205,7 +208,8 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
             } else if results.all(|result| result.error_code == 0) {
                 Ok(None)
             } else {
-                // There is no other way to make it look up its leaders again.
+                // With `acks=0`, closing the connection is the only way to make the producer
+                // refresh its metadata.
                 Err(CloseReason::UnackedProduceFailed)
             }
         }));
@@ -222,6 +226,7 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
         response.send(&mut self.outgoing, &mut self.unsent).await
     }
 
+    /// Waits for the produce requests in flight, and sends their responses.
     async fn drain(&mut self) -> Result<(), CloseReason> {
         while let Some(produced) = self.producing.next().await {
             self.acknowledge(produced).await?;
@@ -230,7 +235,8 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
     }
 }
 
-/// A version that is too new is answered in the oldest, which every client can read.
+/// Answers ApiVersions. A version that is too new is answered in version 0, which every client can
+/// read.
 pub fn api_versions(head: &RequestHead) -> Result<EncodedResponse, CloseReason> {
     let response = request::api_versions();
     if request::is_served(head.key, head.version) {

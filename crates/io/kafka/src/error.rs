@@ -1,4 +1,4 @@
-//! The two ways to say no: with an error code, or by hanging up.
+//! The two ways in which a request fails: with an error code, or by closing the connection.
 
 use std::io;
 
@@ -32,7 +32,8 @@ impl From<kore_budget::BudgetExceeded> for CloseReason {
     }
 }
 
-/// What a client is told. It retries or gives up by the code alone.
+/// An error code and an optional message for the client, which retries or gives up by the code
+/// alone.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KafkaError {
     pub code: Code,
@@ -44,13 +45,14 @@ impl KafkaError {
         Self { code, why: Some(why.to_string()) }
     }
 
-    /// Of all the codes, this is the one on which every client gives up at once.
+    /// The error for any use of transactions. Its code is the only one on which every client gives
+    /// up at once.
     pub fn no_transactions() -> Self {
         let why = "Kore has no Kafka transactions; a native batch is atomic";
         Self::new(Code::TransactionalIdAuthorizationFailed, why)
     }
 
-    /// For a response that is not the success that was hoped for.
+    /// Translates a native response that is not the expected success.
     pub fn from_response(response: Response) -> Self {
         match response {
             Response::NotAttempted(reason) => reason.into(),
@@ -60,7 +62,7 @@ impl KafkaError {
         }
     }
 
-    /// As a response's two fields.
+    /// Returns the `error_code` and `error_message` fields for a result.
     pub fn code_and_message<T>(result: &Result<T, Self>) -> (i16, Option<StrBytes>) {
         let code_and_message =
             |error: &Self| (error.code.code(), error.why.clone().map(Into::into));
@@ -74,7 +76,8 @@ impl From<Code> for KafkaError {
     }
 }
 
-/// To Kafka's clients too, each of these codes means that nothing was written.
+/// A request that was not attempted wrote nothing, and each of these codes means the same to
+/// Kafka's clients.
 impl From<NotAttempted> for KafkaError {
     fn from(reason: NotAttempted) -> Self {
         let code = match &reason {

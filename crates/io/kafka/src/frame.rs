@@ -1,6 +1,7 @@
-//! Cuts a connection's bytes into requests, each of which comes after its length.
+//! Splits a connection's bytes into frames, each of which is a length and then one request.
 //!
-//! Memory is taken as bytes arrive, and never on the strength of a length.
+//! The buffer grows only as bytes arrive, so a client cannot make us allocate by claiming a large
+//! length.
 
 use std::io::ErrorKind::UnexpectedEof;
 use std::time::Duration;
@@ -12,18 +13,19 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::error::CloseReason;
 
-/// As in Kafka, since some clients count on it.
+/// This is Kafka's default limit, on which some clients rely.
 const FRAME_BYTES_MAX: usize = 100 << 20;
 const LENGTH_BYTES: usize = 4;
 const BUFFER_BYTES: usize = 16 << 10;
-/// For a whole request or response to travel. By then its client has given it up.
+/// The time allowed for sending one whole request or response. By then its client has timed out.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Reads the frames of one connection, and counts their memory against the request budget.
 pub struct RequestFrames<R> {
     socket: R,
     buffer: BytesMut,
     claim: MemoryClaim,
-    /// For the frame that has begun to arrive.
+    /// When the frame that has begun to arrive must be complete.
     deadline: Option<Instant>,
 }
 
@@ -32,7 +34,8 @@ impl<R: AsyncRead + Unpin> RequestFrames<R> {
         Self { socket, buffer: BytesMut::new(), claim, deadline: None }
     }
 
-    /// `None` once the client has sent its last. Dropping the future loses nothing.
+    /// Returns the next frame and its memory claim, or `None` once the client has closed its side.
+    /// It is cancel-safe.
     pub async fn next(&mut self) -> Result<Option<(Bytes, MemoryClaim)>, CloseReason> {
         loop {
             let frame_len = self.first_frame_len()?;
@@ -64,7 +67,7 @@ impl<R: AsyncRead + Unpin> RequestFrames<R> {
         }
     }
 
-    /// Of the first frame with its length, once that has come.
+    /// The size of the first frame, including its length prefix, once that prefix has arrived.
     fn first_frame_len(&self) -> Result<Option<usize>, CloseReason> {
         let Some(&len) = self.buffer.first_chunk() else { return Ok(None) };
         let len = i32::from_be_bytes(len);
@@ -72,7 +75,7 @@ impl<R: AsyncRead + Unpin> RequestFrames<R> {
         valid.map(|len| Some(LENGTH_BYTES + len)).ok_or(CloseReason::Size(len))
     }
 
-    /// A large frame gets a buffer of its own, which goes when the frame does.
+    /// A large frame gets a buffer of its own, which is freed with the frame.
     fn grow(&mut self, frame_len: usize) {
         let size = frame_len.min(4 * self.buffer.len()).max(BUFFER_BYTES);
         let mut larger = BytesMut::with_capacity(size);

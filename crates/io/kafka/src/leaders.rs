@@ -1,7 +1,8 @@
-//! Which broker to send a client to, for a partition.
+//! Finds the leader to which a client is sent for each partition.
 //!
-//! A node knows the leaders only of the partitions that it has replicas of, so it asks about the
-//! rest. An answer that goes stale does no harm: any replica serves a fetch, and passes a produce on.
+//! A node knows the leaders only of the partitions that it has replicas of, so it asks other nodes
+//! about the rest. A stale answer does no harm, because any replica serves a fetch and forwards a
+//! produce.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,17 +15,21 @@ use tokio::time::Instant;
 
 use crate::{Broker, BrokerBackend};
 
-/// However many clients ask, other nodes are asked no more often than this.
+/// How long another node's answer is cached. However many clients ask, other nodes are asked no
+/// more often than this.
 const CACHE_TTL: Duration = Duration::from_millis(500);
 
+/// The leader of each partition that has one.
 pub type Leaders = BTreeMap<PartitionId, NodeId>;
 
-/// What other nodes have said, and when. It is locked while they are asked.
+/// The leaders that other nodes have reported, and when. It stays locked while they are asked, so
+/// concurrent requests share one lookup.
 #[derive(Default)]
 pub struct LeaderCache(Mutex<BTreeMap<PartitionId, (Instant, Option<NodeId>)>>);
 
 impl<H: BrokerBackend> Broker<H> {
-    /// A partition is left out if it has no leader, or if no client could reach that.
+    /// Returns the partitions' leaders. A partition is left out if it has no leader, or if its
+    /// leader has no Kafka address.
     pub(crate) async fn leaders(
         &self,
         map: &ClusterMap,
@@ -40,7 +45,8 @@ impl<H: BrokerBackend> Broker<H> {
                 remote.insert(partition);
                 continue;
             }
-            // Told only that there is no leader, a client might never ask anybody else.
+            // A node that is cut off names another replica. A client that is told only that there
+            // is no leader might never ask another broker.
             let other = || live_replicas(map, partition).find(|&node| is_cut_off && node != here);
             leaders.extend(self.backend.leader(partition).or_else(other).map(|it| (partition, it)));
         }
@@ -61,8 +67,8 @@ impl<H: BrokerBackend> Broker<H> {
         partitions.into_iter().filter_map(|it| Some((it, cache[&it].1?))).collect()
     }
 
-    /// Asks a few nodes that have a replica of every partition between them, and then others in
-    /// place of those that could not say.
+    /// Asks a few nodes that together have a replica of every partition. It then asks other
+    /// replicas about any partition whose leader is still unknown.
     async fn ask_replicas(&self, map: &ClusterMap, partitions: &BTreeSet<PartitionId>) -> Leaders {
         let (mut leaders, mut asked) = (Leaders::new(), BTreeSet::new());
         loop {
@@ -85,7 +91,7 @@ impl<H: BrokerBackend> Broker<H> {
     }
 }
 
-/// Those that are not known to be silent.
+/// The partition's replicas on nodes that are not known to be silent.
 pub fn live_replicas(map: &ClusterMap, partition: PartitionId) -> impl Iterator<Item = NodeId> {
     let all = map.placement(partition.into()).into_iter().flat_map(|it| &it.replicas).copied();
     all.filter(|node| map.members.get(node).is_some_and(|it| it.silent_since.is_none()))

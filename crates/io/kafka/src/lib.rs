@@ -1,15 +1,17 @@
 //! The Kafka protocol. A node is a broker, a stream is a topic, and an event is a record.
 //!
-//! It keeps nothing that a crash could lose: what it is asked to do becomes batches, reads and
-//! amendments, which its [`BrokerBackend`] runs like any other. Whatever a client sends, the worst that it
-//! can bring about is the end of its own connection.
+//! This crate keeps no state that must survive a crash. It translates each request into batches,
+//! reads and metadata changes, which its [`BrokerBackend`] runs like any other. Whatever a client
+//! sends, the worst result is that its own connection is closed.
 //!
 //! ```text
 //! socket ─ frame ─ request ─┬─ produce ──────── batches
 //!                           ├─ fetch, offsets ─ pages of events
-//!                           ├─ metadata, topics ─ the map
+//!                           ├─ metadata, topics ─ the cluster map
 //!                           └─ groups ───────── the coordinator
 //! ```
+//!
+//! See `docs/kafka.md` and `journal/kafka.md`.
 
 mod session_budget;
 mod configs;
@@ -43,21 +45,23 @@ pub use self::produce::ProducedBatch;
 use self::produce::{ProducerIdIssuer, RoutingKeys};
 pub use self::sasl::log_in;
 
-/// What connections remember of their fetches: some three million partitions.
+/// The most memory for all fetch sessions together, which is enough for some three million
+/// partitions.
 const SESSION_BYTES_MAX: usize = 1 << 30;
 const SESSION_BYTES_MIN: usize = 16 << 20;
-/// Produced events, from their decompression to their commit. Further ones wait.
+/// The most memory for produced events between their decompression and their commit. Further record
+/// batches wait.
 const UNPACKED_BYTES_MAX: usize = 128 << 20;
-/// Room for the heaviest record batch, which would otherwise wait for ever.
+/// The largest record batch must fit, or it would wait for ever.
 const UNPACKED_BYTES_MIN: usize = 48 << 20;
 
-/// A node as one user sees it. Its host checks that user's rights.
+/// Serves Kafka's requests for one user. Its backend checks that user's rights.
 pub struct Broker<H> {
     backend: H,
     shared: Arc<BrokerShared>,
 }
 
-/// What all of a node's Kafka connections share.
+/// The state that all of a node's Kafka connections share.
 pub struct BrokerShared {
     memory: ClientMemory,
     session_budget: SessionBudget,
@@ -84,7 +88,7 @@ impl<H: BrokerBackend> Broker<H> {
         Arc::new(Self { backend, shared })
     }
 
-    /// The same broker, for the user of another host.
+    /// Returns a broker that shares this one's state, and acts for the user of `backend`.
     pub fn with_backend(&self, backend: H) -> Arc<Self> {
         Arc::new(Self { backend, shared: self.shared.clone() })
     }

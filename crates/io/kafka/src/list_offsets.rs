@@ -1,7 +1,7 @@
-//! The earliest offset, the latest, and the first at or after a time.
+//! The ListOffsets request: the earliest offset, the latest, or the first at or after a timestamp.
 //!
-//! Each answer is exact, or else an error that has the client ask again. Producers' timestamps may
-//! be in any order, so a search passes over only what the index shows to be older, and reads the rest.
+//! Each answer is exact, or else an error on which the client retries. Producers' timestamps may be
+//! in any order, so a search skips only what the index shows to be older, and reads the rest.
 
 use std::time::Duration;
 
@@ -22,10 +22,11 @@ const EARLIEST: i64 = -2;
 const END_OFFSET_TIMEOUT: Duration = Duration::from_secs(2);
 const CONCURRENT_LOOKUPS: usize = 64;
 const PAGE_BYTES: usize = 256 << 10;
-/// More than a node holds in memory. Only a replica that still lacks its history reads so many.
+/// The most pages that one search reads, which is more than a node holds in memory. Only a replica
+/// that is still backfilling its history reaches it.
 const PAGES_MAX: usize = 2048;
 
-/// With its event's time, if a time was asked for.
+/// The offset that was found, with its event's timestamp if the search was by time.
 type FoundOffset = Option<(Offset, Option<Timestamp>)>;
 
 impl<H: BrokerBackend> Broker<H> {
@@ -43,7 +44,7 @@ impl<H: BrokerBackend> Broker<H> {
         ListOffsetsResponse::default().with_topics(topics)
     }
 
-    /// Linearizable.
+    /// Reads the log end offset from the leader, linearizably.
     pub(crate) async fn end_offset(
         &self,
         topic_partition: &TopicPartition,
@@ -110,7 +111,8 @@ impl<H: BrokerBackend> Broker<H> {
         self.backend.earliest(topic_partition).await.map_err(|_| Code::NotLeaderOrFollower)
     }
 
-    /// A replica that lags, or has just dropped what is being read, has the client ask again.
+    /// Finds the first event whose timestamp is at least `time`. If this replica lags, or retention
+    /// has just deleted what it is reading, the client is told to retry.
     async fn search(
         &self,
         topic_partition: &TopicPartition,

@@ -1,7 +1,7 @@
-//! Brokers, topics and leaders.
+//! The Metadata request: brokers, topics and leaders.
 //!
-//! No leader has an epoch. Clients use those to notice that a log was cut back, and the events
-//! that a Kore node has served are never taken back.
+//! It reports no leader epochs. Clients use those to detect log truncation, and an event that a
+//! Kore node has served is never truncated.
 
 use std::collections::BTreeSet;
 
@@ -68,7 +68,7 @@ pub fn broker_id(node: NodeId) -> BrokerId {
     BrokerId(node.0 as i32)
 }
 
-/// `None` until the node has said where it listens.
+/// Describes a node as a broker. Returns `None` until the node has advertised a Kafka address.
 pub fn broker(node: NodeId, member: &ClusterMember) -> Option<MetadataResponseBroker> {
     let (host, port) = member.kafka.as_ref()?.rsplit_once(':')?;
     let broker = MetadataResponseBroker::default()

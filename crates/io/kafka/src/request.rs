@@ -1,8 +1,9 @@
 //! The requests that are served, and their decoding.
 //!
-//! The codec makes room for as many elements as a list claims, if that many bytes remain, and an
-//! element of two bytes can take a hundred in memory. So it is never shown that more remain than a
-//! request's *structure* may have: all but its strings and record batches, which are not copied.
+//! The codec allocates as many elements as a list claims, provided that many bytes remain, and an
+//! element of two bytes can take a hundred in memory. So we limit a request's *structure*, which is
+//! everything but its strings and record batches (those are not copied). The codec never sees more
+//! remaining bytes than are left of that limit.
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
@@ -16,19 +17,21 @@ use kafka_protocol::protocol::{Decodable, StrBytes};
 
 use crate::error::CloseReason;
 
-/// Enough to fetch 16,000 partitions at once.
+/// This is enough to fetch 16,000 partitions at once.
 const STRUCTURE_BYTES_MAX: usize = 512 << 10;
-/// About the most memory that a byte of structure can come to.
+/// About the most memory that one byte of structure takes once it is decoded.
 const MEMORY_PER_STRUCTURE_BYTE: usize = 64;
 
+/// A decoded request.
 #[derive(Debug)]
 pub struct KafkaRequest {
     pub head: RequestHead,
     pub body: RequestBody,
-    /// About the most memory that it can be taking.
+    /// An estimate of the most memory that the request takes.
     pub bytes: usize,
 }
 
+/// The fields of a request's header.
 #[derive(Clone, Debug)]
 pub struct RequestHead {
     pub key: ApiKey,
@@ -39,6 +42,7 @@ pub struct RequestHead {
 
 macro_rules! served {
     ($($key:ident($request:ty) $versions:expr,)*) => {
+        /// A request's body, with one variant for each API that is served.
         #[derive(Debug)]
         pub enum RequestBody {
             /// It is answered whatever its version, so that the client can try an older one.
@@ -107,12 +111,12 @@ impl KafkaRequest {
     }
 }
 
-/// For a message that came as bytes inside another.
+/// Decodes a message that was nested as bytes in another, under the same limit on structure.
 pub fn decode_part<T: Decodable>(bytes: Bytes, version: i16) -> anyhow::Result<T> {
     T::decode(&mut LimitedStructure { bytes, structure_left: STRUCTURE_BYTES_MAX }, version)
 }
 
-/// A negative time is none.
+/// Converts Kafka's milliseconds. A negative time becomes zero.
 pub fn millis(millis: i32) -> Duration {
     Duration::from_millis(millis.max(0) as u64)
 }
@@ -131,7 +135,7 @@ pub fn api_versions() -> ApiVersionsResponse {
     ApiVersionsResponse::default().with_api_keys(SERVED.iter().map(offer).collect())
 }
 
-/// A frame that seems to end where its ration of structure does.
+/// A frame that appears to end where the limit on its structure is reached.
 struct LimitedStructure {
     bytes: Bytes,
     structure_left: usize,
@@ -172,7 +176,7 @@ mod tests {
 
     use super::*;
 
-    /// Version 1 of Metadata, which claims so many topics and has so many empty names.
+    /// A Metadata request of version 1 that claims `claimed` topics, and holds `names` empty names.
     fn metadata(claimed: usize, names: usize) -> Bytes {
         let mut frame = vec![0, 3, 0, 1, 0, 0, 0, 7, 0, 0];
         frame.put_u32(claimed as u32);

@@ -1,4 +1,4 @@
-//! A response as bytes, in pieces, so that stored record batches are sent from where they lie.
+//! An encoded response, kept in parts so that stored record batches are sent without being copied.
 
 use std::io::IoSlice;
 
@@ -14,12 +14,13 @@ use crate::error::CloseReason;
 use crate::frame::TRANSFER_TIMEOUT;
 use crate::request::RequestHead;
 
-/// Less is cheaper to copy than to hand to the kernel as a piece of its own.
+/// Fewer bytes are cheaper to copy than to pass to the kernel as a separate part.
 const SHARED_BYTES_MIN: usize = 2 << 10;
 
+/// The bytes of one response, without its length prefix.
 pub struct EncodedResponse {
     parts: Vec<Bytes>,
-    /// The last piece.
+    /// The last part, to which the encoder appends.
     pub buffer: BytesMut,
 }
 
@@ -37,6 +38,7 @@ impl EncodedResponse {
         Ok(response)
     }
 
+    /// Appends bytes, without copying them unless they are few.
     pub fn put_shared(&mut self, bytes: Bytes) {
         if bytes.len() < SHARED_BYTES_MIN {
             self.buffer.put_slice(&bytes);
@@ -45,7 +47,8 @@ impl EncodedResponse {
         }
     }
 
-    /// All of it after its length, for a response that is known to be small.
+    /// Copies the length prefix and the response into one buffer. It is for responses that are
+    /// known to be small.
     pub fn into_frame(mut self) -> Vec<u8> {
         self.parts.push(self.buffer.freeze());
         let body = self.parts.concat();

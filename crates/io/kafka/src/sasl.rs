@@ -22,9 +22,10 @@ const FRAME_BYTES_MAX: u32 = 4 << 10;
 /// A client asks for the versions again if its first try was too new.
 const REQUESTS_MAX: usize = 4;
 
-/// Returns what `check` made of the user's name and the password. It reads nothing that follows.
+/// Runs the SASL exchange, and returns the result of `check` for the user's name and password. It
+/// reads nothing beyond the exchange.
 ///
-/// A client that sends anything else first gets [`ErrorKind::InvalidData`].
+/// A client that sends any other request first gets [`ErrorKind::InvalidData`].
 pub async fn log_in<T, F: Future<Output = Result<T, NotAttempted>>>(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
     check: impl FnOnce(String, String) -> F,
@@ -39,7 +40,7 @@ pub async fn log_in<T, F: Future<Output = Result<T, NotAttempted>>>(
     let response = SaslAuthenticateResponse::default();
     let response = match &checked {
         Ok(_) => Some(response),
-        // A client gives up on this error, and tries again if the connection just closes.
+        // A client gives up on an authentication error, but retries if the connection just closes.
         Err(why) if why.is_retryable() => None,
         Err(why) => {
             let code = Code::SaslAuthenticationFailed.code();
@@ -57,7 +58,8 @@ pub async fn log_in<T, F: Future<Output = Result<T, NotAttempted>>>(
     checked.map_err(io::Error::other)
 }
 
-/// With no head after version 0 of the handshake, which has the credentials follow it bare.
+/// Returns the credentials, with the header of the request that carried them. After version 0 of
+/// the handshake there is no header, because the credentials follow as a bare frame.
 async fn read_credentials(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> anyhow::Result<(Option<RequestHead>, Bytes)> {
@@ -103,7 +105,7 @@ async fn read_frame(socket: &mut (impl AsyncRead + Unpin)) -> anyhow::Result<Byt
     Ok(frame.into())
 }
 
-/// RFC 4616. Nobody may ask to act as another user.
+/// Parses the user's name and password by RFC 4616. Nobody may ask to act as another user.
 fn parse_plain(message: &[u8]) -> Option<(&str, &str)> {
     let (acting_as, rest) = str::from_utf8(message).ok()?.split_once('\0')?;
     rest.split_once('\0').filter(|(user, _)| acting_as.is_empty() || acting_as == *user)

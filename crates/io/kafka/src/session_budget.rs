@@ -1,8 +1,8 @@
 //! Bounds the memory of fetch sessions. They last as long as their connections, so unlike requests
 //! and responses they are never evicted.
 //!
-//! Small things are not counted, and large ones may take only the first half of a budget. So
-//! however greedy some connections are, sessions of usual sizes can still be opened.
+//! Small sessions are not counted, and very large ones may take only the first half of the budget.
+//! So however greedy some connections are, sessions of typical sizes can still be opened.
 
 use std::sync::Arc;
 
@@ -10,16 +10,19 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::CloseReason;
 
+/// A session up to this size is not counted.
 pub const SMALL_BYTES: usize = 64 << 10;
-/// Several thousand partitions.
+/// The largest session that may use the second half of the budget. It has several thousand
+/// partitions.
 const TYPICAL_BYTES: usize = 2 << 20;
 
+/// The memory that all of a node's fetch sessions share.
 pub struct SessionBudget {
     limit: usize,
     available: Arc<Semaphore>,
 }
 
-/// Part of a budget, for as long as it is kept.
+/// One session's part of the budget, which is released on drop.
 #[derive(Default)]
 pub struct SessionClaim(Option<OwnedSemaphorePermit>);
 
@@ -38,12 +41,14 @@ impl SessionBudget {
         }
         let permit = self.available.clone().try_acquire_many_owned(more as u32);
         let mut permit = permit.map_err(|_| CloseReason::MemoryExhausted)?;
-        claim.0.take().into_iter().for_each(|held| permit.merge(held));
+        if let Some(held) = claim.0.take() {
+            permit.merge(held);
+        }
         claim.0 = Some(permit);
         Ok(())
     }
 
-    /// What is left for large things.
+    /// The bytes that are left for very large sessions.
     pub fn spare(&self) -> usize {
         self.available.available_permits().saturating_sub(self.limit / 2)
     }

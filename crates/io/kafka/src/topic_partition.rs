@@ -1,4 +1,4 @@
-//! From Kafka's topics and partitions to Kore's.
+//! Looks up Kafka's topics and partitions in the cluster map, and checks a user's rights to them.
 
 use std::sync::Arc;
 
@@ -11,17 +11,17 @@ use uuid::Uuid;
 
 use crate::{Broker, BrokerBackend};
 
-/// One partition of one stream.
+/// One partition of one topic, resolved to the stream and the Raft partition that store it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TopicPartition {
     pub name: Name,
     pub stream: StreamId,
     pub partition: StreamPartition,
-    /// The cluster's partition that carries it.
+    /// The Raft partition that stores its events.
     pub raft_partition: PartitionId,
 }
 
-/// A stream, as a map has it.
+/// A stream in the cluster map, seen as a topic.
 #[derive(Clone, Copy)]
 pub struct Topic<'a> {
     map: &'a ClusterMap,
@@ -39,7 +39,7 @@ impl<'a> Topic<'a> {
         found.map(|(name, stream)| Self { map, name, stream })
     }
 
-    /// Newer requests give an ID, and older ones a name.
+    /// Finds a topic by its ID, which newer requests give, or else by its name.
     pub fn find(map: &'a ClusterMap, name: Option<&TopicName>, id: Uuid) -> Result<Self, Code> {
         if id.is_nil() {
             return Self::named(map, name.map_or("", |name| name));
@@ -47,7 +47,7 @@ impl<'a> Topic<'a> {
         Self::all(map).find(|topic| topic.id() == id).ok_or(Code::UnknownTopicId)
     }
 
-    /// A later stream of the same name has another.
+    /// The topic's ID. A later stream of the same name gets a different one.
     pub fn id(&self) -> Uuid {
         Uuid::from_u64_pair(self.map.cluster.0, self.stream.id.0.into())
     }
@@ -81,7 +81,8 @@ impl TopicPartition {
 }
 
 impl<H: BrokerBackend> Broker<H> {
-    /// This node's map if that `suffices`, and otherwise the latest that can be had.
+    /// Returns this node's map if it `suffices`, and otherwise the latest one that the control
+    /// group can give.
     pub(crate) async fn map_satisfying(
         &self,
         suffices: impl FnOnce(&ClusterMap) -> bool,
@@ -106,6 +107,8 @@ impl<H: BrokerBackend> Broker<H> {
         if self.may_describe(topic) { Ok(()) } else { self.authorize(Right::Read, topic) }
     }
 
+    /// Returns a map that has all these topics, if they exist. A topic may have just been created
+    /// through another node.
     pub(crate) async fn map_with_topics(
         &self,
         mut topics: impl Iterator<Item = &TopicName>,
@@ -114,6 +117,7 @@ impl<H: BrokerBackend> Broker<H> {
     }
 }
 
+/// Converts a value to one of the codec's string types.
 pub fn text<T: From<StrBytes>>(text: impl ToString) -> T {
     StrBytes::from_string(text.to_string()).into()
 }

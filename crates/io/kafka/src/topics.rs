@@ -19,7 +19,7 @@ use crate::topic_partition::{Topic, text};
 use crate::request::millis;
 use crate::{Broker, BrokerBackend, configs};
 
-/// Some clients ask for no time at all, meaning that they will not wait for leaders.
+/// Some clients send a timeout of zero, meaning that they will not wait for leaders to be elected.
 const TIMEOUT_MIN: Duration = Duration::from_secs(5);
 
 impl<H: BrokerBackend> Broker<H> {
@@ -70,7 +70,8 @@ impl<H: BrokerBackend> Broker<H> {
         if is_taken { Err(Invalid::AlreadyExists(name.into()).into()) } else { Ok(()) }
     }
 
-    /// Waits, if need be, for the name of a topic that was just deleted to become free.
+    /// Commits a metadata change. If need be, it waits for the name of a just-deleted topic to
+    /// become free.
     async fn alter_cluster(
         &self,
         change: MetadataChange,
@@ -90,7 +91,8 @@ impl<H: BrokerBackend> Broker<H> {
     }
 }
 
-/// A topic that asks for fewer replicas gets as many as all others have.
+/// Validates a new topic, and returns the change that creates it. A topic that asks for fewer
+/// replicas than the cluster keeps still gets them all.
 fn create_stream_change(
     map: &ClusterMap,
     topic: &CreatableTopic,

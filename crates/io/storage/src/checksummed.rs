@@ -1,7 +1,8 @@
-//! A few bytes with a format version and a checksum: `KORE`, version, length, bytes, checksum.
+//! Wraps a small value, such as a file header, with a format version and a checksum.
 //!
-//! This layout is the same in every version. The checksum is tested first, so a flipped bit in
-//! the version is damage, and is not mistaken for a file from a newer Kore.
+//! The layout is `KORE`, the version, the length, the bytes and the checksum, in every version. The
+//! checksum is tested first, so a flipped bit in the version counts as damage and is not mistaken
+//! for a file from a newer Kore.
 
 use bytes::{Buf, BufMut};
 use xxhash_rust::xxh3::xxh3_64;
@@ -13,6 +14,7 @@ const MAGIC: &[u8] = b"KORE";
 /// and that includes the cluster's map and the records in the log.
 pub const FORMAT: u32 = 2;
 
+/// Returns `bytes` with the format version before them and a checksum after them.
 pub fn encode(bytes: &[u8]) -> Vec<u8> {
     let mut encoded = MAGIC.to_vec();
     encoded.put_u32_le(FORMAT);
@@ -22,7 +24,8 @@ pub fn encode(bytes: &[u8]) -> Vec<u8> {
     encoded
 }
 
-/// The bytes that were sealed, or `None` if they are damaged. Whatever follows is ignored.
+/// Returns the bytes that were encoded, or `None` if they are damaged. Any padding after the
+/// checksum is ignored. `path` is used only in the error for an unknown version.
 pub fn decode<'a>(path: &str, encoded: &'a [u8]) -> Result<Option<&'a [u8]>> {
     match parse(encoded) {
         Some((FORMAT, bytes)) => Ok(Some(bytes)),

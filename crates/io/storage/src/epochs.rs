@@ -1,17 +1,17 @@
 //! The file in which a node keeps the latest epoch of each peer, as opaque bytes.
 //!
 //! A node must be able to accept a restarted peer while its own disk is full. So the two copies
-//! take their room when they are made, and are then overwritten in place, one after the other. A
-//! crash can tear only one of them. The caller merges what the sound copies say.
+//! reserve their space when they are created, and are then overwritten in place, one after the
+//! other. A crash can tear only one of them. The caller merges what the valid copies say.
 
 use crate::checksummed;
 use crate::{Disk, Error, Result};
 
 const PATHS: [&str; 2] = ["epochs", "epochs.copy"];
-/// Room for well over a thousand peers.
+/// The size of each copy, which is enough for well over a thousand peers.
 const RESERVED_BYTES: usize = 48 << 10;
 
-/// The copies that are sound. One that is missing, damaged or unreadable is left out.
+/// Returns the contents of each valid copy. A missing, damaged or unreadable copy is left out.
 pub fn read(disk: &dyn Disk) -> Vec<Vec<u8>> {
     let read = |path: &str| -> Result<Option<Vec<u8>>> {
         let file = disk.open(path)?;
@@ -20,7 +20,7 @@ pub fn read(disk: &dyn Disk) -> Vec<Vec<u8>> {
     PATHS.into_iter().filter_map(|path| read(path).ok()?).collect()
 }
 
-/// Durable on return.
+/// Overwrites both copies. They are durable when it returns.
 pub fn write(disk: &dyn Disk, bytes: &[u8]) -> Result<()> {
     let mut encoded = checksummed::encode(bytes);
     encoded.resize(encoded.len().max(RESERVED_BYTES), 0);
@@ -32,6 +32,6 @@ pub fn write(disk: &dyn Disk, bytes: &[u8]) -> Result<()> {
         file.write_at(0, &encoded)?;
         file.sync()?;
     }
-    // An earlier process may have made the names and died before it synced them.
+    // An earlier process may have created the files and died before it synced the directory.
     disk.sync_directory("")
 }

@@ -1,13 +1,18 @@
-//! What a disk can do to us. Paths are relative to the data directory.
+//! The errors of storage. Their paths are relative to the data directory.
+//!
+//! `journal/read-errors.md` explains why a failed read is treated as damage.
 
 use std::io;
 use std::path::PathBuf;
 
+/// The result of a storage operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// Why a storage operation failed. The caller retries after [`Self::Full`], repairs damage from
+/// another copy (see [`Self::is_damage`]), and stops the node after any other error.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The one error after which the same call may be tried again.
+    /// This is the only error after which the same call may be retried.
     #[error("the disk is full")]
     Full,
     #[error("the data directory {} is in use by another process", .0.display())]
@@ -21,7 +26,8 @@ pub enum Error {
     Missing { path: String },
     #[error("{path} is damaged at byte {at}")]
     Corrupt { path: String, at: u64 },
-    /// The device failed a read. A write to part of a page can end so too, as it reads the rest.
+    /// The device failed a read. A write to part of a page can fail this way too, because the
+    /// kernel must read the rest of the page.
     #[error("{path} cannot be read at byte {at}: the device reports an error")]
     Unreadable { path: String, at: u64 },
     /// What was written since the last sync may be gone, even if a later sync succeeds.
@@ -34,13 +40,13 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether stored bytes are wrong, gone or unreadable. They are then replaced from another copy,
-    /// and the node goes on.
+    /// Whether stored bytes are wrong, gone or unreadable. They are then replaced from another
+    /// copy, and the node goes on.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Corrupt { .. } | Self::Missing { .. } | Self::Unreadable { .. })
     }
 
-    /// For an operation that has to read the file from the device. Besides `EIO`, file systems
+    /// Classifies the error of an operation that reads from the device. Besides `EIO`, file systems
     /// with checksums of their own report `EBADMSG` or `EUCLEAN`, and direct reads `ENODATA`.
     pub(crate) fn reading(path: &str, at: u64, cause: io::Error) -> Self {
         let unreadable = || Self::Unreadable { path: path.into(), at };
@@ -52,7 +58,7 @@ impl Error {
         }
     }
 
-    /// For any operation but a sync.
+    /// Classifies the error of any operation except a sync.
     pub(crate) fn io(path: &str, cause: io::Error) -> Self {
         match cause.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
@@ -66,7 +72,8 @@ impl Error {
     }
 }
 
-/// For upkeep that can wait: a node must be able to start on a full disk.
+/// Ignores a full disk. It is for maintenance that can wait, since a node must be able to start on
+/// a full disk.
 pub(crate) fn unless_full(result: Result<()>) -> Result<()> {
     match result {
         Err(Error::Full) => Ok(()),
@@ -74,7 +81,7 @@ pub(crate) fn unless_full(result: Result<()>) -> Result<()> {
     }
 }
 
-/// `None` in the place of damage.
+/// Turns damage into `None`, and passes any other error on.
 pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.is_damage() => Ok(None),

@@ -1,25 +1,28 @@
-//! A small file that is replaced atomically, and kept twice so that damage to one copy is harmless.
+//! A small file that is replaced atomically and kept in two copies, so that damage to one copy is
+//! harmless.
 //!
-//! - The first copy is never older than the second, so it wins whenever it is whole.
-//! - What a read returns is durable, and in both copies if the disk has room.
+//! - The first copy is never older than the second, so a read uses it whenever it is valid.
+//! - A read repairs the other copy if the disk has space, and returns only bytes that are durable.
 
 use crate::disk::directory_of;
 use crate::error::unless_full;
 use crate::checksummed;
 use crate::{Disk, Error, Result};
 
+/// What a read found in one of the two copies.
 enum CopyState {
     Valid(Vec<u8>),
     Damaged(Error),
     Absent,
 }
 
+/// Replaces both copies, one after the other. They are durable when it returns.
 pub fn write(disk: &dyn Disk, path: &str, bytes: &[u8]) -> Result<()> {
     replace(disk, path, bytes)?;
     replace(disk, &mirror_path(path), bytes)
 }
 
-/// `None` if the file was never written.
+/// Returns the file's contents, or `None` if it was never written.
 pub fn read(disk: &dyn Disk, path: &str) -> Result<Option<Vec<u8>>> {
     disk.sync_directory(directory_of(path))?;
     let (bytes, outdated) = match (read_copy(disk, path)?, read_copy(disk, &mirror_path(path))?) {
@@ -54,6 +57,7 @@ fn read_copy(disk: &dyn Disk, path: &str) -> Result<CopyState> {
     })
 }
 
+/// Writes one copy under a temporary name, syncs it, and renames it into place.
 fn replace(disk: &dyn Disk, path: &str, bytes: &[u8]) -> Result<()> {
     let draft = format!("{path}.draft");
     let file = disk.create(&draft)?;

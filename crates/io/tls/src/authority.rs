@@ -22,13 +22,14 @@ const PRIVATE: u32 = 0o600;
 /// A certificate authority whose certificate and key are in a directory.
 pub struct CertificateAuthority {
     dir: PathBuf,
-    /// The whole file, which lists a second authority while one replaces another.
+    /// The contents of `ca.crt`, which lists two authorities during a rotation.
     certificates: String,
     issuer: Issuer<'static, KeyPair>,
 }
 
 impl CertificateAuthority {
-    /// Makes root's token too. Fails if the directory has one already.
+    /// Creates an authority and root's token in `dir`. Fails if the directory already has an
+    /// authority.
     pub fn create(dir: &Path) -> Result<Self, Error> {
         let key_path = dir.join(CA_KEY);
         if key_path.exists() || dir.join(CA_CERTIFICATE).exists() {
@@ -54,7 +55,7 @@ impl CertificateAuthority {
         write(&self.dir.join(ROOT_HASH_FILE), &format!("{}\n", token.hash().to_hex()), PUBLIC)
     }
 
-    /// Gives a node's directory the hash of root's token, if this one still has it.
+    /// Copies the hash of root's token to a node's directory, if the authority's directory has it.
     pub fn copy_root_hash(&self, dir: &Path) -> Result<(), Error> {
         match std::fs::read_to_string(self.dir.join(ROOT_HASH_FILE)) {
             Ok(hash) => write(&dir.join(ROOT_HASH_FILE), &hash, PUBLIC),
@@ -62,7 +63,7 @@ impl CertificateAuthority {
         }
     }
 
-    /// The first certificate in the file must be that of the key.
+    /// Opens an existing authority. The first certificate in `ca.crt` must belong to its key.
     pub fn open(dir: &Path) -> Result<Self, Error> {
         let (path, key_path) = (dir.join(CA_CERTIFICATE), dir.join(CA_KEY));
         let text = |path| read(path).map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
@@ -108,7 +109,8 @@ impl CertificateAuthority {
     }
 }
 
-/// As strong as the key exchange. `ring` has fast code for this curve, and none for P-384.
+/// Generates a P-256 key, which is as strong as the key exchange. `ring` has fast code for this
+/// curve, and none for P-384.
 fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
@@ -126,7 +128,7 @@ fn params(
     Ok(params)
 }
 
-/// By a rename, so that a node that reloads never reads half a file.
+/// Replaces the file atomically, so that a node that is reloading never reads half of it.
 fn write(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
     let write = || {
         path.parent().map(std::fs::create_dir_all).transpose()?;

@@ -27,12 +27,13 @@ pub struct NodeCertificates {
     client: Arc<ArcSwap<ClientConfig>>,
 }
 
+/// One consistent set of certificate files, and the TLS configurations made from it.
 struct Loaded {
     files: Files,
     roots: Arc<RootCertStore>,
     chain: Vec<CertificateDer<'static>>,
     server: Arc<ServerConfig>,
-    /// The same, but it agrees to HTTP/2 by ALPN, on which gRPC's clients insist.
+    /// Like `server`, but it negotiates HTTP/2 by ALPN, which gRPC's clients require.
     grpc_server: Arc<ServerConfig>,
     client: Arc<ClientConfig>,
 }
@@ -64,19 +65,20 @@ impl NodeCertificates {
         Ok(true)
     }
 
-    /// Fails if peers would refuse this node's certificate so long from now.
+    /// Fails if peers would refuse this node's certificate after `time` has passed.
     pub fn check_valid_in(&self, time: Duration) -> Result<(), Error> {
         let then =
             UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs()) + time);
         self.loaded.load().verify(&self.dir, then)
     }
 
-    /// It shows this node's certificate, and follows reloads.
+    /// Returns a connector that presents this node's certificate, and follows reloads.
     pub fn connector(&self) -> Connector {
         Connector::of_node(self.client.clone())
     }
 
-    /// A caller need show no certificate. See [`MaybeTlsStream::is_from_node`].
+    /// Runs the server's side of the handshake. A client certificate is optional. See
+    /// [`MaybeTlsStream::is_from_node`].
     pub async fn accept(&self, socket: TcpStream, serves_grpc: bool) -> io::Result<MaybeTlsStream> {
         let loaded = self.loaded.load_full();
         let config = if serves_grpc { &loaded.grpc_server } else { &loaded.server };
@@ -115,8 +117,9 @@ impl Loaded {
             )
             .with_single_cert(chain.clone(), key.clone_key())
             .map_err(|error| Error::new(&key_path, error))?;
-        // A peer that died with an unread ticket would reset its connection, and an orderly end is
-        // how its death is proved. Connections last long, so resuming them would save little.
+        // A peer that died with an unread ticket would reset its connection, and only an orderly
+        // close proves to an attestor that it died. Connections last long, so resuming them would
+        // save little.
         server.send_tls13_tickets = 0;
         let mut grpc_server = server.clone();
         grpc_server.alpn_protocols = vec![b"h2".to_vec()];
@@ -128,7 +131,7 @@ impl Loaded {
         loaded.verify(dir, UnixTime::now()).and(Ok(loaded))
     }
 
-    /// As a peer would, whether it dials this node or is dialled.
+    /// Verifies this node's certificate as a peer would, both as a server's and as a client's.
     fn verify(&self, dir: &Path, at: UnixTime) -> Result<(), Error> {
         let verify = || -> Result<(), Box<dyn std::error::Error>> {
             let (leaf, rest) = (&self.chain[0], &self.chain[1..]);

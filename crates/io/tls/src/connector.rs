@@ -1,4 +1,4 @@
-//! The dialling side of TLS.
+//! The client's side of TLS.
 
 use std::io;
 use std::path::Path;
@@ -17,12 +17,12 @@ use crate::{Error, NODE_NAME, MaybeTlsStream, parse_roots, provider, read};
 #[derive(Clone, Debug, Default)]
 pub struct Connector {
     config: Option<Arc<ArcSwap<ClientConfig>>>,
-    /// A node asks only that the other side is a node. A client checks the host that it dialled.
+    /// A node checks only that the server is a node. A client checks the host name that it dialled.
     is_node: bool,
 }
 
 impl Connector {
-    /// For a client, which trusts the authorities in a PEM file.
+    /// Returns a client's connector, which trusts the authorities in a PEM file.
     pub fn trusting(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = path.as_ref();
         let config = builder(parse_roots(&read(path)?, path)?).with_no_client_auth();
@@ -37,7 +37,8 @@ impl Connector {
         self.config.is_some()
     }
 
-    /// Shakes hands on a socket that is connected to `address`, which is a `host:port`.
+    /// Runs the TLS handshake, if TLS is on, over a socket that is connected to `address`, which is
+    /// a `host:port`.
     pub async fn handshake(&self, socket: TcpStream, address: &str) -> io::Result<MaybeTlsStream> {
         let Some(config) = &self.config else { return Ok(MaybeTlsStream::plain(socket)) };
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host);

@@ -1,8 +1,10 @@
 //! TLS 1.3 for every port, on `rustls`.
 //!
-//! A [`MaybeTlsStream`] is a socket that may be encrypted, and behaves alike either way. A node gets its
-//! streams from its [`NodeCertificates`], and a client from a [`Connector`]. An [`CertificateAuthority`]
-//! issues the certificates.
+//! A [`MaybeTlsStream`] is a socket that may be encrypted, and behaves alike either way. A node
+//! gets its streams from its [`NodeCertificates`], and a client from a [`Connector`]. A
+//! [`CertificateAuthority`] issues the certificates.
+//!
+//! See `journal/security.md`.
 
 mod authority;
 mod certificates;
@@ -27,12 +29,12 @@ pub use stream::{ACK_PAUSE, MaybeTlsStream, delay_acks};
 /// The DNS name that every node's certificate has, and that no other may have. So an authority
 /// that also signs other things does not make nodes of them.
 pub const NODE_NAME: &str = "node.kore.internal";
-/// The certificates of the authorities that are trusted.
+/// The file with the certificates of the trusted authorities.
 pub const CA_CERTIFICATE: &str = "ca.crt";
 pub const CA_KEY: &str = "ca.key";
 pub const NODE_CERTIFICATE: &str = "node.crt";
 pub const NODE_KEY: &str = "node.key";
-/// It stays with the authority. Nodes get only its hash.
+/// The file with root's token. It stays with the authority, and nodes get only its hash.
 pub const ROOT_TOKEN: &str = "root.token";
 
 /// A file of certificates or keys that cannot be read, written or used.

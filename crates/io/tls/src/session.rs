@@ -15,7 +15,7 @@ use rustls::Connection;
 
 /// A record starts with its type, a version and two bytes of length.
 const HEADER_BYTES: usize = 5;
-/// What may follow that, by RFC 8446.
+/// The largest body of a record, by RFC 8446.
 const RECORD_BYTES_MAX: usize = (1 << 14) + 256;
 /// The most that one system call reads.
 const READ_BYTES: usize = 64 << 10;
@@ -23,10 +23,13 @@ const READ_BYTES: usize = 64 << 10;
 const WRITE_BYTES: usize = 64 << 10;
 
 thread_local! {
-    /// One for each connection would be out of the cache whenever it was needed.
+    /// The buffer for reading ciphertext. A buffer per connection would be out of the CPU cache
+    /// whenever it was needed.
     static CIPHERTEXT: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
+/// Encrypts and decrypts one connection's bytes. The caller passes in the socket's operations as
+/// closures.
 #[derive(Debug)]
 pub struct TlsSession {
     pub connection: Connection,
@@ -48,7 +51,7 @@ pub struct PlaintextSink<F> {
 }
 
 impl<F: FnMut(&[u8])> PlaintextSink<F> {
-    /// Returns how much of it there was room for.
+    /// Passes on as many bytes as there is room for, and returns how many.
     fn push(&mut self, bytes: &[u8]) -> usize {
         let len = bytes.len().min(self.room);
         (self.put)(&bytes[..len]);
@@ -61,8 +64,14 @@ impl TlsSession {
     pub fn new(connection: impl Into<Connection>) -> Self {
         let mut connection = connection.into();
         connection.set_buffer_limit(None);
-        let (partial, unread) = (Vec::new(), Vec::new());
-        Self { connection, partial, unread, unread_start: 0, is_closed: false, unreported: 0 }
+        Self {
+            connection,
+            partial: Vec::new(),
+            unread: Vec::new(),
+            unread_start: 0,
+            is_closed: false,
+            unreported: 0,
+        }
     }
 
     /// Plaintext that can be read though the socket is empty.
@@ -90,8 +99,8 @@ impl TlsSession {
                 Ok(len) if has_some && len < READ_BYTES => break,
                 Ok(_) => {}
                 Err(error) if has_some && error.kind() == ErrorKind::WouldBlock => break,
-                // Even if there is plaintext: the kernel reports a reset only once, and the next
-                // read would look like an orderly end.
+                // Report the error even if some plaintext was read. The kernel reports a reset only
+                // once, and the next read would look like an orderly end.
                 Err(error) => return Err(error),
             }
         }
@@ -211,7 +220,7 @@ impl TlsSession {
     }
 }
 
-/// Of the record that `bytes` begin, once its header is there.
+/// The length of the record at the start of `bytes`, once its header has arrived.
 fn record_len(bytes: &[u8]) -> io::Result<Option<usize>> {
     match *bytes {
         // Without this, a caller that speaks plain text would be waited for and not turned away.
@@ -240,6 +249,7 @@ fn window<'a>(slices: &'a [IoSlice<'_>], mut skip: usize) -> Vec<IoSlice<'a>> {
     window
 }
 
+/// Presents a closure to `rustls` as a writer.
 struct WriteAdapter<F>(F);
 
 impl<F: FnMut(&[IoSlice<'_>]) -> io::Result<usize>> Write for WriteAdapter<F> {

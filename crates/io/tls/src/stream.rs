@@ -21,23 +21,23 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use crate::NODE_NAME;
 use crate::session::{PlaintextSink, TlsSession};
 
-/// A TCP socket, or one half of it, with or without TLS. Without, each method goes straight to
-/// the socket. With, it differs from the socket in two ways:
+/// A TCP socket, or one half of it, with or without TLS. Without TLS, each method goes straight to
+/// the socket. With TLS, it differs from the socket in two ways:
 ///
 /// - After a write that was short or would block, the next must go on with the same bytes.
 /// - A read that fills its buffer may leave bytes for which no event will come. So read until a
 ///   read is short, and see [`Self::has_unread`] on taking over a stream.
 ///
-/// It has no file descriptor to lend, so that nothing bypasses TLS by mistake.
+/// It does not implement `AsFd`, so that nothing bypasses TLS by mistake.
 #[derive(Debug)]
 pub struct MaybeTlsStream<S = TcpStream> {
     socket: S,
     pub(crate) session: Option<Arc<Mutex<TlsSession>>>,
 }
 
-/// Linux holds an acknowledgement for 40 ms, so that a reply can carry it. But once one has had to
-/// go alone, it sends each at once until it again sees a quick reply. Whoever writes after a pause
-/// this long should therefore call [`delay_acks`].
+/// Linux holds an acknowledgement for 40 ms, so that a reply can carry it (delayed ACK). But once
+/// one has had to go alone, it sends each at once until it again sees a quick reply. Whoever writes
+/// after a pause this long should therefore call [`delay_acks`].
 pub const ACK_PAUSE: Duration = Duration::from_millis(25);
 
 /// Has the kernel hold acknowledgements again. It saves packets, and nothing depends on it.
@@ -53,7 +53,7 @@ impl<S> MaybeTlsStream<S> {
         Self { socket, session: None }
     }
 
-    /// For options and readiness. Never read or write it.
+    /// The socket, for setting options and polling readiness. Never read or write it directly.
     pub fn tcp(&self) -> &S {
         &self.socket
     }
@@ -63,7 +63,7 @@ impl<S> MaybeTlsStream<S> {
         self.session.as_ref().is_some_and(|session| !session.lock().unread().is_empty())
     }
 
-    /// Whether the other side has shown a node's certificate. The handshake verified its chain.
+    /// Whether the other side has presented a node's certificate. The handshake verified its chain.
     pub fn is_from_node(&self) -> bool {
         let Some(session) = &self.session else { return false };
         let name = ServerName::try_from(NODE_NAME).expect("it is a DNS name");
@@ -101,7 +101,7 @@ impl MaybeTlsStream {
         Ok(Self { socket, session: Some(Arc::new(Mutex::new(session))) })
     }
 
-    /// The next byte, which stays to be read. `None` at the end of the connection.
+    /// Returns the next byte without consuming it, or `None` at the end of the connection.
     pub async fn peek_byte(&mut self) -> io::Result<Option<u8>> {
         let Self { socket, session: Some(session) } = self else {
             let mut first = [0];
@@ -141,7 +141,8 @@ impl MaybeTlsStream {
         )
     }
 
-    /// Takes it out of its runtime, for an event loop of ours or for another runtime.
+    /// Detaches the socket from its Tokio runtime, to move it to a `mio` event loop or to another
+    /// runtime.
     pub fn into_mio(self) -> io::Result<MaybeTlsStream<mio::net::TcpStream>> {
         let socket = mio::net::TcpStream::from_std(self.socket.into_std()?);
         Ok(MaybeTlsStream { socket, session: self.session })
@@ -149,7 +150,7 @@ impl MaybeTlsStream {
 }
 
 impl MaybeTlsStream<mio::net::TcpStream> {
-    /// Gives it to the current runtime.
+    /// Registers the socket with the current Tokio runtime.
     pub fn into_tokio(self) -> io::Result<MaybeTlsStream> {
         Ok(MaybeTlsStream {
             socket: TcpStream::from_std(self.socket.into())?,

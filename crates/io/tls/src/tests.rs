@@ -1,4 +1,4 @@
-//! Over real sockets.
+//! Tests of TLS over real sockets.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::path::Path;
@@ -49,7 +49,7 @@ async fn only_a_certificate_of_our_authority_with_the_nodes_name_makes_a_node() 
     assert!(connect(&client(dir.path()), &node, "elsewhere:1").await.is_err());
     assert!(connect(&node.connector(), &stranger, "127.0.0.1:1").await.is_err());
 
-    // These two trust the node, so it is the node that must see through them.
+    // These two trust the node, so it is the node that must reject them as peers.
     let showing = |theirs: &Path| {
         use rustls::pki_types::{PrivateKeyDer, pem::PemObject};
         let (ca, own) = (dir.path().join(CA_CERTIFICATE), theirs.join(crate::NODE_CERTIFICATE));

@@ -1,8 +1,9 @@
-//! Fetches, which any replica serves from the record batches that it has stored.
+//! Fetch requests, which any replica serves from the record batches that it has stored.
 //!
-//! A connection remembers what it was last asked for, and keeps bells on those partitions. So a
-//! fetch reads only where there is news, whether or not the client knows of this *session*. One that
-//! does know sends only what has changed, and is sent only the partitions that have something to say.
+//! Each connection has one *fetch session*, which remembers the partitions last requested and
+//! watches them for new events. So a fetch reads only the partitions that have changed, whether or
+//! not the client uses Kafka's incremental fetch sessions. A client that does use them sends only
+//! what has changed, and is sent only the partitions with something to report.
 
 mod response;
 mod partition;
@@ -28,22 +29,25 @@ use crate::response::EncodedResponse;
 use crate::{Broker, BrokerBackend};
 
 const RESPONSE_BYTES_MAX: usize = 8 << 20;
-/// Once a node's responses pile up, each new one may take this part of the room that is left.
+/// A response may take this fraction of what is free in the first half of the response budget. So
+/// responses shrink as unread ones pile up.
 const SPARE_BUDGET_DIVISOR: usize = 16;
-/// Some clients ask again at once after an error, so one is not told at once.
+/// A fetch that has an error waits this long, because some clients retry at once.
 const ERROR_DELAY: Duration = Duration::from_millis(20);
 /// No node's rack has a longer name.
 const RACK_BYTES_MAX: usize = 300;
+/// The session epochs that make a request a full fetch, rather than an incremental one.
 const OPENS_SESSION: i32 = 0;
 const WANTS_NO_SESSION: i32 = -1;
 
+/// What one connection remembers between its fetches.
 pub struct FetchSession<H: BrokerBackend> {
     /// The session's ID and the epoch of its next request, if the client knows of it.
     id_and_epoch: Option<(i32, i32)>,
     partitions: PartitionSet<H>,
 }
 
-/// All of a request that is kept while it waits.
+/// The part of a request that is kept while the fetch waits.
 struct FetchParams {
     deadline: Instant,
     min_bytes: usize,
@@ -58,6 +62,8 @@ impl<H: BrokerBackend> Default for FetchSession<H> {
 }
 
 impl<H: BrokerBackend> FetchSession<H> {
+    /// Serves one Fetch request. `claim` covers the request's memory, and is released before the
+    /// wait.
     pub async fn fetch(
         &mut self,
         broker: &Broker<H>,
@@ -66,7 +72,7 @@ impl<H: BrokerBackend> FetchSession<H> {
         claim: MemoryClaim,
     ) -> Result<EncodedResponse, CloseReason> {
         let is_full = matches!(request.session_epoch, OPENS_SESSION | WANTS_NO_SESSION);
-        // Before the map is read, so that no change goes unnoticed.
+        // Read the counter before the map, so that no change goes unnoticed.
         let changes = broker.backend.change_count();
         let has_all = |map: &ClusterMap| {
             request.topics.iter().all(|it| Topic::find(map, Some(&it.topic), it.topic_id).is_ok())
@@ -79,7 +85,8 @@ impl<H: BrokerBackend> FetchSession<H> {
             return session_not_found();
         }
         let mut responses = self.partitions.update(broker, &map, &request, is_full)?;
-        // There is no slot for what does not exist, so the client must name that each time.
+        // A session cannot hold an unknown partition, so a client that names one must keep sending
+        // full fetches.
         let has_unknown_partitions = !responses.is_empty();
         self.id_and_epoch = match request.session_epoch {
             _ if has_unknown_partitions && !is_full => return session_not_found(),
@@ -102,7 +109,8 @@ impl<H: BrokerBackend> FetchSession<H> {
             .encode(head)
     }
 
-    /// Reads until there is enough, or no more room, or no more time. Returns how many bytes it found.
+    /// Reads, and waits for the watchers, until it has `min_bytes`, the response is full, or the
+    /// deadline passes. Returns how many bytes it read.
     async fn read_or_wait(
         &mut self,
         broker: &Broker<H>,

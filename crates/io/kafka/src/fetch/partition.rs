@@ -1,4 +1,4 @@
-//! One partition that a connection fetches.
+//! One partition of a fetch session.
 
 use std::ops::Range;
 
@@ -12,32 +12,35 @@ use super::response::{PartitionResponse, TopicRef};
 use crate::leaders::live_replicas;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
+/// What a fetch session remembers about one partition, and what the current fetch has read from it.
 pub struct SessionPartition {
     pub topic_partition: TopicPartition,
     topic_ref: TopicRef,
-    /// Which of the connection's bells is this one's, and which of that bell's marks.
+    /// The index of its watcher in the session, and its own index in that watcher.
     pub watcher_index: usize,
     pub index_in_watcher: usize,
     /// Whether a read might find something that the last one did not.
     pub needs_read: bool,
-    /// The client's last. It stands until it is changed, or until it is not wanted.
+    /// What the client last asked for. It applies until the client changes or cancels it.
     requested: FetchPartition,
     is_requested: bool,
-    /// It ends at the furthest end that has been heard of.
+    /// The log start offset, and the highest log end offset seen so far.
     retained: Range<Offset>,
+    /// The value of `retained` in the last response.
     last_reported: Option<Range<Offset>>,
-    /// By this node, when the slot was last idle.
+    /// Whether this node was the leader when the partition last had nothing to read.
     was_leader: bool,
     data: PartitionData,
 }
 
+/// What a client asks of one partition: an offset and a limit in bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct FetchPartition {
     from: Offset,
     max_bytes: usize,
 }
 
-/// What has been found for the present fetch.
+/// What the current fetch has read from one partition.
 #[derive(Default)]
 struct PartitionData {
     batches: Vec<Bytes>,
@@ -47,12 +50,13 @@ struct PartitionData {
     preferred_replica: Option<NodeId>,
 }
 
-/// What the slots share during one fetch.
+/// The state that all partitions share during one fetch.
 pub struct FetchContext<'a, H> {
     pub broker: &'a Broker<H>,
     pub map: &'a ClusterMap,
-    /// The client's.
+    /// The client's `client.rack`.
     pub rack: Option<&'a str>,
+    /// The most bytes of record batches that the response may have.
     pub room: usize,
     pub bytes_read: usize,
     pub has_errors: bool,
@@ -72,24 +76,20 @@ impl SessionPartition {
         topic_partition: TopicPartition,
         requested: FetchPartition,
     ) -> Self {
-        let (retained, was_leader) = (
-            backend.retained_offsets(&topic_partition),
-            backend.leader(topic_partition.raft_partition) == Some(backend.id()),
-        );
-        let ((needs_read, is_requested), (watcher_index, index_in_watcher, last_reported, data)) =
-            ((true, true), Default::default());
+        let retained = backend.retained_offsets(&topic_partition);
+        let was_leader = backend.leader(topic_partition.raft_partition) == Some(backend.id());
         Self {
             topic_partition,
             topic_ref,
-            watcher_index,
-            index_in_watcher,
-            needs_read,
+            watcher_index: 0,
+            index_in_watcher: 0,
+            needs_read: true,
             requested,
-            is_requested,
+            is_requested: true,
             retained,
-            last_reported,
+            last_reported: None,
             was_leader,
-            data,
+            data: PartitionData::default(),
         }
     }
 
@@ -110,13 +110,13 @@ impl SessionPartition {
         (self.is_requested, self.last_reported) = (false, None);
     }
 
-    /// Learns where the partition begins and ends, and leaves the reading for later.
+    /// Refreshes the partition's start and end offsets, and marks it to be read.
     pub fn refresh(&mut self, backend: &impl BrokerBackend) {
         let Range { start, end } = backend.retained_offsets(&self.topic_partition);
         (self.retained, self.needs_read) = (start..end.max(self.retained.end), true);
     }
 
-    /// Says false if there are events that it has no room for.
+    /// Reads what it can for the current fetch. Returns false if there are events that did not fit.
     pub async fn fill<H: BrokerBackend>(
         &mut self,
         watcher: &H::Watcher,
@@ -137,12 +137,14 @@ impl SessionPartition {
         fits.unwrap_or(true)
     }
 
-    /// What the client is to be told, if anything.
+    /// Takes the partition's part of the response. An incremental fetch omits a partition that has
+    /// nothing new to report.
     pub fn take_response(&mut self, is_full: bool) -> Option<PartitionResponse> {
         let PartitionData { batches, error, preferred_replica, .. } =
             std::mem::take(&mut self.data);
         let has_content = !batches.is_empty() || error.is_some() || preferred_replica.is_some();
-        // Only the client's next order shows that it has taken them.
+        // Read again next time: only the client's next offset shows whether it has consumed these
+        // records.
         self.needs_read |= has_content;
         let is_unchanged =
             !is_full && !has_content && self.last_reported.as_ref() == Some(&self.retained);
@@ -164,7 +166,8 @@ impl SessionPartition {
         })
     }
 
-    /// A leader sends its client to a replica in the client's own rack.
+    /// The replica in the client's rack to which this node redirects the client. Only a leader
+    /// outside that rack redirects.
     fn preferred_read_replica<H: BrokerBackend>(&self, cx: &FetchContext<H>) -> Option<NodeId> {
         let (Broker { backend, .. }, map, rack) = (cx.broker, cx.map, cx.rack?);
         let is_in_client_rack = |node: &NodeId| {
@@ -177,7 +180,8 @@ impl SessionPartition {
             .find(|node| may_redirect && is_in_client_rack(node))
     }
 
-    /// The first record batch of a response is sent whatever its size, so that no limit hides one.
+    /// Reads one page, and returns whether it fitted. The first record batch of a response is sent
+    /// whatever its size, so that no limit can block a consumer.
     async fn read<H: BrokerBackend>(
         &mut self,
         watcher: &H::Watcher,
@@ -190,14 +194,11 @@ impl SessionPartition {
         let from = self.data.next.unwrap_or(self.requested.from);
         let room = cx.room.saturating_sub(cx.bytes_read);
         let room = room.min(self.requested.max_bytes.saturating_sub(self.data.bytes));
-        let page = match backend.cached_page(
-            watcher,
-            self.index_in_watcher,
-            &self.topic_partition,
-            from,
-        ) {
+        let cached =
+            backend.cached_page(watcher, self.index_in_watcher, &self.topic_partition, from);
+        let page = match cached {
             Some(page) if page.batches.len() <= room => page,
-            // Boxed, as few reads need it.
+            // The future is boxed because it is large, and few reads need it.
             _ => Box::pin(self.read_page(backend, from, room)).await?,
         };
         self.retained.end = self.retained.end.max(page.end);
@@ -230,11 +231,13 @@ impl SessionPartition {
         })
     }
 
-    /// Whether there is truly nothing to do but wait.
+    /// Decides whether a read that found nothing should wait, or return an error.
     ///
-    /// - A replica that is cut off would wait for ever.
-    /// - A follower hears of commits late, so a former leader has its client look again, once.
-    /// - A replica that lags must not call an offset out of range, for the client would then jump.
+    /// - A replica with no leader may be cut off, and would wait for ever.
+    /// - A follower learns of commits late, so a former leader tells its client once to refresh its
+    ///   metadata.
+    /// - A lagging replica must not call an offset out of range, because the client would then
+    ///   reset its position. It asks the leader first.
     async fn check_idle<H: BrokerBackend>(
         &mut self,
         broker: &Broker<H>,

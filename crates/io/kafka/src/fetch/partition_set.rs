@@ -1,4 +1,4 @@
-//! The partitions that one connection fetches, and the bells that hang on them.
+//! The partitions of one fetch session, and the watchers that report their new events.
 
 use std::time::Duration;
 
@@ -16,21 +16,24 @@ use crate::error::CloseReason;
 use crate::topic_partition::Topic;
 use crate::{PartitionWatcher, Broker, BrokerBackend, TopicPartition};
 
-/// So that clients hear of what retention has dropped.
+/// How often every partition is read again, so that clients learn what retention has deleted.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
-/// A client leaves a partition out whenever it has enough of it in hand, so its slot stays a while.
+/// How often partitions that are no longer requested are removed. A client leaves a partition out
+/// whenever it has buffered enough of it, so removing it at once would be wasteful.
 const PRUNE_INTERVAL: Duration = Duration::from_secs(60);
-/// With its part of a bell.
+/// The memory that one partition takes, including its part of a watcher.
 const PARTITION_BYTES: usize = size_of::<SessionPartition>() + 64;
 
+/// The partitions that a connection has fetched recently.
 pub struct PartitionSet<H: BrokerBackend> {
-    /// In order of stream and partition.
+    /// The partitions, sorted by stream and partition number.
     partitions: Vec<SessionPartition>,
-    /// One for each stream.
+    /// One watcher for each stream.
     watchers: Vec<H::Watcher>,
-    /// The slot that was last left out for lack of room. Going first, it cannot be again.
+    /// The partition that last did not fit in a response. It is read first, so that it cannot
+    /// starve.
     first_to_read: usize,
-    /// With the host's count of changes.
+    /// The time of the last refresh, and the backend's change count then.
     last_refresh: (Instant, u64),
     last_prune: Instant,
     claim: SessionClaim,
@@ -38,24 +41,30 @@ pub struct PartitionSet<H: BrokerBackend> {
 
 impl<H: BrokerBackend> Default for PartitionSet<H> {
     fn default() -> Self {
-        let (now, (partitions, watchers, first_to_read, claim)) =
-            (Instant::now(), Default::default());
-        Self { partitions, watchers, first_to_read, last_refresh: (now, 0), last_prune: now, claim }
+        let now = Instant::now();
+        Self {
+            partitions: Vec::new(),
+            watchers: Vec::new(),
+            first_to_read: 0,
+            last_refresh: (now, 0),
+            last_prune: now,
+            claim: SessionClaim::default(),
+        }
     }
 }
 
 impl<H: BrokerBackend> PartitionSet<H> {
-    /// After a change, any partition may have left this node or lost its leader. If a stream has been
-    /// dropped or may no longer be read, it starts afresh and says false.
+    /// Marks every partition to be read again if the cluster has changed, since any of them may
+    /// have left this node or lost its leader. If a stream has been dropped or may no longer be
+    /// read, it empties the set and returns false.
     pub fn refresh(&mut self, backend: &H, map: &ClusterMap, changes: u64) -> bool {
         if self.last_refresh.1 == changes && self.last_refresh.0.elapsed() < REFRESH_INTERVAL {
             return true;
         }
-        let is_valid =
-            self.partitions.iter().all(|SessionPartition { topic_partition, .. }| {
-                Topic::named(map, &topic_partition.name)
-                    .is_ok_and(|topic| topic.stream.id == topic_partition.stream)
-            }) && self.is_readable(backend);
+        let still_exists = |SessionPartition { topic_partition: it, .. }: &SessionPartition| {
+            Topic::named(map, &it.name).is_ok_and(|topic| topic.stream.id == it.stream)
+        };
+        let is_valid = self.partitions.iter().all(still_exists) && self.is_readable(backend);
         if !is_valid {
             *self = Self::default();
         }
@@ -73,7 +82,8 @@ impl<H: BrokerBackend> PartitionSet<H> {
         })
     }
 
-    /// Takes the request's orders, and returns the errors for those that name nothing.
+    /// Applies a request to the set. Returns an error response for each partition that does not
+    /// exist or that the user may not read.
     pub fn update(
         &mut self,
         broker: &Broker<H>,
@@ -89,7 +99,9 @@ impl<H: BrokerBackend> PartitionSet<H> {
             for topic_partition in
                 forgotten.partitions.iter().filter_map(|&it| topic.ok()?.topic_partition(it).ok())
             {
-                self.find(&topic_partition).map(SessionPartition::cancel);
+                if let Some(partition) = self.find(&topic_partition) {
+                    partition.cancel();
+                }
             }
         }
         let (mut unknown_partitions, mut new) = (Vec::new(), Vec::new());
@@ -133,7 +145,7 @@ impl<H: BrokerBackend> PartitionSet<H> {
         Ok(unknown_partitions)
     }
 
-    /// Reads wherever there may be news. Says false if it ran out of room.
+    /// Reads each partition that may have new events. Returns false if the response is full.
     pub async fn fill(&mut self, cx: &mut FetchContext<'_, H>) -> bool {
         let mut has_room = true;
         for nth in (self.first_to_read..self.partitions.len()).chain(0..self.first_to_read) {
@@ -149,6 +161,7 @@ impl<H: BrokerBackend> PartitionSet<H> {
         has_room
     }
 
+    /// Waits until any watcher reports new events.
     pub async fn changed(&self) {
         match &self.watchers[..] {
             [] => pending().await,

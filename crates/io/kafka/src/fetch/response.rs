@@ -1,4 +1,5 @@
-//! A fetch's response. It alone is encoded by hand, since the codec would copy every record batch.
+//! Encodes a Fetch response. It is the only response encoded by hand, because the codec library
+//! would copy every record batch.
 
 use std::ops::Range;
 
@@ -13,36 +14,40 @@ use crate::topic_partition::Topic;
 use crate::request::RequestHead;
 use crate::response::EncodedResponse;
 
-/// The versions that brought each.
+/// The first version of Fetch that has each feature.
 const LOG_START_OFFSET_SINCE: i16 = 5;
 const SESSIONS_SINCE: i16 = 7;
 const PREFERRED_REPLICAS_SINCE: i16 = 11;
 const COMPACT_ENCODING_SINCE: i16 = 12;
 const TOPIC_IDS_SINCE: i16 = 13;
 
+/// A Fetch response, before it is encoded.
 pub struct FetchResponse {
     pub error: Option<Code>,
+    /// The fetch session's ID, or 0 if there is none.
     pub session: i32,
     pub responses: Vec<PartitionResponse>,
 }
 
-/// What is said of one partition.
+/// One partition's part of a Fetch response.
 pub struct PartitionResponse {
     pub topic_ref: TopicRef,
     pub partition: i32,
     pub error: Option<Code>,
+    /// The log start offset and the high watermark, if this replica knows them.
     pub retained: Option<Range<Offset>>,
     pub preferred_replica: Option<NodeId>,
     pub batches: Vec<Bytes>,
 }
 
-/// The two ways to name a topic.
+/// A topic's name and ID. The request's version decides which one the response uses.
 #[derive(Clone, PartialEq, Eq)]
 pub struct TopicRef {
     pub name: Name,
     pub id: Uuid,
 }
 
+/// Writes the fields of a response in the encoding of one version.
 struct Writer {
     response: EncodedResponse,
     version: i16,
@@ -87,7 +92,9 @@ impl FetchResponse {
         for responses in self.responses.chunk_by_mut(is_same_topic) {
             writer.topic_ref(&responses[0].topic_ref);
             writer.length(responses.len());
-            responses.iter_mut().for_each(|response| writer.response(response));
+            for response in responses {
+                writer.partition(response);
+            }
             writer.no_tags();
         }
         writer.no_tags();
@@ -107,7 +114,7 @@ impl Writer {
 
     /// An event has an offset only once it has committed. So the last stable offset is the end, no
     /// transaction was aborted, and both isolation levels read the same.
-    fn response(&mut self, response: &mut PartitionResponse) {
+    fn partition(&mut self, response: &mut PartitionResponse) {
         let (first, end) =
             response.retained.as_ref().map_or((-1, -1), |it| (it.start.0 as i64, it.end.0 as i64));
         let out = &mut self.response.buffer;
@@ -118,7 +125,7 @@ impl Writer {
         if self.version >= LOG_START_OFFSET_SINCE {
             out.put_i64(first);
         }
-        self.length(0);
+        self.length(0); // No aborted transactions.
         if self.version >= PREFERRED_REPLICAS_SINCE {
             self.response
                 .buffer
@@ -129,6 +136,8 @@ impl Writer {
         self.no_tags();
     }
 
+    /// Writes the length of an array or a string: a 32-bit number, or in the compact encoding a
+    /// varint of the length plus one.
     fn length(&mut self, length: usize) {
         let (out, mut rest) = (&mut self.response.buffer, length + 1);
         if self.version < COMPACT_ENCODING_SINCE {

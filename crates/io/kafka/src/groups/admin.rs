@@ -1,4 +1,4 @@
-//! Listing, describing and deleting groups. Native ones are shown as if they were Kafka's.
+//! Listing, describing and deleting groups. Native groups are shown as if they were Kafka's.
 
 use itertools::Itertools;
 use kafka_protocol::ResponseError as Code;
@@ -23,7 +23,7 @@ const CLASSIC: &str = "Classic";
 const GROUP_NOT_FOUND_SINCE: i16 = 6;
 
 impl<H: BrokerBackend> Broker<H> {
-    /// Those that this node coordinates. A tool asks every broker.
+    /// Lists the groups that this node coordinates. Kafka's tools ask every broker.
     pub(crate) async fn list_groups(&self, request: ListGroupsRequest) -> ListGroupsResponse {
         let passes = |filter: &[StrBytes], word: &str| {
             filter.is_empty() || filter.iter().any(|it| it.eq_ignore_ascii_case(word))

@@ -1,4 +1,5 @@
-//! What consumers put inside the bytes that a group's leader hands to each member.
+//! Kafka's consumer protocol: the format of the assignment that a group's leader sends to each
+//! member.
 
 use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::messages::ConsumerProtocolAssignment;
@@ -10,10 +11,10 @@ use crate::topic_partition::text;
 use crate::request::decode_part;
 
 pub const CONSUMER: &str = "consumer";
-/// Every later one starts with the same fields.
+/// We use version 0, because every later version starts with the same fields.
 const VERSION: i16 = 0;
 
-/// None, if the bytes are not a consumer's.
+/// The partitions in an assignment. There are none if the bytes are not in the consumer protocol.
 pub fn decode(mut assignment: Bytes) -> impl Iterator<Item = StreamPartitionRef> {
     let decoded = assignment
         .try_get_i16()
@@ -23,7 +24,7 @@ pub fn decode(mut assignment: Bytes) -> impl Iterator<Item = StreamPartitionRef>
     topics.flat_map(|it| super::partition_refs(&it.topic, it.partitions))
 }
 
-/// Shows what a native member holds to Kafka's tools.
+/// Encodes a native member's partitions as an assignment, for Kafka's tools to show.
 pub fn encode(assigned: &[StreamPartitionRef]) -> Bytes {
     let topics = assigned.chunk_by(|a, b| a.stream == b.stream).map(|assigned| {
         let partitions = assigned.iter().map(|it| it.partition.0 as i32).collect();

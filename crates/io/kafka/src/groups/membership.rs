@@ -1,4 +1,4 @@
-//! Joining a group, staying in it and leaving it.
+//! JoinGroup, SyncGroup, Heartbeat and LeaveGroup.
 
 use std::net::IpAddr;
 
@@ -17,11 +17,12 @@ use crate::topic_partition::text;
 use crate::request::{RequestHead, millis};
 use crate::{Broker, BrokerBackend};
 
-/// The versions that brought each.
+/// The first version of LeaveGroup or JoinGroup that has each feature.
 const BATCHED_LEAVE_SINCE: i16 = 3;
 const MEMBER_ID_REQUIRED_SINCE: i16 = 4;
 const SKIP_ASSIGNMENT_SINCE: i16 = 9;
-/// Of a whole group. Any more are handed to their members all the same, but are not shown as theirs.
+/// The most assigned partitions that are decoded for one group. Any more still reach their members,
+/// but are not listed as theirs.
 const ASSIGNED_PARTITIONS_MAX: usize = 1 << 17;
 
 impl<H: BrokerBackend> Broker<H> {
@@ -139,7 +140,7 @@ impl<H: BrokerBackend> Broker<H> {
     }
 }
 
-/// A slice would keep its whole frame for as long as the group does.
+/// Copies bytes that the group will keep. A slice would keep its whole frame in memory.
 fn detach(bytes: &[u8]) -> Bytes {
     Bytes::copy_from_slice(bytes)
 }

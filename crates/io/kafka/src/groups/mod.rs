@@ -1,4 +1,5 @@
-//! Classic consumer groups, in the words of the coordinator that native consumers use too.
+//! Kafka's classic consumer groups, translated into requests to the coordinator that native
+//! consumers use too.
 
 mod admin;
 mod assignment;
@@ -16,9 +17,10 @@ use crate::error::KafkaError;
 use crate::request::RequestHead;
 use crate::{Broker, BrokerBackend, metadata};
 
+/// The key types of FindCoordinator.
 const GROUP_KEY: i8 = 0;
 const TRANSACTION_KEY: i8 = 1;
-/// The version from which a request may ask about several.
+/// The first version of FindCoordinator that may have several keys.
 const BATCHED_KEYS_SINCE: i16 = 4;
 
 impl<H: BrokerBackend> Broker<H> {
@@ -64,7 +66,8 @@ fn name(text: &str) -> Name {
     text.into()
 }
 
-/// None, if no stream could have that name.
+/// Pairs a topic with each of its listed partitions. It yields nothing if no stream could have that
+/// name.
 fn partition_refs(
     topic: &str,
     partitions: Vec<i32>,
@@ -102,7 +105,7 @@ fn code(error: &GroupError) -> Code {
             _ => Code::InvalidRequest,
         },
         GroupError::NotAttempted(NotAttempted::Busy { .. }) => Code::CoordinatorLoadInProgress,
-        // On this a client looks for the coordinator again, which this node may be no longer.
+        // On this code a client looks up the coordinator again, which may no longer be this node.
         GroupError::NotAttempted(_) | GroupError::UnknownOutcome => Code::CoordinatorNotAvailable,
         GroupError::InvalidName => Code::InvalidGroupId,
         GroupError::UnknownGroup => Code::GroupIdNotFound,

@@ -1,4 +1,4 @@
-//! Committed offsets, which are the same positions that native consumers save.
+//! OffsetCommit, OffsetFetch and OffsetDelete. Native consumers use the same committed offsets.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +19,8 @@ use crate::topic_partition::text;
 use crate::request::RequestHead;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
-/// The version from which an error is the whole request's, and not each partition's.
+/// The first version of OffsetFetch in which an error applies to the whole request, and not to each
+/// partition.
 const TOP_LEVEL_ERROR_SINCE: i16 = 2;
 
 impl<H: BrokerBackend> Broker<H> {

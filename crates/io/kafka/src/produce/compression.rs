@@ -1,4 +1,4 @@
-//! Kafka's four codecs. None is allowed to yield more than a limit, whatever its input claims.
+//! Kafka's four codecs. Decompression stops at a limit, whatever its input claims.
 
 use std::io::{self, Read};
 
@@ -7,10 +7,12 @@ use kafka_protocol::ResponseError as Code;
 
 use crate::error::KafkaError;
 
-/// Java's Snappy starts so. Two version numbers follow, and then blocks, each after its length.
+/// The Java client's Snappy framing starts with these bytes. Two version numbers follow, and then
+/// blocks, each after its length.
 const SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
 const SNAPPY_HEADER_BYTES: usize = SNAPPY_MAGIC.len() + 8;
 
+/// The codec of a record batch, in the order of Kafka's IDs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Compression {
     None,
@@ -20,7 +22,7 @@ pub enum Compression {
     Zstd,
 }
 
-/// `None` if it would be over the limit.
+/// The decompressed bytes, or `None` if they would exceed the limit.
 type Decompressed = io::Result<Option<Bytes>>;
 
 impl Compression {

@@ -1,9 +1,9 @@
-//! Each record batch that a producer sends becomes one Kore batch.
+//! The Produce request. Each record batch that a producer sends becomes one Kore batch.
 //!
-//! - So its events are committed together or not at all, at consecutive offsets. Whatever `acks`
-//!   says, they are answered only once they are on a majority's disks.
-//! - What a connection sends to one partition is committed in that order. It is a *relay*: each
-//!   record batch waits for the one before to hand it the baton.
+//! - A record batch's events are committed together or not at all, at consecutive offsets. Whatever
+//!   `acks` says, they are acknowledged only once they are on a majority's disks.
+//! - The record batches that one connection sends to one partition are committed in the order sent.
+//!   Each gets a [`ProduceTicket`], with which it waits for the one before it.
 
 mod compression;
 mod producer_id;
@@ -36,24 +36,29 @@ use crate::request::millis;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 const TIMEOUT_MIN: Duration = Duration::from_secs(1);
-/// Well short of a client's own patience, so that one stuck partition leaves it its connection.
+/// This is well below a client's request timeout, so that one stuck partition does not make the
+/// client drop its connection.
 const TIMEOUT_MAX: Duration = Duration::from_secs(5);
-/// After unpacking more than this, a connection lets the others have the thread.
+/// After unpacking more than this, a connection yields the thread to others.
 const YIELD_AFTER_BYTES: usize = 1 << 20;
-/// The offset of a duplicate whose own is no longer known. librdkafka counts on from it for each
-/// record, so from Kafka's usual -1 it would report the second as being at offset 0.
+/// The base offset reported for a duplicate whose real offset is no longer known. librdkafka adds
+/// each record's index to it, so with Kafka's usual -1 it would report the second record at offset
+/// 0.
 const UNKNOWN_OFFSET: i64 = -(kore_model::limits::SINGLE_PARTITION_EVENTS as i64);
 
-/// A connection's.
+/// Orders one connection's record batches, partition by partition.
 #[derive(Default)]
 pub struct ProduceOrder {
-    /// By partition: where the next record batch gets its baton.
+    /// For each partition, the channel on which its latest record batch will report that it has
+    /// finished.
     last_tickets: HashMap<(StreamId, StreamPartition), oneshot::Receiver<PriorSequence>>,
-    /// Held to unpack a record batch, so that connections take turns however many each has sent.
+    /// This lock is held to unpack a record batch. Each connection thus waits for the shared budget
+    /// with one record batch at a time, however many it has sent.
     unpacking: Arc<Mutex<()>>,
 }
 
-/// One record batch's part in a relay.
+/// A record batch's place in its connection's order. It waits on `previous` before it runs, and
+/// sends on `next_sender` when it has finished.
 struct ProduceTicket {
     topic_partition: TopicPartition,
     previous: Option<oneshot::Receiver<PriorSequence>>,
@@ -107,7 +112,8 @@ impl<H: BrokerBackend> Broker<H> {
             self.backend.retained_offsets(&ticket.topic_partition).start.0 as i64
         });
         let appended = match ticket {
-            // Boxed, or every partition that a request names would have room for all of it.
+            // The future is boxed, or every partition that a request names would take its full
+            // size.
             Ok(ticket) => {
                 Box::pin(self.append_in_order(ticket, data.records.unwrap_or_default(), timeout))
                     .await
@@ -145,7 +151,9 @@ impl<H: BrokerBackend> Broker<H> {
         appended
     }
 
-    /// Returns the offset of the first event, unless this is a retry and that has been forgotten.
+    /// Commits one record batch. Returns the offset of its first event, or `None` for a retry whose
+    /// offset is no longer known. `prior` holds the result of the previous record batch, and is
+    /// updated for the next.
     async fn append(
         &self,
         ProduceTicket { topic_partition, unpacking, .. }: &ProduceTicket,
@@ -175,7 +183,8 @@ impl<H: BrokerBackend> Broker<H> {
         Ok(first)
     }
 
-    /// Waits for as much room as the events could need, and keeps what they do.
+    /// Decompresses and decodes the events. It first reserves the most memory that they could need,
+    /// and afterwards releases what they do not use.
     async fn unpack(
         &self,
         produced: &ProducedBatch,

@@ -9,21 +9,24 @@ use super::compression::Compression;
 use super::sequence::ProducerSequence;
 use crate::error::KafkaError;
 
+/// The version of the record format, which Kafka calls the magic byte.
 const FORMAT: u8 = 2;
 const FORMAT_AT: usize = 16;
 const LENGTH_ENDS: usize = 12;
 const CHECKSUM_ENDS: usize = 21;
 const COMPRESSION_BITS: u16 = 0b111;
-/// Part of a transaction, or the marker that ends one.
+/// These attribute bits mark a transactional record batch, or a control batch.
 const TRANSACTION_BITS: u16 = 0b11_0000;
-/// A batch's worth of events, with their framing.
+/// The limit on the uncompressed records: the largest Kore batch, and room for the records'
+/// framing.
 const UNPACKED_BYTES_MAX: usize = limits::BATCH_BYTES + (1 << 20);
-/// What an event or a header takes in memory on its way to the log, less its bytes.
+/// The memory overhead of each event or header on its way to the log.
 const PART_BYTES: usize = 256;
 
+/// A record batch whose header and checksum have been verified. Its records are still compressed.
 #[derive(Debug)]
 pub struct ProducedBatch {
-    /// Unless its producer is content with duplicates.
+    /// This is `None` unless the producer is idempotent.
     pub(super) sequence: Option<ProducerSequence>,
     count: u32,
     time: Timestamp,
@@ -32,7 +35,7 @@ pub struct ProducedBatch {
 }
 
 impl ProducedBatch {
-    /// The bytes must be just one record batch.
+    /// Verifies the header and the checksum. `bytes` must be exactly one record batch.
     pub fn check(bytes: Bytes) -> Result<Self, KafkaError> {
         if bytes.get(FORMAT_AT).is_some_and(|&format| format != FORMAT) {
             return Err(invalid("only version 2 of the record format is known"));
@@ -77,7 +80,7 @@ impl ProducedBatch {
         })
     }
 
-    /// The most that [`Self::unpack`] may say that the events weigh.
+    /// An upper bound on the memory that [`Self::unpack`] will report.
     pub(super) fn memory_bytes_max(&self) -> usize {
         let is_plain =
             self.compression == Compression::None && self.records.len() < UNPACKED_BYTES_MAX;
@@ -85,13 +88,13 @@ impl ProducedBatch {
         memory_bytes(bytes, self.count as usize + limits::BATCH_HEADERS.min(bytes / 2))
     }
 
-    /// The events, and about the memory that they will take.
+    /// Returns the events, and an estimate of the memory that they will take.
     pub fn unpack(&self) -> Result<(Vec<Event>, usize), KafkaError> {
         let records = self.compression.decompress(self.records.clone(), UNPACKED_BYTES_MAX)?;
         let (bytes, mut events, mut headers) = (records.len(), Vec::new(), 0);
         for record in kore_records::decode_records(self.count, self.time, records) {
             let mut event = record.map_err(invalid)?.event;
-            // Kafka's word for no time at all is -1.
+            // In Kafka, a timestamp of -1 means that there is none.
             event.created = event.created.or(Some(self.time)).filter(|time| time.0 as i64 >= 0);
             headers += event.headers.len();
             limits::at_most("a record batch's number of headers", headers, limits::BATCH_HEADERS)?;
@@ -101,7 +104,8 @@ impl ProducedBatch {
     }
 }
 
-/// The bytes are held once as they came, and once as they will be logged.
+/// Estimates the memory of unpacked events. Their bytes are held twice: as they arrived, and as
+/// they will be logged.
 fn memory_bytes(bytes: usize, parts: usize) -> usize {
     2 * bytes + parts * PART_BYTES
 }

@@ -1,6 +1,8 @@
-//! Producers' IDs. A node gives them out by itself, so that producers can start during any outage.
+//! Producer IDs. Each node issues them without coordination, so that producers can start during any
+//! outage.
 //!
-//! From the top: a zero bit, 31 bits for the second of issue, 12 for the node and 20 that count.
+//! From its top bit, an ID has a zero, 31 bits for the second of issue, 12 for the node and 20 for
+//! a counter.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,7 +16,8 @@ const SECONDS: u64 = 1 << 31;
 const NODES: u32 = 1 << 12;
 const SERIALS: u32 = 1 << 20;
 
-/// The count starts anywhere, in case a node starts again with its clock set back.
+/// Answers InitProducerId. Its counter starts at random, in case a node restarts with its clock set
+/// back.
 pub struct ProducerIdIssuer(AtomicU32);
 
 impl ProducerIdIssuer {
@@ -37,7 +40,7 @@ impl ProducerIdIssuer {
     }
 }
 
-/// Zero if the issuer's clock was ahead of ours.
+/// How long ago the ID was issued, or zero if the issuer's clock was ahead of ours.
 pub fn age(producer: i64, now: Timestamp) -> Duration {
     let seconds = second(now).wrapping_sub(producer as u64 >> 32) % SECONDS;
     Duration::from_secs(if seconds < SECONDS / 2 { seconds } else { 0 })

@@ -1,17 +1,21 @@
-//! Lets a producer go on where it was, after a partition has forgotten it.
+//! Lets an idempotent producer continue after a partition has lost its state.
 //!
-//! A producer with no row sends a record batch that does not start at 0. Its row may have expired,
-//! or its topic may have been deleted and made again. Or it is new to the partition, and an earlier
-//! record batch is still on its way.
+//! Suppose that a producer with no row sends a record batch that does not start at sequence 0. Its
+//! row may have expired, or its topic may have been deleted and recreated. Or it is new to the
+//! partition, and an earlier record batch is still in flight.
 //!
-//! - It is never told `UNKNOWN_PRODUCER_ID`. A client then numbers anew all that it has in flight,
-//!   and whatever of that had committed without an answer is appended twice.
-//! - Nor is the record batch simply taken, for an earlier one would then pass for a duplicate.
-//! - Instead it is put off, and a second row notes the lowest sequence number that was. A client
-//!   retries from the first record batch that it has no answer for. So when that same one comes
-//!   again after a pause, the producer goes on from there.
-//! - The second row then records where that was. If an earlier record batch comes after all, it is
-//!   refused. So clocks decide only how long the pause is, and nothing is lost or doubled.
+//! - We never answer `UNKNOWN_PRODUCER_ID`. A client then renumbers all that it has in flight, and
+//!   whatever of that had committed without a response is appended twice.
+//! - Nor do we simply accept the record batch, because an earlier one would then look like a
+//!   duplicate.
+//! - Instead we defer it with a retriable error, and a second row records the lowest sequence
+//!   number that was deferred. A client retries from its first unacknowledged record batch. So when
+//!   that same one arrives again after a pause, the producer continues from there.
+//! - The second row then records where the producer continued. If an earlier record batch arrives
+//!   after all, it is refused. So clocks decide only the length of the pause, and nothing is lost
+//!   or duplicated.
+//!
+//! See `journal/kafka-producers.md`.
 
 use std::cmp::Ordering;
 use std::time::Duration;
@@ -25,23 +29,26 @@ use super::sequence::{RETRY_UNCHANGED, PRODUCER_LIFETIME, ProducerState, Produce
 use crate::error::KafkaError;
 use crate::{Broker, BrokerBackend};
 
-/// In whole seconds of the clock, so the pause is between one and two.
+/// The pause is counted in whole seconds of the clock, so it lasts between one and two.
 const PAUSE_SECONDS: u64 = 2;
-/// Far more records than a client has in flight, and far fewer than it takes to wrap around.
+/// This is far more records than a client has in flight, and far fewer than it takes for sequence
+/// numbers to wrap around.
 const IN_FLIGHT_MAX: u32 = 64 * limits::SINGLE_PARTITION_EVENTS as u32;
 
-/// Where a forgotten producer has asked to go on, or has gone on.
+/// The value of the second row: the sequence number at which a producer with no state has asked to
+/// continue, or has continued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct ResumePoint {
     epoch: i16,
     first: u32,
-    /// The second in which that record batch was first put off.
+    /// The second in which that record batch was first deferred.
     since: u64,
     is_accepted: bool,
 }
 
 impl ResumePoint {
-    /// What the row becomes when this record batch arrives, unless the record batch must just wait.
+    /// Returns the row's next value when this record batch arrives, or an error if the row stays as
+    /// it is.
     fn after(old: Option<Self>, sequence: ProducerSequence, now: u64) -> Result<Self, Code> {
         let new =
             Self { epoch: sequence.epoch, first: sequence.first, since: now, is_accepted: false };
@@ -83,7 +90,8 @@ impl ResumePoint {
 }
 
 impl<H: BrokerBackend> Broker<H> {
-    /// Gives the producer a row that is just before this record batch, or puts the record batch off.
+    /// Creates the producer's row with this record batch as the next expected, or defers the record
+    /// batch.
     pub(super) async fn resume(
         &self,
         producer: &Key,
@@ -107,7 +115,7 @@ impl<H: BrokerBackend> Broker<H> {
         }
     }
 
-    /// Whether the producer went on from a later record batch, without this one.
+    /// Whether the producer continued from a later record batch, without this one.
     pub(super) async fn was_skipped(
         &self,
         producer: &Key,

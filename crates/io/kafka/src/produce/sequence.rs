@@ -1,13 +1,17 @@
-//! Commits an idempotent producer's record batches once each, and in their order.
+//! Commits an idempotent producer's record batches exactly once each, and in order.
 //!
-//! - How far a producer has come is a row, on the partition that carries its events. The batch that
-//!   appends them compares and sets that row, so no failover or restart can part the two.
-//! - The batch's request ID is made of the step that it takes. A retry thus gets the first answer,
-//!   with its offset. Once the ID is forgotten, the retry fails its condition as a duplicate.
-//! - The row has a digest of the last record batch, without its timestamps, which KafkaJS sets anew
-//!   for a retry. The digest tells a retry from other records under the same sequence numbers.
+//! - A producer's next sequence number is kept in a row on the Raft partition that stores its
+//!   events. The batch that appends the events also compares and sets that row, so no failover or
+//!   restart can separate the two.
+//! - The batch's request ID is derived from the row's old and new sequence numbers. A retry thus
+//!   gets the original response, with its offset. Once the ID has expired, the retry fails its
+//!   condition and is reported as a duplicate.
+//! - The row has a digest of the last record batch, which tells a retry from other records with the
+//!   same sequence numbers. It omits the timestamps, which KafkaJS changes on a retry.
 //! - No producer is ever told that it is unknown. See [`super::resumption`].
-//! - A rejection is final for its ID. So a record batch that comes too early is never run.
+//! - An abort is final for its request ID. So a record batch that arrives too early is never run.
+//!
+//! See `journal/kafka-producers.md`.
 
 use std::time::{Duration, Instant};
 
@@ -25,16 +29,17 @@ use crate::{Broker, BrokerBackend, TopicPartition};
 
 /// How long an idle producer is remembered, as in Kafka.
 pub const PRODUCER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
-/// None of a younger producer's rows can have expired.
+/// No row of a producer younger than this can have expired.
 const NO_EXPIRY_BEFORE_AGE: Duration = Duration::from_secs(23 * 3600);
-/// After this the row is read again, since a batch that found it expired would use up its ID.
+/// How long a connection trusts its memory of the row. After that it reads the row again, because a
+/// batch that found the row expired would abort, and use up its request ID.
 const PRIOR_SEQUENCE_TTL: Duration = Duration::from_secs(3600);
-/// Sequence numbers start again from 0 here.
+/// Sequence numbers wrap around to 0 at this value.
 const SEQUENCE_MODULUS: u32 = 1 << 31;
 /// Every client takes this to mean that nothing was written, and sends the same again.
 pub const RETRY_UNCHANGED: Code = Code::NotEnoughReplicas;
 
-/// What a record batch says of where it comes from.
+/// The producer ID, epoch and sequence numbers in a record batch's header.
 #[derive(Clone, Copy, Debug)]
 pub struct ProducerSequence {
     pub producer: i64,
@@ -43,7 +48,7 @@ pub struct ProducerSequence {
     pub count: u32,
 }
 
-/// How far a producer has come on one partition.
+/// A producer's epoch on one partition, and the next sequence number expected from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NextSequence {
     epoch: i16,
@@ -54,28 +59,34 @@ pub struct NextSequence {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProducerState {
     next_sequence: NextSequence,
-    /// Of the record batch that got it there.
+    /// The digest of the last record batch that was appended.
     digest: u64,
 }
 
-/// What a connection knows from the record batch before, which as a rule spares it a read.
+/// What a connection knows from its previous record batch for the partition. It usually saves
+/// reading the producer's row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PriorSequence {
     Unknown,
+    /// The previous record batch left this producer's row in this state, at this time.
     Committed(i64, ProducerState, Instant),
-    /// That one failed short of this, or may have, and its producer will send it again.
+    /// The previous record batch, which ends at this sequence number, failed or may have. Its
+    /// producer will send it again.
     Failed(i64, NextSequence),
 }
 
+/// How a record batch's sequence numbers compare with its producer's row.
 #[derive(Debug, PartialEq, Eq)]
 enum SequenceCheck {
+    /// It starts at the next expected sequence number.
     Next,
+    /// All its sequence numbers have been passed.
     Duplicate,
     /// The producer has no row, and may have had one.
     Forgotten,
 }
 
-/// For each of the cluster's partitions, a routing key that takes a row there.
+/// For each Raft partition, a routing key that places a row on it.
 pub struct RoutingKeys(Vec<Bytes>);
 
 impl RoutingKeys {
@@ -91,7 +102,8 @@ impl RoutingKeys {
         Self(keys)
     }
 
-    /// Each user has rows of its own, and so request IDs too, whatever producer it claims to be.
+    /// The key of a producer's row. It includes the user's name, so a user who claims another's
+    /// producer ID still gets separate rows and request IDs.
     fn key(&self, topic_partition: &TopicPartition, producer: i64, user: Option<&str>) -> Key {
         let routing_key = self.0[topic_partition.raft_partition.0 as usize].clone();
         let owner = user.map(|user| format!("/{user}")).unwrap_or_default();
@@ -101,7 +113,7 @@ impl RoutingKeys {
 }
 
 impl PriorSequence {
-    /// The row, if the record batch before has just left it where this one starts.
+    /// The producer's row, if the previous record batch recently left it where this one starts.
     fn state_before(self, sequence: ProducerSequence) -> Option<ProducerState> {
         let Self::Committed(producer, state, at) = self else { return None };
         let follows = (producer, state.next_sequence) == (sequence.producer, sequence.start());
@@ -122,20 +134,22 @@ impl ProducerSequence {
         NextSequence { epoch: self.epoch, next: (self.first + self.count) % SEQUENCE_MODULUS }
     }
 
-    /// By how many records it starts before `next`, unless it starts after.
+    /// How many records before `next` it starts, or `None` if it starts after `next`.
     pub fn behind(&self, next: u32) -> Option<u32> {
         Some(next.wrapping_sub(self.first) % SEQUENCE_MODULUS)
             .filter(|&behind| behind < SEQUENCE_MODULUS / 2)
     }
 
-    /// Whether an earlier one of the producer's has just failed, and is to be sent again.
+    /// Whether an earlier record batch of this producer has just failed, and will be sent again.
     fn follows_failure(&self, prior: PriorSequence) -> bool {
         matches!(prior, PriorSequence::Failed(producer, NextSequence { epoch, next })
             if (producer, epoch) == (self.producer, self.epoch) && self.behind(next) <= Some(0))
     }
 
-    /// A producer that is told of a gap, or that it is unknown, may number anew all that it has in
-    /// flight, though some of that has committed. So one that is only early is told to try again.
+    /// Compares the record batch with the producer's row.
+    ///
+    /// One that is merely early gets a retriable error. A producer that is told of a gap, or that
+    /// it is unknown, may renumber all that it has in flight, though some of that has committed.
     fn check(
         &self,
         next_sequence: Option<NextSequence>,
@@ -169,7 +183,7 @@ impl NextSequence {
 }
 
 impl ProducerState {
-    /// That of a forgotten producer that goes on with this record batch.
+    /// The state in which this record batch is the next expected.
     pub fn before(sequence: ProducerSequence) -> Self {
         Self { next_sequence: sequence.start(), digest: 0 }
     }
@@ -190,8 +204,9 @@ impl ProducerState {
 }
 
 impl<H: BrokerBackend> Broker<H> {
-    /// Returns the baton for the next record batch, and this one's offset unless it was committed
-    /// too long ago for that to be known.
+    /// Commits `batch` if `sequence` is next, and recognizes a retry. Returns what the next record
+    /// batch needs to know, and this one's offset unless it committed too long ago for that to be
+    /// known.
     pub(super) async fn commit_in_sequence(
         &self,
         topic_partition: &TopicPartition,
@@ -221,7 +236,8 @@ impl<H: BrokerBackend> Broker<H> {
                 state.map(|it| it.next_sequence),
                 state.map_or(Expect::Absent, |it| Expect::Value(it.encode())),
             ),
-            // It is sent only for the first answer to its ID. No row is empty, so it cannot apply.
+            // A duplicate is run only to get the original response to its request ID. No row is
+            // empty, so it cannot commit.
             SequenceCheck::Duplicate => {
                 (Some(sequence.start()).filter(|start| start.next > 0), Expect::Value(Bytes::new()))
             }
@@ -235,7 +251,7 @@ impl<H: BrokerBackend> Broker<H> {
             | Response::NotAttempted(NotAttempted::Invalid(Invalid::IdReused))
                 if check != SequenceCheck::Duplicate =>
             {
-                // The row was not as we thought. The producer's retry will have it read.
+                // The row was not what we expected. The producer's retry will make us read it.
                 return Err(Code::NotLeaderOrFollower.into());
             }
             Response::Final(Err(AbortReason::ConditionFailed { .. }))
@@ -271,8 +287,9 @@ impl<H: BrokerBackend> Broker<H> {
     }
 }
 
-/// A producer keeps its sequence numbers when its topic is deleted and made again, but its rows are
-/// of the old stream. The catalog keeps no dropped names, only the gaps in the numbers that they leave.
+/// Whether the stream may have replaced a deleted one of the same name. A producer keeps its
+/// sequence numbers when its topic is recreated, but its rows belong to the old stream. The catalog
+/// does not keep dropped names, so we look for a gap in the IDs.
 fn may_be_recreated(stream: StreamId, catalog: &Catalog) -> bool {
     let tables = catalog.tables.values().map(|table| table.0);
     let numbers = tables.chain(catalog.streams.values().map(|it| it.id.0));
@@ -284,7 +301,7 @@ fn not_a_retry() -> KafkaError {
     KafkaError::new(Code::OutOfOrderSequenceNumber, why)
 }
 
-/// The request ID of the batch that takes the producer's row from one place to another.
+/// The request ID of the batch that moves the producer's row from one sequence number to another.
 fn request_id(
     key: &Key,
     from: Option<NextSequence>,
@@ -296,7 +313,7 @@ fn request_id(
     RequestId::Chosen { name: name.into(), routing_key: key.routing_key.clone(), keep }
 }
 
-/// Of all but the events' timestamps.
+/// Hashes everything in the events except their timestamps.
 fn digest<'a>(events: impl Iterator<Item = &'a Event>) -> u64 {
     let mut hasher = Xxh3Default::new();
     let mut add = |field: Option<&[u8]>| {

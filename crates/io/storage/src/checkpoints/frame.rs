@@ -1,34 +1,38 @@
-//! A checkpoint file: a sealed header, then frames.
+//! The format of a checkpoint file: a checksummed header, then one frame for each block.
 //!
 //! ```text
-//! length 4 | seal 1 | block | checksum 8
+//! length 4 | end marker 1 | block | checksum 8
 //! ```
 //!
-//! The checksum covers the file's number and the frame's offset, so a frame is valid in one
-//! place only. A frame that ends a checkpoint has, for `end_alignment`, the logarithm of the sector size,
-//! and the next starts on a new sector: a torn write then cannot harm what was synced.
+//! - The checksum also covers the file's number and the frame's offset, so a frame is valid in one
+//!   place only.
+//! - The end marker is zero, except in the last frame of a checkpoint. There it is the base-2
+//!   logarithm of the sector size, and the frame is padded to a sector boundary. A torn write of
+//!   the next checkpoint then cannot damage one that was synced.
 
 use bytes::{BufMut, Bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{File, Result};
 
-/// The header has the largest sector to itself.
+/// The header is padded to the largest sector size, so that no frame shares a sector with it.
 pub const HEADER_BYTES: u64 = 4096;
 const PREFIX_BYTES: usize = 4 + 1;
 const CHECKSUM_BYTES: usize = 8;
 
-/// Between two frames.
+/// A boundary between two frames of a checkpoint file, from which a read can continue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CheckpointPosition {
-    /// No two files have the same number while a store is open.
+    /// The file's number. No two files have the same number while a store is open.
     pub file: u64,
     pub offset: u64,
 }
 
+/// A frame that has been read and verified.
 pub struct CheckpointFrame {
     pub block: Bytes,
     pub ends_checkpoint: bool,
+    /// Where the next frame starts.
     pub next: CheckpointPosition,
 }
 
@@ -42,7 +46,8 @@ impl CheckpointPosition {
     }
 }
 
-/// Returns the place after the frame. A seal is given the size of a sector.
+/// Writes one frame, and returns the position after it. For the last frame of a checkpoint,
+/// `end_alignment` is the sector size.
 pub fn write(
     file: &dyn File,
     at: CheckpointPosition,
@@ -60,7 +65,7 @@ pub fn write(
     Ok(CheckpointPosition { offset: end, ..at })
 }
 
-/// `None` unless a sound frame starts there and ends by `end`.
+/// Reads the frame at `at`. Returns `None` unless it is valid and ends at or before `end`.
 pub fn read(file: &dyn File, at: CheckpointPosition, end: u64) -> Result<Option<CheckpointFrame>> {
     let prefix = file.read(at.offset, PREFIX_BYTES)?;
     let Ok([len @ .., end_marker @ 0..=12]) = <[u8; PREFIX_BYTES]>::try_from(prefix) else {

@@ -1,10 +1,14 @@
-//! One file for each partition, holding opaque blocks: a whole checkpoint, then later ones as
-//! what has changed since.
+//! Checkpoint files, one for each partition. A file holds opaque blocks: a full checkpoint, then
+//! incremental ones that hold only what has changed.
 //!
-//! - A file counts only up to its last *seal*. Whatever a crash or damage leaves after the last
-//!   sound one is cut off, so what loads is always some checkpoint, if perhaps an old one.
-//! - A fresh file is a draft until its first seal, and only then replaces the old one.
-//! - Nothing before a seal ever changes, so peers can read a file while it grows.
+//! - A file counts only up to the end of its last complete checkpoint. Loading truncates whatever a
+//!   crash or damage left after that, so it always yields some checkpoint, though perhaps an old
+//!   one.
+//! - A new file has a temporary name, the *draft*, until its first checkpoint is durable. Only then
+//!   does it replace the old file.
+//! - A complete checkpoint is never overwritten, so peers can read a file while it grows.
+//!
+//! See `journal/checkpoints.md`.
 
 mod frame;
 
@@ -23,7 +27,9 @@ use crate::{Disk, Error, File, Result};
 
 pub(crate) const DIRECTORY: &str = "checkpoints";
 
-/// One thread at a time may load, save or remove a given partition. Any may read.
+/// The checkpoint files of all of a node's partitions.
+///
+/// Only one thread at a time may load, save or remove a given partition. Any thread may read.
 #[derive(Debug)]
 pub struct Checkpoints {
     disk: Arc<dyn Disk>,
@@ -32,17 +38,19 @@ pub struct Checkpoints {
 
 #[derive(Debug, Default)]
 struct State {
-    /// Where each partition's file ends, at its last seal.
+    /// For each partition, the end of the last complete checkpoint in its file.
     checkpoint_ends: BTreeMap<PartitionId, CheckpointPosition>,
-    /// Where the next block of each goes: in that file, or in a draft.
+    /// For each partition, where its next block goes: in its file, or in a draft.
     write_positions: BTreeMap<PartitionId, CheckpointPosition>,
-    /// The number of each one's last file to be found damaged.
+    /// For each partition, the number of the last file in which a read found damage.
     damaged: BTreeMap<PartitionId, u64>,
+    /// The highest file number in use.
     last_file: u64,
 }
 
 impl Checkpoints {
-    /// Reads only the headers. A file is verified when it is loaded.
+    /// Lists the files, and deletes drafts and files with a damaged header. It reads only the
+    /// headers: the rest of a file is verified by [`Self::load`].
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
         disk.create_directory(DIRECTORY)?;
         let mut state = State::default();
@@ -60,17 +68,17 @@ impl Checkpoints {
                 None => disk.remove(&path)?,
             }
         }
-        // The last process may have died between renaming a draft and syncing that.
+        // The previous process may have died between renaming a draft and syncing the directory.
         disk.sync_directory(DIRECTORY)?;
         Ok(Self { disk, state: Mutex::new(state) })
     }
 
-    /// Those that have a file.
+    /// The partitions that have a file.
     pub fn partitions(&self) -> Vec<PartitionId> {
         self.state.lock().checkpoint_ends.keys().copied().collect()
     }
 
-    /// Cuts the file at its last sound seal, makes that durable, and returns its blocks.
+    /// Durably truncates the file after its last valid checkpoint, and returns its blocks.
     pub fn load(
         &self,
         partition: PartitionId,
@@ -96,8 +104,10 @@ impl Checkpoints {
         }))
     }
 
-    /// Adds blocks to the partition's file, or if `starts_new_file` to a new one. With `ends_checkpoint` they end a
-    /// checkpoint, which is durable on return. After [`Error::Full`], make the same call again.
+    /// Appends blocks to the partition's file, or to a new file if `starts_new_file` is set.
+    ///
+    /// If `ends_checkpoint` is set, the blocks complete a checkpoint, which is durable when the
+    /// call returns. After [`Error::Full`], make the same call again.
     pub fn save(
         &self,
         partition: PartitionId,
@@ -124,20 +134,25 @@ impl Checkpoints {
         if ends_checkpoint {
             file.sync()?;
         }
-        // Held across the rename, so that a reader knows which file it has opened.
+        // The lock is held across the rename, so that a reader knows which file it has opened.
         let mut state = self.state.lock();
         if ends_checkpoint && is_draft {
             self.disk.rename(&path, &file_path(partition))?;
         }
-        state.checkpoint_ends.extend(ends_checkpoint.then_some((partition, end)));
+        if ends_checkpoint {
+            state.checkpoint_ends.insert(partition, end);
+        }
         state.write_positions.insert(partition, end);
         drop(state);
         if ends_checkpoint && is_draft { self.disk.sync_directory(DIRECTORY) } else { Ok(()) }
     }
 
-    /// Sealed blocks from `from` or the start, until they come to `max_bytes`, and the place
-    /// after them. `None` if that file is no longer the partition's, or has been found damaged
-    /// before: each report would start its replacement again.
+    /// Reads about `max_bytes` of blocks of complete checkpoints, starting at `from` or at the
+    /// start of the file. Returns them with the position after them.
+    ///
+    /// Returns `None` if `from` is in a file that has been replaced, or if damage in the file has
+    /// already been reported. Damage is reported only once, because each report makes the shard
+    /// start rewriting the file from the beginning.
     pub fn read(
         &self,
         partition: PartitionId,
@@ -159,6 +174,7 @@ impl Checkpoints {
         read.map(Some)
     }
 
+    /// Deletes the partition's file and its draft. The deletion is not synced.
     pub fn remove(&self, partition: PartitionId) -> Result<()> {
         let mut state = self.state.lock();
         state.checkpoint_ends.remove(&partition);
@@ -172,6 +188,7 @@ impl Checkpoints {
         })
     }
 
+    /// Creates a draft with the next file number, and returns the position of its first frame.
     fn create_draft(&self, partition: PartitionId) -> Result<CheckpointPosition> {
         let number = {
             let mut state = self.state.lock();

@@ -1,13 +1,15 @@
-//! Memory that a device can be handed directly.
+//! Memory that is aligned for direct IO.
 
-/// Enough for any sector size that [`super::Disk`] allows.
+/// This is a multiple of every sector size that [`super::Disk`] allows.
 const ALIGNMENT: usize = 4096;
 
+/// A reusable buffer that starts on a sector boundary.
 #[derive(Debug, Default)]
 pub(crate) struct AlignedBuffer(Vec<u8>);
 
 impl AlignedBuffer {
-    /// `len` aligned bytes: zeroes at first, and later whatever was left in them.
+    /// Returns `len` aligned bytes. They are zeroes if the buffer had to grow, and otherwise hold
+    /// whatever was left in them.
     pub fn get(&mut self, len: usize) -> &mut [u8] {
         if self.0.len() < len + ALIGNMENT {
             self.0 = vec![0; len.next_power_of_two() + ALIGNMENT];

@@ -1,10 +1,11 @@
-//! All that storage asks of a file system, and all that it assumes of one.
+//! The file system's interface, and what storage assumes of it.
 //!
-//! - A write is durable once its file is synced, and a name once its directory is.
+//! - A write is durable once its file is synced, and a creation, rename or deletion once its
+//!   directory is.
 //! - Until then a crash may keep, lose or garble each written sector, in any combination. It
-//!   harms no other sector.
-//! - A rename happens whole or not at all.
-//! - Any page may become unreadable. That is damage, like a flipped bit, and harms no other page.
+//!   damages no other sector.
+//! - A rename is atomic.
+//! - Any page may become unreadable. That is damage, like a flipped bit, and affects no other page.
 
 mod aligned;
 mod memory;
@@ -25,17 +26,17 @@ pub trait Disk: Debug + Send + Sync {
     /// The size of a sector: a power of two, from 512 to 4,096.
     fn sector_bytes(&self) -> usize;
 
-    /// Makes an empty file, in place of any that had the name.
+    /// Creates an empty file, replacing any file of that name.
     fn create(&self, path: &str) -> Result<Box<dyn File>>;
 
     fn open(&self, path: &str) -> Result<Box<dyn File>>;
 
-    /// Like [`Self::open`], but writes of whole sectors may go around the page cache.
+    /// Like [`Self::open`], but writes of whole sectors may bypass the page cache.
     fn open_direct(&self, path: &str) -> Result<Box<dyn File>> {
         self.open(path)
     }
 
-    /// Within one directory. Replaces any file at `to`.
+    /// Renames a file within its directory, replacing any file at `to`.
     fn rename(&self, from: &str, to: &str) -> Result<()>;
 
     fn remove(&self, path: &str) -> Result<()>;
@@ -43,19 +44,21 @@ pub trait Disk: Debug + Send + Sync {
     /// Makes sure that the directory exists, durably.
     fn create_directory(&self, directory: &str) -> Result<()>;
 
-    /// The names of its files, sorted.
+    /// Returns the names of the directory's files, sorted.
     fn list(&self, directory: &str) -> Result<Vec<String>>;
 
     fn sync_directory(&self, directory: &str) -> Result<()>;
 
-    /// While it holds, other writes may go faster at some cost to the log's flushes.
+    /// Tells the disk whether unwritten events are piling up. While they are, it may write them
+    /// faster, at some cost to the latency of the log's flushes.
     fn set_backlogged(&self, _is_backlogged: bool) {}
 }
 
+/// An open file, which is read and written at explicit offsets.
 pub trait File: Debug + Send + Sync {
     fn size(&self) -> Result<u64>;
 
-    /// Cuts the file, or extends it with zeroes.
+    /// Truncates the file, or extends it with zeroes.
     fn resize(&self, size: u64) -> Result<()>;
 
     /// Fills `buffer`, unless the file ends first. Returns how many bytes were read.
@@ -64,7 +67,8 @@ pub trait File: Debug + Send + Sync {
     /// The unit in which reads fail.
     fn page_bytes(&self) -> usize;
 
-    /// From now on a read takes from the device only what it asks for, so its caller can pace it.
+    /// Turns off the kernel's read-ahead for this file, so that the caller controls how much is
+    /// read from the device.
     fn disable_read_ahead(&self) {}
 
     /// After an error, any part of `bytes` may have been written.
@@ -72,7 +76,7 @@ pub trait File: Debug + Send + Sync {
 
     fn sync(&self) -> Result<()>;
 
-    /// Up to `len` bytes: fewer if the file ends first.
+    /// Reads `len` bytes, or fewer if the file ends first.
     fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let mut bytes = vec![0; len];
         let read = self.read_at(offset, &mut bytes)?;

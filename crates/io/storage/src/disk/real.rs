@@ -1,4 +1,4 @@
-//! A directory of the operating system, locked for as long as it is open.
+//! [`Disk`] on the operating system's file system.
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
@@ -11,19 +11,20 @@ use super::{Disk, File};
 use crate::{Error, Result};
 
 const LOCK: &str = "lock";
-/// Through the page cache, the least that is written at once.
+/// The smallest unit that the page cache writes to the device.
 const PAGE_BYTES: usize = 4096;
 
+/// A data directory, which is locked against other processes for as long as it is open.
 #[derive(Debug)]
 pub struct RealDisk {
     root: PathBuf,
     direct: Option<DirectIo>,
     writeback: Arc<Writeback>,
-    /// The system releases it however the process ends.
+    /// The kernel releases this lock however the process ends.
     _lock: fs::File,
 }
 
-/// How to write around the page cache, on a file system that allows it.
+/// How to bypass the page cache, on a file system that allows it.
 #[derive(Clone, Copy, Debug)]
 struct DirectIo {
     flag: i32,
@@ -35,7 +36,7 @@ struct RealFile {
     path: Arc<str>,
     cached: Arc<fs::File>,
     direct: Option<(fs::File, DirectIo)>,
-    /// For all files but the log's.
+    /// Paces writes. It is `None` for the log's files, whose flushes must not be delayed.
     writeback: Option<Arc<Writeback>>,
 }
 
@@ -218,7 +219,8 @@ fn read_write() -> OpenOptions {
     options
 }
 
-/// A power cut must not take the data directory's own name, nor that of a new parent.
+/// Creates the directory and any missing parents, and syncs each parent so that a power cut cannot
+/// undo that.
 fn create_durably(directory: &Path) -> io::Result<()> {
     let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else { return Ok(()) };
     create_durably(parent)?;

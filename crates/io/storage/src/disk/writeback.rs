@@ -1,11 +1,14 @@
-//! Lets events and checkpoints reach the device a little at a time.
+//! Paced writeback: sends events and checkpoints to the device a little at a time.
 //!
-//! Left in the page cache, they would go down tens of megabytes at once, at a sync or when the
-//! kernel chose, and the log's flushes would wait behind them. So a node has only a *window* of
-//! them at the device. This makes nothing durable: only a sync does.
+//! Left in the page cache, they would be written tens of megabytes at once, at a sync or when the
+//! kernel chose, and the log's flushes would queue behind them. So each write starts its own
+//! writeback with `sync_file_range`, and first waits for earlier ones if more than a *window* of
+//! bytes would be in flight. This makes nothing durable: only a sync does.
 //!
-//! One window for each trip to the device may be less than the node is given. Checkpoints can wait,
-//! and events cannot, so the window is wide while those are piling up.
+//! One narrow window per round trip to the device may be slower than events arrive. Checkpoints can
+//! wait but events cannot, so the window is widened while unwritten events pile up.
+//!
+//! See `journal/rounds.md`.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -18,13 +21,16 @@ use parking_lot::Mutex;
 
 use crate::{Error, Result};
 
+/// A larger write is split into ranges of this size.
 const RANGE_BYTES: usize = 128 << 10;
-/// A smaller piece takes the device about as long. This also bounds the files that are kept open.
+/// A smaller range counts as this many bytes, since it takes the device about as long. This also
+/// bounds the number of files that the window keeps open.
 const RANGE_COST_MIN: usize = 64 << 10;
-/// A quarter of a millisecond of a fast disk.
+/// A fast disk writes this much in a quarter of a millisecond.
 const NARROW_WINDOW_BYTES: usize = 256 << 10;
 const WIDE_WINDOW_BYTES: usize = 2 << 20;
 
+/// Limits the bytes in flight to the device, over all the files of one data directory.
 #[derive(Debug, Default)]
 pub struct Writeback {
     window: Mutex<Window>,
@@ -33,12 +39,14 @@ pub struct Writeback {
 
 #[derive(Debug, Default)]
 struct Window {
-    /// At the device, or done and not yet asked about. Oldest first.
+    /// The ranges whose writeback has been started and not yet waited for, oldest first.
     ranges: VecDeque<DirtyRange>,
-    /// The kernel tells of a failed write only once, so a later sync would succeed.
+    /// The first writeback that failed. It is remembered because the kernel reports a failed write
+    /// only once, so a later sync would succeed.
     failure: Option<(Arc<str>, io::ErrorKind)>,
 }
 
+/// A range of a file that has been written to the page cache.
 #[derive(Debug)]
 struct DirtyRange {
     file: Arc<File>,
@@ -47,6 +55,7 @@ struct DirtyRange {
     len: usize,
 }
 
+/// Whether to start a range's writeback, or to wait for it to finish.
 #[derive(Clone, Copy)]
 enum Phase {
     Start,
@@ -54,6 +63,7 @@ enum Phase {
 }
 
 impl Writeback {
+    /// Writes to the page cache and starts the writeback. It blocks while the window is full.
     pub fn write(
         &self,
         file: &Arc<File>,
@@ -62,7 +72,8 @@ impl Writeback {
         bytes: &[u8],
     ) -> Result<()> {
         for (offset, bytes) in (offset..).step_by(RANGE_BYTES).zip(bytes.chunks(RANGE_BYTES)) {
-            // This only fills the page cache, so the device can have failed nothing but a read.
+            // This only fills the page cache, so a device error here comes from reading the rest of
+            // a page.
             file.write_all_at(bytes, offset)
                 .map_err(|cause| Error::reading(path, offset, cause))?;
             let range =
@@ -78,12 +89,13 @@ impl Writeback {
         self.is_wide.store(is_wide, Relaxed);
     }
 
-    /// Lets go of a file that has been deleted, whose room is not free while it is open.
+    /// Closes a file that is being deleted or renamed. A deleted file's space is not freed while it
+    /// is open.
     pub fn forget(&self, path: &str) {
         self.window.lock().ranges.retain(|range| *range.path != *path);
     }
 
-    /// Fails if any piece has. No sync counts until this has been asked after it.
+    /// Fails if any writeback has failed. A sync has succeeded only if this succeeds after it.
     pub fn check(&self) -> Result<()> {
         self.window.lock().check()
     }

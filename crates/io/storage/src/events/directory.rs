@@ -1,4 +1,4 @@
-//! The directory that all series share.
+//! The `events/` directory, which holds the files of all partition logs.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -10,19 +10,22 @@ use super::EventStoreConfig;
 use super::file_name::{DIRECTORY, FileId, EventFileName, PartitionLogId};
 use crate::{Disk, Error, Result};
 
+/// What partition logs share: the disk, the configuration, file serial numbers and the directory's
+/// sync.
 #[derive(Debug)]
 pub struct EventDirectory {
     pub disk: Arc<dyn Disk>,
     pub config: EventStoreConfig,
-    /// Found and not yet reported: one for each segment at most.
+    /// Damage that has been found and not yet reported, with at most one error for each segment.
     pub damage: Mutex<Vec<Error>>,
     next_serial: AtomicU64,
+    /// Whether the directory has changes that the next [`Self::sync`] must make durable.
     has_new_names: AtomicBool,
     sync_lock: Mutex<()>,
 }
 
 impl EventDirectory {
-    /// Also returns the names that are in it.
+    /// Creates the directory if need be, and also returns the names of its files.
     pub fn open(
         disk: Arc<dyn Disk>,
         config: EventStoreConfig,
@@ -32,24 +35,34 @@ impl EventDirectory {
             disk.list(DIRECTORY)?.iter().filter_map(|it| EventFileName::parse(it)).collect();
         let next_serial =
             names.iter().map(|name| name.file_id().serial + 1).max().unwrap_or(0).into();
-        let (damage, sync_lock) = Default::default();
-        // A process that was killed may have left names unsynced.
+
+        // A killed process may have left directory entries unsynced, so the first sync is never
+        // skipped.
         Ok((
-            Self { disk, config, damage, next_serial, has_new_names: true.into(), sync_lock },
+            Self {
+                disk,
+                config,
+                damage: Mutex::default(),
+                next_serial,
+                has_new_names: true.into(),
+                sync_lock: Mutex::default(),
+            },
             names,
         ))
     }
 
+    /// Allocates the ID of a new file, with the next serial number.
     pub fn new_file_id(&self, log_id: PartitionLogId, first: Offset) -> FileId {
         FileId { log_id, serial: self.next_serial.fetch_add(1, SeqCst), first }
     }
 
-    /// Call it after making a name that must last.
+    /// Call this after a creation, rename or deletion that the next [`Self::sync`] must make
+    /// durable.
     pub fn note_new_name(&self) {
         self.has_new_names.store(true, SeqCst);
     }
 
-    /// One sync serves every name that was made before it.
+    /// Syncs the directory if a change has been noted. Concurrent callers share one sync.
     pub fn sync(&self) -> Result<()> {
         let _sync_lock = self.sync_lock.lock();
         if self.has_new_names.swap(false, SeqCst) {
@@ -58,6 +71,7 @@ impl EventDirectory {
         Ok(())
     }
 
+    /// Deletes the files, ignoring any that are already gone.
     pub fn remove(&self, names: impl IntoIterator<Item = EventFileName>) -> Result<()> {
         names.into_iter().try_for_each(|name| match self.disk.remove(&name.path()) {
             Err(Error::Missing { .. }) => Ok(()),

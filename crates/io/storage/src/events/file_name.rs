@@ -1,4 +1,7 @@
-//! File names. They say all that must be known of a closed segment, so that a start opens none.
+//! The names of the event store's files.
+//!
+//! A closed segment's name holds all that the store needs to know about it, so startup opens no
+//! closed segment. `docs/storage.md` has examples.
 
 use std::fmt;
 
@@ -7,38 +10,42 @@ use serde::Serialize;
 
 pub const DIRECTORY: &str = "events";
 
-/// One stream on one partition.
+/// Identifies a partition log: the events of one stream on one Raft partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct PartitionLogId {
     pub stream: StreamId,
     pub partition: PartitionId,
 }
 
-/// What a file keeps through every renaming. A segment's header repeats it.
+/// The part of a file's name that no rename changes. A segment's header repeats it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct FileId {
     pub log_id: PartitionLogId,
-    /// Higher for a later file, and shared by no two.
+    /// A number that is unique to the file, and higher for a later one.
     pub serial: u64,
     pub first: Offset,
 }
 
-/// What a segment holds.
+/// The end offset, times and size of a segment's contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SegmentSummary {
     pub end: Offset,
     pub last_commit_time: Timestamp,
     /// No event in it has a greater timestamp.
     pub max_timestamp: Timestamp,
-    /// Of record batches alone.
+    /// The size of its record batches, without the header and the index.
     pub bytes: u64,
 }
 
+/// The parsed name of a file in `events/`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EventFileName {
+    /// A segment that has not been closed. Startup must read it to find its end.
     Open(FileId),
+    /// A segment that is synced and complete.
     Closed(FileId, SegmentSummary),
-    /// An empty file. What comes before its offset was dropped, and is no hole.
+    /// An empty file, named `*.floor`, that records the log start offset. Earlier offsets were
+    /// deleted by retention, and are not a hole.
     StartOffset(FileId),
 }
 

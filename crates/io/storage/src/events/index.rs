@@ -1,8 +1,9 @@
-//! Where a segment's record batches are: a sparse index by offset, by the time of the commit,
-//! and by the timestamps that producers gave.
+//! A segment's sparse index, which finds record batches by offset, by commit time, and by the
+//! timestamps that producers gave.
 //!
-//! On disk each entry's checksum is seeded with the one before, and the first with the segment's
-//! label. So entries of another file, or of another attempt to write this one, never pass.
+//! On disk, each entry's checksum is seeded with the previous entry's, and the first with the
+//! segment's file ID. So an entry of another file, or of an earlier attempt to write this one, is
+//! never valid.
 
 use bytes::{Buf, BufMut};
 use kore_model::{Offset, Timestamp};
@@ -12,30 +13,33 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub const ENTRY_BYTES: usize = 40;
 pub const ENTRIES_MAX: usize = 1024;
 
-/// Whole record batches that lie end to end.
+/// One entry of the index: a range of the file that holds consecutive, whole record batches.
 #[derive(Clone, Copy, Debug)]
 pub struct Extent {
+    /// The position of its first byte in the file.
     pub at: usize,
     pub len: usize,
     pub first: Offset,
     pub end: Offset,
     pub last_commit_time: Timestamp,
-    /// Unlike `last_commit_time`, it may fall from one extent to the next.
+    /// The greatest of its producers' timestamps. Unlike the commit time, this may fall from one
+    /// extent to the next.
     pub max_timestamp: Timestamp,
 }
 
-/// Extents in order, with no gaps in their offsets.
+/// A segment's extents in order, with no gaps between their offsets.
 #[derive(Clone, Debug, Default)]
 pub struct SparseIndex(pub Vec<Extent>);
 
 impl Extent {
+    /// The position in the file just past its last byte.
     pub fn after(&self) -> usize {
         self.at + self.len
     }
 }
 
 impl SparseIndex {
-    /// As many entries as are whole.
+    /// Decodes entries up to the first whose checksum is wrong.
     pub fn decode(file_id: &[u8], mut first: Offset, bytes: &[u8]) -> Self {
         let mut checksum = xxh3_64(file_id);
         let extents = bytes.chunks_exact(ENTRY_BYTES).map_while(|mut entry| {
@@ -66,8 +70,8 @@ impl SparseIndex {
         bytes
     }
 
-    /// Notes a record batch at `at`, unless the index is full. The first `synced_extents` extents stay as
-    /// they are.
+    /// Adds the record batch at position `at` to the last extent, or to a new one. The first
+    /// `synced_extents` are never changed. Returns false if the index is full.
     pub fn push(
         &mut self,
         at: usize,
@@ -92,7 +96,7 @@ impl SparseIndex {
         true
     }
 
-    /// What to read for `max_bytes` from `from` on.
+    /// The extents that must be read to get `max_bytes` of record batches, starting at `from`.
     pub fn covering(&self, from: Offset, max_bytes: usize) -> &[Extent] {
         let rest = &self.0[self.0.partition_point(|extent| extent.end <= from)..];
         // All of the first extent but its last record batch may come before `from`.
@@ -100,7 +104,7 @@ impl SparseIndex {
         &rest[..rest.partition_point(is_needed).max(1).min(rest.len())]
     }
 
-    /// The first extent with an event at or after `time`.
+    /// The first extent with an event committed at or after `time`.
     pub fn first_at_time(&self, time: Timestamp) -> &[Extent] {
         let rest = &self.0[self.0.partition_point(|extent| extent.last_commit_time < time)..];
         &rest[..rest.len().min(1)]

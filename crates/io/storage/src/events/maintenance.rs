@@ -1,7 +1,8 @@
-//! How a series' files come and go: written, synced, closed, and at last deleted.
+//! Writes, syncs, closes and deletes the files of a partition log.
 //!
-//! - A floor is durable before anything under it is deleted, so no crash turns that into a hole.
-//! - A remnant is deleted only after what replaces it is synced.
+//! - The start offset is durable before any segment below it is deleted, so a crash cannot turn
+//!   deleted events into a hole.
+//! - A quarantined segment is deleted only after its replacement is synced.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,18 +18,19 @@ use super::partition_log::PartitionLog;
 use crate::error::unless_full;
 use crate::{Error, Result};
 
-/// The most that is gathered for one write, give or take a run.
+/// The most that one write takes. Its last record set may run over.
 const WRITE_BYTES: usize = 1 << 20;
-/// Segments go whole, so each takes only one part in this many of what is to be kept.
+/// Retention deletes whole segments, so each holds only this fraction of the retained bytes or
+/// time.
 const SEGMENTS_PER_RETENTION: u32 = 8;
-/// A smaller share of a limit is not worth a file.
+/// A smaller segment is not worth a file.
 const SEGMENT_BYTES_MIN: u64 = 64 << 10;
-/// Nor is a shorter time, unless the whole age is shorter: a file costs two syncs, and hundreds of
-/// partitions each have their own.
+/// A segment spans at least this long, unless the retention age is shorter. Each file costs two
+/// syncs, and a node has hundreds of partition logs.
 const SPAN_MIN: Duration = Duration::from_secs(15);
 
 impl PartitionLog {
-    /// Writes all that the tail had when it was called.
+    /// Writes to segments every event that was in memory when it was called.
     pub fn write_tail(&self) -> Result<()> {
         let Some(end) = self.tail.lock().close_block() else { return Ok(()) };
         loop {
@@ -46,7 +48,8 @@ impl PartitionLog {
         }
     }
 
-    /// Writes the sound record batches with which `bytes` begins. Returns where they end.
+    /// Backfills a hole with the valid record batches at the start of `bytes`. Returns the offset
+    /// after them.
     pub fn fill(&self, hole: Range<Offset>, mut bytes: &[u8]) -> Result<Offset> {
         let (mut batches, mut next) = (Vec::new(), hole.start);
         while let Some(batch) = verify(bytes, next).filter(|batch| batch.end() <= hole.end) {
@@ -67,7 +70,7 @@ impl PartitionLog {
             (self.unsynced_backfill.load(SeqCst), segment_list.drop_replaced(self.start_offset()));
         drop((segment_list, write_lock));
         for segment in unsynced {
-            // An index is only a short shortened until its segment is closed.
+            // A full disk is ignored, because recovery can rebuild the index of an open segment.
             unless_full(segment.sync(disk)).or_else(|error| self.quarantine(&segment, error))?;
         }
         self.directory.sync()?;
@@ -76,10 +79,13 @@ impl PartitionLog {
         finished.iter().try_for_each(|segment| self.close(segment))
     }
 
-    /// Raises the floor as far as `retention` allows, writes it down, and returns it.
+    /// Advances the start offset as far as `retention` allows, saves it, and returns it. The caller
+    /// must sync the directory before [`Self::delete_expired`].
     pub fn expire(&self, retention: Retention, now: Timestamp) -> Result<Offset> {
-        self.write_lock.lock().iter_mut().for_each(|known| *known = retention);
-        // A quiet node seldom sweeps, and only what is in segments can be dropped.
+        if let Some(known) = self.write_lock.lock().as_mut() {
+            *known = retention;
+        }
+        // A quiet node seldom flushes events, and retention can delete only those in segments.
         let is_overdue = {
             let mut tail = self.tail.lock();
             let oldest =
@@ -93,11 +99,12 @@ impl PartitionLog {
         let expiry = self.segment_list.lock().expiry(retention, now);
         self.advance_start_offset(expiry);
         let start_offset = self.start_offset();
-        // On a full disk it is better to delete all the same.
+        // On a full disk, delete even if the start offset cannot be saved: that frees space.
         unless_full(self.save_start_offset(start_offset)).map(|()| start_offset)
     }
 
-    /// Deletes the segments under `start_offset`, which has been synced, and closes those that are done.
+    /// Deletes the segments below `start_offset`, which must be durable. Then syncs any backfilled
+    /// events, and closes finished segments.
     pub fn delete_expired(&self, start_offset: Offset) -> Result<()> {
         let dropped = {
             let (_file_lock, _write_lock) = (self.file_lock.lock(), self.write_lock.lock());
@@ -108,8 +115,8 @@ impl PartitionLog {
         if has_finished || self.unsynced_backfill.load(SeqCst) > 0 { self.sync() } else { Ok(()) }
     }
 
-    /// Forgets the events from `end` on, as newer ones are taking their offsets. That happens only
-    /// after an operator has let a partition go on from a log that lost its end.
+    /// Drops the events from `end` on, because newer events are taking their offsets. That happens
+    /// only after an operator has recovered a partition from a log that lost its end.
     pub fn truncate(&self, end: Offset) -> Result<()> {
         let (_file_lock, _write_lock) = (self.file_lock.lock(), self.write_lock.lock());
         self.tail.lock().end = end;
@@ -131,6 +138,7 @@ impl PartitionLog {
         Ok(())
     }
 
+    /// Deletes all the log's files. Later writes to it do nothing.
     pub fn delete(&self) -> Result<()> {
         let (mut start_offset_file, mut write_lock) =
             (self.file_lock.lock(), self.write_lock.lock());
@@ -143,8 +151,8 @@ impl PartitionLog {
         Ok(())
     }
 
-    /// Puts in segments those of the record batches that are lacking. It takes what the writer's
-    /// lock has, which must be held.
+    /// Writes those of `batches` that are neither stored already nor below the start offset. The
+    /// caller must hold `write_lock`, and pass its value as `retention`.
     fn write(&self, mut batches: &[RecordBatchRef], retention: Option<Retention>) -> Result<()> {
         let Some(limits) = retention.map(|retention| self.segment_limits(retention)) else {
             return Ok(());
@@ -168,7 +176,8 @@ impl PartitionLog {
                 || EventSegment::new(self.directory.new_file_id(self.id, batch.first), batch.time);
             let mut segment = before.map_or_else(new, Arc::unwrap_or_clone);
             match segment.extend(&*self.directory.disk, &batches[..absent_count], &limits) {
-                // The next sync or read of it finds the same, and makes a hole of it.
+                // Continue in a new segment. The next sync or read of the old one finds the same
+                // damage, and quarantines it.
                 Err(error) if error.is_damage() && !is_new => may_extend = false,
                 count => {
                     batches = &batches[count?..];
@@ -216,7 +225,8 @@ impl PartitionLog {
         let config = &self.directory.config;
         let bytes_per_segment =
             retention.bytes.unwrap_or(u64::MAX) / u64::from(SEGMENTS_PER_RETENTION);
-        // Or all of a stream's partitions would make and delete their files in the same second.
+        // Stagger the spans, or all of a stream's partitions would create and delete their files in
+        // the same second.
         let stagger = 1.0 - f64::from(self.id.partition.0 % 32) / 64.0;
         SegmentLimits {
             bytes: bytes_per_segment.max(SEGMENT_BYTES_MIN).min(config.segment_bytes),

@@ -1,13 +1,16 @@
-//! Committed events, as record batches, for consumers to read.
+//! The event store: committed events, kept as Kafka record batches for consumers to read.
 //!
-//! - An append only encodes into memory. A *sweep* later writes every series' new events, and
-//!   evicts those that were written before it. So writes are large, and a consumer may fall a
-//!   whole sweep behind and still be served from memory.
-//! - No event is lost to a failed write: it stays in memory until a sweep succeeds.
-//! - A sweep syncs nothing. Until [`EventStore::sync`], the write-ahead log is the durable copy.
-//! - Only retention, [`EventStore::remove`] and [`EventStore::truncate`] drop events. Whatever else
-//!   is lacking is a [`Hole`], to be filled from another replica.
+//! - An append only encodes the events into memory. An *event flush* later writes the new events of
+//!   every partition log, and evicts those that the previous flush wrote. So writes are large, and
+//!   a consumer that is a whole flush behind is still served from memory.
+//! - A failed write loses no event, because events stay in memory until a flush succeeds.
+//! - Unlike a flush of the write-ahead log, an event flush syncs nothing. Until
+//!   [`EventStore::sync`], the write-ahead log is the durable copy.
+//! - Only retention, [`EventStore::remove`] and [`EventStore::truncate`] drop events. Any other
+//!   missing range is a [`Hole`], to be backfilled from another replica.
 //! - A file is open only during one read or write, so a thread has at most one open.
+//!
+//! See `journal/event-format.md` and `journal/history.md`.
 
 mod directory;
 mod index;
@@ -36,10 +39,11 @@ use self::partition_log::PartitionLog;
 use self::tail::TailMemory;
 use crate::{Disk, Error, Result};
 
+/// The sizes that an [`EventStore`] works with.
 #[derive(Clone, Copy, Debug)]
 pub struct EventStoreConfig {
-    /// For events, over all streams and partitions. A sweep is due when a quarter of this is
-    /// unwritten, and beyond all of it appends wait for one.
+    /// The memory for events, over all streams and partitions. A flush is due when a quarter of
+    /// this is unwritten. Above the whole of it, appends wait for a flush.
     pub memory_bytes: usize,
     /// A segment takes no more record batches once it is this large.
     pub segment_bytes: u64,
@@ -49,15 +53,16 @@ pub struct EventStoreConfig {
 
 impl Default for EventStoreConfig {
     fn default() -> Self {
-        // A sweep for every 32 MiB: a third of a second of 250,000 events a second.
+        // This gives a flush every 32 MiB, which is a third of a second at 250,000 events a second.
         Self { memory_bytes: 128 << 20, segment_bytes: 64 << 20, extent_bytes: 64 << 10 }
     }
 }
 
+/// The record batches that one read returned.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FetchedEvents {
-    /// Each is one or more whole record batches. The very first may begin before the offset that
-    /// was asked for. Empty if there is nothing at that offset yet.
+    /// Each element holds one or more whole record batches. The first record batch may begin before
+    /// the requested offset. The list is empty if there is no event at that offset yet.
     pub record_batches: Vec<Bytes>,
     /// Where to read from next.
     pub next: Offset,
@@ -65,18 +70,19 @@ pub struct FetchedEvents {
     pub end: Offset,
 }
 
+/// The answer to a read, or the reason that this replica cannot give it.
 pub type EventLookup<T> = std::result::Result<T, ReadMiss>;
 
 /// Why this replica cannot answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadMiss {
-    /// Retention has let it go. `first` is the first offset that is kept.
+    /// Retention has deleted the offset. `first` is the log start offset.
     Dropped { first: Offset },
     /// The answer is in a hole, so another replica must give it.
     Missing,
 }
 
-/// Events that this replica should have, and has not.
+/// A range of committed, retained events that this replica lacks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hole {
     pub stream: StreamId,
@@ -84,26 +90,31 @@ pub struct Hole {
     pub offsets: Range<Offset>,
 }
 
-/// Share it between threads in an [`Arc`]. A stream partition that it has not heard of is empty.
+/// The events of all the stream partitions on one node. Threads share it in an [`Arc`]. A stream
+/// partition that it does not know reads as empty.
 #[derive(Debug)]
 pub struct EventStore {
     directory: Arc<EventDirectory>,
     logs: RwLock<BTreeMap<PartitionLogId, Arc<PartitionLog>>>,
-    /// Their files and memory have yet to be freed.
+    /// Logs that have been removed, and whose files and memory have yet to be freed.
     removed: Mutex<Vec<Arc<PartitionLog>>>,
+    /// Lets one event flush run at a time.
     flush_lock: Mutex<()>,
     epochs: Mutex<BTreeMap<PartitionId, u64>>,
     usage: Arc<TailMemory>,
 }
 
-/// Taking events in.
+/// Writing.
 impl EventStore {
-    /// Keeps all that is whole. It reads only what was written after each series' last sync.
+    /// Opens the store and recovers every complete record batch. It reads only what was written
+    /// after each partition log's last sync.
     pub fn open(disk: Arc<dyn Disk>, config: EventStoreConfig) -> Result<Self> {
         let (directory, names) = EventDirectory::open(disk, config)?;
         let (directory, usage) = (Arc::new(directory), Arc::default());
         let mut files = BTreeMap::<_, Vec<_>>::new();
-        names.into_iter().for_each(|it| files.entry(it.file_id().log_id).or_default().push(it));
+        for name in names {
+            files.entry(name.file_id().log_id).or_default().push(name);
+        }
         let open =
             |(id, names)| Ok((id, PartitionLog::open(id, names, &directory, &usage)?.into()));
         let logs = RwLock::new(files.into_iter().map(open).collect::<Result<_>>()?);
@@ -117,10 +128,12 @@ impl EventStore {
         })
     }
 
-    /// Adds events that follow those added since the store was opened, unless it has them from
-    /// before. Their time must not fall. They are readable at once, **even if an error is
-    /// returned**: that means that memory is over its limit and a sweep has failed, so the caller
-    /// must stop the flow of new events.
+    /// Appends events, which must follow those appended since the store was opened. Events that an
+    /// earlier process already stored are skipped. The commit time must never fall.
+    ///
+    /// The events are readable at once, **even if an error is returned**. An error means that
+    /// memory is over its limit and a flush has failed, so the caller must stop accepting new
+    /// events.
     ///
     /// It touches the disk only if [`Self::flush_if_due`] has not been keeping up.
     pub fn append(
@@ -136,7 +149,8 @@ impl EventStore {
         }
         self.find_or_create(stream, partition).append(first, time, events)?;
         while self.is_over_limit() {
-            // It is better that consumers read the disk than that the caller waits for it.
+            // Evict first: it is better for consumers to read from disk than for the shard to wait
+            // for a write.
             self.all_logs().iter().for_each(|log| log.evict());
             if self.is_over_limit() {
                 self.flush_if_due()?;
@@ -145,15 +159,17 @@ impl EventStore {
         Ok(())
     }
 
-    /// There are events up to `next`. Any of them that the store lacks are a hole.
+    /// Raises the log end offset to `next`, which a checkpoint has shown to exist. Any earlier
+    /// events that the store lacks become a hole.
     pub fn extend_to(&self, stream: StreamId, partition: PartitionId, next: Offset) {
         let log = self.find_or_create(stream, partition);
         let mut tail = log.tail.lock();
         tail.end = tail.end.max(next);
     }
 
-    /// Writes events out if enough have gathered, and otherwise returns at once. Call it every
-    /// few milliseconds from a thread that can wait for the disk. After an error, call it again.
+    /// Writes unwritten events to their segments if enough have accumulated, and otherwise returns
+    /// at once. Call it every few milliseconds from a thread that may block. After an error, call
+    /// it again.
     pub fn flush_if_due(&self) -> Result<()> {
         let _flush_lock = self.flush_lock.lock();
         let EventDirectory { disk, config, .. } = &*self.directory;
@@ -164,7 +180,7 @@ impl EventStore {
         }
         self.delete_removed()?;
         let flushed = self.all_logs().iter().try_for_each(|log| {
-            // With more than made the sweep due, it is losing ground.
+            // If clearly more is unwritten than made the flush due, appends are outrunning it.
             disk.set_backlogged(unwritten() > config.memory_bytes / 3);
             log.evict();
             log.write_tail()
@@ -188,8 +204,8 @@ impl EventStore {
 
 /// Reading.
 impl EventStore {
-    /// Record batches from the one that holds `from`: at least one if there is one, and then as
-    /// many as fit in `max_bytes` and are in the same file.
+    /// Reads from the record batch that holds `from`. It returns that one whatever its size, and
+    /// then as many as fit in `max_bytes` and are in the same file.
     pub fn read(
         &self,
         stream: StreamId,
@@ -203,7 +219,8 @@ impl EventStore {
         }
     }
 
-    /// Like [`Self::read`], but it copies no event and never blocks: `None` if it needs the disk.
+    /// Like [`Self::read`], but it copies no event and never blocks. It returns `None` if it needs
+    /// the disk.
     pub fn read_from_memory(
         &self,
         stream: StreamId,
@@ -217,7 +234,8 @@ impl EventStore {
         }
     }
 
-    /// The first event kept whose time is `time` or later, or else the end. It may read the disk.
+    /// The offset of the first retained event that was committed at or after `time`, or else the
+    /// log end offset. It may read the disk.
     pub fn offset_at(
         &self,
         stream: StreamId,
@@ -227,9 +245,9 @@ impl EventStore {
         self.find(stream, partition).map_or(Ok(Ok(Offset(0))), |log| log.offset_at(time))
     }
 
-    /// Passes over events from `from` on for as long as the index shows that their own timestamps
-    /// are before `timestamp`. It stops at a hole, and at events that are only in memory. It may
-    /// read the disk.
+    /// Skips events from `from` on for as long as the index shows that their producers' timestamps
+    /// are before `timestamp`. Returns the offset at which it stopped. It stops at a hole, and at
+    /// events that are only in memory. It may read the disk.
     pub fn skip_older(
         &self,
         stream: StreamId,
@@ -240,7 +258,7 @@ impl EventStore {
         self.find(stream, partition).map_or(from, |log| log.skip_older(from, timestamp))
     }
 
-    /// From the first offset that has not been dropped, to the end.
+    /// The range from the log start offset to the log end offset. It may contain holes.
     pub fn retained_offsets(&self, stream: StreamId, partition: PartitionId) -> Range<Offset> {
         self.find(stream, partition).map(|it| it.start_offset()..it.end()).unwrap_or_default()
     }
@@ -251,8 +269,9 @@ impl EventStore {
     }
 }
 
-/// Holes.
+/// Holes, backfill and scrubbing.
 impl EventStore {
+    /// The holes of all partition logs.
     pub fn holes(&self) -> Vec<Hole> {
         let holes_of = |log: Arc<PartitionLog>| {
             let PartitionLogId { stream, partition } = log.id;
@@ -261,15 +280,17 @@ impl EventStore {
         self.all_logs().into_iter().flat_map(holes_of).collect()
     }
 
-    /// The hole at the start of what is kept. Other replicas may have dropped some or all of it.
+    /// The hole at the log start offset, if there is one. Other replicas' retention may have
+    /// deleted some or all of it.
     pub fn leading_hole(&self, stream: StreamId, partition: PartitionId) -> Option<Hole> {
         let log = self.find(stream, partition)?;
         let offsets = log.holes().into_iter().next().filter(|it| it.start <= log.start_offset())?;
         Some(Hole { stream, partition, offsets })
     }
 
-    /// Which history of the partition its events belong to, as last set. A hole must not be filled
-    /// from a store with a lower one, which may have yet to [truncate](Self::truncate) its events.
+    /// The epoch of the partition's history that the stored events belong to, as last set. A hole
+    /// must not be filled from a store with a lower epoch, which may have yet to
+    /// [truncate](Self::truncate) events that the newer history replaced.
     pub fn epoch(&self, partition: PartitionId) -> u64 {
         self.epochs.lock().get(&partition).copied().unwrap_or(0)
     }
@@ -278,7 +299,8 @@ impl EventStore {
         self.epochs.lock().insert(partition, epoch);
     }
 
-    /// For each partition, the events that are in holes, or were and have yet to be synced.
+    /// For each partition, how many events are in holes, or have been backfilled but not yet
+    /// synced.
     pub fn missing_events(&self) -> BTreeMap<PartitionId, u64> {
         let mut missing = BTreeMap::new();
         for log in self.all_logs() {
@@ -289,8 +311,8 @@ impl EventStore {
         missing
     }
 
-    /// Takes record batches for the start of a hole, as far as their checksums and offsets are
-    /// right, and shrinks `hole` to what is left.
+    /// Backfills the start of a hole with record batches from a peer, as far as their checksums and
+    /// offsets are valid. Shrinks `hole` to what is still missing.
     pub fn fill(&self, hole: &mut Hole, record_batches: Bytes) -> Result<()> {
         if let Some(log) = self.find(hole.stream, hole.partition) {
             hole.offsets.start = log.fill(hole.offsets.clone(), &record_batches)?;
@@ -298,7 +320,8 @@ impl EventStore {
         Ok(())
     }
 
-    /// Another replica's retention has dropped all before `first`, so ours would have too.
+    /// Drops the part of `hole` before `first`, which is a peer's log start offset. The peer's
+    /// retention has deleted those events, so ours would have too.
     pub fn skip_dropped(&self, hole: &mut Hole, first: Offset) {
         hole.offsets.start = first.clamp(hole.offsets.start, hole.offsets.end);
         if let Some(log) = self.find(hole.stream, hole.partition) {
@@ -306,12 +329,13 @@ impl EventStore {
         }
     }
 
-    /// Reads every segment through, so that damage becomes a hole while other replicas can fill
-    /// it. Each step reads about `step_bytes` at most, and yields how many it did.
+    /// Reads and verifies every segment, so that damage becomes a hole while other replicas can
+    /// still fill it. Each step reads at most about `step_bytes`, and yields how many bytes it
+    /// read.
     pub fn scrub(&self, step_bytes: usize) -> impl Iterator<Item = Result<usize>> {
         let ids: Vec<_> = self.logs.read().keys().copied().collect();
         ids.into_iter().flat_map(move |PartitionLogId { stream, partition }| {
-            // No further than the present end, which may move faster than we do.
+            // Stop at the current end, because the log may grow faster than the scrub reads.
             let (mut from, end) = (Offset(0), self.end(stream, partition));
             std::iter::from_fn(move || {
                 let log = self.find(stream, partition).filter(|_| from < end)?;
@@ -328,15 +352,16 @@ impl EventStore {
         })
     }
 
-    /// What has made holes of segments since the last call.
+    /// Returns the errors for which segments have been quarantined since the last call.
     pub fn take_damage(&self) -> Vec<Error> {
         std::mem::take(&mut self.directory.damage.lock())
     }
 }
 
-/// Letting events go.
+/// Deleting events.
 impl EventStore {
-    /// Forgets the stream partitions that are `should_remove`. Their files go at the next [`Self::apply_retention`].
+    /// Removes the stream partitions that `should_remove` selects. Their files are deleted by the
+    /// next flush or [`Self::apply_retention`].
     pub fn remove(&self, should_remove: impl Fn(StreamId, PartitionId) -> bool) {
         let is_removed = |id: &PartitionLogId| should_remove(id.stream, id.partition);
         let ids: Vec<_> = self.logs.read().keys().copied().filter(is_removed).collect();
@@ -362,7 +387,7 @@ impl EventStore {
             } else if end > log.start_offset() {
                 log.truncate(end)?;
             } else {
-                // None of its events is left, and its floor would hide the new ones.
+                // No event survives, and the old start offset would hide the new events.
                 self.remove(|id, other| (id, other) == (stream, partition));
                 let empty = self.find_or_create(stream, partition);
                 self.extend_to(stream, partition, end);
@@ -373,8 +398,8 @@ impl EventStore {
         self.directory.sync()
     }
 
-    /// Drops what retention allows by `now`, closes finished segments and syncs what has been
-    /// filled. Call it about once a second. A stream with no known retention is kept whole.
+    /// Deletes what retention allows at `now`, closes finished segments and syncs backfilled
+    /// events. Call it about once a second. A stream whose retention is unknown loses nothing.
     pub fn apply_retention(
         &self,
         now: Timestamp,

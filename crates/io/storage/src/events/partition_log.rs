@@ -1,7 +1,7 @@
-//! The events of one stream on one partition: a tail in memory, and segments behind it.
+//! The events of one stream on one partition: the newest in memory, and the rest in segments.
 //!
-//! - Each offset before the end is under the *floor* and so dropped, or is held, or is in a *hole*.
-//!   A read never takes one of these for another.
+//! - Each offset before the end is in one of three states: dropped (below the log start offset),
+//!   stored, or in a *hole*. A read never mistakes one state for another.
 //! - Appending and tailing take no lock that is held across a disk operation.
 //! - Locks are taken in the order of their fields.
 
@@ -20,24 +20,28 @@ use super::tail::{MemoryTail, TailMemory};
 use super::{ReadMiss, FetchedEvents, EventLookup};
 use crate::{Error, Result};
 
+/// The stored events of one stream partition, like the log of one Kafka partition. Its maintenance
+/// is in [`super::maintenance`].
 #[derive(Debug)]
 pub struct PartitionLog {
     pub id: PartitionLogId,
     pub directory: Arc<EventDirectory>,
-    /// Held to sync, rename or delete files. It has the file that records the floor.
+    /// This lock is held to sync, rename or delete files. It guards the name of the file that
+    /// records the start offset.
     pub file_lock: Mutex<Option<EventFileName>>,
-    /// Held to add to segments, or to change the inventory. It has the retention, which shapes
-    /// segments, or `None` once the series is deleted.
+    /// This lock is held to append to segments or to change the segment list. It guards the
+    /// retention, which sets the size of segments, and holds `None` once the log is deleted.
     pub write_lock: Mutex<Option<Retention>>,
     pub segment_list: Mutex<SegmentList>,
     pub tail: Mutex<MemoryTail>,
+    /// The log start offset. Earlier events have been dropped, and it only rises.
     start_offset: AtomicU64,
-    /// Events from other replicas that a power cut could still take.
+    /// How many backfilled events have yet to be synced.
     pub unsynced_backfill: AtomicU64,
 }
 
 impl PartitionLog {
-    /// From the files that bear its name.
+    /// Recovers the log from its files, which are `names`.
     pub fn open(
         id: PartitionLogId,
         names: Vec<EventFileName>,
@@ -77,6 +81,7 @@ impl PartitionLog {
         })
     }
 
+    /// The log end offset.
     pub fn end(&self) -> Offset {
         self.tail.lock().end
     }
@@ -89,6 +94,9 @@ impl PartitionLog {
         self.start_offset.fetch_max(to.min(self.end()).0, SeqCst);
     }
 
+    /// Appends events, unless this is a replay of events that are already stored or dropped. Events
+    /// with stored offsets but a later commit time belong to a new history of the partition, and
+    /// replace the stored ones.
     pub fn append(&self, first: Offset, time: Timestamp, events: &[Event]) -> Result<()> {
         if first < self.end() {
             let stored_time = self
@@ -107,14 +115,15 @@ impl PartitionLog {
         Ok(())
     }
 
-    /// Frees the memory of what has been written.
+    /// Frees the memory of the events that have been written to segments.
     pub fn evict(&self) {
         let evicted = self.tail.lock().evict();
         drop(evicted);
     }
 
     pub fn holes(&self) -> Vec<Range<Offset>> {
-        // The tail first, and the floor last: events only ever move that way.
+        // Events move from the tail to segments, and then below the start offset. Looking in that
+        // order, we cannot miss one that is moving.
         let (unwritten, end) = {
             let tail = self.tail.lock();
             (tail.unwritten_offsets(), tail.end)
@@ -124,10 +133,12 @@ impl PartitionLog {
         gaps.into_iter().flat_map(|gap| subtract(gap, unwritten.iter().cloned())).collect()
     }
 
+    /// Answers from memory, or returns `None` if the read needs the disk.
     pub fn read_tail(&self, from: Offset, max_bytes: usize) -> Option<EventLookup<FetchedEvents>> {
         self.dropped(from).map(Err).or_else(|| self.tail.lock().read(from, max_bytes).map(Ok))
     }
 
+    /// Reads from memory, or else from an intact segment, or else from a quarantined one.
     pub fn read(&self, from: Offset, max_bytes: usize) -> Result<EventLookup<FetchedEvents>> {
         if let Some(answer) = self.read_tail(from, max_bytes) {
             return Ok(answer);
@@ -150,7 +161,8 @@ impl PartitionLog {
     }
 
     pub fn offset_at(&self, time: Timestamp) -> Result<EventLookup<Offset>> {
-        // Before and after, as a hole may be filled or made while we search.
+        // Collect the holes before and after the search, because one may be filled or appear during
+        // it.
         let mut holes = self.holes();
         let in_tail = self.tail.lock().offset_at(time);
         let search = |segment: &EventSegment| segment.offset_at(&*self.directory.disk, time);
@@ -177,7 +189,8 @@ impl PartitionLog {
         }
     }
 
-    /// Reads the sound segment that `choose` picks, and picks again if that fails it.
+    /// Reads the intact segment that `choose` picks. If that segment is damaged, it is quarantined
+    /// and `choose` picks again.
     pub fn read_segment<T>(
         &self,
         choose: impl Fn(&SegmentList) -> Option<&Arc<EventSegment>>,
@@ -188,7 +201,8 @@ impl PartitionLog {
             match read(&segment) {
                 Ok(found) => return Ok(Some(found)),
                 Err(error) => {
-                    // A file that is only being renamed must not be taken for a lost one.
+                    // Wait for any rename to finish, so that a renamed file is not taken for a lost
+                    // one.
                     let _file_lock = self.file_lock.lock();
                     self.quarantine(&segment, error)?;
                 }
@@ -196,7 +210,8 @@ impl PartitionLog {
         }
     }
 
-    /// Turns damage into a hole, and passes any other error on. The keeper's lock must be held.
+    /// Quarantines the segment if `error` is damage, which makes its offsets a hole. Returns any
+    /// other error. The caller must hold `file_lock`.
     pub fn quarantine(&self, segment: &EventSegment, error: Error) -> Result<()> {
         if !error.is_damage() {
             return Err(error);

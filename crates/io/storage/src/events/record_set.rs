@@ -1,4 +1,4 @@
-//! Record batches that lie end to end in memory, with no gap in their offsets.
+//! Consecutive record batches in one buffer, which Kafka calls a record set.
 
 use std::ops::Range;
 
@@ -6,14 +6,14 @@ use bytes::Bytes;
 use kore_model::Offset;
 use kore_records::RecordBatch;
 
-/// Never empty.
+/// One or more whole record batches, with no gap in their offsets.
 #[derive(Clone, Debug)]
 pub struct RecordSet {
     pub offsets: Range<Offset>,
     pub bytes: Bytes,
 }
 
-/// One record batch of a run.
+/// A borrowed record batch, with its parsed header.
 #[derive(Clone, Copy, Debug)]
 pub struct RecordBatchRef<'a> {
     pub batch: RecordBatch,
@@ -29,8 +29,8 @@ impl RecordSet {
         })
     }
 
-    /// From the record batch that holds `from`, as many as fit in `max_bytes`. If it `must_advance`,
-    /// it takes the first even if that does not fit.
+    /// Returns the record batches from the one that holds `from`, as many as fit in `max_bytes`. If
+    /// `must_advance` is set, it includes the first even if that does not fit.
     pub fn slice_from(&self, from: Offset, max_bytes: usize, must_advance: bool) -> Option<Self> {
         if from == self.offsets.start && self.bytes.len() <= max_bytes {
             return Some(self.clone());

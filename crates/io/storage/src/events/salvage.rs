@@ -1,12 +1,14 @@
-//! Finds the sound record batches in an extent that has damage.
+//! Finds the valid record batches in an extent that has damage.
 //!
 //! Replicas that are damaged in different places can repair each other only if each still serves
 //! what lies on both sides of its own damage.
 //!
-//! A damaged header says nothing of where the next record batch begins, so that is searched for.
-//! A checksum alone would not prove a find: it leaves out the first offset, and an event's value
-//! may itself be a record batch. So a find counts only if it leads, with no gap in bytes or in
-//! offsets, to the very end that the index gives for the extent.
+//! A damaged header says nothing of where the next record batch begins, so we search for it byte by
+//! byte. A valid checksum alone does not prove a match: it leaves out the first offset, and an
+//! event's value may itself be a record batch. So a match counts only if it leads, with no gap in
+//! bytes or in offsets, to the very end that the index gives for the extent.
+//!
+//! See `journal/read-errors.md`.
 
 use kore_model::Offset;
 use kore_records::RecordBatch;
@@ -14,11 +16,11 @@ use kore_records::RecordBatch;
 use super::index::Extent;
 use super::segment::verify;
 
-/// A record batch, after the place at which it begins.
+/// A record batch's position in a buffer, and its header.
 pub type LocatedBatch = (usize, RecordBatch);
 
-/// Those before the first damage and those after the last. `bytes` begins where the extent does,
-/// and places are counted from there.
+/// Returns the record batches before the first damage and after the last. `bytes` begins where the
+/// extent does, and positions are counted from there.
 pub fn valid_batches(bytes: &[u8], extent: &Extent) -> Vec<LocatedBatch> {
     let bytes = &bytes[..extent.len.min(bytes.len())];
     let mut valid = Vec::new();
@@ -40,8 +42,8 @@ pub fn valid_batches(bytes: &[u8], extent: &Extent) -> Vec<LocatedBatch> {
     valid
 }
 
-/// Adds to `found` the consecutive record batches from `at`. Returns the place and the offset that
-/// follow them.
+/// Adds to `found` the consecutive record batches from `at`. Returns the position and the offset
+/// that follow them.
 fn collect_consecutive(
     bytes: &[u8],
     mut at: usize,

@@ -1,10 +1,11 @@
-//! One file of consecutive record batches: a header, an index, and then the record batches.
+//! An event segment: one file with a header, an index, and consecutive record batches.
 //!
-//! - An index entry is written only after the bytes that it describes have been synced. So a start
-//!   takes those on trust, and checks only what follows them.
-//! - After a sync, writing goes on at the next page, so that no crash can tear what was synced.
-//! - A segment that is found open at a start is never added to.
-//! - Every byte that is served has just been checked.
+//! - An index entry is written only after the bytes that it describes have been synced. So recovery
+//!   trusts those bytes, and verifies only what follows them.
+//! - After a sync, writing continues on the next page, so that a torn write cannot damage what was
+//!   synced.
+//! - A segment that is found open at startup is never appended to.
+//! - Every read verifies the checksums of what it returns.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -27,35 +28,39 @@ const PAGE_BYTES: usize = 4096;
 const INDEX_AT: usize = PAGE_BYTES;
 const BATCHES_AT: usize = INDEX_AT + ENTRIES_MAX * ENTRY_BYTES;
 
+/// What is known in memory about one segment file. Readers share it immutably, so a writer changes
+/// a clone and puts that in the segment list.
 #[derive(Clone, Debug)]
 pub struct EventSegment {
     pub file_id: FileId,
     pub summary: SegmentSummary,
     open: Option<Box<OpenState>>,
-    /// In the place of a damaged index on disk. It is made once, by reading the file through.
+    /// Replaces a damaged index on disk. It is built once, by reading the whole file.
     rebuilt: OnceLock<Box<SparseIndex>>,
 }
 
+/// The state of a segment that has not been closed.
 #[derive(Clone, Debug)]
 struct OpenState {
     index: SparseIndex,
-    /// How many extents the last sync took in.
+    /// How many extents the last sync covered.
     synced: usize,
-    /// The time of its first event. `None` if it was found at a start.
+    /// The commit time of its first event, or `None` if the segment was found at startup.
     first_commit_time: Option<Timestamp>,
 }
 
-/// When a segment or an extent takes no more.
+/// The limits at which a new segment, or a new extent of the index, is started.
 #[derive(Clone, Copy, Debug)]
 pub struct SegmentLimits {
     pub bytes: u64,
+    /// The longest time between a segment's first commit and its last.
     pub span: Duration,
     pub extent_bytes: usize,
 }
 
 /// Writing.
 impl EventSegment {
-    /// Its file is made by the first [`Self::extend`].
+    /// An empty segment. The first [`Self::extend`] creates its file.
     pub fn new(file_id: FileId, time: Timestamp) -> Self {
         let open =
             OpenState { index: SparseIndex::default(), synced: 0, first_commit_time: Some(time) };
@@ -76,7 +81,8 @@ impl EventSegment {
         Self { open: Some(open.into()), ..Self::closed(file_id, summary) }
     }
 
-    /// What a crash has left of an open segment, which may be nothing.
+    /// Recovers a segment that was open when the previous process ended. Returns `None` if no
+    /// record batch of it is left.
     pub fn recover(disk: &dyn Disk, file_id: FileId, extent_bytes: usize) -> Result<Option<Self>> {
         let path = EventFileName::Open(file_id).path();
         let Some(file) = unless_damaged(disk.open(&path))? else { return Ok(None) };
@@ -96,6 +102,7 @@ impl EventSegment {
         )))
     }
 
+    /// Whether `batch` is next in offset order, and the segment is within its limits.
     pub fn accepts(&self, batch: &RecordBatch, limits: &SegmentLimits) -> bool {
         self.open.as_ref().is_some_and(|open| {
             batch.first == self.summary.end
@@ -107,7 +114,8 @@ impl EventSegment {
         })
     }
 
-    /// Writes as many as it takes, and says how many. After an error, use an earlier copy.
+    /// Writes as many of `batches` as the segment accepts, and returns how many. After an error
+    /// this value no longer matches the file, and the caller must discard it.
     pub fn extend(
         &mut self,
         disk: &dyn Disk,
@@ -139,7 +147,8 @@ impl EventSegment {
             let written = written.and_then(|()| file.write_at(start as u64, &bytes));
             written.or_else(|error| disk.remove(&path).and(Err(error)))?;
         } else {
-            // What a failed write leaves would mislead a start, once a sync has skipped past it.
+            // Remove what a failed write leaves. It would mislead recovery once a sync had moved
+            // the write position past it.
             let file = disk.open(&path)?;
             let written = file.write_at(start as u64, &bytes);
             written.or_else(|error| file.resize(start as u64).and(Err(error)))?;
@@ -147,20 +156,22 @@ impl EventSegment {
         Ok(count)
     }
 
-    /// The segment as it will be once [`Self::sync`] is done, if that has anything to do.
+    /// The segment's state after [`Self::sync`], or `None` if it has nothing to sync.
     pub fn as_synced(&self) -> Option<Self> {
         let open = self.open.as_deref().filter(|open| open.synced < open.index.0.len())?;
         let open = OpenState { synced: open.index.0.len(), ..open.clone() };
         Some(Self::opened(self.file_id, self.summary, open))
     }
 
+    /// Syncs the record batches, and then writes their index entries.
     pub fn sync(&self, disk: &dyn Disk) -> Result<()> {
         let file = disk.open(&self.name().path())?;
         file.sync()?;
         self.write_index(&*file, |open| open.synced)
     }
 
-    /// It must have been synced. The new name need not be, as the old one serves as well.
+    /// Writes and syncs the whole index, and renames the file as closed. The segment must have been
+    /// synced. The rename need not be durable, because recovery handles the old name too.
     pub fn close(&self, disk: &dyn Disk) -> Result<Self> {
         let (path, closed) = (self.name().path(), Self::closed(self.file_id, self.summary));
         let file = disk.open(&path)?;
@@ -170,7 +181,8 @@ impl EventSegment {
         Ok(closed)
     }
 
-    /// Closes it at an earlier `end`. The rest stays in the file, and is never served.
+    /// Closes the segment at an earlier `end`. The later record batches stay in the file, and are
+    /// never served.
     pub fn truncate(&self, disk: &dyn Disk, end: Offset) -> Result<Self> {
         // If its index cannot be written, the first read finds the same damage and rebuilds it.
         let whole = unless_damaged(self.close(disk))?.map_or(self.name(), |closed| closed.name());
@@ -179,7 +191,8 @@ impl EventSegment {
         Ok(shortened)
     }
 
-    /// Whether it is open for nothing, given whether another segment follows it directly.
+    /// Whether the segment is open but will get no more record batches. `is_followed` says whether
+    /// another segment starts at its end.
     pub fn is_finished(&self, is_followed: bool) -> bool {
         self.open.as_ref().is_some_and(|open| is_followed || open.first_commit_time.is_none())
     }
@@ -211,8 +224,8 @@ impl EventSegment {
         self.file_id.first..self.summary.end
     }
 
-    /// From the record batch that holds `from`: one, and as many more as fit in `max_bytes`.
-    /// Returns them in runs, with the offset that follows them.
+    /// Reads the record batch that holds `from`, and as many more as fit in `max_bytes`. Returns
+    /// them in contiguous slices, with the offset that follows them.
     pub fn read(
         &self,
         disk: &dyn Disk,
@@ -223,8 +236,8 @@ impl EventSegment {
         Ok(self.select(&bytes, batches, from, max_bytes))
     }
 
-    /// Like [`Self::read`], for a segment that is known to be damaged. It gives as many sound
-    /// record batches as follow each other from `from`, or `None` if that one is lost.
+    /// Like [`Self::read`], for a segment that is known to be damaged. It returns the valid record
+    /// batches that run without a gap from `from`, or `None` if the first is lost.
     pub fn salvage(
         &self,
         disk: &dyn Disk,
@@ -236,7 +249,8 @@ impl EventSegment {
         let file = disk.open(&path).ok()?;
         file.disable_read_ahead();
         let stored = salvage_index(&*file, self.file_id).ok()?;
-        // The checksums of the index are seeded with the label, so it too shows whose file this is.
+        // The index's checksums are seeded with the file ID, so a valid index identifies the file
+        // even if the header is damaged.
         if stored.0.is_empty() && !has_header(&*file, &path, self.file_id).ok()? {
             return None;
         }
@@ -245,7 +259,7 @@ impl EventSegment {
             None if stored.0.last().is_some_and(|last| from < last.end) => &stored,
             None => self.rebuilt.get_or_init(|| {
                 let mut index = stored.clone();
-                // After an error, it is as long as it was.
+                // After an error the index keeps the entries that it had.
                 _ = extend_index(&*file, self.file_id, &mut index, extent_bytes);
                 index.into()
             }),
@@ -261,7 +275,7 @@ impl EventSegment {
         Some(self.select(&bytes, batches, from, max_bytes)).filter(|&(_, next)| next > from)
     }
 
-    /// The runs of a read, up to the first gap in `batches`.
+    /// Slices out the record batches that a read returns, stopping at the first gap in offsets.
     fn select(
         &self,
         bytes: &Bytes,
@@ -286,7 +300,8 @@ impl EventSegment {
         (ranges.into_iter().map(|range| bytes.slice(range)).collect(), next)
     }
 
-    /// Its first event at or after `time`, which must not be past its latest.
+    /// The offset of its first event committed at or after `time`, which must not be later than its
+    /// last commit.
     pub fn offset_at(&self, disk: &dyn Disk, time: Timestamp) -> Result<Offset> {
         let (_, batches) = self.load(disk, |index| index.first_at_time(time))?;
         let found = batches.iter().find(|(_, batch)| batch.time >= time);
@@ -311,7 +326,8 @@ impl EventSegment {
         Ok(older.last().map_or(from, |it| it.end.clamp(from, self.summary.end)))
     }
 
-    /// The bytes of some extents, and the place in them of each record batch.
+    /// Reads and verifies the extents that `choose` picks. Returns their bytes, and the position of
+    /// each record batch in them.
     fn load(
         &self,
         disk: &dyn Disk,
@@ -367,7 +383,7 @@ fn read_index(file: &dyn File, file_id: FileId) -> Result<SparseIndex> {
     Ok(SparseIndex::decode(&encode_file_id(file_id), file_id.first, &bytes))
 }
 
-/// As many entries as come before any damage.
+/// Reads the index up to its first damaged or unreadable entry.
 fn salvage_index(file: &dyn File, file_id: FileId) -> Result<SparseIndex> {
     let bytes = file.salvage(INDEX_AT as u64, BATCHES_AT - INDEX_AT)?;
     Ok(SparseIndex::decode(&encode_file_id(file_id), file_id.first, &bytes))

@@ -1,6 +1,7 @@
-//! The segments of one series: which offsets they hold, which they lack, and which may go.
+//! The segments of one partition log: which offsets they hold, which they lack, and which of them
+//! retention may delete.
 //!
-//! It touches no disk, and costs about a hundred bytes for each closed segment.
+//! The list does no IO, and takes about a hundred bytes for each closed segment.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -10,17 +11,19 @@ use kore_model::{Offset, Retention, Timestamp};
 
 use super::segment::EventSegment;
 
+/// A partition log's segments, each of them either intact or quarantined.
 #[derive(Debug, Default)]
 pub struct SegmentList {
-    /// In order, and with no overlap.
+    /// The segments with no known damage, in offset order. They never overlap.
     intact: VecDeque<Arc<EventSegment>>,
-    /// Damaged, or overlapped by a later file. Their offsets count as a hole, but what can still
-    /// be read of them is used, as it may be the last copy.
+    /// The segments that are damaged, or that a later file overlaps. Their offsets count as a hole.
+    /// What can still be read from them is served, because it may be the last copy.
     quarantined: Vec<Arc<EventSegment>>,
 }
 
 impl SegmentList {
-    /// Of two that overlap, the later file is sound: it was written to replace the other.
+    /// If two segments overlap, the earlier file is quarantined: the later one was written to
+    /// replace it.
     pub fn new(mut segments: Vec<EventSegment>) -> Self {
         segments.sort_unstable_by_key(|segment| std::cmp::Reverse(segment.file_id.serial));
         let mut segment_list = Self::default();
@@ -35,25 +38,28 @@ impl SegmentList {
         segment_list
     }
 
+    /// The offset after the last event of any segment.
     pub fn end(&self) -> Offset {
         let last = self.intact.back().into_iter().chain(&self.quarantined);
         last.map(|segment| segment.summary.end).max().unwrap_or_default()
     }
 
-    /// The sound segment that holds `offset`, or else the next.
+    /// The intact segment that holds `offset`, or else the next.
     pub fn at_or_after(&self, offset: Offset) -> Option<&Arc<EventSegment>> {
         self.intact.get(self.index_of(offset))
     }
 
+    /// The intact segment that holds `offset`.
     pub fn containing(&self, offset: Offset) -> Option<&Arc<EventSegment>> {
         self.at_or_after(offset).filter(|segment| segment.file_id.first <= offset)
     }
 
+    /// The last intact segment that ends at or before `offset`.
     pub fn before(&self, offset: Offset) -> Option<&Arc<EventSegment>> {
         self.intact.get(self.index_of(offset).checked_sub(1)?)
     }
 
-    /// The first sound segment with an event at or after `time`.
+    /// The first intact segment with an event committed at or after `time`.
     pub fn first_at_time(&self, time: Timestamp) -> Option<&Arc<EventSegment>> {
         self.intact
             .get(self.intact.partition_point(|segment| segment.summary.last_commit_time < time))
@@ -63,7 +69,7 @@ impl SegmentList {
         self.quarantined.iter().filter(|it| it.offsets().contains(&offset)).cloned().collect()
     }
 
-    /// Those that are open, and will take no more.
+    /// The open segments that will get no more record batches, and so can be closed.
     pub fn finished(&self) -> Vec<Arc<EventSegment>> {
         let starts = self.intact.iter().skip(1).map(|next| Some(next.file_id.first)).chain([None]);
         let pairs = self.intact.iter().zip(starts);
@@ -71,7 +77,7 @@ impl SegmentList {
         finished.map(|(segment, _)| segment.clone()).collect()
     }
 
-    /// The parts of `range` that no sound segment holds.
+    /// The parts of `range` that no intact segment holds.
     pub fn gaps(&self, range: Range<Offset>) -> Vec<Range<Offset>> {
         let present =
             self.intact.range(self.index_of(range.start)..).map(|segment| segment.offsets());
@@ -91,7 +97,8 @@ impl SegmentList {
         self.quarantined.push(segment.into());
     }
 
-    /// Returns, as they were, the segments that must now be synced to make that true.
+    /// Marks every open segment as synced. Returns the earlier state of those that changed, which
+    /// the caller must now sync.
     pub fn mark_synced(&mut self) -> Vec<Arc<EventSegment>> {
         let mark = |segment: &mut Arc<EventSegment>| {
             segment.as_synced().map(|synced| std::mem::replace(segment, synced.into()))
@@ -99,7 +106,8 @@ impl SegmentList {
         self.intact.iter_mut().filter_map(mark).collect()
     }
 
-    /// Makes a remnant of it, unless it has been renamed or dropped since it was looked up.
+    /// Quarantines the segment and returns true, unless it has been renamed or deleted since the
+    /// caller looked it up.
     pub fn quarantine(&mut self, segment: &EventSegment) -> bool {
         let index = self.index_of(segment.file_id.first);
         let is_current = self.intact.get(index).is_some_and(|it| it.name() == segment.name());
@@ -109,8 +117,8 @@ impl SegmentList {
         is_current
     }
 
-    /// The offset before which `retention` asks for nothing. A hole counts as no bytes, and as no
-    /// older than the events after it, so it can only make us keep more.
+    /// The offset before which `retention` allows events to be deleted. A hole counts as zero
+    /// bytes, and as no older than the events after it, so it can only make us keep more.
     pub fn expiry(&self, retention: Retention, now: Timestamp) -> Offset {
         let is_old =
             |segment: &&Arc<EventSegment>| segment.summary.last_commit_time + retention.age < now;
@@ -128,20 +136,20 @@ impl SegmentList {
         by_age.max(by_bytes).unwrap_or_default()
     }
 
-    /// Hands over the segments that lie wholly before `start_offset`.
+    /// Removes and returns the segments that lie wholly before `start_offset`.
     pub fn drop_before(&mut self, start_offset: Offset) -> Vec<Arc<EventSegment>> {
         let intact = self.intact.drain(..self.index_of(start_offset));
         intact.chain(self.quarantined.extract_if(.., |it| it.summary.end <= start_offset)).collect()
     }
 
-    /// Hands over the segments that reach past `end`, and says of each whether it was sound.
+    /// Removes and returns the segments that reach past `end`, each with whether it was intact.
     pub fn drop_after(&mut self, end: Offset) -> Vec<(Arc<EventSegment>, bool)> {
         let intact = self.intact.drain(self.index_of(end)..).map(|it| (it, true));
         let quarantined = self.quarantined.extract_if(.., |it| it.summary.end > end);
         intact.chain(quarantined.map(|it| (it, false))).collect()
     }
 
-    /// Hands over the remnants that sound segments have made up for.
+    /// Removes and returns the quarantined segments whose retained offsets are all in intact ones.
     pub fn drop_replaced(&mut self, start_offset: Offset) -> Vec<Arc<EventSegment>> {
         let is_replaced = |it: &EventSegment| {
             self.gaps(it.file_id.first.max(start_offset)..it.summary.end).is_empty()
@@ -151,12 +159,13 @@ impl SegmentList {
         replaced
     }
 
+    /// The index of the first intact segment that ends after `offset`.
     fn index_of(&self, offset: Offset) -> usize {
         self.intact.partition_point(|segment| segment.summary.end <= offset)
     }
 }
 
-/// The parts of `range` outside all of `present`, which are in order.
+/// The parts of the first range that no range of `present` covers. `present` must be in order.
 pub fn subtract(
     Range { mut start, end }: Range<Offset>,
     present: impl Iterator<Item = Range<Offset>>,

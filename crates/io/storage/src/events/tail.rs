@@ -1,12 +1,13 @@
-//! The record batches that a series was given last, in memory.
+//! The newest record batches of a partition log, in memory.
 //!
-//! An append encodes into the open *block*, and as a rule touches nothing else. Whoever wants to
-//! read first *cuts* off what has gathered there, as a [`RecordSet`] that all readers share. So a
-//! consumer that keeps up gets one run for each read, and a tail that nobody reads has few.
+//! An append encodes into the open *block*, and usually touches nothing else. A reader first
+//! *freezes* the block's pending bytes into a [`RecordSet`] that all readers share. So a consumer
+//! that keeps up gets one set for each read, and a tail that nobody reads has few sets.
 //!
-//! - Runs are in order, though a jump ahead leaves a gap. One is evicted only after it is written.
-//! - Memory is counted by the block, and its first run bears the cost. A block is closed before
-//!   its runs are written, so that they are evicted together.
+//! - Sets are in offset order, with a gap wherever the log jumped ahead. A set is evicted only
+//!   after it is written.
+//! - Memory is counted by the block, and charged to the block's first set. A block is closed before
+//!   its sets are written, so that they are evicted together.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -19,7 +20,7 @@ use kore_model::{Event, Offset, Timestamp};
 use super::FetchedEvents;
 use super::record_set::RecordSet;
 
-/// A new block is this part of what the tail holds, so a quiet series leaves little unused.
+/// A new block's size is the tail's size divided by this, so a quiet log wastes little memory.
 const BLOCKS_PER_TAIL: usize = 4;
 const BLOCK_BYTES_MAX: usize = 32 << 10;
 
@@ -30,16 +31,19 @@ pub struct TailMemory {
     pub unwritten: AtomicUsize,
 }
 
+/// The record batches of one partition log that are in memory.
 #[derive(Debug)]
 pub struct MemoryTail {
-    /// The end of the series, which may be past the last that is held.
+    /// The log end offset, which may be past the last event in memory.
     pub end: Offset,
     block: BytesMut,
-    /// The offsets of what is in `block`, and the cost that no run bears yet.
+    /// The offsets of the events in `block`, which are in no set yet.
     pending: Range<Offset>,
+    /// Allocated bytes that the next set will be charged for.
     pending_bytes: usize,
+    /// Each set, with the allocated bytes that it is charged for.
     sets: VecDeque<(RecordSet, usize)>,
-    /// How many of `sets` are in segments too.
+    /// How many of the first `sets` have been written to segments.
     written: usize,
     allocated_bytes: usize,
     unwritten_bytes: usize,
@@ -48,17 +52,15 @@ pub struct MemoryTail {
 
 impl MemoryTail {
     pub fn new(end: Offset, usage: Arc<TailMemory>) -> Self {
-        let (block, sets) = Default::default();
-        let (pending_bytes, written, allocated_bytes, unwritten_bytes) = (0, 0, 0, 0);
         Self {
             end,
-            block,
+            block: BytesMut::new(),
             pending: end..end,
-            pending_bytes,
-            sets,
-            written,
-            allocated_bytes,
-            unwritten_bytes,
+            pending_bytes: 0,
+            sets: VecDeque::new(),
+            written: 0,
+            allocated_bytes: 0,
+            unwritten_bytes: 0,
             usage,
         }
     }
@@ -78,7 +80,7 @@ impl MemoryTail {
         self.end = self.end.max(self.pending.end);
     }
 
-    /// `None` if there is an event at `from`, and it is not held.
+    /// Returns `None` if the event at `from` exists but is not in memory.
     pub fn read(&mut self, from: Offset, max_bytes: usize) -> Option<FetchedEvents> {
         let mut fetched = FetchedEvents { record_batches: Vec::new(), next: from, end: self.end };
         if from >= self.end {
@@ -100,7 +102,7 @@ impl MemoryTail {
         (fetched.next > from).then_some(fetched)
     }
 
-    /// The first offset that is held and is at or after `time`, or else the end.
+    /// The first offset in memory that was committed at or after `time`, or else the end.
     pub fn offset_at(&mut self, time: Timestamp) -> Offset {
         let (end, sets) = (self.end, self.freeze_pending());
         let begins_early =
@@ -110,7 +112,8 @@ impl MemoryTail {
         batches.find(|it| it.batch.time >= time).map_or(end, |it| it.batch.first)
     }
 
-    /// Ends the open block, so that all that is held may be written. Returns where that ends.
+    /// Closes the open block, so that everything in memory may be written. Returns the offset after
+    /// the last event in memory.
     pub fn close_block(&mut self) -> Option<Offset> {
         let end = self.freeze_pending().back().map(|(set, _)| set.offsets.end);
         self.block = BytesMut::new();
@@ -138,7 +141,7 @@ impl MemoryTail {
         self.unwritten_bytes
     }
 
-    /// So many of the first of [`Self::unwritten`] have been.
+    /// Records that the first `sets` of [`Self::unwritten`] have been written.
     pub fn mark_written(&mut self, sets: usize) {
         let allocated_bytes = self
             .sets
@@ -151,7 +154,8 @@ impl MemoryTail {
         self.usage.unwritten.fetch_sub(allocated_bytes, Relaxed);
     }
 
-    /// Hands over those that have been written, to be freed once no lock is held.
+    /// Removes the sets that have been written. They are returned so that the caller can free them
+    /// after it releases the lock.
     pub fn evict(&mut self) -> Self {
         let mut evicted = Self::new(self.end, self.usage.clone());
         if self.written > 0 {
@@ -174,7 +178,8 @@ impl MemoryTail {
         self.usage.unwritten.fetch_add(bytes, Relaxed);
     }
 
-    /// Returns the runs, which now have all that is held.
+    /// Freezes the pending bytes into a set. Returns the sets, which now hold every event in
+    /// memory.
     fn freeze_pending(&mut self) -> &VecDeque<(RecordSet, usize)> {
         if !self.pending.is_empty() {
             let set =

@@ -1,4 +1,4 @@
-//! The log's unit: 512 bytes that can be verified alone.
+//! A block of the log: 512 bytes that can be verified on their own.
 //!
 //! ```text
 //! payload 492 | first block 4 | blocks 4 | synced 4 | digest 4 | checksum 4
@@ -15,20 +15,25 @@ pub const BLOCK_BYTES: usize = 512;
 pub const PAYLOAD_BYTES: usize = 492;
 const CHECKED_BYTES: usize = BLOCK_BYTES - 4;
 
+/// A block's segment, and its index in that segment's file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BlockAddress {
     pub segment: u32,
     pub block: u32,
 }
 
-/// What every block says of the flush that wrote it.
+/// Describes the flush that wrote a block. All blocks of a flush have the same trailer, apart from
+/// the checksum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockTrailer {
+    /// The flush's first block.
     pub first: u32,
+    /// How many blocks the flush has.
     pub blocks: u32,
-    /// All before this block was synced when it began: `first`, unless flushes overlapped.
+    /// The log was synced up to this block when the flush began. It equals `first` unless flushes
+    /// overlapped.
     pub synced: u32,
-    /// Of this flush's payloads and of all before them.
+    /// A hash of this flush's payloads, chained with the digest of the previous flush.
     pub digest: u32,
 }
 
@@ -39,12 +44,12 @@ impl BlockAddress {
         (Self { segment, block: (within / PAYLOAD_BYTES) as u32 }, within % PAYLOAD_BYTES)
     }
 
-    /// Of the first byte of its payload.
+    /// The log position of the first byte of its payload.
     pub fn position(self) -> u64 {
         (u64::from(self.segment) << 32) + u64::from(self.block) * PAYLOAD_BYTES as u64
     }
 
-    /// In its segment's file.
+    /// Its byte offset in the segment's file.
     pub fn offset(self) -> u64 {
         u64::from(self.block) * BLOCK_BYTES as u64
     }
@@ -55,7 +60,8 @@ impl BlockAddress {
 }
 
 impl BlockTrailer {
-    /// Fills in the trailer of a block whose payload is in place, and has that [`hash`].
+    /// Writes the trailer and the checksum into `block`. The payload must be in place, and `hash`
+    /// must be its [`hash`].
     pub fn write_to(self, address: BlockAddress, hash: u64, block: &mut [u8]) {
         let mut bytes = &mut block[PAYLOAD_BYTES..];
         bytes.put_u32_le(self.first);
@@ -66,7 +72,8 @@ impl BlockTrailer {
         block[CHECKED_BYTES..].copy_from_slice(&checksum.to_le_bytes());
     }
 
-    /// `None` unless this is a whole block that was written for `address`.
+    /// Returns the block's trailer, or `None` unless the block is valid and was written for
+    /// `address`.
     pub fn verify(address: BlockAddress, block: &[u8]) -> Option<Self> {
         let mut bytes = block.get(PAYLOAD_BYTES..BLOCK_BYTES)?;
         let (first, blocks) = (bytes.get_u32_le(), bytes.get_u32_le());
@@ -77,7 +84,7 @@ impl BlockTrailer {
     }
 }
 
-/// Of a block's payload. It goes into both the block's checksum and its flush's digest.
+/// Hashes a block's payload. The result goes into both the block's checksum and its flush's digest.
 pub fn hash(block: &[u8]) -> u64 {
     xxh3_64(&block[..PAYLOAD_BYTES])
 }

@@ -1,4 +1,4 @@
-//! A flush that has its place in the log, and can be carried out on any thread.
+//! The IO of one flush, which can run on any thread. See `journal/flushes.md`.
 
 use std::sync::Arc;
 
@@ -9,6 +9,9 @@ use super::segment_pool::SegmentPool;
 use crate::Result;
 use crate::disk::AlignedBuffer;
 
+/// One group commit: chunks that have been encoded and given their positions in the log.
+/// [`super::Wal::begin`] makes it, [`Self::write_and_sync`] makes it durable, and
+/// [`super::Wal::finish`] takes it back.
 #[derive(Debug)]
 pub struct Flush {
     pub(super) pool: Arc<SegmentPool>,
@@ -20,8 +23,10 @@ pub struct Flush {
     pub(super) is_synced: bool,
 }
 
-/// What one flush hands on to a later one. Flushes that overlap must not share an open file: the
-/// system reports a failed write once for each, so one sync could take the news from another.
+/// An open segment file and a buffer, which a finished flush passes on to a later one.
+///
+/// Overlapping flushes must not share an open file. The kernel reports a failed write once for each
+/// open file, so one flush's sync could consume the error that belongs to another.
 #[derive(Debug)]
 pub struct WriteHandle {
     pub segment: WalSegment,
@@ -29,8 +34,8 @@ pub struct WriteHandle {
 }
 
 impl Flush {
-    /// One write and one sync. After [`crate::Error::Full`], call it again. After any other error
-    /// the log is poisoned, and the node must stop.
+    /// Makes the flush durable, with one write and one sync. After [`crate::Error::Full`], call it
+    /// again. After any other error the log is poisoned, and the node must stop.
     pub fn write_and_sync(&mut self) -> Result<()> {
         let WriteHandle { segment, buffer } = &mut self.handle;
         self.pool.poison_on_error(|| {

@@ -1,5 +1,5 @@
-//! The chunks of one flush, laid over the payloads of consecutive blocks: how many there are,
-//! then each one's length and bytes, then zeroes to the end of a sector.
+//! Encodes the chunks of one flush into the payloads of consecutive blocks: the number of chunks,
+//! then each chunk's length and bytes, then zeroes to the end of a sector.
 
 use bytes::{Buf, Bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -7,11 +7,12 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::block::{self, BlockAddress, BLOCK_BYTES, PAYLOAD_BYTES, BlockTrailer};
 use super::scan::FlushBoundary;
 
-/// Leaves a position's low 32 bits enough for the largest segment and one flush beyond it.
+/// With this limit, the low 32 bits of a position cover the largest segment and one flush that runs
+/// past its end.
 pub const FLUSH_BYTES_MAX: usize = 2 << 30;
 const NUMBER_BYTES: usize = size_of::<u32>();
 
-/// A chunk, and the position of its first byte.
+/// The log position of a chunk's first byte, and the chunk.
 pub type LocatedChunk = (u64, Bytes);
 
 /// How many blocks a flush at `start` takes.
@@ -22,8 +23,9 @@ pub fn block_count(start: BlockAddress, chunks: &[Bytes], sector_bytes: usize) -
     (end.next_multiple_of((sector_bytes / BLOCK_BYTES) as u32) - start.block) as usize
 }
 
-/// Overwrites all of `blocks` with the flush that goes at `boundary`, while the log is synced up to
-/// that block of the same segment. Returns its stamp, and each chunk's position.
+/// Encodes the flush that starts at `boundary`, overwriting all of `blocks`. `synced` is the block
+/// of the same segment up to which the log is synced. Returns the flush's trailer and each chunk's
+/// position.
 pub fn encode(
     boundary: FlushBoundary,
     synced: u32,
@@ -51,7 +53,8 @@ pub fn encode(
     (trailer, positions)
 }
 
-/// `None` unless `payloads`, joined, are the flush that `trailer` describes and follow `previous`.
+/// Decodes the chunks from a flush's concatenated payloads. Returns `None` unless their digest,
+/// chained with `previous`, is the one in `trailer`.
 pub fn decode(
     start: BlockAddress,
     trailer: BlockTrailer,

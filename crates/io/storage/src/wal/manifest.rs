@@ -1,4 +1,4 @@
-//! What the log knows of itself that its segments cannot say, as they may be gone.
+//! The log's manifest, which lets recovery tell a trimmed segment from a lost one.
 
 use std::ops::Range;
 
@@ -8,13 +8,15 @@ use crate::{Disk, Error, Result, mirrored};
 
 const PATH: &str = "wal/manifest";
 
+/// The facts about the log that must outlive the loss of any segment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WalManifest {
-    /// These must exist. Each is listed before a flush goes in it.
+    /// The segments that must exist. Each is listed here before a flush is written to it.
     pub segments: Range<u32>,
-    /// Of the last flush before the first of them.
+    /// The digest of the last flush before the first of those segments.
     pub digest: u32,
-    /// Set before anything is cut from the log, so that no crash can make it look intact.
+    /// Whether synced data has been lost. Recovery sets this before it truncates the log, so that a
+    /// crash during recovery cannot make the log look intact.
     pub damaged: bool,
 }
 

@@ -1,11 +1,13 @@
 //! The write-ahead log: one for each node, holding opaque chunks for all its workers.
 //!
-//! - Once a flush is finished, its chunks survive any crash. Several may be under way at once, in
+//! - Once a flush is finished, its chunks survive any crash. Several may be in flight at once, in
 //!   one segment, and they finish in order.
 //! - A crash keeps or loses a flush whole, and keeps none that follows a lost one.
-//! - A flush starts on a fresh sector, so it never puts synced data at risk.
+//! - A flush starts on a fresh sector, so a torn write cannot damage synced data.
 //! - Whatever else happens to the files, what is replayed is a prefix of what was flushed and
 //!   not trimmed.
+//!
+//! See `journal/write-ahead-log.md` and `journal/flushes.md`.
 
 mod block;
 mod flush;
@@ -34,10 +36,11 @@ use crate::{Disk, Result};
 /// The buffer of a flush larger than this is not kept for the next.
 const REUSED_BUFFER_BYTES_MAX: usize = 8 << 20;
 
+/// The settings of a [`Wal`].
 #[derive(Clone, Copy, Debug)]
 pub struct WalConfig {
-    /// The room for flushes in each new segment: rounded up to 4 KiB, and at most 1 GiB. It may
-    /// differ from one run to the next, and does not limit the size of a flush.
+    /// The space for flushes in each new segment. It is rounded up to 4 KiB, and is at most 1 GiB.
+    /// It may change at a restart, and does not limit the size of a flush.
     pub segment_bytes: u64,
 }
 
@@ -47,21 +50,24 @@ impl Default for WalConfig {
     }
 }
 
+/// Whether recovery found that the log had lost synced data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WalHealth {
     /// Nothing shows that synced data was lost. Damage to the last flushes looks like a crash,
     /// and an old copy of the whole directory looks like any other.
     Intact,
-    /// Synced data was lost, and the log holds what came before it. It works as usual, and stays
-    /// so through every restart until [`Wal::forget_damage`].
+    /// Synced data was lost, and the log holds what came before it. The log works as usual, and
+    /// stays marked as damaged across restarts until [`Wal::forget_damage`].
     Damaged,
 }
 
+/// The writing end of the log, which one thread owns.
 #[derive(Debug)]
 pub struct Wal {
     pool: Arc<SegmentPool>,
-    /// After the last flush that is finished, and after the last that has begun.
+    /// The end of the last finished flush. Everything before it is durable.
     synced_end: FlushBoundary,
+    /// The end of the last flush that has begun, where the next one will start.
     begun_end: FlushBoundary,
     /// The segment of the last flush that began.
     segment: Option<u32>,
@@ -98,7 +104,8 @@ impl Wal {
         if self.pool.is_damaged() { WalHealth::Damaged } else { WalHealth::Intact }
     }
 
-    /// Peers have made up for what was lost: deletes the remains, and calls the log intact.
+    /// Deletes the files that recovery set aside, and marks the log as intact. Call it once peers
+    /// have restored what was lost.
     pub fn forget_damage(&mut self) -> Result<()> {
         self.pool.poison_on_error(|| {
             recovery::delete_set_aside(&*self.pool.disk)?;
@@ -106,7 +113,7 @@ impl Wal {
         })
     }
 
-    /// All that has been flushed so far, which is durable. Several replays can run at once.
+    /// Replays every finished flush that has not been trimmed. Several replays can run at once.
     pub fn replay(&self) -> WalReplay {
         WalReplay::new(
             FlushScanner::new(self.pool.disk.clone(), &self.pool.manifest()),
@@ -119,12 +126,12 @@ impl Wal {
         self.synced_end.next.position()
     }
 
-    /// How many bytes of the disk this run's flushes have taken.
+    /// How many bytes have been flushed since the log was opened, with trailers and padding.
     pub fn bytes_written(&self) -> u64 {
         self.bytes_written
     }
 
-    /// Whether a [`WalReader`] has failed since this was last asked.
+    /// Returns whether a [`WalReader`] has failed since the last call.
     pub fn take_read_failure(&mut self) -> bool {
         self.pool.has_read_failure.swap(false, SeqCst)
     }
@@ -137,7 +144,7 @@ impl Wal {
         WalPreallocator(self.pool.clone())
     }
 
-    /// Begins a flush, carries it out and finishes it, while no other is under way.
+    /// Begins, writes, syncs and finishes one flush. No other flush may be in flight.
     ///
     /// After [`crate::Error::Full`], flush the same chunks again, with or without more after
     /// them. After any other error the log is poisoned, and the node must stop.
@@ -150,12 +157,14 @@ impl Wal {
         Ok(self.finish(flush))
     }
 
-    /// The first flush in a segment must wait for all those in the one before.
+    /// Whether another flush may begin. The first flush in a segment must wait until all flushes in
+    /// the previous segment have finished.
     pub fn may_begin(&self) -> bool {
         self.begun_end.next.segment == self.synced_end.next.segment
     }
 
-    /// Gives the chunks their place. After [`crate::Error::Full`], nothing has begun.
+    /// Encodes the chunks and assigns their positions. After [`crate::Error::Full`], no flush has
+    /// begun.
     pub fn begin(&mut self, chunks: &[Bytes]) -> Result<Flush> {
         assert!(self.may_begin(), "flushes overlap only within a segment");
         let (pool, start) = (self.pool.clone(), self.begun_end.next);
@@ -172,8 +181,8 @@ impl Wal {
         Ok(Flush { pool, handle, start, len, end: self.begun_end, positions, is_synced: false })
     }
 
-    /// Takes the oldest flush under way, once it is carried out. Returns its chunks' positions,
-    /// which only rise.
+    /// Finishes the oldest flush in flight, which must have been synced. Returns its chunks'
+    /// positions, which only rise.
     pub fn finish(&mut self, flush: Flush) -> Vec<u64> {
         let Flush { handle, start, len, end, positions, is_synced, .. } = flush;
         assert!(is_synced && start == self.synced_end.next, "flushes finish in order, once synced");
@@ -183,10 +192,13 @@ impl Wal {
         if end.next.segment != start.segment {
             self.pool.record_seed_digest(end);
         }
-        self.idle_handles.extend((len <= REUSED_BUFFER_BYTES_MAX).then_some(handle));
+        if len <= REUSED_BUFFER_BYTES_MAX {
+            self.idle_handles.push(handle);
+        }
         positions
     }
 
+    /// Returns a handle on segment `number`, reusing an idle one if possible.
     fn take_handle(&mut self, number: u32) -> Result<WriteHandle> {
         let buffer = match self.idle_handles.pop() {
             Some(handle) if handle.segment.header.number == number => return Ok(handle),
@@ -195,7 +207,8 @@ impl Wal {
         if self.segment == Some(number) {
             return Ok(WriteHandle { segment: self.pool.reopen(number)?, buffer });
         }
-        // Or a lane that is seldom needed would keep a trimmed segment's room from being freed.
+        // Close the handles on the old segment. One that is seldom used would keep the segment's
+        // space from being freed after a trim.
         self.idle_handles.clear();
         let segment = self.pool.take(number)?;
         self.segment = Some(number);

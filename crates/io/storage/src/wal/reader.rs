@@ -1,4 +1,4 @@
-//! Reads back what has been flushed, on any thread. Every byte given out has been verified.
+//! Reads back what has been flushed, on any thread. Every byte is verified before it is returned.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,11 +13,11 @@ use super::segment;
 use super::segment_pool::SegmentPool;
 use crate::{Error, File, Result};
 
-/// Holds no file open between calls.
+/// Reads parts of the log by position. It holds no file open between calls.
 #[derive(Clone, Debug)]
 pub struct WalReader(pub(super) Arc<SegmentPool>);
 
-/// Each chunk of the log and its position, in order. Ends after its first error.
+/// Iterates over the log's chunks and their positions, in order. It ends after its first error.
 #[derive(Debug)]
 pub struct WalReplay {
     scan: FlushScanner,
@@ -26,7 +26,7 @@ pub struct WalReplay {
 }
 
 impl WalReader {
-    /// The bytes of each span, given as a position and a length within a flushed chunk.
+    /// Reads each span, which is a position and a length within one flushed chunk.
     pub fn read(&self, spans: impl IntoIterator<Item = (u64, u32)>) -> Result<Vec<Bytes>> {
         let mut open: Option<(u32, Box<dyn File>)> = None;
         let read = |(position, len): (u64, u32)| {
@@ -42,8 +42,8 @@ impl WalReader {
         self.report_failure(spans.into_iter().map(read).collect())
     }
 
-    /// Reads the log as a restart would, and gives the size of each chunk. It ends after an error,
-    /// and without one if trimming overtakes it.
+    /// Reads the log as a restart would, and yields the size of each chunk. It ends after an error.
+    /// If a trim overtakes it, it ends without one.
     pub fn scrub(&self) -> impl Iterator<Item = Result<usize>> {
         let scan = FlushScanner::new(self.0.disk.clone(), &self.0.manifest());
         let mut replay = WalReplay::new(scan, BlockAddress::of(self.0.end.load(SeqCst)).0);

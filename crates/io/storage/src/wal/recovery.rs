@@ -1,16 +1,19 @@
 //! Finds where the log ends, and tells a torn tail from damage.
 //!
-//! Each block says how far the log was synced when its flush began. So if reading stops at some
-//! place, and a block beyond it says that the log was synced *further*, then synced data has been
-//! lost: that is damage. So is a segment that is missing, short or misnamed, and so is a stop at a
-//! block that cannot be read, which may have held anything. Anything else is what a crash leaves of
-//! the flushes that were under way. Those remains never come to look like damage, as the tail only
-//! moves on.
+//! Each block records how far the log was synced when its flush began. If the scan stops somewhere,
+//! and a later block says that the log was synced *past* that point, then synced data has been
+//! lost: the log is damaged. It is also damaged if a segment is missing, short or misnamed, or if
+//! the scan stops at an unreadable block, which may have held anything.
 //!
-//! A whole flush may be among them, an *orphan* behind one that was torn. It would be read after
-//! all if the same chunks were flushed again in that one's place, so its first sector is blanked.
+//! Anything else after the tail is what a crash left of the flushes in flight. Those leftovers
+//! never come to look like damage later, because the tail only advances.
 //!
-//! A crash during recovery leaves a log that recovers to the same prefix, and is still damaged.
+//! The leftovers may include an *orphan*: a complete flush that follows a torn one. If the torn
+//! flush's chunks were flushed again in the same place, the orphan would become valid. So recovery
+//! zeroes its first sector.
+//!
+//! A crash during recovery leaves a log that recovers to the same prefix, and that is still marked
+//! as damaged if it was. See `journal/write-ahead-log.md`.
 
 use std::sync::Arc;
 
@@ -22,10 +25,11 @@ use super::segment_pool::{DRAFT, SeedDigests};
 use crate::error::{unless_damaged, unless_full};
 use crate::{Disk, Error, File, Result};
 
-/// In the name of every file that was set aside.
+/// Marks the name of a file that recovery has set aside, out of the log, because of damage.
 const SET_ASIDE_MARKER: &str = ".damaged-";
 
-/// Returns the manifest, the openings and the log's tail. Everything before the tail is durable.
+/// Recovers the log, and returns its manifest, its segments' seed digests and its tail. Everything
+/// before the tail is durable.
 pub fn recover(disk: &Arc<dyn Disk>) -> Result<(WalManifest, SeedDigests, FlushBoundary)> {
     disk.create_directory(DIRECTORY)?;
     let present = segment::list(&**disk)?;
@@ -37,7 +41,7 @@ pub fn recover(disk: &Arc<dyn Disk>) -> Result<(WalManifest, SeedDigests, FlushB
     };
     let unlisted = WalManifest { damaged: !present.is_empty(), ..WalManifest::default() };
     let mut manifest = saved.clone().unwrap_or(unlisted);
-    // A segment is named before it is listed, and a crash may have come between.
+    // A segment gets its name before the manifest lists it, and a crash may have come in between.
     let end = present.last().map_or(0, |last| last.saturating_add(1));
     manifest.segments.end = manifest.segments.end.max(end);
 
@@ -54,7 +58,7 @@ pub fn recover(disk: &Arc<dyn Disk>) -> Result<(WalManifest, SeedDigests, FlushB
         seed_digests.entry(scan.cursor.next.segment).or_insert(scan.cursor.digest);
     };
     if let Some(start) = last_flush {
-        // The process may have died between writing it and syncing it.
+        // The previous process may have died between writing the last flush and syncing it.
         disk.open(&segment::path(start.segment))?.sync()?;
     }
 
@@ -85,7 +89,7 @@ pub fn recover(disk: &Arc<dyn Disk>) -> Result<(WalManifest, SeedDigests, FlushB
     Ok((manifest, seed_digests, scan.cursor))
 }
 
-/// Deletes all that was set aside.
+/// Deletes every file that recovery has set aside.
 pub fn delete_set_aside(disk: &dyn Disk) -> Result<()> {
     for name in disk.list(DIRECTORY)?.iter().filter(|name| name.contains(SET_ASIDE_MARKER)) {
         disk.remove(&format!("{DIRECTORY}/{name}"))?;
@@ -101,7 +105,7 @@ struct BeyondTail {
     unreadable: Vec<BlockAddress>,
 }
 
-/// `None` if the log is damaged.
+/// Examines every block after the tail. Returns `None` if they show that the log is damaged.
 fn inspect_beyond_tail(
     disk: &dyn Disk,
     tail: BlockAddress,
@@ -115,14 +119,19 @@ fn inspect_beyond_tail(
         let from = tail.max(segment::start(number));
         let is_readable = blocks.for_each_valid(from, |address, trailer| {
             synced = synced.max(BlockAddress { block: trailer.synced, ..address });
-            orphans.extend((address.block == trailer.first && address > tail).then_some(address));
+            if address.block == trailer.first && address > tail {
+                orphans.push(address);
+            }
         })?;
-        unreadable.extend((!is_readable).then_some(from));
+        if !is_readable {
+            unreadable.push(from);
+        }
     }
     Ok((synced == tail).then_some(BeyondTail { orphans, unreadable }))
 }
 
-/// It syncs even if there are none, since an earlier recovery may have died just before its sync.
+/// Zeroes the first sector of each orphan. It syncs even if there are none, since an earlier
+/// recovery may have died just before its sync.
 fn zero_orphans(disk: &dyn Disk, number: u32, orphans: &[BlockAddress]) -> Result<()> {
     let Some(WalSegment { file, .. }) = WalSegment::open(disk, number)? else { return Ok(()) };
     for start in orphans.iter().map(|orphan| orphan.offset()) {
@@ -131,7 +140,7 @@ fn zero_orphans(disk: &dyn Disk, number: u32, orphans: &[BlockAddress]) -> Resul
     file.sync()
 }
 
-/// Blanks the segment from the tail on, once a copy is safe.
+/// Sets a copy of the segment aside, and then zeroes the segment from the tail on.
 fn zero_from_tail(disk: &dyn Disk, segment: &WalSegment, tail: BlockAddress) -> Result<()> {
     let WalSegment { header, file } = segment;
     let aside = disk.create(&aside_path(disk, tail.segment)?)?;
@@ -144,8 +153,8 @@ fn zero_from_tail(disk: &dyn Disk, segment: &WalSegment, tail: BlockAddress) -> 
     file.sync()
 }
 
-/// Puts a new file in the segment's place, with all that comes before `end`. A bad sector may stay
-/// bad when it is written, so the log must not go on over one.
+/// Replaces the segment with a new file that holds its blocks before `end`. A bad sector may stay
+/// bad after it is overwritten, so the log must not continue over one.
 fn replace(
     disk: &dyn Disk,
     WalSegment { header, file }: &WalSegment,
@@ -155,7 +164,8 @@ fn replace(
     draft.resize(header.size.max(end.offset()))?;
     header.write(&*draft)?;
     let path = segment::path(header.number);
-    // Were a flush copied with a page missing, a failure that may pass would become a loss.
+    // A failed read fails the copy. Copying a flush with a page missing would turn a transient
+    // error into a permanent loss.
     for offset in (HEADER_BYTES as u64..end.offset()).step_by(IO_STEP_BYTES) {
         let len = IO_STEP_BYTES.min((end.offset() - offset) as usize);
         draft.write_at(offset, &file.read(offset, len)?)?;
@@ -172,7 +182,7 @@ fn set_aside_unlisted(disk: &dyn Disk, manifest: &WalManifest) -> Result<()> {
     disk.sync_directory(DIRECTORY)
 }
 
-/// A path that no earlier remains of this segment have.
+/// Returns an unused path under which to set this segment aside.
 fn aside_path(disk: &dyn Disk, number: u32) -> Result<String> {
     let mut attempt = 0;
     loop {

@@ -10,14 +10,15 @@ use super::segment::{self, IO_STEP_BYTES, WalSegment};
 use crate::error::unless_damaged;
 use crate::{Disk, Error, Result};
 
-/// The place between two flushes.
+/// The boundary between two flushes: all that is needed to read or write the next one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FlushBoundary {
     pub next: BlockAddress,
-    /// Of the flush before.
+    /// The digest of the previous flush, which seeds the next one's.
     pub digest: u32,
 }
 
+/// Reads and verifies consecutive flushes.
 #[derive(Debug)]
 pub struct FlushScanner {
     disk: Arc<dyn Disk>,
@@ -25,7 +26,7 @@ pub struct FlushScanner {
     blocks: Option<BlockReader>,
 }
 
-/// A segment's blocks, read ahead.
+/// Reads one segment's blocks through a read-ahead buffer, the window.
 #[derive(Debug)]
 pub struct BlockReader {
     pub segment: WalSegment,
@@ -45,8 +46,9 @@ impl FlushScanner {
         Self { disk, cursor, blocks: None }
     }
 
-    /// `None` if no whole flush is at the cursor, which then stays where it is. So it does after
-    /// [`Error::Unreadable`], which is given only for a block that the flush needs.
+    /// Reads the flush at the cursor and moves past it, or returns `None` if no complete flush is
+    /// there. The cursor does not move after `None` or an error. [`Error::Unreadable`] is returned
+    /// only for a block that this flush needs.
     pub fn next_flush(&mut self) -> Result<Option<Vec<LocatedChunk>>> {
         let FlushBoundary { next: start, digest } = self.cursor;
         if self.blocks.as_ref().is_none_or(|open| open.segment.header.number != start.segment) {
@@ -76,11 +78,12 @@ impl BlockReader {
         }))
     }
 
+    /// Whether the file is smaller than it was created.
     pub fn is_short(&self) -> bool {
         self.size < self.segment.header.size
     }
 
-    /// Shows each valid block from `from` on, and says whether all blocks could be read.
+    /// Calls `visit` for each valid block from `from` on. Returns whether every block was readable.
     pub fn for_each_valid(
         &mut self,
         from: BlockAddress,
@@ -98,7 +101,8 @@ impl BlockReader {
         Ok(is_readable)
     }
 
-    /// The stamp and the joined payloads of the flush at `start`, if all its blocks are there.
+    /// Returns the trailer and the concatenated payloads of the flush at `start`, if all its blocks
+    /// are valid.
     fn read_flush(&mut self, start: BlockAddress) -> Result<Option<(BlockTrailer, Vec<u8>)>> {
         let Some((trailer, _)) = self.get(start)? else { return Ok(None) };
         let end = start.offset() + u64::from(trailer.blocks) * BLOCK_BYTES as u64;
@@ -115,7 +119,7 @@ impl BlockReader {
         Ok(Some((trailer, payloads)))
     }
 
-    /// A valid block's stamp and payload.
+    /// Returns a block's trailer and payload, or `None` if the block is not valid.
     fn get(&mut self, address: BlockAddress) -> Result<Option<(BlockTrailer, &[u8])>> {
         let offset = address.offset();
         if !(self.window_offset..self.window_offset + self.window.len() as u64).contains(&offset) {

@@ -1,4 +1,4 @@
-//! One file of the log: a sealed header, then blocks.
+//! One file of the log: a checksummed header, then blocks.
 //!
 //! - A segment gets its name only once it has its header and its full size, so one without them
 //!   is damaged, never unfinished.
@@ -16,17 +16,20 @@ use crate::checksummed;
 use crate::{Disk, File, Result};
 
 pub const DIRECTORY: &str = "wal";
-/// The header has the largest sector to itself.
+/// The header is padded to the largest sector size, so that no block shares a sector with it.
 pub const HEADER_BYTES: usize = 4096;
-/// Long sequential work goes in pieces, so that flushes get a turn at the device between them.
+/// Long sequential IO is done in steps of this size, so that flushes can reach the device between
+/// them.
 pub const IO_STEP_BYTES: usize = 256 << 10;
 
+/// An open segment file whose header has been verified.
 #[derive(Debug)]
 pub struct WalSegment {
     pub header: WalSegmentHeader,
     pub file: Box<dyn File>,
 }
 
+/// The contents of a segment's header.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct WalSegmentHeader {
     pub number: u32,
@@ -58,7 +61,8 @@ pub fn write_zeroes(file: &dyn File, range: Range<u64>) -> Result<()> {
 }
 
 impl WalSegment {
-    /// `None` if it is missing, its header is damaged, or it is another segment under this name.
+    /// Returns `None` if the file is missing, its header is damaged, or the header has another
+    /// segment's number.
     pub fn open(disk: &dyn Disk, number: u32) -> Result<Option<Self>> {
         let path = path(number);
         let Some(file) = unless_damaged(disk.open_direct(&path))? else { return Ok(None) };
@@ -69,14 +73,14 @@ impl WalSegment {
         Ok(header.map(|header| Self { header, file }))
     }
 
-    /// Where the flush after one that ends at `end` goes.
+    /// Where the next flush starts, if the previous one ends at `end`.
     pub fn next_after(&self, end: BlockAddress) -> BlockAddress {
         if end.offset() < self.header.size { end } else { start(self.header.number + 1) }
     }
 }
 
 impl WalSegmentHeader {
-    /// It writes the whole page, so that a reused file's old header need not be readable.
+    /// Writes the whole first page, so that a recycled file's old header need not be readable.
     pub fn write(self, file: &dyn File) -> Result<()> {
         let mut page = checksummed::encode(&postcard::to_stdvec(&self).expect("numbers serialize"));
         page.resize(HEADER_BYTES, 0);

@@ -1,8 +1,12 @@
-//! Makes new segments: ahead of need if a thread calls [`WalPreallocator::preallocate`], else on the spot.
+//! Preallocates, recycles and trims the log's segments.
 //!
-//! A prepared segment has been written all over, so syncing a flush in it changes no metadata. It
-//! is a trimmed one if there is any, whose blocks are void under a new number, and else is filled
-//! with zeroes. One made on the spot is just as safe, and its flushes are slower.
+//! A segment is created ahead of need if a thread calls [`WalPreallocator::preallocate`], and
+//! otherwise by the flush that needs it.
+//!
+//! Every block of a preallocated segment has been written before, so syncing a flush in it changes
+//! no file system metadata. It is a recycled segment if there is one, whose old blocks fail their
+//! checksums under the new number. Otherwise it is a new file filled with zeroes. A segment that is
+//! created on demand is just as safe, but its flushes are slower.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,49 +20,56 @@ use super::scan::FlushBoundary;
 use super::segment::{self, DIRECTORY, HEADER_BYTES, WalSegmentHeader, WalSegment};
 use crate::{Disk, Error, File, Result};
 
+/// The temporary name of a segment that is being preallocated.
 const SPARE: &str = "wal/spare";
+/// The temporary name of a segment that a flush or recovery is creating.
 pub const DRAFT: &str = "wal/draft";
 
-/// Trimmed segments that are kept for reuse. Trimming comes in steps, and this evens them out.
+/// The most trimmed segments that are kept for reuse. A trim frees several at once, while the log
+/// needs them one at a time.
 const RECYCLED_MAX: usize = 8;
 
-/// For each segment, the digest of the flush before its first.
+/// For each segment, the digest of the last flush before it. A trim saves this in the manifest, so
+/// that a scan can start at that segment.
 pub type SeedDigests = BTreeMap<u32, u32>;
 
-/// What a log shares with its preparers.
+/// The log's segments, and the state that its writer, readers and preallocator share.
 #[derive(Debug)]
 pub struct SegmentPool {
     pub disk: Arc<dyn Disk>,
     segment_bytes: u64,
-    /// Held while it is written, but never while zeroes are.
+    /// This lock is held while the manifest is written, but never while a segment is filled with
+    /// zeroes.
     manifest: Mutex<WalManifest>,
     seed_digests: Mutex<SeedDigests>,
-    /// Held by the one who is writing zeroes, or trimming.
+    /// This lock is held to preallocate or to trim.
     preallocation_lock: Mutex<()>,
     /// The first segment that the log has not begun to use.
     first_unused: AtomicU32,
-    /// The manifest lists all before this, and need not be waited for to say so.
+    /// The end of the manifest's range of segments, which can be read without waiting for its lock.
     listed_end: AtomicU32,
-    /// The position before which all is synced.
+    /// The log is synced up to this position.
     pub end: AtomicU64,
     pub has_read_failure: AtomicBool,
     /// The segments before this one were in the log when a read failed, so none is reused.
     suspect_before: AtomicU32,
+    /// Whether a write or a sync has failed. The log then refuses all writes, because a later sync
+    /// could succeed though data was lost.
     poisoned: AtomicBool,
 }
 
-/// Prepares and trims segments for a [`super::Wal`], from another thread.
+/// Preallocates and trims segments for a [`super::Wal`], from another thread.
 #[derive(Clone, Debug)]
 pub struct WalPreallocator(pub(super) Arc<SegmentPool>);
 
 impl WalPreallocator {
-    /// Makes the next segment ready, and says whether there was anything to do. If not, it
-    /// returns at once, so call it every few milliseconds. After [`Error::Full`], wait longer.
+    /// Preallocates the next segment, and returns whether that was needed. If not, it returns at
+    /// once, so call it every few milliseconds. After [`Error::Full`], wait longer.
     pub fn preallocate(&self) -> Result<bool> {
         self.preallocate_up_to(1)
     }
 
-    /// The same, but it makes one more as long as fewer than `spares` are ready.
+    /// Like [`Self::preallocate`], but it adds one segment whenever fewer than `spares` are ready.
     pub fn preallocate_up_to(&self, spares: u32) -> Result<bool> {
         let pool = &self.0;
         let _preallocation_lock = pool.preallocation_lock.lock();
@@ -78,11 +89,12 @@ impl WalPreallocator {
             }
             disk.create(SPARE)?.resize(pool.segment_bytes)?;
             let file = disk.open_direct(SPARE)?;
-            // Zeroes double what the disk has to take, so a busy log that has run out gets none.
+            // Writing zeroes doubles the disk's load, so skip it when a busy log has used up its
+            // spares.
             let is_exhausted = spares > 1 && listed_end == first_unused;
             let zeroes = 0..if is_exhausted { 0 } else { pool.segment_bytes };
             if let Err(error) = segment::write_zeroes(&*file, zeroes) {
-                // On a disk that is nearly full, flushes need the room more.
+                // On a disk that is nearly full, flushes need the space more.
                 return disk.remove(SPARE).and(Err(error));
             }
             file.sync()?;
@@ -92,7 +104,7 @@ impl WalPreallocator {
     }
 
     /// Deletes the segments that are kept for reuse. On a disk that is nearly full nothing is
-    /// prepared, so they would only take up the room that flushes need.
+    /// preallocated, so they would only take the space that flushes need.
     pub fn delete_recycled(&self) -> Result<()> {
         let _preallocation_lock = self.0.preallocation_lock.lock();
         self.0.poison_on_error(|| self.0.delete_trimmed(0))
@@ -167,7 +179,7 @@ impl SegmentPool {
         self.reopen(number)
     }
 
-    /// Opens once more a segment that has been taken. It waits for no preparer.
+    /// Opens another handle on a segment that has been taken. It never waits for the preallocator.
     pub fn reopen(&self, number: u32) -> Result<WalSegment> {
         let damaged = || Error::Corrupt { path: segment::path(number), at: 0 };
         WalSegment::open(&*self.disk, number)?.ok_or_else(damaged)
@@ -181,7 +193,7 @@ impl SegmentPool {
         self.seed_digests.lock().insert(boundary.next.segment, boundary.digest);
     }
 
-    /// A reader has failed.
+    /// Records that a read failed, so that no segment now in the log is recycled.
     pub fn record_read_failure(&self) {
         self.suspect_before.fetch_max(self.listed_end.load(SeqCst), SeqCst);
         self.has_read_failure.store(true, SeqCst);
@@ -197,12 +209,13 @@ impl SegmentPool {
         self.save(&mut manifest, repaired)
     }
 
-    /// The files that are left of segments before the first.
+    /// The numbers of the trimmed segments whose files still exist.
     fn trimmed(&self) -> Result<Vec<u32>> {
         let first = self.manifest.lock().segments.start;
         Ok(segment::list(&*self.disk)?.into_iter().filter(|&number| number < first).collect())
     }
 
+    /// Deletes the trimmed segments that may have a bad sector, and all but `kept` of the others.
     fn delete_trimmed(&self, kept: usize) -> Result<()> {
         let trimmed = self.trimmed()?;
         let suspects = trimmed.partition_point(|&old| old < self.suspect_before.load(SeqCst));
@@ -210,7 +223,8 @@ impl SegmentPool {
         unwanted.try_for_each(|&old| self.disk.remove(&segment::path(old)))
     }
 
-    /// Makes a blank file of full size the log's last segment.
+    /// Appends a full-size file to the log as its last segment: writes its header, renames it, and
+    /// lists it in the manifest.
     fn install(&self, manifest: &mut WalManifest, path: &str, file: &dyn File) -> Result<()> {
         let number = manifest.segments.end;
         WalSegmentHeader { number, size: self.segment_bytes }.write(file)?;

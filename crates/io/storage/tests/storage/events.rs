@@ -39,7 +39,7 @@ fn filled() -> (MemoryDisk, EventStore) {
     (disk, store)
 }
 
-/// Holds a read to all that it promises.
+/// Reads, and checks the result against the contract of `read`.
 pub fn check(
     fetched: &FetchedEvents,
     partition: PartitionId,

@@ -113,8 +113,8 @@ fn step() -> impl Strategy<Value = Step> {
 }
 
 proptest! {
-    /// Each life ends at some step of the disk, with or without a power cut, and the next goes on
-    /// from the last seal.
+    /// Each process ends at some step of the disk, with or without a power cut, and the next goes
+    /// on from the last checkpoint.
     #[test]
     fn no_crash_takes_what_was_synced_or_drops_what_must_be_kept(
         lives in vec((vec(step(), 0..14), 0..120_u64, any::<Option<u64>>()), 1..5),
@@ -200,7 +200,8 @@ fn a_hole_is_missing_to_reads_and_to_searches_until_it_is_filled_and_synced() {
     assert_eq!([98, 202].map(search), [Ok(Offset(98)), Ok(Offset(202))]);
     assert_eq!([99, 150, 200].map(search), [Err(ReadMiss::Missing); 3]);
 
-    // What was published is durable only once it is synced. What is filled needs only tending.
+    // What was published is durable only once it is synced. Backfilled events are synced by
+    // `apply_retention`.
     replica.store.sync(STREAM, FIRST).unwrap();
     replica.backfill(&peer, usize::MAX).unwrap();
     assert_eq!((search(149), replica.missing()), (Ok(Offset(150)), 100));

@@ -1,4 +1,4 @@
-//! The other tests are only as hard as the memory disk is unkind.
+//! The memory disk really does lose, tear and reorder writes. The other tests depend on that.
 
 use std::collections::BTreeSet;
 

@@ -20,7 +20,7 @@ fn a_directory_has_one_user_at_a_time() {
     assert_eq!(identity::read(&RealDisk::open(&root).unwrap()).unwrap().unwrap(), b"node 1");
 }
 
-/// Flushes go around the page cache and reads go through it, often to the page being written.
+/// Flushes bypass the page cache and reads go through it, often to the page being written.
 #[test]
 fn a_reader_and_a_preallocator_run_beside_the_flushes() {
     let root = tempfile::tempdir().unwrap();

@@ -7,8 +7,8 @@ use proptest::prelude::*;
 
 use crate::log::{HEADER_BYTES, filled, flush, noise, open, replay, segment};
 
-/// Begins as many as the segment allows, and carries out some in that order, until the disk halts.
-/// Returns how many it could finish.
+/// Begins as many flushes as the segment allows, and writes and syncs those in `order` until the
+/// disk halts. Returns how many it could finish.
 fn overlap(wal: &mut Wal, chunks: &[Bytes], order: &[usize]) -> usize {
     let begin =
         |chunk: &Bytes| wal.may_begin().then(|| wal.begin(std::slice::from_ref(chunk)).ok())?;

@@ -12,9 +12,9 @@ use crate::log::{chunks, filled, flush, noise, open, replay, segment};
 #[derive(Clone, Debug)]
 enum Step {
     Flush(Vec<Bytes>),
-    /// Up to one of the chunks, or to the end.
+    /// Trims up to one of the chunks, or to the end.
     Trim(Index),
-    /// So many spares.
+    /// Preallocates up to this many spare segments.
     Prepare(u32),
     Shed,
 }
@@ -40,7 +40,7 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
 }
 
 impl Scenario {
-    /// With a few segments to trim.
+    /// Starts with a few segments to trim.
     fn new() -> Self {
         let (disk, flushed) = filled(10);
         Self { disk, flushed, ..Self::default() }

@@ -8,11 +8,12 @@ use rand::Rng;
 
 pub const SECTOR_BYTES: usize = 512;
 
+/// A file's bytes, with an undo log of the changes since its last sync.
 #[derive(Default)]
 pub struct FileContents {
     bytes: Vec<u8>,
     synced_len: usize,
-    /// Oldest first. A sector comes once for each time that it was changed.
+    /// The undo log, oldest first. A sector appears once for each time that it was changed.
     unsynced: Vec<Overwritten>,
     /// The sectors that cannot be read, by their offsets.
     bad: BTreeMap<usize, BadSector>,
@@ -27,6 +28,7 @@ pub enum BadSector {
     Permanent,
 }
 
+/// The contents of one sector before an unsynced change.
 struct Overwritten {
     start: usize,
     old: [u8; SECTOR_BYTES],
@@ -69,7 +71,8 @@ impl FileContents {
         });
     }
 
-    /// Each unsynced change survives with the chance `survival`.
+    /// Simulates a power cut. Each unsynced change survives with probability `survival`, and is
+    /// otherwise lost, torn or replaced by garbage.
     pub fn crash(&mut self, survival: f64, rng: &mut impl Rng) {
         let len = if rng.random_bool(survival) { self.bytes.len() } else { self.synced_len };
         self.resolve_unsynced(len, |sector, old| {
@@ -132,7 +135,8 @@ impl FileContents {
         }
     }
 
-    /// Gives the file the length `len`, and each unsynced change its `resolve`, newest first.
+    /// Sets the file's length, and lets `resolve` decide each unsynced change, newest first. It is
+    /// given the sector and its earlier contents. The result counts as synced.
     fn resolve_unsynced(&mut self, len: usize, mut resolve: impl FnMut(&mut [u8], &[u8])) {
         self.bytes.resize(len, 0);
         self.bad.retain(|&start, _| start < len);

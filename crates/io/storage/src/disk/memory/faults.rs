@@ -1,14 +1,18 @@
-//! The failures that a memory disk has been asked for.
+//! Fault injection for a memory disk.
 
 use std::io;
 
 use crate::{Error, Result};
 
+/// The faults that a test has asked for.
 #[derive(Debug, Default)]
 pub struct InjectedFaults {
     pub full: bool,
+    /// Whether the next write fails.
     pub write: bool,
+    /// Whether the next sync fails.
     pub sync: bool,
+    /// How many more changes or syncs succeed before the disk halts.
     pub steps_left: Option<u64>,
 }
 

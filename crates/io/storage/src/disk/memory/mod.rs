@@ -1,7 +1,8 @@
-//! A disk in memory that knows what has been synced, and misbehaves on request.
+//! A disk in memory for tests and the simulator. It tracks what has been synced, and injects faults
+//! on request.
 //!
-//! It is as unkind as [`super`] allows, and deterministic: the same calls and seeds leave the same
-//! bytes.
+//! It does the worst that the contract in [`super`] allows. It is deterministic: the same calls and
+//! seeds leave the same bytes.
 
 mod contents;
 mod faults;
@@ -20,7 +21,8 @@ use self::names::FileNames;
 use super::{Disk, File, directory_of};
 use crate::{Error, Result};
 
-/// Clones are handles to one disk. For a disk of its own, see [`Self::copy`].
+/// A [`Disk`] in memory. Its clones are handles to the same disk, and [`Self::copy`] makes an
+/// independent one.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryDisk {
     names: Arc<Mutex<FileNames>>,
@@ -55,7 +57,8 @@ impl MemoryDisk {
 
 /// Operations that fail.
 impl MemoryDisk {
-    /// While full, no file can be created, and each write stops halfway with [`crate::Error::Full`].
+    /// While full, no file can be created, and each write stops halfway with
+    /// [`crate::Error::Full`].
     pub fn set_full(&self, full: bool) {
         self.faults.lock().full = full;
     }
@@ -76,8 +79,8 @@ impl MemoryDisk {
         self.faults.lock().steps_left = Some(steps);
     }
 
-    /// Undoes [`Self::halt_after`] and failures not yet met. Nothing is lost: the process died,
-    /// but the power stayed on.
+    /// Cancels [`Self::halt_after`] and any pending failure. No data is lost: this simulates the
+    /// restart of a process on a machine that kept its power.
     pub fn resume(&self) {
         let mut faults = self.faults.lock();
         *faults = InjectedFaults { full: faults.full, ..InjectedFaults::default() };
@@ -149,7 +152,7 @@ impl Disk for MemoryDisk {
         self.names.lock().remove(path)
     }
 
-    /// Here a directory is no more than the start of its files' paths.
+    /// A directory here is only a prefix of its files' paths, so there is nothing to create.
     fn create_directory(&self, directory: &str) -> Result<()> {
         self.faults.lock().step(directory)
     }

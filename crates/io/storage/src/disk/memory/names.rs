@@ -1,4 +1,4 @@
-//! Which path of a memory disk leads to which file, now and after a crash.
+//! The directory entries of a memory disk: which path names which file, now and after a crash.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,15 +12,16 @@ use crate::{Error, Result};
 
 type SharedContents = Arc<Mutex<FileContents>>;
 
+/// The current directory entries, the synced ones, and the changes between them.
 #[derive(Debug, Default)]
 pub struct FileNames {
     current: BTreeMap<String, SharedContents>,
     synced: BTreeMap<String, SharedContents>,
-    /// Oldest first.
+    /// The changes since the last sync of their directory, oldest first.
     unsynced: Vec<Change>,
 }
 
-/// From now on `path` leads to `file`, which has no other name.
+/// A creation, rename or deletion. After it, `path` is the only name of `file`.
 #[derive(Debug)]
 struct Change {
     path: String,
