@@ -93,6 +93,8 @@ impl<T> Accounts<T> {
         let class = &mut self.classes[usize::from(bytes > SMALL_BYTES)];
         class.bytes += bytes;
         class.by_progress.insert((now, key));
+        assert!(self.live_bytes() <= self.limit, "live holders must fit in the limit");
+        assert!(self.held() <= self.limit + self.limit / 2, "evicted holders must stay bounded");
         Ok(evicted)
     }
 

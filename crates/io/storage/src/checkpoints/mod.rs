@@ -120,9 +120,13 @@ impl Checkpoints {
         } else {
             self.state.lock().write_positions[&partition]
         };
-        let current =
-            self.state.lock().checkpoint_ends.get(&partition).map(|position| position.file);
-        let is_draft = current != Some(start.file);
+        let complete = self.state.lock().checkpoint_ends.get(&partition).copied();
+        let complete = complete.filter(|end| end.file == start.file);
+        assert!(
+            complete.is_none_or(|end| end.offset <= start.offset),
+            "a complete checkpoint must never be overwritten"
+        );
+        let is_draft = complete.is_none();
         let path = if is_draft { draft_path(partition) } else { file_path(partition) };
         let file = self.disk.open(&path)?;
         let mut end = start;

@@ -181,6 +181,7 @@ impl PartitionLog {
                 Err(error) if error.is_damage() && !is_new => may_extend = false,
                 count => {
                     batches = &batches[count?..];
+                    assert!(segment.summary.end <= until, "intact segments must not overlap");
                     self.segment_list.lock().put(segment);
                 }
             }

@@ -150,6 +150,7 @@ impl MemoryTail {
             .map(|(_, allocated_bytes)| allocated_bytes)
             .sum();
         self.written += sets;
+        assert!(self.written <= self.sets.len(), "only sets that are in memory can be written");
         self.unwritten_bytes -= allocated_bytes;
         self.usage.unwritten.fetch_sub(allocated_bytes, Relaxed);
     }

@@ -186,6 +186,10 @@ impl Wal {
     pub fn finish(&mut self, flush: Flush) -> Vec<u64> {
         let Flush { handle, start, len, end, positions, is_synced, .. } = flush;
         assert!(is_synced && start == self.synced_end.next, "flushes finish in order, once synced");
+        assert!(
+            start < end.next && end.next <= self.begun_end.next,
+            "the synced end only rises, and never passes the flushes that have begun"
+        );
         self.synced_end = end;
         self.pool.end.store(end.next.position(), SeqCst);
         self.bytes_written += len as u64;

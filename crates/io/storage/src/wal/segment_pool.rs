@@ -115,6 +115,8 @@ impl WalPreallocator {
         let (pool, first) = (&self.0, BlockAddress::of(position).0.segment);
         let _preallocation_lock = pool.preallocation_lock.lock();
         let Some(digest) = pool.seed_digests.lock().get(&first).copied() else { return Ok(()) };
+        let (synced_end, _) = BlockAddress::of(pool.end.load(SeqCst));
+        assert!(first <= synced_end.segment, "a trim must keep the end of the log");
         pool.poison_on_error(|| {
             let mut manifest = pool.manifest.lock();
             if first <= manifest.segments.start {
