@@ -104,7 +104,7 @@ impl Writeback {
 impl Window {
     fn submit(&mut self, range: DirtyRange, width: usize) -> Result<()> {
         while self.ranges.iter().chain([&range]).map(DirtyRange::cost).sum::<usize>() > width {
-            let oldest = self.ranges.pop_front().expect("one piece always fits");
+            let oldest = self.ranges.pop_front().expect("one range always fits");
             self.write_back(&oldest, Phase::Wait);
         }
         self.write_back(&range, Phase::Start);

@@ -341,9 +341,7 @@ impl EventStore {
                 let log = self.find(stream, partition).filter(|_| from < end)?;
                 let start = std::mem::replace(&mut from, end);
                 let read = |it: &EventSegment| it.read(&*self.directory.disk, start, step_bytes);
-                let step = log
-                    .read_segment(|segment_list| segment_list.at_or_after(start), read)
-                    .transpose()?;
+                let step = log.read_segment(|it| it.at_or_after(start), read).transpose()?;
                 Some(step.map(|(pages, next)| {
                     from = next;
                     pages.iter().map(Bytes::len).sum()

@@ -140,18 +140,17 @@ impl PartitionLog {
 
     /// Reads from memory, or else from an intact segment, or else from a quarantined one.
     pub fn read(&self, from: Offset, max_bytes: usize) -> Result<EventLookup<FetchedEvents>> {
-        if let Some(answer) = self.read_tail(from, max_bytes) {
-            return Ok(answer);
+        if let Some(found) = self.read_tail(from, max_bytes) {
+            return Ok(found);
         }
         let (disk, extent_bytes) = (&*self.directory.disk, self.directory.config.extent_bytes);
         let read = |segment: &EventSegment| segment.read(disk, from, max_bytes);
-        let found =
-            self.read_segment(|segment_list| segment_list.containing(from), read)?.or_else(|| {
-                let quarantined = self.segment_list.lock().quarantined_containing(from);
-                quarantined
-                    .iter()
-                    .find_map(|segment| segment.salvage(disk, from, max_bytes, extent_bytes))
-            });
+        let found = self.read_segment(|it| it.containing(from), read)?.or_else(|| {
+            let quarantined = self.segment_list.lock().quarantined_containing(from);
+            quarantined
+                .iter()
+                .find_map(|segment| segment.salvage(disk, from, max_bytes, extent_bytes))
+        });
         Ok(match found {
             Some((record_batches, next)) => {
                 Ok(FetchedEvents { record_batches, next, end: self.end() })
@@ -166,7 +165,7 @@ impl PartitionLog {
         let mut holes = self.holes();
         let in_tail = self.tail.lock().offset_at(time);
         let search = |segment: &EventSegment| segment.offset_at(&*self.directory.disk, time);
-        let on_disk = self.read_segment(|segment_list| segment_list.first_at_time(time), search)?;
+        let on_disk = self.read_segment(|it| it.first_at_time(time), search)?;
         holes.extend(self.holes());
         let found = on_disk.map_or(in_tail, |on_disk| on_disk.min(in_tail));
         let follows_hole = holes.iter().any(|hole| hole.start < found && found <= hole.end);

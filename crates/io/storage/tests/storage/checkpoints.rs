@@ -15,7 +15,7 @@ const PARTITION: PartitionId = PartitionId(7);
 
 #[derive(Clone, Debug)]
 enum Step {
-    Save { fresh: bool, blocks: Vec<Bytes>, seals: bool, meets_full_disk: bool },
+    Save { starts_new_file: bool, blocks: Vec<Bytes>, ends_checkpoint: bool, meets_full_disk: bool },
     Remove,
 }
 
@@ -29,10 +29,10 @@ struct Scenario {
 fn steps() -> impl Strategy<Value = Vec<Step>> {
     let often = proptest::bool::weighted;
     let save = (often(0.25), chunks(), often(0.6), often(0.15)).prop_map(
-        |(fresh, blocks, seals, meets_full_disk)| Step::Save {
-            fresh,
+        |(starts_new_file, blocks, ends_checkpoint, meets_full_disk)| Step::Save {
+            starts_new_file,
             blocks,
-            seals,
+            ends_checkpoint,
             meets_full_disk,
         },
     );
@@ -78,37 +78,43 @@ impl Scenario {
 
     /// One run of a process: loads, checks what it finds, and takes the steps.
     fn run(&mut self, steps: &[Step]) -> Result<()> {
-        let (files, mut sealed) = open(&self.disk)?;
-        assert!(self.allowed.contains(&sealed), "a checkpoint was lost, split or invented");
-        self.allowed = vec![sealed.clone()];
-        let mut written = sealed.clone();
+        let (files, mut complete) = open(&self.disk)?;
+        assert!(self.allowed.contains(&complete), "a checkpoint was lost, split or invented");
+        self.allowed = vec![complete.clone()];
+        let mut written = complete.clone();
         for step in steps {
             match *step {
-                Step::Save { fresh, ref blocks, seals, meets_full_disk } => {
-                    let fresh = fresh || written.is_empty();
-                    written.retain(|_| !fresh);
+                Step::Save { starts_new_file, ref blocks, ends_checkpoint, meets_full_disk } => {
+                    let starts_new_file = starts_new_file || written.is_empty();
+                    written.retain(|_| !starts_new_file);
                     written.extend_from_slice(blocks);
-                    self.allowed.extend(seals.then(|| written.clone()));
+                    self.allowed.extend(ends_checkpoint.then(|| written.clone()));
                     if meets_full_disk {
                         self.disk.set_full(true);
-                        let error = files.save(PARTITION, fresh, blocks, seals).unwrap_err();
+                        let error = files
+                            .save(PARTITION, starts_new_file, blocks, ends_checkpoint)
+                            .unwrap_err();
                         self.disk.set_full(false);
                         let Error::Full = error else { return Err(error) };
                     }
-                    files.save(PARTITION, fresh, blocks, seals)?;
-                    if seals {
-                        sealed.clone_from(&written);
-                        self.allowed = vec![sealed.clone()];
+                    files.save(PARTITION, starts_new_file, blocks, ends_checkpoint)?;
+                    if ends_checkpoint {
+                        complete.clone_from(&written);
+                        self.allowed = vec![complete.clone()];
                     }
                 }
                 // A power cut may undo it.
                 Step::Remove => {
                     self.allowed.push(Vec::new());
                     files.remove(PARTITION)?;
-                    (sealed, written) = Default::default();
+                    (complete, written) = Default::default();
                 }
             }
-            assert_eq!(read(&files)?, sealed, "a peer gets all that is sealed, and no more");
+            assert_eq!(
+                read(&files)?,
+                complete,
+                "a peer gets every complete checkpoint, and no more"
+            );
         }
         Ok(())
     }
@@ -118,12 +124,12 @@ proptest! {
     #[test]
     fn a_power_cut_at_every_step(steps in steps(), seed: u64) {
         for halt in 0.. {
-            let mut story = Scenario::new();
-            story.disk.halt_after(halt);
-            let finished = story.run(&steps).is_ok();
-            story.disk.crash(seed ^ halt);
-            story.run(&steps).unwrap();
-            story.run(&[]).unwrap();
+            let mut scenario = Scenario::new();
+            scenario.disk.halt_after(halt);
+            let finished = scenario.run(&steps).is_ok();
+            scenario.disk.crash(seed ^ halt);
+            scenario.run(&steps).unwrap();
+            scenario.run(&[]).unwrap();
             if finished {
                 break;
             }
@@ -134,13 +140,13 @@ proptest! {
     fn crashes_and_power_cuts_one_after_another(
         runs in vec((steps(), 0..40_u64, any::<Option<u64>>()), 1..30),
     ) {
-        let mut story = Scenario::new();
+        let mut scenario = Scenario::new();
         for (steps, halt, power_cut) in runs {
-            story.disk.halt_after(halt);
-            let _ = story.run(&steps);
-            power_cut.map_or_else(|| story.disk.resume(), |seed| story.disk.crash(seed));
+            scenario.disk.halt_after(halt);
+            let _ = scenario.run(&steps);
+            power_cut.map_or_else(|| scenario.disk.resume(), |seed| scenario.disk.crash(seed));
         }
-        story.run(&[]).unwrap();
+        scenario.run(&[]).unwrap();
     }
 
     #[test]

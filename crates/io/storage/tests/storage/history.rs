@@ -95,20 +95,20 @@ enum Step {
     Publish(u64),
     /// Goes on from a peer's checkpoint.
     Skip(u64),
-    Mend(usize),
-    Sweep,
-    Seal,
-    Tend,
+    Backfill(usize),
+    Flush,
+    Checkpoint,
+    ApplyRetention,
 }
 
 fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         8 => (1..20_u64).prop_map(|pairs| Step::Publish(2 * pairs)),
         1 => (1..20_u64).prop_map(|pairs| Step::Skip(2 * pairs)),
-        2 => (1..9_usize).prop_map(Step::Mend),
-        2 => Just(Step::Sweep),
-        3 => Just(Step::Seal),
-        2 => Just(Step::Tend),
+        2 => (1..9_usize).prop_map(Step::Backfill),
+        2 => Just(Step::Flush),
+        3 => Just(Step::Checkpoint),
+        2 => Just(Step::ApplyRetention),
     ]
 }
 
@@ -122,7 +122,7 @@ proptest! {
     ) {
         let retention = Retention { age: Duration::from_millis(age), bytes: None };
         let (peer, mut replica) = (Replica::with(2200), Replica::on(MemoryDisk::new()));
-        let (mut sealed, mut holes, mut end) = (0, Vec::<Hole>::new(), 0);
+        let (mut checkpointed, mut holes, mut end) = (0, Vec::<Hole>::new(), 0);
         for (steps, disk_steps, power_cut) in lives {
             replica.disk.halt_after(disk_steps);
             let mut next = end;
@@ -137,18 +137,18 @@ proptest! {
                     store.extend_to(STREAM, FIRST, Offset(next));
                     Ok(())
                 }
-                Step::Mend(pages) => replica.backfill(&peer, pages),
-                Step::Sweep => store.flush_if_due(),
-                Step::Seal => store.sync(STREAM, FIRST).map(|()| {
-                    (sealed, holes) = (next, store.holes());
+                Step::Backfill(pages) => replica.backfill(&peer, pages),
+                Step::Flush => store.flush_if_due(),
+                Step::Checkpoint => store.sync(STREAM, FIRST).map(|()| {
+                    (checkpointed, holes) = (next, store.holes());
                 }),
-                Step::Tend => replica.apply_retention(next, retention),
+                Step::ApplyRetention => replica.apply_retention(next, retention),
             });
             power_cut.map_or_else(|| disk.resume(), |seed| disk.crash(seed));
 
             replica = Replica::on(disk.clone());
-            replica.store.extend_to(STREAM, FIRST, Offset(sealed));
-            replica.publish(sealed, end).unwrap();
+            replica.store.extend_to(STREAM, FIRST, Offset(checkpointed));
+            replica.publish(checkpointed, end).unwrap();
             let first = replica.first_kept();
             prop_assert!(first <= (end + 1).saturating_sub(age));
             let was_missing = |at: u64| holes.iter().any(|it| it.offsets.contains(&Offset(at)));
@@ -161,7 +161,7 @@ proptest! {
         replica.apply_retention(0, retention).unwrap();
         let replica = replica.restart(0);
         prop_assert_eq!(replica.store.take_damage().len(), 0);
-        prop_assert!(replica.has(replica.first_kept()..sealed));
+        prop_assert!(replica.has(replica.first_kept()..checkpointed));
     }
 }
 
@@ -227,9 +227,9 @@ fn a_fill_takes_nothing_that_is_damaged_or_out_of_place() {
 fn any_damage_to_a_segment_is_found_by_the_scrub_and_repaired() {
     let whole = Replica::with(60);
     let (path, size) = whole.disk.files().remove(0);
-    let mended_after = |harm: &dyn Fn(&MemoryDisk)| {
+    let repaired_after = |damage: &dyn Fn(&MemoryDisk)| {
         let replica = Replica::on(whole.disk.copy());
-        harm(&replica.disk);
+        damage(&replica.disk);
         replica.scrub();
         assert_eq!(replica.store.take_damage().len(), 1);
         replica.backfill(&whole, usize::MAX).unwrap();
@@ -238,10 +238,10 @@ fn any_damage_to_a_segment_is_found_by_the_scrub_and_repaired() {
         assert!(replica.missing() == 0 && replica.restart(0).has(0..60));
     };
     for byte in (0..23).chain(4096..4096 + 80).chain(BATCHES_AT..size) {
-        mended_after(&|disk| disk.flip_bit(&path, byte * 8 + byte % 8));
+        repaired_after(&|disk| disk.flip_bit(&path, byte * 8 + byte % 8));
     }
-    mended_after(&|disk| disk.truncate(&path, size - 1));
-    mended_after(&|disk| disk.delete(&path));
+    repaired_after(&|disk| disk.truncate(&path, size - 1));
+    repaired_after(&|disk| disk.delete(&path));
 }
 
 #[test]

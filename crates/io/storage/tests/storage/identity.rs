@@ -50,10 +50,10 @@ fn damage_to_both_copies_is_not_taken_for_a_new_directory() {
 
 #[test]
 fn a_directory_of_the_first_format_is_refused_by_both_versions_and_left_alone() {
-    let mut sealed = [&b"KORE"[..], &1_u32.to_le_bytes(), &3_u32.to_le_bytes(), b"old"].concat();
-    sealed.extend(xxhash_rust::xxh3::xxh3_64(&sealed).to_le_bytes());
+    let mut encoded = [&b"KORE"[..], &1_u32.to_le_bytes(), &3_u32.to_le_bytes(), b"old"].concat();
+    encoded.extend(xxhash_rust::xxh3::xxh3_64(&encoded).to_le_bytes());
     let disk = MemoryDisk::new();
-    disk.create("identity").unwrap().write_at(0, &sealed).unwrap();
+    disk.create("identity").unwrap().write_at(0, &encoded).unwrap();
     let before = disk.files();
     let message = identity::read(&disk).unwrap_err().to_string();
     for phrase in ["in format 1", "only format 2", "Do not delete"] {

@@ -33,17 +33,17 @@ proptest! {
     #[test]
     fn damage_to_any_file_is_reported_or_costs_at_most_the_last_flush(
         flushes in vec(chunks(), 1..12),
-        prepared: bool,
-        (file, place, harm) in (any::<Index>(), any::<Index>(), 0..4),
+        preallocated: bool,
+        (file, place, damage) in (any::<Index>(), any::<Index>(), 0..4),
     ) {
         let (disk, mut kept) = (MemoryDisk::new(), Vec::new());
         let mut wal = open(&disk).unwrap();
         flushes.iter().for_each(|chunks| flush(&mut wal, chunks, &mut kept).unwrap());
-        if prepared {
+        if preallocated {
             wal.preallocator().preallocate().unwrap();
         }
         let (path, size) = file.get(&disk.files()).clone();
-        match harm {
+        match damage {
             0 => disk.delete(&path),
             1 => disk.truncate(&path, place.index(size as usize) as u64),
             _ => disk.flip_bit(&path, place.index(size as usize * 8) as u64),

@@ -90,12 +90,12 @@ proptest! {
     #[test]
     fn a_power_cut_at_every_step(steps in steps(), seed: u64) {
         for halt in 0.. {
-            let mut story = Scenario::new();
-            story.disk.halt_after(halt);
-            let finished = story.run(&steps).is_ok();
-            story.disk.crash(seed ^ halt);
-            story.run(&steps).unwrap();
-            story.run(&[]).unwrap();
+            let mut scenario = Scenario::new();
+            scenario.disk.halt_after(halt);
+            let finished = scenario.run(&steps).is_ok();
+            scenario.disk.crash(seed ^ halt);
+            scenario.run(&steps).unwrap();
+            scenario.run(&[]).unwrap();
             if finished {
                 break;
             }
@@ -106,13 +106,13 @@ proptest! {
     fn crashes_and_power_cuts_one_after_another(
         runs in vec((steps(), 0..80_u64, any::<Option<u64>>()), 1..30),
     ) {
-        let mut story = Scenario::new();
+        let mut scenario = Scenario::new();
         for (steps, halt, power_cut) in runs {
-            story.disk.halt_after(halt);
-            let _ = story.run(&steps);
-            power_cut.map_or_else(|| story.disk.resume(), |seed| story.disk.crash(seed));
+            scenario.disk.halt_after(halt);
+            let _ = scenario.run(&steps);
+            power_cut.map_or_else(|| scenario.disk.resume(), |seed| scenario.disk.crash(seed));
         }
-        story.run(&[]).unwrap();
+        scenario.run(&[]).unwrap();
     }
 }
 
