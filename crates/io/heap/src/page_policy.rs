@@ -32,7 +32,8 @@ impl PagePolicy {
             Self::HugePages => (c_long::from(i32::MAX), 2048),
         };
         _ = disable_transparent_huge_pages(self == Self::SmallPages);
-        // SAFETY: each stores one word, and other threads do as well with the old value as the new.
+        // SAFETY: each call stores one word, and other threads work correctly with either the old
+        // value or the new.
         unsafe {
             mi_option_set(PURGE_DELAY_MILLIS, delay);
             mi_option_set(PURGE_KIB_MIN, kib);

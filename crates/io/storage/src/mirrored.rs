@@ -32,7 +32,7 @@ pub fn read(disk: &dyn Disk, path: &str) -> Result<Option<Vec<u8>>> {
         (CopyState::Valid(bytes), _) => (bytes, mirror_path(path)),
         (_, CopyState::Valid(bytes)) => (bytes, path.into()),
         (CopyState::Absent, CopyState::Absent) => return Ok(None),
-        // A device that fails reads may only be detached, so that is the error to report.
+        // Report an unreadable copy first: the device may merely be detached, with its data intact.
         (_, CopyState::Damaged(error @ Error::Unreadable { .. }))
         | (CopyState::Damaged(error), _)
         | (_, CopyState::Damaged(error)) => return Err(error),

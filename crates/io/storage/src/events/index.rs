@@ -99,7 +99,8 @@ impl SparseIndex {
     /// The extents that must be read to get `max_bytes` of record batches, starting at `from`.
     pub fn covering(&self, from: Offset, max_bytes: usize) -> &[Extent] {
         let rest = &self.0[self.0.partition_point(|extent| extent.end <= from)..];
-        // All of the first extent but its last record batch may come before `from`.
+        // The first extent does not count towards `max_bytes`, because all but its last record
+        // batch may come before `from`.
         let is_needed = |extent: &Extent| extent.at.saturating_sub(rest[0].after()) < max_bytes;
         &rest[..rest.partition_point(is_needed).max(1).min(rest.len())]
     }

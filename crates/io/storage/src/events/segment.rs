@@ -335,7 +335,8 @@ impl EventSegment {
     ) -> Result<(Bytes, Vec<LocatedBatch>)> {
         let path = self.name().path();
         let file = disk.open(&path)?;
-        // The kernel would read megabytes at once, and the log's flushes would wait behind them.
+        // With read-ahead the kernel would read megabytes at once, and the log's flushes would
+        // queue behind them.
         file.disable_read_ahead();
         if !has_header(&*file, &path, self.file_id)? {
             return Err(self.damage(0));

@@ -64,7 +64,8 @@ impl FileNames {
     }
 
     pub fn crash(&mut self, rng: &mut impl Rng) {
-        // The extremes are drawn on purpose: a fair coin would never keep all of a long write.
+        // Survival rates of 0 and 1 are included on purpose. At one half, all of a long write would
+        // never survive.
         let survival = [0.0, 0.5, 0.9, 1.0][rng.random_range(0..4)];
         for change in self.unsynced.drain(..).filter(|_| rng.random_bool(survival)) {
             change.apply(&mut self.synced);
