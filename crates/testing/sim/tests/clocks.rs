@@ -235,10 +235,10 @@ fn restart_all(world: &mut World, stop: fn(&mut Cluster, HostId), down: Duration
 }
 
 fn put(world: &mut World, name: &'static str, ttl: Duration) -> Judgement {
-    let minted = GeneratedId::new(wall_clock(world.now()), PartitionId(0), 0);
+    let generated_id = GeneratedId::new(wall_clock(world.now()), PartitionId(0), 0);
     let batch = Batch::new().put_with_ttl(Key::new(TABLE, name), name, ttl);
-    let response =
-        world.call(Request::Batch(batch.with_id(RequestId::Generated(minted))), CALL_TIMEOUT)?;
+    let response = world
+        .call(Request::Batch(batch.with_id(RequestId::Generated(generated_id))), CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     Ok(())
 }

@@ -55,7 +55,9 @@ impl Story {
 
     fn committed_offset(&mut self) -> Judgement<Option<Offset>> {
         match self.ask(GroupRequest::FetchOffsets(Some(vec![partition_ref()])))? {
-            Ok(GroupResponse::Offsets(saved)) => Ok(saved.first().map(|(_, saved)| saved.offset)),
+            Ok(GroupResponse::Offsets(committed)) => {
+                Ok(committed.first().map(|(_, committed)| committed.offset))
+            }
             other => panic!("{other:?}"),
         }
     }
@@ -187,10 +189,10 @@ fn a_new_owner_is_told_only_once_the_batch_in_flight_has_ended() -> Judgement {
     story.strand_a_batch()?;
     story.send(GroupRequest::Leave { member: "old".into(), instance: None });
     story.0.run_for(Duration::from_millis(10))?;
-    let heir = story.send(heartbeat("new"));
-    assert_eq!(story.wait(heir, Duration::from_secs(1))?, None);
+    let new_owner = story.send(heartbeat("new"));
+    assert_eq!(story.wait(new_owner, Duration::from_secs(1))?, None);
     story.0.cluster.network.heal();
-    assert!(story.reply(heir)?.is_ok());
+    assert!(story.reply(new_owner)?.is_ok());
     assert_eq!(story.committed_offset()?, Some(Offset(7)));
     story.0.recover_and_judge()
 }
@@ -262,16 +264,16 @@ fn a_member_commits_offsets_while_others_join_and_not_after() -> Judgement {
 
 #[test]
 fn a_group_left_with_no_members_stays_only_if_it_has_a_committed_offset() -> Judgement {
-    for (saves, fate) in
+    for (commits, expected_state) in
         [(false, Err(GroupError::UnknownGroup)), (true, Ok((GroupState::Empty, 0)))]
     {
         let mut story = Story::new()?;
         let [holder, _] = story.stable_pair()?;
-        if saves {
+        if commits {
             story.ask(commit_offset(Some(&holder), 0))?.unwrap();
         }
         story.0.run_for(Duration::from_secs(70))?;
-        assert_eq!(story.state()?, fate);
+        assert_eq!(story.state()?, expected_state);
     }
     Ok(())
 }

@@ -87,7 +87,7 @@ pub enum Observation {
         host: HostId,
         stream_partition: (StreamId, PartitionId),
         first: Offset,
-        stamp: Timestamp,
+        timestamp: Timestamp,
         events: Vec<Event>,
     },
     /// The partition will publish from these offsets, or from 0 for a stream not among them.

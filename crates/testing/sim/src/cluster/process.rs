@@ -384,13 +384,13 @@ impl Cluster {
                     let truth = wall_clock(self.now()) + SKEW;
                     assert!(time <= truth, "{host} says that {time} has come, at {truth}");
                 }
-                Effect::Publish { stream, partition, first, time: stamp, events } => {
+                Effect::Publish { stream, partition, first, time: timestamp, events } => {
                     let stream_partition = (stream, partition);
                     self.observations.push_back(Observation::Published {
                         host,
                         stream_partition,
                         first,
-                        stamp,
+                        timestamp,
                         events,
                     });
                 }

@@ -19,7 +19,7 @@ pub struct ClassicMember {
     member: Name,
     instance: Option<Name>,
     generation: Generation,
-    saved: BTreeMap<StreamPartition, Offset>,
+    committed: BTreeMap<StreamPartition, Offset>,
     stage: Stage,
     thread: Thread,
 }
@@ -30,10 +30,10 @@ enum Stage {
     Outside,
     Joining,
     Syncing,
-    Placing(Vec<StreamPartition>),
+    FetchingOffsets(Vec<StreamPartition>),
     Consuming,
     Beating,
-    Saving(BTreeMap<StreamPartition, Offset>),
+    Committing(BTreeMap<StreamPartition, Offset>),
 }
 
 impl ClassicMember {
@@ -42,7 +42,7 @@ impl ClassicMember {
     }
 
     pub fn has_reached(&self, partition: StreamPartition, end: Offset) -> bool {
-        self.saved.get(&partition) >= Some(&end)
+        self.committed.get(&partition) >= Some(&end)
     }
 
     pub fn act(&mut self, faults: &mut MemberFaults, world: &mut World) {
@@ -58,12 +58,12 @@ impl ClassicMember {
                 let request = GroupRequest::FetchOffsets(Some(
                     held.iter().copied().map(partition_ref).collect(),
                 ));
-                (Stage::Placing(held), Some(request))
+                (Stage::FetchingOffsets(held), Some(request))
             }
-            (Stage::Placing(held), Some(Ok(GroupResponse::Offsets(saved)))) => {
-                self.saved = held.into_iter().map(|partition| (partition, Offset(0))).collect();
-                self.saved.extend(
-                    saved
+            (Stage::FetchingOffsets(held), Some(Ok(GroupResponse::Offsets(committed)))) => {
+                self.committed = held.into_iter().map(|partition| (partition, Offset(0))).collect();
+                self.committed.extend(
+                    committed
                         .into_iter()
                         .map(|(stream_partition, it)| (stream_partition.partition, it.offset)),
                 );
@@ -74,21 +74,18 @@ impl ClassicMember {
             }
             (Stage::Consuming, _) => {
                 let ends: BTreeMap<_, _> =
-                    self.saved.keys().map(|&p| (p, world.end_of(p))).collect();
-                let positions = ends
+                    self.committed.keys().map(|&p| (p, world.end_of(p))).collect();
+                let offsets = ends
                     .iter()
                     .map(|(&p, &end)| (partition_ref(p), CommittedOffset::at(end)))
                     .collect();
                 (
-                    Stage::Saving(ends),
-                    Some(GroupRequest::CommitOffsets {
-                        identity: Some(self.identity()),
-                        offsets: positions,
-                    }),
+                    Stage::Committing(ends),
+                    Some(GroupRequest::CommitOffsets { identity: Some(self.identity()), offsets }),
                 )
             }
-            (Stage::Saving(ends), Some(Ok(_))) => {
-                self.saved = ends;
+            (Stage::Committing(ends), Some(Ok(_))) => {
+                self.committed = ends;
                 (Stage::Consuming, None)
             }
             (
@@ -100,7 +97,7 @@ impl ClassicMember {
                 (Stage::Outside, None)
             }
             // A save that is still on its way could undo the next, so the member does not go on.
-            (Stage::Saving(_), None)
+            (Stage::Committing(_), None)
             | (_, Some(Err(GroupError::UnknownMember | GroupError::InstanceReplaced))) => {
                 self.member = Name::default();
                 (Stage::Outside, None)
@@ -116,7 +113,7 @@ impl ClassicMember {
 
     fn rest(&mut self, faults: &mut MemberFaults, world: &mut World) {
         if matches!(self.stage, Stage::Outside) {
-            self.saved.clear();
+            self.committed.clear();
         }
         let is_unlucky = faults.is_unlucky() && faults.rng.percent(30);
         if is_unlucky && faults.rng.percent(50) {

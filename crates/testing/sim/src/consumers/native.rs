@@ -29,7 +29,7 @@ pub struct NativeMember {
     heard: (Name, Assignment),
     /// The same, as of its last poll.
     obeyed: (Name, Generation),
-    holdings: OwnedPartitions,
+    owned: OwnedPartitions,
     /// The events that it has polled since its last batch.
     in_hand: Vec<(StreamPartition, Range<u64>)>,
     stage: Stage,
@@ -41,7 +41,7 @@ pub struct NativeMember {
 enum Stage {
     #[default]
     Polling,
-    Placing(Vec<StreamPartition>),
+    FetchingOffsets(Vec<StreamPartition>),
     Thinking,
     Committing(CallId),
 }
@@ -55,8 +55,7 @@ impl NativeMember {
         let is_there = |it: &ReadPosition| {
             it.partition == partition && matches!(it.start, Start::Offset(next) if next >= end)
         };
-        self.holdings.uncommitted().next().is_none()
-            && self.holdings.positions().iter().any(is_there)
+        self.owned.uncommitted().next().is_none() && self.owned.positions().iter().any(is_there)
     }
 
     pub fn act(&mut self, faults: &mut MemberFaults, world: &mut World) {
@@ -70,18 +69,19 @@ impl NativeMember {
             })
         {
             if matches!(response, Response::Final(Ok(_))) {
-                self.holdings.mark_committed();
+                self.owned.mark_committed();
             }
             self.work.sleep(faults.rng.millis(1..300), world);
         }
         let Some(reply) = self.work.wake(world) else { return };
         match (take(&mut self.stage), reply) {
-            (Stage::Placing(partitions), Some(Ok(GroupResponse::Offsets(saved)))) => {
+            (Stage::FetchingOffsets(partitions), Some(Ok(GroupResponse::Offsets(committed)))) => {
                 for partition in partitions {
-                    let saved = saved
+                    let committed = committed
                         .iter()
                         .find(|(stream_partition, _)| stream_partition.partition == partition);
-                    self.holdings.initialize(partition, saved.map(|(_, saved)| saved.offset));
+                    self.owned
+                        .initialize(partition, committed.map(|(_, committed)| committed.offset));
                 }
             }
             (_, Some(_denied)) => self.work.sleep(faults.rng.millis(20..200), world),
@@ -120,26 +120,25 @@ impl NativeMember {
 
     fn poll(&mut self, faults: &mut MemberFaults, world: &mut World) {
         let (member, assignment) = &self.heard;
-        self.holdings.rewind();
+        self.owned.rewind();
         if self.obeyed.0 != *member {
-            self.holdings.assign(&Assignment::default());
+            self.owned.assign(&Assignment::default());
         }
-        self.holdings.assign(assignment);
+        self.owned.assign(assignment);
         self.obeyed = (member.clone(), assignment.generation);
-        let unplaced: Vec<_> =
-            self.holdings.uninitialized().map(|(partition, _)| partition).collect();
+        let unplaced: Vec<_> = self.owned.uninitialized().map(|(partition, _)| partition).collect();
         if !unplaced.is_empty() {
             let request = GroupRequest::FetchOffsets(Some(
                 unplaced.iter().copied().map(partition_ref).collect(),
             ));
-            self.stage = Stage::Placing(unplaced);
+            self.stage = Stage::FetchingOffsets(unplaced);
             return self.work.ask(GROUP, request, faults, world);
         }
-        for ReadPosition { partition, start } in self.holdings.positions() {
+        for ReadPosition { partition, start } in self.owned.positions() {
             let first = if let Start::Offset(first) = start { first } else { Offset(0) };
             let end = world.end_of(partition);
             if first < end && faults.rng.percent(70) {
-                self.holdings.deliver(partition, end);
+                self.owned.deliver(partition, end);
                 self.in_hand.push((partition, first.0..end.0));
             }
         }
@@ -157,21 +156,21 @@ impl NativeMember {
             return;
         }
         let (id, catalog) = (world.history.next_id(), &world.cluster.map().catalog);
-        let (member, partitions) = (self.obeyed.0.clone(), self.holdings.uncommitted().collect());
+        let (member, partitions) = (self.obeyed.0.clone(), self.owned.uncommitted().collect());
         let progress =
             OffsetCommit { group: GROUP.into(), member, stream: STREAM.into(), partitions };
         let event = Event { value: Some(id.label(0)), ..Event::default() };
         let mut batch = Batch::new().append(NARROW_STREAM, event).commit_offsets(progress);
         batch.home = faults.rng.percent(20).then(|| catalog.partition_of_group(GROUP));
         let home = catalog.home(&batch).expect("the stream is never dropped");
-        let minted = GeneratedId::new(wall_clock(world.now()), home, faults.rng.bits());
+        let generated_id = GeneratedId::new(wall_clock(world.now()), home, faults.rng.bits());
         world
             .history
-            .begin(kore_model::Request::Batch(batch.with_id(RequestId::Generated(minted))));
+            .begin(kore_model::Request::Batch(batch.with_id(RequestId::Generated(generated_id))));
         for (partition, offsets) in self.in_hand.drain(..) {
             world.history.groups.consumed(id, partition, offsets);
         }
-        self.holdings.begin_commit();
+        self.owned.begin_commit();
         // A short one leaves the batch in flight while the member goes on.
         let timeout = Duration::from_millis(faults.rng.pick(&[2, 40, 1000, 1000, 3000]));
         self.stage = Stage::Committing(world.begin_call(0, id, timeout));

@@ -63,7 +63,9 @@ fn check_age(
     request_id: &RequestId,
 ) -> Judgement {
     let closes = match request_id {
-        RequestId::Generated(minted) => Some(minted.created() + history.shape.settings.id_window),
+        RequestId::Generated(generated_id) => {
+            Some(generated_id.created() + history.shape.settings.id_window)
+        }
         RequestId::Chosen { .. } => None,
     };
     let may_be_closed = |at: Time| closes.is_some_and(|closes| wall_clock(at) + SKEW >= closes);

@@ -132,11 +132,11 @@ impl Exchange {
             ) => {
                 let (generation, began, acknowledged) =
                     (by.generation, self.arrived, reply.is_ok().then_some(told));
-                for (stream_partition, saved) in offsets {
+                for (stream_partition, committed) in offsets {
                     add(stream_partition.partition, &|it| {
                         it.moves.push(OffsetMove {
                             generation,
-                            to: saved.offset,
+                            to: committed.offset,
                             began,
                             acknowledged,
                         })
@@ -145,10 +145,10 @@ impl Exchange {
             }
             (
                 GroupRequest::FetchOffsets(Some(stream_partitions)),
-                Ok(GroupResponse::Offsets(saved)),
+                Ok(GroupResponse::Offsets(committed)),
             ) => {
                 for stream_partition in stream_partitions {
-                    let found = saved
+                    let found = committed
                         .iter()
                         .find(|it| it.0 == *stream_partition)
                         .map_or(Offset(0), |it| it.1.offset);
@@ -182,11 +182,11 @@ fn record_batches<'a>(history: &'a History, histories: &mut OffsetHistories<'a>)
             for (_, partition, offsets) in history.groups.consumed.iter().filter(|it| it.0 == id) {
                 histories.entry((group, *partition)).or_default().consumed.push(offsets.clone());
             }
-        } else if let Some((at, Err(AbortReason::OffsetMoved { index: position, found }))) =
+        } else if let Some((at, Err(AbortReason::OffsetMoved { index, found }))) =
             operation.final_outcome
         {
             let offset_history =
-                histories.entry((group, progress.partitions[position as usize].partition));
+                histories.entry((group, progress.partitions[index as usize].partition));
             offset_history.or_default().reads.push(Read { found, during: began..at });
         }
     }
@@ -200,11 +200,11 @@ impl OffsetHistory<'_> {
         require!(shared.is_none(), "two held it in one generation: {shared:?}");
         self.reads.iter().try_for_each(|read| self.check_read(read))?;
         for moved in self.moves.iter().filter(|moved| moved.acknowledged.is_some()) {
-            let heir = self
+            let new_owner = self
                 .grants
                 .iter()
                 .find(|it| it.generation > moved.generation && it.told < moved.began);
-            require!(heir.is_none(), "a replaced member made {moved:?} after {heir:?}");
+            require!(new_owner.is_none(), "a replaced member made {moved:?} after {new_owner:?}");
         }
         self.consumed.sort_by_key(|offsets| offsets.start);
         let mut next = 0;

@@ -60,7 +60,7 @@ pub(super) struct Arrival {
 
 pub(super) struct Published {
     pub event: Event,
-    pub stamp: Timestamp,
+    pub timestamp: Timestamp,
     pub by: OperationId,
     pub at: Time,
 }
@@ -188,20 +188,20 @@ impl History {
         &mut self,
         stream_partition: (StreamId, PartitionId),
         offset: Offset,
-        stamp: Timestamp,
+        timestamp: Timestamp,
         event: &Event,
         at: Time,
     ) -> Judgement<Option<OperationId>> {
         let events = self.stream_partitions.entry(stream_partition).or_default();
         if let Some(first) = events.get(offset.0 as usize) {
-            let (was, is) = ((&first.event, first.stamp), (event, stamp));
+            let (was, is) = ((&first.event, first.timestamp), (event, timestamp));
             require!(was == is, "{stream_partition:?} at {offset} was {was:?}, and is now {is:?}");
             return Ok(None);
         }
         let invented = || Violation(format!("nobody sent {event:?} to {stream_partition:?}"));
         let (by, part) =
             event.value.as_deref().and_then(OperationId::of_label).ok_or_else(invented)?;
-        events.push(Published { event: event.clone(), stamp, by, at });
+        events.push(Published { event: event.clone(), timestamp, by, at });
         let sent = self.operations.get(by.0).and_then(|sent| sent.batch()?.events.get(part));
         let sent = sent.filter(|sent| sent.event == *event).ok_or_else(invented)?;
         require!(

@@ -92,9 +92,9 @@ impl<'a> Transaction<'a> {
             self.touch(&write.key).change = Some(&write.mutation);
         }
         let Some(receipt) = receipt else { return Ok(self) };
-        let misfit = Violation(format!("{} cannot have the receipt {receipt:?}", self.id));
+        let mismatch = Violation(format!("{} cannot have the receipt {receipt:?}", self.id));
         if (receipt.reads.len(), receipt.writes.len()) != (batch.reads.len(), batch.writes.len()) {
-            return Err(misfit);
+            return Err(mismatch);
         }
         for (key, row) in batch.reads.iter().zip(&receipt.reads) {
             self.saw_row(key, row.as_ref());
@@ -112,7 +112,7 @@ impl<'a> Transaction<'a> {
                     touch.seen.push(Seen::Counter(value.wrapping_sub(add.delta)));
                     Some(version)
                 }
-                _ => return Err(misfit),
+                _ => return Err(mismatch),
             };
         }
         Ok(self)

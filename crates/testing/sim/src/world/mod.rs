@@ -306,7 +306,7 @@ impl World {
                     None => self.answer(job.reply_to, response),
                 }
             }
-            Observation::Published { host, stream_partition, first, stamp, events } => {
+            Observation::Published { host, stream_partition, first, timestamp, events } => {
                 let next = self.published[host.0].entry(stream_partition).or_default();
                 require!(
                     first == *next,
@@ -318,7 +318,7 @@ impl World {
                 }
                 for event in &events {
                     if let Some(by) =
-                        self.history.published(stream_partition, *next, stamp, event, now)?
+                        self.history.published(stream_partition, *next, timestamp, event, now)?
                     {
                         debug!(
                             "{host} publishes an event of {by} at {next} of {stream_partition:?}"
