@@ -1,7 +1,14 @@
-//! Whole clusters in one thread: the real workers, the real write-ahead log and the client's real
-//! retries, on simulated clocks, disks and networks. `docs/simulation.md` is the guide.
+//! A deterministic simulator. It runs whole clusters in one thread, with the real workers, the real
+//! storage and the client's real retries, on simulated clocks, disks and networks.
+//! `docs/simulation.md` is the guide, and `journal/simulation.md` explains the design.
 //!
-//! [`run()`] draws everything from a seed. A script builds a [`World`], and chooses for itself.
+//! [`run()`] draws a cluster, a workload and faults from a seed. A scripted test builds a
+//! [`World`], and chooses them itself.
+//!
+//! - `cluster` simulates the machines and the network, and drives the workers.
+//! - `world` adds the clients, and records what they send and get back.
+//! - `workload`, `traffic` and `consumers` make the requests, and `nemesis` injects the faults.
+//! - `oracle` checks the recorded history against Kore's guarantees.
 
 mod schedule;
 mod rng;

@@ -1,4 +1,4 @@
-//! Runs seeds on every core, or replays one.
+//! The simulator's command: runs many seeds on every core, or replays one.
 
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -1,7 +1,7 @@
-//! An operator trusts a disk that did forget.
+//! The scenario in which an operator declares a disk trustworthy although it has lost writes.
 //!
-//! That may lose acknowledged writes, which the oracle forbids. So it comes last in a run, once the
-//! history has been judged, and is held only to [`World::converge`].
+//! That may lose acknowledged writes, which the oracle forbids. So it comes last in a run, after
+//! the history has been checked, and need only pass [`World::converge`].
 
 use std::time::Duration;
 

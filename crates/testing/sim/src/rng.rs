@@ -1,4 +1,4 @@
-//! All of a run's luck, drawn from its seed.
+//! The random numbers of a run, which all derive from its seed.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+/// A seeded generator, with the distributions that the simulator uses.
 pub struct SimRng(ChaCha8Rng);
 
 impl SimRng {
@@ -14,7 +15,8 @@ impl SimRng {
         Self(ChaCha8Rng::seed_from_u64(seed))
     }
 
-    /// Luck of its own for one part of the world, so that a change there spares the others.
+    /// Makes a separate generator for one part of the simulation, so that a change in that part
+    /// does not alter what the others draw.
     pub fn fork(&mut self) -> Self {
         Self::new(self.bits())
     }
@@ -39,7 +41,7 @@ impl SimRng {
         (!among.is_empty()).then(|| self.pick(among))
     }
 
-    /// Every order of magnitude in the range is as likely as any other.
+    /// Draws a duration such that every order of magnitude in the range is equally likely.
     pub fn micros(&mut self, range: Range<u64>) -> Duration {
         let doublings = (range.end / range.start).ilog2();
         let low = range.start << self.within(0..=doublings);
@@ -52,8 +54,8 @@ impl SimRng {
         self.micros(range.start * 1000..range.end * 1000)
     }
 
-    /// A bag to pick from, which has some kinds many times and others not at all. Bugs hide
-    /// behind an even mix, where one kind keeps undoing what another builds up.
+    /// Makes a list to pick from, which has some kinds many times and others not at all (swarm
+    /// testing). An even mix hides bugs, because one kind keeps undoing what another builds up.
     pub fn mix<T: Copy>(&mut self, kinds: &[T]) -> Vec<T> {
         let mut bag = vec![self.pick(kinds)];
         for &kind in kinds {

@@ -1,4 +1,4 @@
-//! One seed, from the founding of its cluster to the oracle's judgement.
+//! Runs one seed, from the bootstrap of its cluster to the oracle's check of its history.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -15,9 +15,9 @@ use crate::trace::TraceSubscriber;
 use crate::traffic::Traffic;
 use crate::{Shape, World, misplaced_trust};
 
-/// How long faults and traffic go on, before the healing.
+/// How long faults and traffic go on before everything is healed.
 const FAULT_PHASE: Duration = Duration::from_secs(20);
-/// How long traffic goes on after a last fault, which the cluster must then live with.
+/// How long traffic goes on after the last fault, which is permanent.
 const LAST_FAULT_PHASE: Duration = Duration::from_millis(500);
 
 const CHURN_PERCENT: u32 = 35;
@@ -26,16 +26,16 @@ const IDENTITY_FAULTS_PERCENT: u32 = 25;
 const GROUPS_PERCENT: u32 = 40;
 const MISPLACED_TRUST_PERCENT: u32 = 15;
 
-/// What a run, or the sum of many, went through.
+/// The statistics of one run, or the sum of many.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
     pub runs: u64,
     pub simulated: Duration,
     pub commits: u64,
     pub faults: BTreeMap<Fault, u64>,
-    /// In how many runs each was reached.
+    /// How many runs reached each rare path.
     pub rare_paths: BTreeMap<String, u64>,
-    /// Of all that the nodes sent and wrote, and when.
+    /// The trace hash: a hash of everything that the nodes sent and wrote, and when.
     pub hash: u64,
 }
 
@@ -55,7 +55,7 @@ impl Report {
     }
 }
 
-/// Prints what happens, down to `trace`. A panic is a violation like any other.
+/// Runs the seed, and prints what happens down to the level `trace`. A panic counts as a violation.
 pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     let subscriber = Arc::new(TraceSubscriber::new(trace));
     let simulate =
@@ -66,13 +66,14 @@ pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     })??;
     let rare_paths = subscriber.rare_paths().into_iter().map(|path| (path, 1)).collect();
     let report = Report { rare_paths, ..report };
-    // Peers make up for a lost log, so nothing else would show that Kore itself had lost one.
+    // A node recovers a lost log from its peers, so no other check would show that Kore itself had
+    // lost one.
     let disk_faults =
         [Fault::DamagedDisk, Fault::OldDisk, Fault::OldDiskTrap, Fault::MisplacedTrust];
     require!(
         disk_faults.iter().any(|damage| report.faults.contains_key(damage))
             || !report.rare_paths.contains_key("damage left a log without its truncation point"),
-        "a log was lost, though no disk was harmed"
+        "a log was lost, though no disk had a fault"
     );
     Ok(report)
 }
@@ -98,7 +99,9 @@ fn simulate(seed: u64, subscriber: &TraceSubscriber) -> Judgement<Report> {
     while world.now() < end {
         world.step()?;
         traffic.act(&mut world)?;
-        consumers.iter_mut().for_each(|consumers| consumers.act(&mut world));
+        if let Some(consumers) = &mut consumers {
+            consumers.act(&mut world);
+        }
         nemesis.act(&mut world, &mut traffic);
     }
     nemesis.finish(&mut world.cluster);
@@ -114,7 +117,9 @@ fn simulate(seed: u64, subscriber: &TraceSubscriber) -> Judgement<Report> {
             world.check_replaced()?;
         }
     }
-    consumers.iter_mut().try_for_each(|consumers| consumers.catch_up(&mut world))?;
+    if let Some(consumers) = &mut consumers {
+        consumers.catch_up(&mut world)?;
+    }
     // Cluster time can fall behind by the length of a stop, but only if neither an uptime nor a peer
     // measured it, and the wall clocks were wrong.
     if nemesis.inflicted.contains_key(&Fault::ClockJump)
@@ -126,7 +131,7 @@ fn simulate(seed: u64, subscriber: &TraceSubscriber) -> Judgement<Report> {
     let commits = world.history.commits() as u64;
     let is_torn =
         subscriber.rare_paths().contains("a home had lost the record of a committed batch");
-    require!(!is_torn, "a batch was aborted after its events were placed");
+    require!(!is_torn, "a batch was aborted after its events were given offsets");
     // A lone node has nobody to show it that its disk is old, so no operator would be asked.
     if world.cluster.map().nodes().count() > 1 && rng.percent(MISPLACED_TRUST_PERCENT) {
         *nemesis.inflicted.entry(Fault::MisplacedTrust).or_default() += 1;

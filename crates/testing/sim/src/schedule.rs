@@ -1,6 +1,6 @@
-//! Simulated time, and what is due to happen in it.
+//! Simulated time, and the queue of what is due to happen.
 //!
-//! No two things happen at the same time, so "before" is never in doubt.
+//! No two items happen at the same time, so any two have a definite order.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -16,6 +16,7 @@ pub fn wall_clock(time: Time) -> Timestamp {
     Timestamp(1_800_000_000_000) + time
 }
 
+/// A priority queue of items by their time. Taking an item advances the clock to it.
 pub(crate) struct Schedule<T> {
     now: Time,
     /// Nanoseconds, a number that breaks ties in the order of planning, and an index of `items`.
@@ -58,7 +59,7 @@ impl<T> Schedule<T> {
         self.due.peek().map_or(Time::MAX, |&Reverse((nanos, ..))| Time::from_nanos(nanos))
     }
 
-    /// Keeps up with another agenda.
+    /// Advances the clock without taking an item, to keep up with another schedule.
     pub fn skip_to(&mut self, time: Time) {
         self.now = self.now.max(time);
     }

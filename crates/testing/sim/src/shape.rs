@@ -1,4 +1,4 @@
-//! A cluster's size and settings.
+//! The size and settings of a simulated cluster.
 
 use std::time::Duration;
 
@@ -9,13 +9,16 @@ use crate::HostId;
 use crate::rng::SimRng;
 use crate::workload::FOR_EVER;
 
+/// The size and settings of a simulated cluster, and which kinds of fault it may meet.
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
     pub settings: ClusterSettings,
-    /// The other nodes join, and partitions are placed once they have.
+    /// How many nodes bootstrap the cluster. The others join, and partitions are placed once they
+    /// have.
     pub initial_nodes: u32,
     pub clients: usize,
-    /// Workers go by the clock, so fewer ticks only make their timers coarser, and a run cheaper.
+    /// The period of ticks. Workers go by the clock, so fewer ticks only make their timers coarser
+    /// and a run cheaper.
     pub tick: Duration,
     pub segment_bytes: u64,
     pub log_cache_bytes: usize,
@@ -27,9 +30,9 @@ pub struct Shape {
     pub hot_batches_per_second: u32,
     /// Whether clients confirm their gets themselves.
     pub fast_gets: bool,
-    /// Whether workers do the urgent part of a turn first, as the server's do.
+    /// Whether workers call `finish_leaders` before `finish`, as the server's do.
     pub finishes_leaders_first: bool,
-    /// Whether partitions keep going from shard to shard.
+    /// Whether partitions keep migrating between shards.
     pub migrates_partitions: bool,
     /// Whether one node's wall clock may go wrong.
     pub wrong_clock: bool,
@@ -39,13 +42,13 @@ pub struct Shape {
     pub has_identity_faults: bool,
     /// Whether nodes come and go, and the planner runs.
     pub churns: bool,
-    /// Machines that are off until the operator adds them.
+    /// How many machines are off until the operator adds them.
     pub spares: u32,
     pub racks: u32,
 }
 
 impl Shape {
-    /// For a script: three replicas of each partition, and nothing unusual.
+    /// The shape for a scripted test: three replicas of each partition, and nothing unusual.
     pub fn plain(nodes: u32, partitions: u32) -> Self {
         Self {
             settings: ClusterSettings {

@@ -1,4 +1,5 @@
-//! Listens to the `tracing` events of one run: notes the rare paths, and may print the rest.
+//! Subscribes to the `tracing` events of one run. It records the rare paths, and can print the
+//! rest.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;

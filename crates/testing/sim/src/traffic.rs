@@ -1,6 +1,6 @@
-//! When the clients ask, and how they repeat themselves.
+//! Decides when the clients send requests, and when they send them again.
 //!
-//! Requests come in bursts, since those that overlap are the ones that can go wrong.
+//! Requests come in bursts, because bugs need requests that overlap.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -131,7 +131,8 @@ impl Traffic {
         }
     }
 
-    /// Something of a batch has shown, so a reader who comes now must find all the rest.
+    /// Reads what a batch wrote as soon as any part of it is visible, since all the rest must then
+    /// be visible too.
     fn look_at(&mut self, id: OperationId, world: &mut World) {
         let Request::Batch(batch) = &world.history[id] else { return };
         let gets = batch.writes.iter().map(|write| Request::Get(write.key.clone()));
@@ -146,8 +147,8 @@ impl Traffic {
         }
     }
 
-    /// Past any library's judgement, to every host that believes it leads: paused and cut-off
-    /// ones above all. A batch also goes to those that lead one of its participants.
+    /// Bypasses the client library, and sends to every host that believes it leads, including
+    /// paused and isolated ones. A batch also goes to the leaders of its participants.
     fn send_to_claimants(&mut self, id: OperationId, world: &mut World) {
         if let Ok(partition) = world.cluster.map().catalog.route(&world.history[id]) {
             for host in world.cluster.leaders(partition.into()) {

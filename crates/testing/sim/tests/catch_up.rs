@@ -1,4 +1,5 @@
-//! A follower that is too far behind for the log skips to the present, and fetches the rest.
+//! A follower that is too far behind for the log installs a snapshot's metadata, follows the log
+//! from there, and fetches the snapshot's data meanwhile.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -64,8 +65,9 @@ fn a_receiver_that_dies_halfway_starts_again() -> Judgement {
     story.b_can_stand_in()
 }
 
-/// B has skipped a write that C holds, but has not heard is committed. Were the leader to go on
-/// with B alone, C would fall behind the log and skip too, and the leader would have the only copy.
+/// B has installed a snapshot past a write that C holds, but has not heard is committed. If the
+/// leader went on with B alone, C would fall behind the log and install a snapshot too, and the
+/// leader would have the only copy.
 #[test]
 fn nothing_commits_on_the_strength_of_a_follower_that_is_restoring() -> Judgement {
     let mut story = Story::new()?;
@@ -75,7 +77,7 @@ fn nothing_commits_on_the_strength_of_a_follower_that_is_restoring() -> Judgemen
     story.keep_entries_from(c);
     let held = story.replica(c);
     assert!(held.applied_index < held.last_index);
-    story.run_until("B has skipped", |story| story.replica(b).restoring)?;
+    story.run_until("B has installed a snapshot", |story| story.replica(b).restoring)?;
 
     let response = story.try_to_put(Key::new(TABLE, "late"))?;
     assert!(!matches!(response, Response::Final(_)), "{response:?}");
@@ -92,10 +94,11 @@ fn nothing_commits_on_the_strength_of_a_follower_that_is_restoring() -> Judgemen
     story.world.recover_and_judge()
 }
 
-/// C helped to commit a write that B skipped, and never heard that it was committed. B may be long
-/// in fetching its events, so C must apply and save it before it skips in its turn.
+/// C helped to commit a write that B's snapshot passed over, and never heard that it was committed.
+/// B may take long to fetch its events, so C must apply and checkpoint the write before it installs
+/// a snapshot itself.
 ///
-/// A checkpoint that comes by chance would hide a missing one, so it is told with several seeds.
+/// A checkpoint that happens to be due would hide a missing one, so this runs with several seeds.
 #[test]
 fn installing_a_snapshot_keeps_what_was_acknowledged_but_not_applied() -> Judgement {
     (0..16).try_for_each(|seed| c_installs_a_snapshot_too(Story::of(1, seed)?))
@@ -119,7 +122,7 @@ fn c_installs_a_snapshot_too(mut story: Story) -> Judgement {
     // In a new term, no heartbeat tells C what is committed.
     story.keep_entries_from(b);
     story.restart(leader);
-    story.run_until("C has skipped", |story| story.replica(c).restoring)?;
+    story.run_until("C has installed a snapshot", |story| story.replica(c).restoring)?;
 
     story.world.cluster.cut_power(c);
     story.world.cluster.start(c);
@@ -139,7 +142,7 @@ fn a_transfer_that_nobody_serves_does_not_pin_the_log() -> Judgement {
         let is_cut = envelope.group() == GROUP && envelope.snapshot_chunk_end().is_some();
         if is_cut { Delivery::Drop } else { Delivery::Pass }
     });
-    story.run_until("B has skipped", |story| story.replica(b).restoring)?;
+    story.run_until("B has installed a snapshot", |story| story.replica(b).restoring)?;
     story.write(3)?;
     story.world.run_for(30 * A_MOMENT)?;
 
@@ -167,7 +170,7 @@ fn a_replica_that_died_while_restoring_lets_the_other_install_a_snapshot() -> Ju
     story.world.cluster.kill(story.b);
     story.world.cluster.network.heal();
     story.world.run_for(10 * A_MOMENT)?;
-    assert!(story.replica(story.c).last_index >= ROWS as u64, "C has not skipped");
+    assert!(story.replica(story.c).last_index >= ROWS as u64, "C has installed no snapshot");
 
     story.run_until("C is whole", |story| story.replica(story.c).keys as usize == ROWS)?;
     story.write(1)?;
@@ -197,7 +200,7 @@ struct Story {
     c: HostId,
     /// How many writes there have been.
     writes: usize,
-    /// Who sent each piece of a checkpoint, and where it ended.
+    /// Who sent each snapshot chunk, and where it ended.
     chunks: Rc<RefCell<Vec<(NodeId, CheckpointCursor)>>>,
 }
 
@@ -255,7 +258,8 @@ impl Story {
         });
     }
 
-    /// With an operator's word for its disk, as it cannot hear from all its peers.
+    /// Restarts the host and has an operator trust its disk, because it cannot hear from all its
+    /// peers.
     fn restart(&mut self, host: HostId) {
         self.world.cluster.kill(host);
         self.world.cluster.start(host);

@@ -1,5 +1,5 @@
-//! A home that is short of room turns away batches for a partition whose votes are late. Callers
-//! back off from a partition that is busy, and are told of an outage only if there is one.
+//! A home with too many batches in flight refuses those for a partition whose votes are late.
+//! Callers back off from a partition that is busy, and are told of an outage only if there is one.
 
 use std::time::Duration;
 

@@ -1,4 +1,5 @@
-//! A leader that is about to be of no use makes way, sooner than an election would replace it.
+//! A leader that will soon be unable to serve transfers its leadership, sooner than an election
+//! would replace it.
 
 use std::time::Duration;
 

@@ -85,7 +85,7 @@ fn an_attestor_that_missed_the_last_heartbeats_does_not_attest() -> Judgement {
     let copy = world.cluster.copy_disk(A);
     commit(&mut world, "paid")?;
     world.run_for(A_MOMENT)?;
-    world.expect("A has a line to C again", |world| {
+    world.expect("A has a connection to C again", |world| {
         world.cluster[A].process().is_some_and(|a| a.has_connection_to(NODE_C))
     })?;
 
@@ -376,7 +376,8 @@ fn status(world: &mut World) -> Judgement<Bytes> {
     }
 }
 
-/// For longer than any election or testimony takes, neither node reads the order or takes a write.
+/// Neither node reads the order or takes a write, for longer than any election or attestation
+/// takes.
 fn nothing_is_answered(world: &mut World) -> Judgement {
     for _ in 0..10 {
         for host in [A, C] {

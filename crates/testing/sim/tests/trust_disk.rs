@@ -115,7 +115,7 @@ fn old_and_new_replicas_that_both_form_majorities_come_to_agree() -> Judgement {
     for (seed, (trusted, side)) in (0..12).zip(sides.into_iter().cycle()) {
         let mut world = world_of(Shape { churns: true, ..Shape::plain(6, 1) }, seed)?;
         let copies = Vec::from_iter(trusted.iter().map(|&it| (it, world.cluster.copy_disk(it))));
-        let leavers = [A, B].map(|host| world.cluster[host].node().expect("it is a founder"));
+        let leavers = [A, B].map(|host| world.cluster[host].node().expect("it is an initial node"));
         for node in leavers {
             world.alter_cluster(
                 MetadataChange::SetNodeState { node, state: NodeState::Draining },
@@ -235,7 +235,7 @@ fn a_checkpoint_that_is_newer_than_the_log_is_kept_and_takes_writes() -> Judgeme
     world.converge()
 }
 
-/// Early damage takes the log's anchors with it, and the names of the tables.
+/// Damage early in the log loses its truncation points, and the names of the tables.
 #[test]
 fn a_lone_node_takes_writes_wherever_damage_cut_its_log() -> Judgement {
     let mut cuts = 0;

@@ -1,4 +1,5 @@
-//! The real checkpoint files on a host's disk, served by one thread that takes its time.
+//! The real checkpoint files on a host's disk. One simulated thread reads and writes them, with a
+//! delay for each task.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -26,7 +27,7 @@ pub(super) struct Checkpointer {
 type Files = Vec<(PartitionId, Vec<Bytes>)>;
 
 impl Checkpointer {
-    /// Does the first task, and returns the piece that it read, if any.
+    /// Does the first task, and returns the chunk that it read, if any.
     fn work(&self, events: &EventStore) -> Result<Option<SnapshotChunk>, Error> {
         let Some(&(partition, ref task)) = self.tasks.front() else { return Ok(None) };
         match *task {
@@ -83,7 +84,7 @@ impl Cluster {
             Err(error) if error.is_damage() => (None, true),
             Err(Error::Full) => return self.schedule.after(RETRY_PAUSE, retry),
             Err(error) => {
-                // The thread has met its end, and is not there to be interrupted.
+                // The task has already failed, so stopping the process must not run it again.
                 process.checkpointer.tasks.clear();
                 return self.halt(host, &error);
             }

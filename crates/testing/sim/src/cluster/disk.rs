@@ -1,6 +1,7 @@
-//! The real write-ahead log on a host's disk, with group commit and the time that a sync takes.
+//! The real write-ahead log on a host's disk, with group commit and the latency of a sync.
 //!
-//! A flush is carried out when its time is up. A process that ends sooner gets part of the way.
+//! A flush is carried out when its latency has passed. If the process ends sooner, only some of the
+//! flush's disk operations happen.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use tracing::info;
 
 use super::{Cluster, Due, HostId, Observation};
 
-/// Between tries on a disk that is full or hung.
+/// The pause between tries on a disk that is full or hung.
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub(super) struct Log {

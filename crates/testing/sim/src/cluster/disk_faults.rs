@@ -1,4 +1,5 @@
-//! Disks that lose what they had synced: old copies put back, and damage.
+//! Faults in which a disk loses what it had synced: it is replaced by an old copy, or it is
+//! damaged.
 
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use tracing::info;
 
 use super::{Cluster, HostId, events};
 
-/// As a backup of a running node would be: all that a reader saw at one instant.
+/// A copy of a host's disks at one instant, like a backup of a running node.
 #[derive(Clone, Debug)]
 pub struct DiskCopy {
     disk: MemoryDisk,
@@ -18,6 +19,7 @@ pub struct DiskCopy {
     of: DiskId,
 }
 
+/// One piece of damage to a file.
 #[derive(Clone, Debug)]
 pub enum DiskDamage {
     FlipBit {
@@ -112,7 +114,7 @@ impl Cluster {
         self[host].events_disk.files()
     }
 
-    /// Damages one of them. A process that runs finds that at once.
+    /// Damages one of the host's event files. A running process finds the damage at once.
     pub fn damage_events(&mut self, host: HostId, damage: &DiskDamage) {
         damage.inflict(&self[host].events_disk);
         if let Some(process) = self[host].process() {
@@ -120,7 +122,7 @@ impl Cluster {
         }
     }
 
-    /// Whether it is of the disk that the host has now.
+    /// Whether the copy is of the disk that the host has now.
     pub fn can_put_back(&self, host: HostId, copy: &DiskCopy) -> bool {
         copy.of == self[host].disk_id
     }

@@ -1,7 +1,9 @@
-//! The real event store, on a disk beside the host's own that shares its power cuts and copies.
+//! The real event store. It has a second disk, which shares the power cuts and copies of the host's
+//! first.
 //!
-//! Holes are filled straight from the stores of running peers, in no time. So this tests what the
-//! store keeps, and that the effects tell it enough; it does not test the server's borrowing.
+//! Holes are filled instantly from the stores of running peers. So this tests what the store keeps,
+//! and that the worker's effects tell it enough. It does not test the server's remote reads or
+//! backfill.
 
 use std::sync::Arc;
 
@@ -11,7 +13,7 @@ use kore_storage::{EventStore, EventStoreConfig, MemoryDisk};
 
 use super::{Cluster, HostId, Process};
 
-/// Small, so that a short run sweeps and closes segments.
+/// The sizes are small, so that a short run flushes events and closes segments.
 const CONFIG: EventStoreConfig =
     EventStoreConfig { memory_bytes: 16 << 10, segment_bytes: 4 << 10, extent_bytes: 512 };
 const SOUND: &str = "damage makes a hole, and the disk of events fails in no other way";
@@ -73,7 +75,10 @@ impl Cluster {
                 let Some((bytes, _)) = stores.find_map(read) else { break };
                 let start = hole.offsets.start;
                 ours.fill(&mut hole, bytes.into()).expect(SOUND);
-                assert!(hole.offsets.start > start, "{host} was lent a misfit for {hole:?}");
+                assert!(
+                    hole.offsets.start > start,
+                    "{host} was sent events that do not fit {hole:?}"
+                );
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Clones, and the handshake by which nodes fence all but one process of each peer.
+//! Cloned nodes, and the handshake by which a node fences all but one process of each peer.
 //!
 //! The rules are those of [`kore_node::Epochs`]. Here every envelope has a handshake of its own,
 //! which takes no time.

@@ -1,4 +1,4 @@
-//! One machine, and how its process starts and ends.
+//! One simulated machine, and how its process starts and ends.
 
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use crate::wall_clock;
 /// How long a sound disk takes to sync, in microseconds.
 pub const SYNC_MICROS: Range<u64> = 100..2000;
 
+/// A simulated machine, with its disks, its clock and its process.
 pub struct Host {
     /// How far ahead its wall clock is.
     pub clock_error_ms: i64,
@@ -39,7 +40,7 @@ pub struct Host {
 }
 
 pub(super) enum HostState {
-    /// Off, and not to be started: a spare, or dead for all that anybody knows.
+    /// The machine is off and is not to be started. It is a spare, or it has died.
     OutOfService,
     /// The machine answers nothing at all.
     Off,

@@ -1,4 +1,5 @@
-//! A host that has lost its disk, or has booted without it, asks to be admitted at its address.
+//! How a host with an empty disk joins the cluster, and how volumes are wiped, unmounted and
+//! mounted.
 
 use std::mem::{replace, take};
 use std::time::Duration;
@@ -30,7 +31,7 @@ impl Cluster {
         self.take_volume(host);
     }
 
-    /// The same, but the old disk is kept for [`Self::mount`].
+    /// Like [`Self::wipe_disk`], but keeps the old disk for [`Self::mount`].
     pub fn unmount(&mut self, host: HostId) {
         let volume = self.take_volume(host);
         assert!(self[host].unmounted.replace(volume).is_none(), "{host} has one volume");

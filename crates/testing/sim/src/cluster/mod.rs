@@ -1,7 +1,8 @@
-//! Machines, each with a disk, a clock and at most one Kore process, and the network between them.
+//! The simulated machines and the network between them. Each machine (a *host*) has a disk, a clock
+//! and at most one Kore process.
 //!
-//! This is a driver in the sense of [`kore_node::Input`] and [`kore_node::Effect`]. It takes every
-//! liberty that those allow, and no other.
+//! This is a driver in the sense of [`kore_node::Input`] and [`kore_node::Effect`]. It delays,
+//! reorders and drops whatever their contracts allow, and nothing else.
 
 mod checkpoints;
 mod disk;
@@ -40,6 +41,7 @@ use crate::{Shape, Time};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct HostId(pub usize);
 
+/// The hosts, their network, and the schedule of what happens next on them.
 pub struct Cluster {
     /// An operator has trusted a disk that forgot, so the history is no longer judged.
     pub(crate) has_lost_writes: bool,
@@ -47,19 +49,19 @@ pub struct Cluster {
     pub(crate) last_reboot: Time,
     pub network: Network,
     pub(crate) schedule: Schedule<Due>,
-    /// What the outside has yet to be shown.
+    /// The observations that the world has yet to take.
     pub(crate) observations: VecDeque<Observation>,
     shape: Shape,
     rng: SimRng,
     hosts: Vec<Host>,
-    /// The newest that any node has had.
+    /// The newest map that any node has had.
     map: Arc<ClusterMap>,
     last_caller: Caller,
-    /// Of every envelope and chunk so far, and of its time.
+    /// The trace hash of every envelope and log chunk so far, with their times.
     hash: u64,
 }
 
-/// Whatever is due for a process that has since ended is dropped.
+/// Something that is scheduled to happen. It is dropped if its process has ended by then.
 pub(crate) enum Due {
     Tick(HostId, Incarnation),
     Wake(HostId, Incarnation, WorkerId),
@@ -71,11 +73,11 @@ pub(crate) enum Due {
     /// The process has been told of this later epoch of its node.
     Fenced(HostId, Incarnation, Epoch),
     Start(HostId),
-    /// For whichever process of its node runs on the host when it arrives.
+    /// A packet arrives, for whichever process of its node then runs on the host.
     Arrival(HostId, Box<Packet>),
 }
 
-/// What can be seen of a cluster from outside.
+/// Something that the cluster did, for the world to record or react to.
 #[derive(Debug)]
 pub enum Observation {
     Replied {
@@ -156,7 +158,7 @@ impl Cluster {
         &self.shape
     }
 
-    /// Those that are in service, running or not.
+    /// The hosts that are in service, whether or not they are running.
     pub fn hosts(&self) -> impl Iterator<Item = HostId> + Clone + use<> {
         let all = (0..self.hosts.len()).map(HostId);
         all.filter(|&host| !self[host].is_out_of_service()).collect::<Vec<_>>().into_iter()
@@ -175,13 +177,13 @@ impl Cluster {
         self.hash
     }
 
-    /// Where the node is, or was.
+    /// The host at the node's address.
     pub fn host_of(&self, node: NodeId) -> HostId {
         let address = self.map.members[&node].address.as_bytes();
         HostId(usize::from(address[0] - b'A'))
     }
 
-    /// Where the node's address leads for this party, which may be to another host.
+    /// The host that this endpoint reaches at the node's address, which may be the wrong one.
     pub fn reached(&self, by: impl Into<Endpoint>, node: NodeId) -> HostId {
         self.network.resolve(by.into(), self.host_of(node))
     }

@@ -1,8 +1,10 @@
-//! Carries envelopes, and tells system workers no more about their peers than TCP would.
+//! The simulated network. It carries envelopes, and tells a system worker no more about its peers
+//! than TCP would.
 //!
-//! A shard's envelope may be lost, delayed, reordered or repeated. A system worker's travel in order on
-//! a *line*. A line that loses one is broken, and its far end finds that out late or never. Only a
-//! line that has lost nothing can end in order, and only when its process ends on a live machine.
+//! A shard's envelope may be lost, delayed, reordered or duplicated. A system worker's envelopes
+//! travel in order on a connection. A connection that loses one is broken, and its far end finds
+//! that out late or never. A connection is closed in an orderly way only if it has lost nothing,
+//! and only when its process ends on a machine that has power.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -21,18 +23,21 @@ use crate::rng::SimRng;
 /// How long the far host takes to accept or refuse a connection.
 const DIAL_TIME: Duration = Duration::from_micros(200);
 
+/// A host or a client.
 #[derive(Clone, Copy, Debug, From, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Endpoint {
     Host(HostId),
     Client(usize),
 }
 
+/// The latency, loss and duplication of every link.
 #[derive(Clone, Debug)]
 pub struct NetworkConditions {
     pub latency_micros: Range<u64>,
     pub loss_percent: u32,
     pub repeat_percent: u32,
-    /// These take up to seconds, and so turn up long after their sender has moved on.
+    /// The share of packets that take up to seconds, and so arrive long after their sender has
+    /// moved on.
     pub straggler_percent: u32,
 }
 
@@ -44,7 +49,7 @@ pub struct Packet {
     pub envelope: Envelope,
 }
 
-/// What a script wants done with a parcel.
+/// What a scripted test wants done with a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delivery {
     Pass,
@@ -57,15 +62,16 @@ pub enum Delivery {
 
 type Rule = Box<dyn FnMut(&Packet) -> Delivery>;
 
+/// The network's conditions, cuts and misdirected addresses.
 #[derive(Default)]
 pub struct Network {
     pub conditions: NetworkConditions,
     pub held: Vec<Packet>,
     /// Added to whatever these hosts send to their peers.
     pub delays: BTreeMap<HostId, Duration>,
-    /// From, to.
+    /// The links that are cut, as (from, to).
     cuts: BTreeSet<(Endpoint, Endpoint)>,
-    /// For a party and a host, the other host to which that one's address leads.
+    /// For an endpoint and a host, the other host to which that host's address leads.
     wrong_routes: BTreeMap<(Endpoint, HostId), HostId>,
     rule: Option<Rule>,
 }
@@ -122,12 +128,12 @@ impl Network {
         self.wrong_routes.get(&(endpoint, meant)).copied().unwrap_or(meant)
     }
 
-    /// Lets `rule` choose the fate of every parcel from now on.
+    /// Lets `rule` decide the delivery of every packet from now on.
     pub fn intercept(&mut self, rule: impl FnMut(&Packet) -> Delivery + 'static) {
         self.rule = Some(Box::new(rule));
     }
 
-    /// Ends all cuts, bad weather, wrong routes and interception.
+    /// Ends all cuts, bad conditions, misdirection and interception.
     pub fn heal(&mut self) {
         *self = Self { held: std::mem::take(&mut self.held), ..Self::default() };
     }
@@ -159,7 +165,7 @@ impl Cluster {
         self.hosts().filter(|&other| other != host).for_each(|other| self.network.cut(host, other));
     }
 
-    /// Hands a parcel to its node now, if that is running.
+    /// Delivers a packet to its node now, if that node is running.
     pub fn deliver(&mut self, packet: Packet) {
         self.deliver_at(self.host_of(packet.to), packet);
     }
@@ -216,9 +222,10 @@ impl Cluster {
         let (peer, incarnation) = (self.reached(host, to), self.running(host).incarnation);
         let connection = self.running(host).connections.remove(&to);
         if !passes {
-            return connection
-                .into_iter()
-                .for_each(|connection| self.break_connection(from, incarnation, &connection));
+            if let Some(connection) = connection {
+                self.break_connection(from, incarnation, &connection);
+            }
+            return;
         }
         let link = match &self[peer].state {
             HostState::OutOfService | HostState::Off => return,
@@ -233,7 +240,7 @@ impl Cluster {
             HostState::Running(process) => {
                 let (far_end, is_paused) = (process.incarnation, process.is_paused);
                 let connection = connection.filter(|connection| connection.far_end == far_end);
-                // A new line needs a handshake.
+                // A new connection needs a handshake.
                 if connection.is_none()
                     && (is_paused || !self.network.reaches(peer.into(), host.into()))
                 {
@@ -261,7 +268,7 @@ impl Cluster {
         }
     }
 
-    /// The host's process has ended.
+    /// Closes or breaks the connections of a process that has ended.
     pub(super) fn close_connections(&mut self, host: HostId, process: &Process) {
         for connection in process.connections.values() {
             let peer = connection.host;

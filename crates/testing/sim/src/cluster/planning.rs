@@ -1,6 +1,7 @@
-//! Runs the real planner on every process that believes it leads the control group.
+//! Runs the real placement planner on every process that believes it leads the control group.
 //!
-//! It asks one node at a time, and takes a while over it, so a survey mixes moments as real ones do.
+//! It polls one node at a time, with delays, so that its reports come from different moments as
+//! real ones do.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,7 +32,8 @@ struct PlanningRound {
 }
 
 impl Cluster {
-    /// Gives an amendment to the host's process, which must be running. Nobody hears the answer.
+    /// Proposes a metadata change at the host's process, which must be running. The answer is
+    /// ignored.
     pub fn alter_cluster(&mut self, host: HostId, token: u64, change: MetadataChange) {
         let caller = self.submit(
             host,

@@ -1,4 +1,5 @@
-//! One run of a node: its workers, each as if on a thread of its own, and their effects.
+//! One incarnation of a node. It runs each worker as if on a thread of its own, and carries out
+//! their effects.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -25,6 +26,7 @@ use crate::Time;
 use crate::oracle::SKEW;
 use crate::wall_clock;
 
+/// A running Kore process.
 pub struct Process {
     pub node: NodeId,
     pub incarnation: Incarnation,
@@ -41,7 +43,7 @@ pub struct Process {
     /// The system worker's connections.
     pub(super) connections: BTreeMap<NodeId, SystemConnection>,
     pub(super) planning: Planning,
-    /// Amendments from those who watch the map, and ignore the replies.
+    /// The metadata changes whose replies are ignored, because their senders watch the map instead.
     pub(super) unawaited: BTreeSet<Caller>,
     threads: Vec<Thread>,
     migrated: BTreeMap<GroupId, WorkerId>,
@@ -168,12 +170,12 @@ impl Cluster {
         effects.into_iter().map(status).collect()
     }
 
-    /// An operator vouches for the host's disk.
+    /// An operator declares that the host's disk has forgotten nothing.
     pub fn trust_disk(&mut self, host: HostId) {
         self.post(host, WorkerId::SYSTEM, Input::TrustDisk);
     }
 
-    /// An operator vouches for the wall clocks.
+    /// An operator declares that the wall clocks are right.
     pub fn accept_clocks(&mut self, host: HostId) {
         self.post(host, WorkerId::SYSTEM, Input::AcceptClocks);
     }
@@ -337,7 +339,8 @@ impl Cluster {
                 Effect::Send { to, envelope } => self.send(host, worker, to, envelope),
                 Effect::SendLocal { to, envelope } => self.post(host, to, Input::Local(envelope)),
                 Effect::Migrate { partition, to, migration } => {
-                    // Or else all that is for it must be passed on.
+                    // Sometimes keep the old route, so that the source shard must forward the
+                    // partition's inputs.
                     if self.rng.percent(70) {
                         process.migrated.insert(partition.into(), to);
                     }

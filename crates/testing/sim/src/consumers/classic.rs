@@ -1,4 +1,5 @@
-//! A Kafka member with an eager assignor. An assignment has one byte for each partition.
+//! A member of Kafka's classic group protocol, with an eager assignor. An assignment has one byte
+//! for each partition.
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -96,7 +97,8 @@ impl ClassicMember {
                 self.member = member;
                 (Stage::Outside, None)
             }
-            // A save that is still on its way could undo the next, so the member does not go on.
+            // An offset commit that is still in flight could undo the next one, so the member does
+            // not go on.
             (Stage::Committing(_), None)
             | (_, Some(Err(GroupError::UnknownMember | GroupError::InstanceReplaced))) => {
                 self.member = Name::default();

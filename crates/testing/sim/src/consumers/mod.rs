@@ -1,7 +1,9 @@
-//! Two groups whose members join, leave, pause and die while the cluster is under its own faults.
+//! Two consumer groups whose members join, leave, pause and die while the cluster has its own
+//! faults.
 //!
-//! One is native, and publishes an event for whatever it consumes, exactly once. The other speaks
-//! Kafka's protocol. Both ask any host that believes it leads: paused and cut-off ones too.
+//! One group is native, and publishes an event for whatever it consumes, exactly once. The other
+//! speaks Kafka's protocol. Both send to any host that believes it leads, including paused and
+//! isolated ones.
 
 mod classic;
 mod native;
@@ -21,7 +23,7 @@ use crate::world::WorldEvent;
 use crate::{Time, World};
 
 const SESSION_TIMEOUT: Duration = Duration::from_millis(800);
-/// For the groups to settle and catch up, once all is well.
+/// How long the groups may take to rebalance and catch up, once every fault is over.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Consumers {
@@ -30,7 +32,7 @@ pub struct Consumers {
     classics: Vec<ClassicMember>,
 }
 
-/// The luck of the members.
+/// Decides when members pause or die.
 struct MemberFaults {
     rng: SimRng,
     /// How often a step is followed by a pause or a death.
@@ -60,7 +62,7 @@ impl Consumers {
         self.classics.iter_mut().for_each(|member| member.act(&mut self.faults, world));
     }
 
-    /// With the cluster healed, every partition comes to have a holder who saves to its very end.
+    /// Heals the cluster, and requires that each group commits the end offset of every partition.
     pub fn catch_up(&mut self, world: &mut World) -> Judgement {
         world.recover()?;
         self.faults.fault_percent = 0;
@@ -87,7 +89,7 @@ impl MemberFaults {
         self.rng.percent(self.fault_percent)
     }
 
-    /// Around the length of a session, on either side.
+    /// The length of a pause, which may be shorter or longer than the session timeout.
     fn pause(&mut self) -> Duration {
         self.rng.millis(200..3000)
     }

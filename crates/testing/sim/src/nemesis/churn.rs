@@ -1,4 +1,5 @@
-//! An operator who adds, drains and removes nodes at the worst of times, and nodes that die.
+//! Changes of membership: an operator adds, drains and removes nodes at random moments, and nodes
+//! die.
 
 use std::time::Duration;
 
@@ -46,7 +47,10 @@ impl Nemesis {
             }
             Fault::AddNode => {
                 let spare = self.rng.pick_if_any(&cluster.out_of_service().collect::<Vec<_>>());
-                return spare.into_iter().for_each(|host| cluster.put_in_service(host));
+                if let Some(host) = spare {
+                    cluster.put_in_service(host);
+                }
+                return;
             }
             Fault::Death if cluster.hosts().filter(is_active).count() > 1 => {
                 return cluster.take_out_of_service(victim);

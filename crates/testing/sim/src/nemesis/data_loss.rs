@@ -1,6 +1,6 @@
-//! Makes nodes forget, and keeps count of those that have yet to catch up.
+//! Makes nodes lose data that they had synced, and tracks those that have yet to catch up.
 //!
-//! Each way of forgetting returns its victim, or `None` if Kore does not promise to survive it.
+//! Each kind of loss returns its victim, or `None` if Kore does not promise to survive it now.
 
 use std::collections::BTreeMap;
 
@@ -25,7 +25,7 @@ pub struct DataLoss {
 struct Loss {
     /// The end of each group's longest log at the time.
     log_ends: BTreeMap<GroupId, u64>,
-    /// A process that runs on, with damage that it has not met.
+    /// The process that is still running, and has not yet read the damaged data.
     unnoticed_by: Option<Incarnation>,
     /// The process that has caught up, and its count of heartbeats when it had.
     caught_up: Option<(Option<Incarnation>, u64)>,
@@ -147,7 +147,8 @@ impl DataLoss {
         cluster.damage_events(host, &damage);
     }
 
-    /// Strikes off those that have caught up. The unaware find out sooner or later.
+    /// Stops tracking the hosts that have caught up. It sometimes restarts one that has not noticed
+    /// its damage, so that it does.
     pub fn review(&mut self, cluster: &mut Cluster) {
         self.forgetful.retain(|&host, loss| {
             if self.cloned == Some(host) || cluster[host].has_unmounted_volume() {
@@ -156,7 +157,8 @@ impl DataLoss {
             if !loss.is_unnoticed(cluster, host) {
                 let is_repaired = loss.is_repaired(cluster, host);
                 if is_repaired {
-                    // One in unused space could be met later, when it is another's turn to forget.
+                    // A bad sector in unused space could be read later, while another host has lost
+                    // data too.
                     cluster[host].disk.remap_bad_sectors();
                 }
                 return !is_repaired;
@@ -227,18 +229,19 @@ impl Loss {
         };
         let everybody: Vec<_> = cluster.hosts().flat_map(|host| cluster.status(host)).collect();
         let (replicas, map) = (cluster.status(host), cluster.map());
-        // An empty disk does not take its forerunner's place in a group that that was leaving.
+        // An empty disk does not replace its predecessor in a group that the predecessor was
+        // leaving.
         everybody
             .iter()
             .flat_map(|it| it.voters.iter().chain(&it.learners))
             .all(|&voter| !map.is_retired(voter))
-            // Or its roster may be out of sight, on hosts that are down.
+            // Otherwise the group's membership may be known only to hosts that are down.
             && (map.members.values().all(|it| !it.is_retired())
                 || map.groups().all(|(group, _)| !cluster.leaders(group).is_empty()))
             && !map.is_replaced(node)
             && replicas.len() == map.groups().filter(|(_, it)| it.is_held_by(node)).count()
             && replicas.iter().all(|replica| {
-                // The marks leave out whoever was down at the time.
+                // `log_ends` leaves out the hosts that were down at the time.
                 let group = everybody.iter().filter(|other| other.group == replica.group);
                 let leader = replica.leader.map(|leader| cluster.host_of(leader));
                 leader.is_some_and(|leader| cluster.leaders(replica.group).first() == Some(&leader))

@@ -1,4 +1,5 @@
-//! Faults in which an address leads to something other than the node that has it.
+//! Faults in which an address leads to the wrong disk or process: late mounts, clones and swapped
+//! addresses.
 
 use std::time::Duration;
 
@@ -78,7 +79,7 @@ impl Nemesis {
             }
         }
         self.keep_down(victim, Duration::from_millis(50));
-        // Long enough for each side to be vouched for, elect a leader and commit.
+        // The cut lasts long enough for each side to be attested, elect a leader and commit.
         let span = span + Duration::from_secs(4);
         // The peers see the process end before they lose sight of its machine.
         self.then(Duration::from_millis(30), move |nemesis, cluster| {

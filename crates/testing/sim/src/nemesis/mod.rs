@@ -1,8 +1,8 @@
-//! Chooses faults, their victims and their moments.
+//! The nemesis, which injects faults. It chooses each fault, its victim and its moment.
 //!
-//! It stays inside Kore's promise in two ways only: a minority at most of any group has forgotten
-//! something and not yet caught up, and one clock at most is wrong by less than a minute. Anything
-//! else may overlap.
+//! It keeps two limits, which are those of Kore's guarantees. At most a minority of any group has
+//! lost data and not yet caught up, and at most one clock is wrong by less than a minute. Any other
+//! faults may overlap.
 
 mod data_loss;
 mod churn;
@@ -24,6 +24,7 @@ use crate::traffic::Traffic;
 use crate::world::WorldEvent;
 use crate::{Cluster, HostId, Endpoint, Time, NetworkConditions, World};
 
+/// A kind of fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
     Kill,
@@ -94,11 +95,13 @@ const FAULTS: [Fault; 24] = {
     ]
 };
 
-/// An ambush that nobody walks into is given up after this long.
+/// A fault that waits for a trigger is injected anyway after this long.
 const TRIGGER_TIMEOUT: Duration = Duration::from_millis(500);
-/// How often halted processes are started again, and forgetful ones looked at.
+/// How often halted processes are restarted, and hosts that lost data are checked for having caught
+/// up.
 const CHECK_PERIOD: Duration = Duration::from_millis(200);
 
+/// Injects random faults into a cluster, and undoes each after a while.
 pub struct Nemesis {
     pub inflicted: BTreeMap<Fault, u64>,
     rng: SimRng,
@@ -109,7 +112,7 @@ pub struct Nemesis {
     /// The one host whose clock may go wrong.
     bad_clock: HostId,
     data_loss: DataLoss,
-    /// Those that are down until a [`NemesisStep::Start`].
+    /// The hosts that stay down until a [`NemesisStep::Start`].
     kept_down: Vec<HostId>,
 }
 
@@ -123,10 +126,12 @@ enum NemesisStep {
     Act(Act),
 }
 
-/// A fault that waits for the middle of something, and strikes whoever is doing it.
+/// A fault that waits for a flush, a commit or an election, and usually strikes the host that is
+/// doing it.
 struct TriggeredFault {
     fault: Fault,
     trigger: fn(&WorldEvent) -> Option<HostId>,
+    /// How many triggers are let pass first.
     skips: u32,
     until: Time,
 }
@@ -180,7 +185,7 @@ impl Nemesis {
         }
     }
 
-    /// Follows every step of the world.
+    /// Injects or undoes whatever is due. It is called after every step of the world.
     pub fn act(&mut self, world: &mut World, traffic: &mut Traffic) {
         self.schedule.skip_to(world.now());
         self.check_trigger(world);
@@ -197,12 +202,12 @@ impl Nemesis {
         world.set_timer(self.schedule.next_due());
     }
 
-    /// Stops, and leaves no damage that has yet to be met.
+    /// Kills each process that has yet to notice the damage to its disk, so that recovery finds it.
     pub fn finish(&mut self, cluster: &mut Cluster) {
         self.data_loss.finish(cluster);
     }
 
-    /// A fault of one node, which lasts until the world is healed.
+    /// Injects a fault of one node, which lasts until the world is healed.
     pub fn inflict_lasting_fault(&mut self, cluster: &mut Cluster) {
         use Fault::*;
         let faults = [Kill, PowerCut, Pause, Isolate, CutOneWay, CutPair, HungDisk, FullDisk];
@@ -212,7 +217,7 @@ impl Nemesis {
     }
 
     fn plan(&mut self, world: &mut World, traffic: &mut Traffic) {
-        // Faults come in clumps, for a second one to hit the recovery from the first.
+        // Faults come in bursts, so that a second one hits the recovery from the first.
         let gap = if self.rng.percent(30) {
             self.rng.millis(1..600)
         } else {
@@ -250,7 +255,7 @@ impl Nemesis {
         }
     }
 
-    /// A leader, more often than not.
+    /// Chooses a victim, which is a leader more often than not.
     fn victim(&mut self, cluster: &Cluster) -> HostId {
         let partition = PartitionId(self.rng.within(0..cluster.shape().settings.partitions));
         let leader = cluster.leaders(partition.into()).first().copied();
@@ -394,7 +399,7 @@ impl Nemesis {
         info!("cut: {cuts:?}");
         cuts.iter().for_each(|&(from, to)| cluster.network.cut_one_way(from, to));
         self.undo(span, move |cluster| {
-            info!("mended: {cuts:?}");
+            info!("restored: {cuts:?}");
             cuts.iter()
                 .for_each(|&(from, to)| cluster.network.restore_one_way(from.into(), to.into()));
         });
@@ -410,7 +415,7 @@ impl Nemesis {
         self.schedule.after(span, NemesisStep::Start(host));
     }
 
-    /// All of them, or most.
+    /// Stops all the hosts, or a majority.
     fn stop_many(&mut self, cluster: &mut Cluster, first: HostId, how: Stop, span: Duration) {
         let count = cluster.hosts().count();
         for next in 0..self.rng.pick(&[count, count / 2 + 1]) {

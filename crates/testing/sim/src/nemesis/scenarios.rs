@@ -1,6 +1,6 @@
-//! Faults of several acts, in an order that chance alone would hardly ever draw.
+//! Faults of several steps, in an order that random choice would hardly ever produce.
 //!
-//! Other faults go on meanwhile, and may spoil a plot or sharpen it.
+//! Other faults go on meanwhile, and may spoil a scenario or make it harder.
 
 use std::time::Duration;
 
@@ -54,7 +54,8 @@ impl Nemesis {
         self.intercept(cluster, None, span);
     }
 
-    /// A leader sleeps through its replacement. It wakes to hear from all but its own followers.
+    /// Pauses a leader while it is replaced. When it resumes, it hears from everyone but its own
+    /// followers.
     pub(super) fn wake_deposed_leader(&mut self, cluster: &mut Cluster) {
         let partition = PartitionId(self.rng.within(0..cluster.shape().settings.partitions));
         let Some(&host) = cluster.leaders(partition.into()).first() else { return };
@@ -64,7 +65,8 @@ impl Nemesis {
         self.intercept(cluster, Some((partition.into(), host)), sleep + Duration::from_secs(2));
     }
 
-    /// Loses some letters, and all else that the `isolated` replica sends or is sent.
+    /// Loses some two-phase commit messages, and every other message to or from the `isolated`
+    /// replica.
     fn intercept(
         &mut self,
         cluster: &mut Cluster,

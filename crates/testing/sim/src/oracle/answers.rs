@@ -1,4 +1,4 @@
-//! Whether each answer could be given to its request, whatever the order of things.
+//! Checks each answer against its own request, without regard to the order of operations.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -11,8 +11,9 @@ use super::history::Operation;
 use super::{History, Judgement, OperationId, SKEW, require};
 use crate::{Time, wall_clock};
 
-/// Doubt about the time keeps an ID alive, and sound clocks leave this much at most. A slow clock
-/// that is not outvoted adds its error, and a fast one nothing.
+/// How long an ID may outlive its window. Uncertainty about the time keeps an ID alive, by at most
+/// this much with correct clocks. A slow clock that is not outvoted adds its error, and a fast one
+/// adds nothing.
 pub(super) const LAG_MAX: Duration = Duration::from_millis(1020);
 
 pub fn check(history: &History) -> Judgement {
@@ -48,14 +49,14 @@ fn check_outcome(
         require!(operation.calls_unrefused > 0, "{id} committed, and its caller heard \"refused\"");
     }
     if let Some((at, Err(reason))) = &operation.final_outcome {
-        require!(operation.committed_by().is_none(), "{id} was rejected, and was published");
+        require!(operation.committed_by().is_none(), "{id} was aborted, and was published");
         let dropped_at = names(batch).any(|name| history.is_drop_requested(name, *at));
         require!(*reason != AbortReason::Dropped || dropped_at, "nothing of {id} was dropped");
     }
     Ok(())
 }
 
-/// A minted ID is too old once its window has passed, and neither sooner nor later.
+/// A generated ID is too old once its window has passed, and neither sooner nor later.
 fn check_age(
     history: &History,
     id: OperationId,

@@ -1,7 +1,8 @@
-//! Whether the streams hold all of each committed batch, in an order that agrees with the table.
+//! Checks that the streams hold every event of each committed batch, in an order that agrees with
+//! the table.
 //!
 //! Two batches that share no key and overlap in time may land in different orders on different
-//! stream partitions. So offsets are no part of the serial order, and are checked here.
+//! stream partitions. So offsets are not part of the serial order, and are checked here.
 
 use std::collections::BTreeMap;
 

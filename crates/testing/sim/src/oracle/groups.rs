@@ -1,7 +1,8 @@
-//! Whether groups keep their positions, fence their old members and deal with each event once.
+//! Checks that consumer groups keep their committed offsets, fence their old members and process
+//! each event once.
 //!
-//! The members keep one rule for it: they only ever move a position forward from what they read.
-//! So "took effect before" is just "is no further than".
+//! It relies on a rule that the members keep: they only ever move a committed offset forward from
+//! what they read. So the order of two offset commits follows from their offsets.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -28,7 +29,7 @@ struct Exchange {
     reply: Option<(Time, GroupResult)>,
 }
 
-/// What happened to one group's position in one partition.
+/// What happened to one group's committed offset in one partition.
 #[derive(Default)]
 struct OffsetHistory<'a> {
     grants: Vec<Grant<'a>>,
@@ -45,7 +46,7 @@ struct Grant<'a> {
     told: Time,
 }
 
-/// One that may have taken effect.
+/// An offset commit that may have taken effect.
 #[derive(Debug)]
 struct OffsetMove {
     generation: Generation,
@@ -221,7 +222,10 @@ impl OffsetHistory<'_> {
     fn check_read(&self, read: &Read) -> Judgement {
         let Read { found, during } = read;
         let is_source = |moved: &OffsetMove| moved.to == *found && moved.began < during.end;
-        require!(*found == Offset(0) || self.moves.iter().any(is_source), "nobody saved {read:?}");
+        require!(
+            *found == Offset(0) || self.moves.iter().any(is_source),
+            "nobody committed {read:?}"
+        );
         let earlier =
             self.reads.iter().find(|it| it.during.end < during.start && it.found > *found);
         require!(earlier.is_none(), "it went back from {earlier:?} to {read:?}");

@@ -1,4 +1,4 @@
-//! The record of a run. What can be judged at once is judged as it is recorded.
+//! The recorded history of a run. Whatever can be checked at once is checked as it is recorded.
 
 use std::collections::BTreeMap;
 use std::ops::Index;
@@ -27,6 +27,7 @@ pub struct CopyId(pub OperationId, usize);
 /// A stream partition, by the log that carries it.
 pub(super) type StreamPartitionKey = (StreamId, PartitionId);
 
+/// Every request, answer and published event of a run, with exact times.
 pub struct History {
     pub(super) operations: Vec<Operation>,
     pub(super) stream_partitions: BTreeMap<StreamPartitionKey, Vec<Published>>,
@@ -43,7 +44,7 @@ pub struct History {
 pub(super) struct Operation {
     pub request: Request,
     pub copies: Vec<Arrival>,
-    /// The first verdict that any copy got.
+    /// The first final outcome that any copy got.
     pub final_outcome: Option<(Time, FinalOutcome)>,
     /// For each of its events, where and when it was first published.
     pub published: Vec<Option<(Offset, Time)>>,
@@ -85,7 +86,7 @@ impl Operation {
         }
     }
 
-    /// Whether its copies share one fate. Otherwise each is a read of its own.
+    /// Whether its copies share one outcome. Otherwise each is a separate read.
     pub fn is_once(&self) -> bool {
         self.batch().is_some_and(|batch| batch.id.is_some())
     }
@@ -97,7 +98,7 @@ impl Operation {
     /// The earliest that it can have taken effect, since a refused copy changes nothing.
     pub fn began(&self) -> Option<Time> {
         let refused = |copy: &&Arrival| matches!(copy.answer, Some((_, Response::NotAttempted(_))));
-        // A rejection leaves no event, so it may be the work of any copy.
+        // An aborted batch leaves no event, so any copy may have been the one that ran.
         let spent = if self.committed_by().is_some() { self.spent } else { 0 };
         self.copies[spent..].iter().find(|copy| !refused(copy)).map(|copy| copy.at)
     }
@@ -258,7 +259,7 @@ impl History {
         self.operations.iter().filter(|op| op.is_once() && op.committed_by().is_some()).count()
     }
 
-    /// The batches that reached a node, and whose verdict no node has given.
+    /// The batches that reached a node, and whose final outcome no node has given.
     pub fn unsettled(&self) -> impl Iterator<Item = OperationId> {
         self.each()
             .filter(|(_, op)| op.is_once() && op.final_outcome.is_none() && op.began().is_some())

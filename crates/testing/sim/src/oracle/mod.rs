@@ -1,11 +1,13 @@
-//! Judges a run by Kore's promises, from requests, answers and published events alone.
+//! The oracle, which checks a run against Kore's guarantees. It sees only requests, answers and
+//! published events.
 //!
-//! It knows nothing of logs, locks or attempts. It does know exact times, and it stands at the
-//! server's door: a request begins when it reaches a node and ends when the node answers, even
-//! if the answer is then lost. That is stricter than any client could be.
+//! It knows nothing of logs, locks or attempts. It does know exact times, and it observes at the
+//! server: a request begins when it reaches a node and ends when the node answers, even if the
+//! answer is then lost. That is stricter than any client could be.
 //!
-//! The workload keeps two rules for it. Every event's value names its operation, and every batch
-//! can be found out in the end: by asking again, or else by an event that it carries.
+//! It relies on two rules that the workload keeps. Every event's value names its operation. And
+//! every batch's outcome can be learned in the end, by sending it again or else from an event that
+//! it carries.
 
 mod answers;
 mod events;
@@ -33,6 +35,7 @@ pub(crate) const SKEW: Duration = Duration::from_millis(20);
 #[error("{0}")]
 pub struct Violation(pub String);
 
+/// The result of a step or a check, which fails at the first violation.
 pub type Judgement<T = ()> = Result<T, Violation>;
 
 macro_rules! require {

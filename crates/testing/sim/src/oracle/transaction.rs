@@ -1,5 +1,5 @@
-//! Turns each answer into a claim: at one instant in this span of time, the table held this,
-//! and was changed so.
+//! Turns each answer into a transaction for the serializability check: what it saw of the table,
+//! what it changed, and the span of time within which that happened.
 
 use bytes::Bytes;
 use kore_model::{
@@ -118,7 +118,7 @@ impl<'a> Transaction<'a> {
         Ok(self)
     }
 
-    /// A rejection is a read of whatever it blames.
+    /// An aborted batch counts as a read of whatever made it abort.
     fn aborted(mut self, batch: &'a Batch, reason: &'a AbortReason) -> Judgement<Self> {
         let add = |write: u32| match batch.writes.get(write as usize) {
             Some(kore_model::Write { key, mutation: Mutation::Add(add) }) => Some((key, *add)),
@@ -157,7 +157,7 @@ impl<'a> Transaction<'a> {
             | AbortReason::OffsetMoved { .. } => None,
             AbortReason::Dropped => return Ok(self),
         };
-        require!(blamed.is_some(), "{} was rejected for no reason: {reason}", self.id);
+        require!(blamed.is_some(), "{} was aborted for no reason: {reason}", self.id);
         if let Some((key, seen)) = blamed {
             self.touch(key).seen = seen;
         }

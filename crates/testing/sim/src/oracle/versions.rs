@@ -1,4 +1,4 @@
-//! The part of the serial order that versions give away: a key's versions only rise.
+//! Derives what it can of the serial order from versions, since a key's versions only rise.
 
 use std::collections::BTreeMap;
 

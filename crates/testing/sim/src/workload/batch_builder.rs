@@ -1,4 +1,4 @@
-//! The parts that batches are made of, and their request IDs.
+//! Builds a random batch from its parts, and gives it a request ID.
 
 use std::time::Duration;
 

@@ -1,4 +1,5 @@
-//! What the clients ask for: few keys and many kinds of batch, so that everything collides.
+//! The requests that clients send. There are few keys and many kinds of batch, so that requests
+//! conflict.
 
 mod batch_builder;
 mod kinds;
@@ -25,7 +26,7 @@ pub const STREAM: &str = "payments";
 /// It spans about half of them.
 pub const NARROW_STREAM: &str = "ledger";
 
-/// An ID that is kept this long outlasts any run, so its verdict can always be asked for again.
+/// An ID that is kept this long outlasts any run, so its outcome can always be asked for again.
 pub const FOR_EVER: Duration = Duration::from_secs(24 * 3600);
 
 pub struct Workload {

@@ -1,7 +1,8 @@
-//! The client library's own routing and retries, on simulated connections.
+//! The client library's real routing and retries, on simulated connections.
 //!
-//! A connection keeps its order and repeats nothing. Once it loses something it is dead: it
-//! carries no more, and the client learns so a while later. What it had sent may still arrive.
+//! A connection keeps its order and duplicates nothing. Once it loses a message it is dead: it
+//! carries no more, and the client learns so a while later. What it had already sent may still
+//! arrive.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,7 +26,7 @@ use crate::{HostId, Endpoint, Shape, Time, wall_clock};
 
 /// How late a call may finish: the library reviews its calls a few milliseconds apart.
 const LATENESS_MAX: Duration = Duration::from_millis(10);
-/// Between looks at whether a paused node can answer a survey yet.
+/// How often to check whether a paused node can answer a metadata refresh yet.
 const DESCRIBE_RETRY_PERIOD: Duration = Duration::from_millis(50);
 /// More than a run uses.
 const NODE_IDS_MAX: u32 = 32;
@@ -44,7 +45,7 @@ pub(super) struct Clients {
 struct Client {
     dispatcher: Dispatcher<CallId>,
     connections: BTreeMap<NodeId, Connection>,
-    /// The earliest [`Due::Alarm`] on the agenda.
+    /// The earliest [`Due::Alarm`] that is scheduled.
     alarm: Option<Time>,
 }
 

@@ -1,4 +1,4 @@
-//! Liveness: once every fault is over, the cluster gets all the way back by itself.
+//! Checks liveness: once every fault is over, the cluster recovers fully with no operator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,7 +17,8 @@ use crate::oracle::{Judgement, OperationId, Violation, require};
 use crate::workload::{FOR_EVER, NARROW_STREAM, STREAM, TABLE};
 use crate::{HostId, CALL_TIMEOUT, Process, wall_clock};
 
-/// For each stage of recovery. It covers stragglers, and a wrong clock's return to trust.
+/// The time allowed for each stage of recovery. It covers delayed packets, and the time until a
+/// corrected clock is trusted again.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(100);
 /// How long after its time a row may still be there, in a cluster that is well.
@@ -186,7 +187,7 @@ impl World {
         }
     }
 
-    /// One new batch, with an event on every partition.
+    /// Commits one new batch, with an event on every partition.
     fn commit_everywhere(&mut self) -> Judgement {
         let id = self.history.next_id();
         let mut batch = Batch::new().with_id(RequestId::chosen(id.label(0), FOR_EVER));
@@ -199,7 +200,8 @@ impl World {
         self.retry_until(id, |response| matches!(response, Response::Final(Ok(_)))).map(drop)
     }
 
-    /// Every batch of unknown outcome gets its verdict, unless its ID is too old or is another's.
+    /// Resends each batch of unknown outcome until it has a final one, unless its ID is too old or
+    /// was reused.
     fn ask_again(&mut self) -> Judgement {
         for id in self.history.unsettled().collect::<Vec<_>>() {
             self.retry_until(id, |response| {
@@ -218,7 +220,7 @@ impl World {
         Ok(())
     }
 
-    /// All at one instant, for the oracle to find that nothing is lost.
+    /// Reads every key in one batch, so that the oracle can check that no write was lost.
     fn read_everything(&mut self) -> Judgement {
         let keys: BTreeSet<&Key> =
             self.history.written().filter(|key| key.table == TABLE).collect();

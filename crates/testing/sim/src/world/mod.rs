@@ -1,6 +1,6 @@
-//! A cluster, its clients and the record of what passes between them.
+//! A cluster, its clients and the history of what passes between them.
 //!
-//! A seeded run and a script drive the same world, and the same oracle watches both.
+//! A seeded run and a scripted test drive the same world, and the same oracle checks both.
 
 mod clients;
 mod groups;
@@ -29,17 +29,18 @@ use crate::trace::set_trace_context;
 use crate::workload::{STREAM, Workload};
 use crate::{Cluster, HostId, Shape, Time};
 
-/// Ample for a cluster that is able to answer.
+/// A timeout that is ample for any cluster that is able to answer.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A simulated cluster with its clients. [`Self::step`] advances both, and records the history.
 pub struct World {
     pub cluster: Cluster,
     pub history: History,
-    /// What the last step showed.
+    /// What happened in the last step.
     pub(crate) step_events: Vec<WorldEvent>,
     rng: SimRng,
     clients: Clients,
-    /// Of the processes that have been asked about a group.
+    /// The group coordinator of each process that has been asked about a group.
     coordinators: BTreeMap<HostId, GroupCoordinator>,
     /// The jobs that a running process has yet to reply to.
     jobs: BTreeMap<Caller, OpenJob>,
@@ -57,6 +58,7 @@ struct OpenJob {
     reader: Option<Reader>,
 }
 
+/// Something that happened in a step, to which the nemesis, the traffic or a consumer may react.
 pub(crate) enum WorldEvent {
     /// A node answered a copy of this operation. The answer may yet be lost.
     Answered(HostId, OperationId, Response),
@@ -76,7 +78,7 @@ impl OpenJob {
 }
 
 impl World {
-    /// Founds a cluster, and runs it until it has the table and the streams of the workload.
+    /// Bootstraps a cluster, and runs it until it has the workload's table and streams.
     pub fn new(shape: Shape, seed: u64) -> Judgement<Self> {
         set_trace_context(Time::ZERO, None);
         let (mut rng, settings) = (SimRng::new(seed), shape.settings);
@@ -257,7 +259,7 @@ impl World {
         )
     }
 
-    /// What a node's edge does with a request.
+    /// Turns a request into a job and submits it, as the server's API does.
     fn admit(
         &mut self,
         host: HostId,

@@ -1,5 +1,6 @@
-//! Gets that a client confirms. The oracle hears of a leader's unconfirmed answer only once it has
-//! been taken for true, and then holds it to the time from its sending until the leader gave it.
+//! Gets whose client confirms the leader. The oracle is told of a leader's unconfirmed answer only
+//! once the client has accepted it. The answer must then have been true at some time between the
+//! get's sending and the leader's reply.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use super::{WorldEvent, OpenJob, World};
 use crate::oracle::{CopyId, Judgement, OperationId, Violation, require};
 use crate::{HostId, Time};
 
-/// Whose word settles an unconfirmed read.
+/// Who decides whether to accept an unconfirmed read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Reader {
     /// A client's library, and its number for the copy.
