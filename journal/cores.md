@@ -52,7 +52,7 @@ reads its clients' and peers' sockets, drives its worker and writes the answers
   merchant. The busiest shard was at 80% when the mean was 71%. Before, it was 95% against 55%.
 - **Pinning is asked for**, by `--shard-cores`. A node cannot know who else is on its machine, and
   several containers that each took the first cores would be far worse off. `kore bench --local`
-  does know, and shares the cores out (`bench/src/seating.rs`).
+  does know, and shares the cores out (`bench/src/core_allocation.rs`).
 
 Considered and not built: many small workers that move between threads. It would give a hot
 partition a thread to itself, but the flusher's answers must stay in order across a move, and each

@@ -18,7 +18,7 @@ const (
 	absent   = ""
 	anyValue = "*"
 	// The search is exponential in the number of calls that overlap, as many do in an outage.
-	patience = 5 * time.Second
+	searchTimeout = 5 * time.Second
 )
 
 type register struct {
@@ -77,7 +77,7 @@ func search(r register) porcupine.CheckResult {
 	for i, s := range r.Steps {
 		operations[i] = porcupine.Operation{Input: s, Call: s.Call, Return: s.Done}
 	}
-	return porcupine.CheckOperationsTimeout(model, operations, patience)
+	return porcupine.CheckOperationsTimeout(model, operations, searchTimeout)
 }
 
 func main() {

@@ -10,7 +10,7 @@ use hashbrown::HashMap;
 
 use crate::keys::{Key, Write};
 use crate::operations::{OpId, Operations, Saw};
-use crate::record::{Answer, Change, Condition, Micros, Rejection, Terms};
+use crate::record::{Answer, Change, Condition, Micros, AbortReason, Terms};
 use crate::report::{Findings, found};
 use crate::timing;
 
@@ -215,11 +215,11 @@ impl<'h> Builder<'_, 'h> {
             }
             _ => {}
         }
-        if let Some(Answer::Rejected(Rejection::Present { condition, .. })) = op.answer()
+        if let Some(Answer::Aborted(AbortReason::Present { condition, .. })) = op.answer()
             && let Some(Condition::Value(_, wanted)) = op.batch().map(|b| &b.conditions[*condition])
             && link.state == State::Value(wanted)
         {
-            found!(self.findings, FalseRejection, "{op} wanted {key} = {wanted}, and it was");
+            found!(self.findings, FalseAbort, "{op} wanted {key} = {wanted}, and it was");
         }
     }
 }

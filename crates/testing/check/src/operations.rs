@@ -11,7 +11,7 @@ use hashbrown::HashMap;
 
 use crate::History;
 use crate::record::{
-    Answer, Batch, Call, Change, Condition, Delivered, Micros, Receipt, Rejection, Request, Row,
+    Answer, Batch, Call, Change, Condition, Delivered, Micros, Receipt, AbortReason, Request, Row,
 };
 use crate::report::{Findings, found};
 
@@ -35,7 +35,7 @@ pub enum Fate {
 pub struct Operation<'h> {
     pub calls: Vec<&'h Call>,
     /// The first call to get a final answer.
-    pub verdict: Option<&'h Call>,
+    pub final_call: Option<&'h Call>,
     pub fate: Fate,
     /// When the first call that was not refused began.
     pub sent: Micros,
@@ -109,12 +109,12 @@ impl<'h> Operations<'h> {
             }
         }
         for reader in 0..self.all.len() {
-            let Some(call) = self.all[reader].verdict else { continue };
+            let Some(call) = self.all[reader].final_call else { continue };
             for (key, saw) in self.all[reader].sights() {
                 let Saw::Present { value: Some(value), .. } = saw else { continue };
                 let is_counter = || writers.contains_key(&(key, None));
                 if let Some(&writer) = writers.get(&(key, Some(value))) {
-                    self.witness(writer, call.answered, value, findings);
+                    self.note_seen(writer, call.answered, value, findings);
                 } else if !is_counter() || value.parse::<i64>().is_err() {
                     found!(findings, Invented, "{key} = {value:?}, by {}", self.all[reader]);
                 }
@@ -135,14 +135,14 @@ impl<'h> Operations<'h> {
                     sent.is_some_and(|sent| (&sent.0, &sent.1) == (&delivery.log, event))
                 };
                 match self.emitters.get(&*event.value).copied().filter(sent_so) {
-                    Some((op, _)) => self.witness(op, delivery.received, &event.value, findings),
+                    Some((op, _)) => self.note_seen(op, delivery.received, &event.value, findings),
                     None => found!(findings, Invented, "{event:?} at {}@{offset}", delivery.log),
                 }
             }
         }
     }
 
-    fn witness(&mut self, id: OpId, at: Micros, part: &str, findings: &Findings) {
+    fn note_seen(&mut self, id: OpId, at: Micros, part: &str, findings: &Findings) {
         let op = &mut self.all[id.0 as usize];
         match op.fate {
             Fate::Rejected | Fate::Refused => {
@@ -170,15 +170,15 @@ impl<'h> Operation<'h> {
     fn new(calls: Vec<&'h Call>) -> Self {
         let refused = |call: &Call| matches!(call.answer, Answer::Refused(_) | Answer::IdReused);
         let sent = calls.iter().filter(|call| !refused(call)).map(|call| call.sent).min();
-        let verdict = calls.iter().copied().filter(|c| is_final(c)).min_by_key(|c| c.answered);
-        let fate = match verdict.map(|call| &call.answer) {
-            Some(Answer::Rejected(_)) => Fate::Rejected,
+        let final_call = calls.iter().copied().filter(|c| is_final(c)).min_by_key(|c| c.answered);
+        let fate = match final_call.map(|call| &call.answer) {
+            Some(Answer::Aborted(_)) => Fate::Rejected,
             Some(_) => Fate::Done,
             None if sent.is_none() => Fate::Refused,
             None => Fate::Unknown,
         };
-        let known = verdict.map_or(NEVER, |call| call.answered);
-        Self { sent: sent.unwrap_or(calls[0].sent), calls, verdict, fate, known }
+        let known = final_call.map_or(NEVER, |call| call.answered);
+        Self { sent: sent.unwrap_or(calls[0].sent), calls, final_call, fate, known }
     }
 
     pub fn request(&self) -> &'h Request {
@@ -186,7 +186,7 @@ impl<'h> Operation<'h> {
     }
 
     pub fn answer(&self) -> Option<&'h Answer> {
-        self.verdict.map(|call| &call.answer)
+        self.final_call.map(|call| &call.answer)
     }
 
     pub fn batch(&self) -> Option<&'h Batch> {
@@ -197,13 +197,13 @@ impl<'h> Operation<'h> {
         if let Answer::Committed(receipt) = self.answer()? { Some(receipt) } else { None }
     }
 
-    pub fn verdicts(&self) -> impl Iterator<Item = &'h Call> {
+    pub fn final_calls(&self) -> impl Iterator<Item = &'h Call> {
         self.calls.iter().copied().filter(|call| is_final(call))
     }
 
     /// When it was first given a final answer.
     pub fn answered(&self) -> Micros {
-        self.verdict.map_or(NEVER, |call| call.answered)
+        self.final_call.map_or(NEVER, |call| call.answered)
     }
 
     /// When its last call returned.
@@ -227,8 +227,8 @@ impl<'h> Operation<'h> {
     pub fn sights(&self) -> Vec<(&'h str, Saw<'h>)> {
         match (self.request(), self.answer()) {
             (Request::Get(key), Some(Answer::Row(row))) => vec![(key, Saw::row(row))],
-            (Request::Batch(batch), Some(Answer::Rejected(rejection))) => {
-                Saw::rejection(batch, rejection).into_iter().collect()
+            (Request::Batch(batch), Some(Answer::Aborted(abort_reason))) => {
+                Saw::abort_reason(batch, abort_reason).into_iter().collect()
             }
             (Request::Batch(batch), _) if self.happened() => {
                 let rows = self.receipt().into_iter().flat_map(|receipt| &receipt.reads);
@@ -260,18 +260,18 @@ impl<'h> Saw<'h> {
         }
     }
 
-    fn rejection(batch: &'h Batch, rejection: &'h Rejection) -> Option<(&'h str, Self)> {
+    fn abort_reason(batch: &'h Batch, abort_reason: &'h AbortReason) -> Option<(&'h str, Self)> {
         let key = |n: &usize| Some(Self::condition(&batch.conditions[*n])?.0);
-        match rejection {
-            Rejection::Absent { condition } => Some((key(condition)?, Self::Absent)),
-            Rejection::Present { condition, version, value } => {
+        match abort_reason {
+            AbortReason::Absent { condition } => Some((key(condition)?, Self::Absent)),
+            AbortReason::Present { condition, version, value } => {
                 let saw = Self::Present { version: Some(*version), value: value.as_deref() };
                 Some((key(condition)?, saw))
             }
-            Rejection::OutOfBounds { write, current } => {
+            AbortReason::OutOfBounds { write, current } => {
                 Some((&batch.writes[*write].0, Self::Sum(*current)))
             }
-            Rejection::NextOffset { .. } | Rejection::Fenced | Rejection::Other(_) => None,
+            AbortReason::NextOffset { .. } | AbortReason::Fenced | AbortReason::Other(_) => None,
         }
     }
 }
@@ -295,8 +295,8 @@ impl fmt::Display for Operation<'_> {
 }
 
 fn is_final(call: &Call) -> bool {
-    use Answer::{Committed, End, Position, Rejected, Row};
-    matches!(call.answer, Committed(_) | Rejected(_) | Row(_) | End(_) | Position(_))
+    use Answer::{Committed, End, Position, Aborted, Row};
+    matches!(call.answer, Committed(_) | Aborted(_) | Row(_) | End(_) | Position(_))
 }
 
 /// Whether the answer has the right shape. All other checks rely on this.
@@ -308,12 +308,12 @@ fn fits(request: &Request, answer: &Answer) -> bool {
                 && receipt.writes.len() == batch.writes.len()
                 && sent_to.eq(receipt.events.iter().map(|&(partition, _)| partition))
         }
-        (Request::Batch(batch), Answer::Rejected(rejection)) => match rejection {
-            Rejection::Absent { condition }
-            | Rejection::Present { condition, .. }
-            | Rejection::NextOffset { condition, .. } => *condition < batch.conditions.len(),
-            Rejection::OutOfBounds { write, .. } => *write < batch.writes.len(),
-            Rejection::Fenced | Rejection::Other(_) => true,
+        (Request::Batch(batch), Answer::Aborted(abort_reason)) => match abort_reason {
+            AbortReason::Absent { condition }
+            | AbortReason::Present { condition, .. }
+            | AbortReason::NextOffset { condition, .. } => *condition < batch.conditions.len(),
+            AbortReason::OutOfBounds { write, .. } => *write < batch.writes.len(),
+            AbortReason::Fenced | AbortReason::Other(_) => true,
         },
         (Request::Batch(_), Answer::IdReused | Answer::TooOld)
         | (Request::Get(_), Answer::Row(_))

@@ -103,8 +103,8 @@ pub struct Batch {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub id: Option<Text>,
     /// The creation time that a minted ID carries.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub minted: Option<Micros>,
+    #[serde(rename = "minted", skip_serializing_if = "Option::is_none")]
+    pub generated: Option<Micros>,
     /// The partitions of the cluster that its writes and events go to.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub partitions: Vec<u32>,
@@ -172,7 +172,8 @@ pub struct Event {
 #[serde(rename_all = "snake_case")]
 pub enum Answer {
     Committed(Box<Receipt>),
-    Rejected(Rejection),
+    #[serde(rename = "rejected")]
+    Aborted(AbortReason),
     Row(Option<Row>),
     End(u64),
     /// It is 0 if none was ever saved.
@@ -222,7 +223,7 @@ pub struct Written {
 /// Conditions and writes are counted from 0.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Rejection {
+pub enum AbortReason {
     Absent {
         condition: usize,
     },

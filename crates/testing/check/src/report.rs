@@ -9,7 +9,7 @@ use derive_more::Display;
 use crate::History;
 use crate::chain::{Chain, State};
 use crate::operations::{Fate, Operations};
-use crate::record::{Answer, Rejection};
+use crate::record::{Answer, AbortReason};
 
 /// One broken thing tends to show a thousand times. The first few of each kind say enough.
 const EXAMPLES: usize = 5;
@@ -44,7 +44,7 @@ pub enum Anomaly {
     #[display("a key's version did not rise")]
     VersionReused,
     #[display("a batch was rejected for no true reason")]
-    FalseRejection,
+    FalseAbort,
     #[display("a key went before its TTL")]
     ExpiredEarly,
     #[display("a key outlived its TTL")]
@@ -166,14 +166,14 @@ impl Tally {
             refused: fated(Fate::Refused),
             seen: fated(Fate::Seen),
             unknown: fated(Fate::Unknown),
-            repeated: batches().filter(|op| op.verdicts().count() > 1).count(),
+            repeated: batches().filter(|op| op.final_calls().count() > 1).count(),
             too_old: answered(Answer::TooOld),
             id_reused: answered(Answer::IdReused),
             expiries: expired.filter(|link| !link.readers.is_empty()).count(),
             deliveries: history.deliveries.iter().map(|delivery| delivery.events.len()).sum(),
             grants: history.grants.len(),
             saves: committed().filter(|(.., batch)| !batch.advances.is_empty()).count(),
-            fenced: answered(Answer::Rejected(Rejection::Fenced)),
+            fenced: answered(Answer::Aborted(AbortReason::Fenced)),
             produced: committed().filter(|(.., batch)| batch.sequence.is_some()).count(),
             keys: chains.len(),
             undecided_keys,

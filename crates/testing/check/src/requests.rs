@@ -2,21 +2,21 @@
 
 use crate::History;
 use crate::operations::{Fate, Operation, Operations};
-use crate::record::{Answer, Batch, Change, Condition, Micros, Rejection};
+use crate::record::{Answer, Batch, Change, Condition, Micros, AbortReason};
 use crate::report::{Findings, found};
 
 pub fn check(history: &History, operations: &Operations, findings: &Findings) {
     for (_, op, batch) in operations.batches() {
-        if let Some(other) = op.verdicts().find(|call| Some(&call.answer) != op.answer()) {
+        if let Some(other) = op.final_calls().find(|call| Some(&call.answer) != op.answer()) {
             found!(findings, RetriesDisagree, "{op}: {:?}, then {:?}", op.answer(), other.answer);
         }
-        if let Some(Answer::Rejected(rejection)) = op.answer()
-            && !is_reason(rejection, batch)
+        if let Some(Answer::Aborted(reason)) = op.answer()
+            && !is_reason(reason, batch)
         {
-            found!(findings, FalseRejection, "{op}: {rejection:?}");
+            found!(findings, FalseAbort, "{op}: {reason:?}");
         }
-        if let Some(minted) = batch.minted {
-            check_window(op, minted + history.terms.id_window, history, findings);
+        if let Some(generated) = batch.generated {
+            check_window(op, generated + history.terms.id_window, history, findings);
         }
     }
     for bodies in operations.by_id.values() {
@@ -50,29 +50,30 @@ fn check_window(op: &Operation, closes: Micros, history: &History, findings: &Fi
 }
 
 /// Whether what the rejection reports would, if true, stop the batch.
-fn is_reason(rejection: &Rejection, batch: &Batch) -> bool {
-    match *rejection {
-        Rejection::Absent { condition } => {
+fn is_reason(reason: &AbortReason, batch: &Batch) -> bool {
+    match *reason {
+        AbortReason::Absent { condition } => {
             !matches!(batch.conditions[condition], Condition::Absent(_) | Condition::NextOffset(..))
         }
-        Rejection::Present { condition, version, ref value } => match batch.conditions[condition] {
+        AbortReason::Present { condition, version, ref value } => match batch.conditions[condition]
+        {
             Condition::Absent(_) => value.is_some(),
             Condition::Version(_, expected) => version != expected,
             Condition::Value(..) => true,
             Condition::Present(_) | Condition::NextOffset(..) => false,
         },
-        Rejection::NextOffset { condition, offset } => {
+        AbortReason::NextOffset { condition, offset } => {
             matches!(batch.conditions[condition], Condition::NextOffset(_, n) if n != offset)
         }
-        Rejection::OutOfBounds { write, current } => match batch.writes[write].1 {
+        AbortReason::OutOfBounds { write, current } => match batch.writes[write].1 {
             Change::Add { delta, floor, ceiling } => {
                 let sum = current.saturating_add(delta);
                 sum < floor.unwrap_or(i64::MIN) || sum > ceiling.unwrap_or(i64::MAX)
             }
             _ => false,
         },
-        Rejection::Fenced => !batch.advances.is_empty(),
+        AbortReason::Fenced => !batch.advances.is_empty(),
         // Overflows, dropped tables and the like: a history of the kind asked for has none.
-        Rejection::Other(_) => false,
+        AbortReason::Other(_) => false,
     }
 }

@@ -4,7 +4,7 @@ use hashbrown::HashMap;
 
 use crate::chain::{Chain, State};
 use crate::operations::{NEVER, OpId, Operation, Operations};
-use crate::record::{Answer, Condition, Delivered, Log, Micros, Rejection, Request};
+use crate::record::{Answer, Condition, Delivered, Log, Micros, AbortReason, Request};
 use crate::report::{Findings, found};
 use crate::{Anomaly, History};
 
@@ -111,7 +111,7 @@ impl<'h> Logs<'h> {
             let anomaly = match self.offsets.get(value) {
                 Some(&offset) if offset < end => continue,
                 None if end > rebuilt.events.len() as u64 => continue,
-                None if op.verdict.is_some() => Anomaly::Lost,
+                None if op.final_call.is_some() => Anomaly::Lost,
                 Some(_) if op.answered() < asked => Anomaly::Stale,
                 _ => Anomaly::Torn,
             };
@@ -250,7 +250,7 @@ fn ends_learned<'h>(op: &Operation<'h>) -> Vec<(&'h Log, u64)> {
         (Request::End(log), Some(&Answer::End(end))) => vec![(log, end)],
         (
             Request::Batch(batch),
-            Some(&Answer::Rejected(Rejection::NextOffset { condition, offset })),
+            Some(&Answer::Aborted(AbortReason::NextOffset { condition, offset })),
         ) => expected(&batch.conditions[condition])
             .map(|(log, _)| (log, offset))
             .into_iter()

@@ -9,7 +9,7 @@ use kore_wire::{DEFAULT_TIMEOUT, pb};
 
 use crate::clients::Clients;
 use crate::node::{self, Node, Stamped};
-use crate::patience;
+use crate::wait;
 
 const READS_AT_ONCE: usize = 512;
 const REPLAYS_AT_ONCE: usize = 16;
@@ -48,7 +48,7 @@ async fn all<T>(
 
 async fn ask(clients: &Clients, request: Request) -> Result<Response> {
     let what = format!("{request:?} is answered");
-    patience::until(&what, || async {
+    wait::until(&what, || async {
         let route = clients.any_library(&mut rand::rng());
         match clients.call(route, request.clone(), DEFAULT_TIMEOUT).await {
             failure @ (Response::NotAttempted(_) | Response::Unknown(_)) => bail!("{failure:?}"),
@@ -79,7 +79,7 @@ async fn replay(
             ..Fetch::new(stream.clone(), partition, Start::Offset(Offset(next)))
         };
         let what = format!("the {reader} gets {stream}/{partition}@{next}");
-        let page = patience::until(&what, || async {
+        let page = wait::until(&what, || async {
             let events = page(clients, node, fetch.clone()).await?;
             ensure!(events.as_ref().is_none_or(|events| !events.is_empty()), "the page is empty");
             Ok(events)

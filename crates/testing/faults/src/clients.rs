@@ -22,7 +22,7 @@ use tokio::time;
 
 use crate::node::{Node, Stamped};
 use crate::recorder::{Recorder, micros};
-use crate::{patience, payload, transcribe};
+use crate::{wait, payload, transcribe};
 
 const LIBRARIES: usize = 8;
 /// How late a call may be before that is held against the client library, and not the machine.
@@ -119,7 +119,7 @@ impl Clients {
         out: &Path,
     ) -> Result<Arc<Self>> {
         let names = Names::new(&naming.run);
-        let map = patience::until("the run's tables and streams exist", || async {
+        let map = wait::until("the run's tables and streams exist", || async {
             let map = names.create(&settings.clone().connect(servers).await?).await?;
             map.catalog.stream(&names.ledger).context("the map is behind")?;
             Ok(map)

@@ -12,7 +12,7 @@ mod lab;
 mod ledger;
 mod load;
 mod node;
-mod patience;
+mod wait;
 mod payload;
 mod record;
 mod recorder;

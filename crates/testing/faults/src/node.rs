@@ -13,7 +13,7 @@ use tonic::transport::Endpoint;
 
 /// How long past its own deadline a node's answer is waited for.
 const GRACE: Duration = Duration::from_millis(500);
-const PATIENCE: Duration = Duration::from_secs(5);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An event, after its offset and its timestamp.
 pub type Stamped = (u64, u64, Event);
@@ -69,16 +69,16 @@ impl Node {
     }
 
     pub async fn fetch(&self, request: pb::FetchRequest) -> Result<pb::fetch_response::Result> {
-        let response = timeout(PATIENCE, self.grpc().fetch(request)).await??;
+        let response = timeout(CALL_TIMEOUT, self.grpc().fetch(request)).await??;
         response.into_inner().result.context("an empty answer")
     }
 
     pub async fn tail(&self, request: pb::TailRequest) -> Result<tonic::Streaming<pb::Push>> {
-        Ok(timeout(PATIENCE, self.grpc().tail(request)).await??.into_inner())
+        Ok(timeout(CALL_TIMEOUT, self.grpc().tail(request)).await??.into_inner())
     }
 
     pub async fn status(&self) -> Result<NodeStatus> {
-        let status = timeout(PATIENCE, self.grpc().node_status(pb::Unit {})).await??;
+        let status = timeout(CALL_TIMEOUT, self.grpc().node_status(pb::Unit {})).await??;
         Ok(status.into_inner().into())
     }
 }
@@ -87,7 +87,7 @@ fn connect(address: &str, settings: &ClientBuilder) -> Result<Grpc> {
     let endpoint = Endpoint::from_shared(format!("http://{address}"))?
         .connect_timeout(Duration::from_secs(1))
         .http2_keep_alive_interval(Duration::from_secs(1))
-        .keep_alive_timeout(2 * PATIENCE);
+        .keep_alive_timeout(2 * CALL_TIMEOUT);
     Ok(settings.grpc(&endpoint))
 }
 

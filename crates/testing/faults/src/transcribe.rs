@@ -22,16 +22,16 @@ pub fn request(request: &Request, catalog: &Catalog) -> record::Request {
 pub fn answer(response: &Response) -> Answer {
     match response {
         Response::Final(Ok(given)) => Answer::Committed(receipt(given).into()),
-        Response::Final(Err(given)) => Answer::Rejected(rejection(given)),
+        Response::Final(Err(given)) => Answer::Aborted(abort_reason(given)),
         Response::Row(found) => Answer::Row(found.as_ref().map(row)),
         Response::Offset(end) => Answer::End(end.0),
         Response::NotAttempted(NotAttempted::Invalid(Invalid::IdReused)) => Answer::IdReused,
         Response::NotAttempted(refusal) => Answer::Refused(refusal.to_smolstr()),
         Response::Unknown(UnknownOutcome::TooOld) => Answer::TooOld,
         Response::Unknown(_) => Answer::Unknown,
-        Response::Changed { .. } => Answer::Rejected(record::Rejection::Other("changed".into())),
+        Response::Changed { .. } => Answer::Aborted(record::AbortReason::Other("changed".into())),
         Response::Unconfirmed(_) | Response::Term(_) => {
-            Answer::Rejected(record::Rejection::Other("unconfirmed".into()))
+            Answer::Aborted(record::AbortReason::Other("unconfirmed".into()))
         }
     }
 }
@@ -64,7 +64,7 @@ pub fn batch(batch: &Batch, catalog: &Catalog) -> record::Batch {
     }
     record::Batch {
         id: batch.id.as_ref().map(ToSmolStr::to_smolstr),
-        minted: match batch.id {
+        generated: match batch.id {
             Some(RequestId::Generated(id)) => Some(id.created().0 * 1000),
             _ => None,
         },
@@ -127,9 +127,9 @@ fn receipt(receipt: &Receipt) -> record::Receipt {
     }
 }
 
-fn rejection(rejection: &AbortReason) -> record::Rejection {
-    use record::Rejection::{Absent, Fenced, NextOffset, Other, OutOfBounds, Present};
-    match *rejection {
+fn abort_reason(abort_reason: &AbortReason) -> record::AbortReason {
+    use record::AbortReason::{Absent, Fenced, NextOffset, Other, OutOfBounds, Present};
+    match *abort_reason {
         AbortReason::ConditionFailed { condition, ref found } => {
             let condition = condition as usize;
             match found {
@@ -144,6 +144,6 @@ fn rejection(rejection: &AbortReason) -> record::Rejection {
             OutOfBounds { write: write as usize, current }
         }
         AbortReason::Fenced { .. } | AbortReason::OffsetMoved { .. } => Fenced,
-        _ => Other(rejection.to_smolstr()),
+        _ => Other(abort_reason.to_smolstr()),
     }
 }

@@ -42,7 +42,7 @@ fn step(rig: &mut Rig, hostile: &mut Hostile) -> Result<()> {
         32..50 => rig.turn(),
         50..56 => rig.pass(TICK),
         56..60 => rig.pass(Duration::from_millis(100) * hostile.choice(15)?.into()),
-        60..63 => rig.amend(&hostile.proposal()?),
+        60..63 => rig.alter_cluster(&hostile.proposal()?),
         _ => rig.restart(),
     }
     Ok(())

@@ -20,16 +20,16 @@ pub fn run(bytes: &[u8]) {
         decode::<pb::EndOffsetRequest>(bytes).map(Into::into),
     ];
     let calls: Vec<Call> = calls.into_iter().flatten().flat_map(Call::try_from).collect();
-    let amend =
+    let alter_cluster =
         decode::<pb::AlterClusterRequest>(bytes).and_then(|it| AlterCluster::try_from(it).ok());
     decode::<pb::FetchRequest>(bytes).map(Fetch::try_from);
     decode::<pb::TailRequest>(bytes).map(TailRequest::try_from);
     decode::<pb::GroupRequest>(bytes).map(GroupCall::try_from);
     decode::<pb::DescribeRequest>(bytes);
-    if !calls.is_empty() || amend.is_some() {
+    if !calls.is_empty() || alter_cluster.is_some() {
         let mut rig = Rig::new(1);
         calls.iter().for_each(|call| rig.call(&call.request));
-        amend.inspect(|amend| rig.amend(&amend.proposal));
+        alter_cluster.inspect(|alter_cluster| rig.alter_cluster(&alter_cluster.proposal));
         rig.settle();
     }
 }
@@ -51,9 +51,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
     for bytes in crate::noise(32, 200) {
         let mut hostile = Hostile(Unstructured::new(&bytes));
         let call = |request| pb::Call::from(Call { correlation_id: 1, options, request });
-        let amend = |proposal| pb::AlterClusterRequest::from(AlterCluster { proposal, options });
+        let alter_cluster =
+            |proposal| pb::AlterClusterRequest::from(AlterCluster { proposal, options });
         seeds.extend(hostile.request(EPOCH).map(|it| call(it).encode_to_vec()));
-        seeds.extend(hostile.proposal().map(|it| amend(it).encode_to_vec()));
+        seeds.extend(hostile.proposal().map(|it| alter_cluster(it).encode_to_vec()));
     }
     seeds
 }

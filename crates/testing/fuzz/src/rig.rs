@@ -103,7 +103,7 @@ impl Rig {
         let stream =
             MetadataChange::CreateStream { name: STREAM.into(), partitions: None, retention };
         for (token, change) in [(u64::MAX, table), (u64::MAX - 1, stream)] {
-            rig.amend(&MetadataProposal { token, change });
+            rig.alter_cluster(&MetadataProposal { token, change });
         }
         rig.settle();
         assert_eq!(rig.map.last_name_id, 2, "the names were not made: {:?}", rig.responses);
@@ -131,7 +131,7 @@ impl Rig {
         self.responses.last().expect("it has had its reply").clone()
     }
 
-    pub fn amend(&mut self, proposal: &MetadataProposal) {
+    pub fn alter_cluster(&mut self, proposal: &MetadataProposal) {
         (0..self.nodes.len())
             .for_each(|node| self.offer(node, Job::alter_cluster(proposal.clone())));
     }

@@ -139,8 +139,8 @@ async fn rebalance(client: &Client) -> Result<(), Error> {
 
 /// Ten merchants to a batch, of ten thousand.
 async fn fill(client: &Client) {
-    let lane = async |lane: u64| {
-        for batch in (lane..BACKLOG / 1000).step_by(16) {
+    let writer = async |writer: u64| {
+        for batch in (writer..BACKLOG / 1000).step_by(16) {
             let event = |number: u64| {
                 Event::new(format!("merchant/{}", (batch * 10 + number % 10) % 10_000), "1")
             };
@@ -149,7 +149,7 @@ async fn fill(client: &Client) {
             assert!(matches!(client.commit(batch).await, Outcome::Committed(_)));
         }
     };
-    join_all((0..16).map(lane)).await;
+    join_all((0..16).map(writer)).await;
 }
 
 /// The ledger's loop, on a backlog.

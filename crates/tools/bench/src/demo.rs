@@ -62,7 +62,7 @@ impl Demo {
             expects_faults: false,
             keep_for: None,
             keep_bytes: KEPT_BYTES,
-            keeps_diary: false,
+            takes_samples: false,
             plant: None,
             give_up: GiveUp::Never,
         };

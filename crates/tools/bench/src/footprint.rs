@@ -8,7 +8,7 @@ use kore_client::Client;
 use serde::Serialize;
 
 use crate::Error;
-use crate::job::{Audience, LASTING_BYTES, lasting_key};
+use crate::job::{GroupLayout, LASTING_BYTES, lasting_key};
 use crate::load::{audit, setup};
 use crate::node_flags::NodeFlags;
 use kore_progress::Progress;
@@ -86,7 +86,7 @@ impl Footprint {
             setup::preload(&node.client, 0..keys, &node.progress).await?;
             restarts.push(node.restart().await?);
         }
-        let verifier = Verifier::new(&[], Audience::new(0, None, 1), false);
+        let verifier = Verifier::new(&[], GroupLayout::new(0, None, 1), false);
         audit::preloaded(&verifier, &node.client, keys).await;
         let beyond =
             |from: u64, keys: u64| (full.saturating_sub(from) / keys) as i64 - LASTING_BYTES as i64;
@@ -126,7 +126,7 @@ impl Subject {
         let (disk_mb, killed) = (self.testbed.disk_used() >> 20, Instant::now());
         self.testbed.cluster.lock().restart(0)?;
         self.testbed.cluster.lock().wait_ready()?;
-        let get = audit::patiently(|| self.client.get(lasting_key(0))).await;
+        let get = audit::retrying(|| self.client.get(lasting_key(0))).await;
         get.map_err(Error::cannot("read after the restart"))?;
         let restart_s = killed.elapsed().as_millis() as f64 / 1000.0;
         Ok(Restart { disk_mb, restart_s, rss_mb: self.rss().await? >> 20 })

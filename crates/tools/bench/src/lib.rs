@@ -20,13 +20,13 @@ mod report;
 mod round_trip;
 mod run;
 mod search;
-mod seating;
+mod core_allocation;
 mod seeds;
 mod team;
 mod transfers;
 mod verify;
 
-pub use crowd::{Crowd, Turnout};
+pub use crowd::{Crowd, CrowdReport};
 pub use demo::{Demo, Story};
 pub use error::Error;
 pub use footprint::{Costs, Footprint};

@@ -176,7 +176,7 @@ impl Orders {
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             keep_for: self.keep,
             keep_bytes: self.keep_bytes,
-            keeps_diary: self.timeline.is_some(),
+            takes_samples: self.timeline.is_some(),
             fault: self.fault,
             fault_after: self.fault_after.unwrap_or(self.duration / 3).min(self.duration),
             expects_faults: self.expect_faults,

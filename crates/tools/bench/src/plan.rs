@@ -44,7 +44,7 @@ pub struct Plan {
     pub keep_for: Option<Duration>,
     /// Of each stream partition.
     pub keep_bytes: ByteSize,
-    pub keeps_diary: bool,
+    pub takes_samples: bool,
     pub fault: Option<Fault>,
     /// From the start of the measurement.
     pub fault_after: Duration,

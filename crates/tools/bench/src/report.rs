@@ -9,8 +9,8 @@ use kore_chart::Chart;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::measure::Moment;
-use crate::run::diary::{self, Sample};
-use crate::run::{Aftermath, Fault, Rejoin};
+use crate::run::sampler::{self, Sample};
+use crate::run::{FaultImpact, Fault, Rejoin};
 use crate::verify::{Findings, Verdict};
 
 #[derive(Clone, Debug, Serialize)]
@@ -64,7 +64,7 @@ pub struct Report {
     pub(crate) p99_ms_by_second: Vec<Option<Millis>>,
     pub(crate) around_fault: Option<Vec<Moment>>,
     /// Those that came from outside.
-    pub(crate) faults: Vec<Aftermath>,
+    pub(crate) faults: Vec<FaultImpact>,
     pub(crate) timeline: Vec<Sample>,
 }
 
@@ -155,7 +155,7 @@ impl Report {
             "{rate} updates a second on {nodes} nodes, with {partitions} partitions and {preload} \
              lasting records. {cores} cores in all."
         );
-        diary::draw(&self.timeline, caption)
+        sampler::draw(&self.timeline, caption)
     }
 
     fn write_fault(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -207,11 +207,11 @@ impl Display for Report {
         }
         let [p50, p99] = [self.consumer_p50_ms, self.consumer_p99_ms].map(or_dash);
         writeln!(f, "consumers   p50 {p50}, p99 {p99}")?;
-        if let Some(doubt) = self.clock_uncertainty_ms {
+        if let Some(uncertainty) = self.clock_uncertainty_ms {
             let generators = self.setting.generators;
             writeln!(
                 f,
-                "            give or take {doubt}, between {generators} generators' clocks"
+                "            give or take {uncertainty}, between {generators} generators' clocks"
             )?;
         }
         if let Some((rate, replays)) = self.replayed_per_s.zip(self.replays) {

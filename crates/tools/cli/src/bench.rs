@@ -28,9 +28,9 @@ impl Job {
                 require_verified(summary.verdict)
             }
             Self::Crowd(crowd) => {
-                let turnout = crowd.run().await?;
-                output.print(&turnout)?;
-                require_verified(turnout.verdict)
+                let report = crowd.run().await?;
+                output.print(&report)?;
+                require_verified(report.verdict)
             }
             Self::Footprint(footprint) => {
                 let costs = footprint.run().await?;

@@ -48,14 +48,14 @@ impl Connection {
         let builder = builder.with_files(self.ca.clone(), self.token_file.clone())?;
         builder.connect(servers).await.map_err(|error| match error {
             Error::NotAttempted(NotAttempted::Unavailable { .. }) => {
-                Failure::new(Kind::Refused, "the node cannot check this token yet")
+                Failure::new(Kind::NotAttempted, "the node cannot check this token yet")
                     .advise("Nothing was sent.")
                     .advise("It has restarted, and lets in only root until it hears from a leader.")
             }
-            Error::NotAttempted(refusal) => Failure::refused(&refusal, "Nothing was sent."),
+            Error::NotAttempted(refusal) => Failure::not_attempted(&refusal, "Nothing was sent."),
             _ => {
                 let failure = Failure::new(
-                    Kind::Refused,
+                    Kind::NotAttempted,
                     format!("cannot reach a cluster: {error}"),
                 )
                 .advise("Nothing was sent.")

@@ -22,11 +22,13 @@ pub const CHECK_NODES: &str = "Check the nodes with `kore cluster status`.";
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     /// Whoever was reading stdout has had enough, as `head` does.
-    Unheard = 0,
+    StdoutClosed = 0,
     Failed = 1,
     Malformed = 2,
-    Rejected = 3,
-    Refused = 4,
+    #[serde(rename = "rejected")]
+    Aborted = 3,
+    #[serde(rename = "refused")]
+    NotAttempted = 4,
     Unknown = 5,
 }
 
@@ -58,7 +60,7 @@ impl Failure {
     }
 
     /// `effect` says what became of the request, as in "Nothing was written."
-    pub fn refused(refusal: &NotAttempted, effect: &str) -> Self {
+    pub fn not_attempted(refusal: &NotAttempted, effect: &str) -> Self {
         let what = match refusal {
             NotAttempted::Unavailable { partition } | NotAttempted::NotLeader { partition, .. } => {
                 let group = partition.map_or(GroupId::Control, GroupId::from);
@@ -66,7 +68,7 @@ impl Failure {
             }
             other => other.to_string(),
         };
-        Self::new(Kind::Refused, what).advise(effect).advise(remedy(refusal))
+        Self::new(Kind::NotAttempted, what).advise(effect).advise(remedy(refusal))
     }
 
     pub fn advise(mut self, sentence: impl Display) -> Self {
@@ -91,7 +93,7 @@ impl Failure {
 
     /// People read it on stderr. With `--json`, scripts get it on stdout as well.
     pub fn report(self, output: Output) -> ExitCode {
-        if self.outcome != Kind::Unheard {
+        if self.outcome != Kind::StdoutClosed {
             note(&self);
             if output.json && !self.follows_result {
                 _ = output.print(&self);
@@ -140,19 +142,19 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         const EFFECT: &str = "Nothing was changed.";
         match error {
-            Error::NotAttempted(refusal) => Self::refused(&refusal, EFFECT),
-            Error::Aborted(rejection) => Self::new(Kind::Rejected, rejection).advise(EFFECT),
-            Error::Group(denial) => {
-                let remedy = match denial {
+            Error::NotAttempted(refusal) => Self::not_attempted(&refusal, EFFECT),
+            Error::Aborted(abort) => Self::new(Kind::Aborted, abort).advise(EFFECT),
+            Error::Group(error) => {
+                let remedy = match error {
                     GroupError::UnknownGroup => "See `kore group list`.",
                     GroupError::NotEmpty | GroupError::Incompatible => {
                         "Stop them first. `kore group describe` shows who they are."
                     }
                     _ => "Correct that, and try again.",
                 };
-                Self::new(Kind::Refused, denial).advise(EFFECT).advise(remedy)
+                Self::new(Kind::NotAttempted, error).advise(EFFECT).advise(remedy)
             }
-            other => Self::new(Kind::Refused, other).advise(EFFECT).advise(CHECK_NODES),
+            other => Self::new(Kind::NotAttempted, other).advise(EFFECT).advise(CHECK_NODES),
         }
     }
 }
@@ -165,8 +167,8 @@ impl From<Invalid> for Failure {
 
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
-        let unheard = error.kind() == ErrorKind::BrokenPipe;
-        Self::new(if unheard { Kind::Unheard } else { Kind::Failed }, error)
+        let is_closed = error.kind() == ErrorKind::BrokenPipe;
+        Self::new(if is_closed { Kind::StdoutClosed } else { Kind::Failed }, error)
     }
 }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-const TURN_NANOSECONDS: u64 = 100_000;
+const TIME_SLICE_NANOSECONDS: u64 = 100_000;
 /// With no more cores than this, we cannot spare one.
 const CORES_KEPT: u32 = 15;
 
@@ -21,7 +21,7 @@ pub fn raise_open_files_limit() {
 /// can wait milliseconds for a core that another has just taken, and those waits add up. Short
 /// turns give us no more of the CPU than before. Linux before 6.12 ignores the request.
 #[expect(unsafe_code, reason = "no library that we use wraps these calls")]
-pub fn take_short_turns() {
+pub fn request_short_time_slices() {
     const SIZE: usize = size_of::<libc::sched_attr>();
     // SAFETY: all zeroes is a valid `sched_attr`, and neither call goes beyond its `SIZE` bytes.
     unsafe {
@@ -29,7 +29,7 @@ pub fn take_short_turns() {
         if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, SIZE, 0) == 0
             && attributes.sched_policy == libc::SCHED_OTHER as u32
         {
-            attributes.sched_runtime = TURN_NANOSECONDS;
+            attributes.sched_runtime = TIME_SLICE_NANOSECONDS;
             libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
         }
     }

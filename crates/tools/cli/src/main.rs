@@ -109,7 +109,7 @@ struct Noun<Verb: Subcommand> {
 
 fn main() -> ExitCode {
     kore_heap::use_small_pages();
-    kernel::take_short_turns();
+    kernel::request_short_time_slices();
     kernel::avoid_disk_interrupts();
     let Cli { command, output } = Cli::parse();
     command.run(output).map_or_else(|failure| failure.report(output), |()| ExitCode::SUCCESS)

@@ -23,9 +23,13 @@ impl Change {
         let Self { outcome, kind, .. } = self;
         match result {
             Ok(()) => Ok(output.print(&self)?),
-            Err(Error::Unknown(doubt)) => Err(Failure::new(Kind::Unknown, doubt)
-                .advise(format!("The {kind} may or may not have been {outcome}, or may be yet."))
-                .advise(format!("{CHECK_NODES} Then look with `kore {kind} list`."))),
+            Err(Error::Unknown(unknown_outcome)) => {
+                Err(Failure::new(Kind::Unknown, unknown_outcome)
+                    .advise(format!(
+                        "The {kind} may or may not have been {outcome}, or may be yet."
+                    ))
+                    .advise(format!("{CHECK_NODES} Then look with `kore {kind} list`.")))
+            }
             Err(other) => Err(other.into()),
         }
     }

@@ -21,7 +21,8 @@ pub struct Output {
 impl Output {
     /// A result's text ends each of its lines itself, so that it may have none.
     pub fn print(self, result: &(impl Display + Serialize)) -> io::Result<()> {
-        let text = if self.json { json_line(result)? } else { defuse(&result.to_string()) };
+        let text =
+            if self.json { json_line(result)? } else { escape_controls(&result.to_string()) };
         io::stdout().lock().write_all(text.as_bytes())
     }
 }
@@ -29,16 +30,16 @@ impl Output {
 /// For people only: a warning, a hint or an error.
 pub fn note(text: impl Display) {
     // With stderr gone, there is nowhere left to complain.
-    _ = writeln!(io::stderr(), "{}", defuse(&text.to_string()));
+    _ = writeln!(io::stderr(), "{}", escape_controls(&text.to_string()));
 }
 
 fn json_line(value: &impl Serialize) -> io::Result<String> {
-    Ok(defuse(&serde_json::to_string(value)?) + "\n")
+    Ok(escape_controls(&serde_json::to_string(value)?) + "\n")
 }
 
 /// Spells out what a terminal would obey. In JSON that can only be inside a string, where the
 /// escape means the same.
-fn defuse(text: &str) -> String {
+fn escape_controls(text: &str) -> String {
     let mut safe = String::with_capacity(text.len());
     for c in text.chars() {
         if is_hazard(c) && !matches!(c, '\n' | '\t') {

@@ -150,7 +150,7 @@ impl Verb {
             }
         };
         let (token, UserAltered { unconfirmed }) = result.map_err(|error| match error {
-            Error::Unknown(doubt) => Failure::new(Kind::Unknown, doubt)
+            Error::Unknown(unknown_outcome) => Failure::new(Kind::Unknown, unknown_outcome)
                 .advise(format!("The user may or may not have been {outcome}, or may be yet."))
                 .advise(format!("{CHECK_NODES} Then look with `kore user list`.")),
             other => other.into(),

@@ -84,7 +84,7 @@ impl Cluster {
     /// For a node that should end by itself, as one that is removed from the cluster does. It is
     /// killed if it outlasts the cluster's patience.
     pub fn await_end(&mut self, node: usize) -> Option<ExitStatus> {
-        let deadline = Instant::now() + self.options.patience;
+        let deadline = Instant::now() + self.options.timeout;
         while self.pid(node).is_some()
             && self.exit_status(node).is_none()
             && Instant::now() < deadline
@@ -233,7 +233,7 @@ impl Cluster {
     /// Waits until each node that has not been killed has, in its present run, seen a leader for
     /// every partition that it holds.
     pub fn wait_ready(&mut self) -> Result<(), Error> {
-        let deadline = Instant::now() + self.options.patience;
+        let deadline = Instant::now() + self.options.timeout;
         loop {
             self.check()?;
             let starting = |slot: &Option<Process>| slot.as_ref().is_some_and(|p| !p.is_ready());

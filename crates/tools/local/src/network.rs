@@ -117,7 +117,7 @@ pub fn correct_routes(from: Option<usize>) -> Result<(), Error> {
     routes(from, &format!("flush chain routes out; add rule routes out {unused}"))
 }
 
-pub fn mend(node: usize) -> Result<(), Error> {
+pub fn heal(node: usize) -> Result<(), Error> {
     nft(node, "flush table cuts")
 }
 

@@ -41,7 +41,7 @@ pub struct Options {
     /// Turns security on. See [`crate::Cluster::ca_file`] and [`crate::Cluster::root_token_file`].
     pub secure: bool,
     /// How long to wait for nodes to get ready.
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 /// Where one node runs.
@@ -82,7 +82,7 @@ impl Options {
             reserves_http: false,
             http_port: None,
             secure: false,
-            patience: Duration::from_secs(120),
+            timeout: Duration::from_secs(120),
         }
     }
 

@@ -1,5 +1,5 @@
 use kore_check::Anomaly::*;
-use kore_check::record::{Answer, Rejection};
+use kore_check::record::{Answer, AbortReason};
 
 use crate::story::{SECOND, Story};
 
@@ -48,7 +48,7 @@ fn an_effect_of_a_refused_batch() {
 #[test]
 fn a_condition_that_held_against_a_rejected_batch() {
     let mut story = Story::new();
-    story.answer("b@9 a=1", Answer::Rejected(Rejection::Absent { condition: 0 }));
+    story.answer("b@9 a=1", Answer::Aborted(AbortReason::Absent { condition: 0 }));
     story.force("a==1 c=1");
     story.shows(RolledBack);
 }

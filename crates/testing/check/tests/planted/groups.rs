@@ -62,7 +62,7 @@ fn a_new_member_may_be_given_what_the_old_one_had_not_saved() {
     let mut story = Story::with_group().position(0);
     story.fold(1, 0, 1);
     story.grant(2, "m2");
-    story.answer("0:late", Answer::Rejected(Rejection::Fenced));
+    story.answer("0:late", Answer::Aborted(AbortReason::Fenced));
     story.saving(1, Some(1), 3);
     story.deliver_to_group().remove(0);
     story.fold(2, 1, 3).answer = Answer::Unknown;
@@ -104,7 +104,7 @@ fn a_position_without_the_event_of_its_batch() {
 #[test]
 fn a_position_from_a_rejected_batch() {
     let mut story = Story::with_group();
-    story.save(1, 2).answer = Answer::Rejected(Rejection::Fenced);
+    story.save(1, 2).answer = Answer::Aborted(AbortReason::Fenced);
     story.position(2).shows(Invented);
 }
 
@@ -166,8 +166,8 @@ fn a_group_that_gets_another_timestamp() {
 #[test]
 fn a_batch_that_is_fenced_though_it_saves_nothing() {
     let mut story = Story::new();
-    story.answer("a=1", Answer::Rejected(Rejection::Fenced));
-    story.shows(FalseRejection);
+    story.answer("a=1", Answer::Aborted(AbortReason::Fenced));
+    story.shows(FalseAbort);
 }
 
 #[test]

@@ -1,11 +1,11 @@
 use kore_check::Anomaly::*;
-use kore_check::record::{Answer, Call, Record, Rejection, Request, Spell};
+use kore_check::record::{Answer, Call, Record, AbortReason, Request, Spell};
 
 use crate::story::{SECOND, Story, TERMS};
 
-fn mint(call: &mut Call, age: u64) {
+fn generate_id(call: &mut Call, age: u64) {
     let Request::Batch(batch) = &mut call.request else { panic!() };
-    batch.minted = Some(call.sent - age);
+    batch.generated = Some(call.sent - age);
 }
 
 #[test]
@@ -42,10 +42,10 @@ fn a_retry_with_other_versions() {
 }
 
 #[test]
-fn a_rejection_after_which_an_earlier_copy_lands() {
+fn an_abort_after_which_an_earlier_copy_lands() {
     let mut story = Story::new();
     story.answer("id/r b@5 a=1", Answer::Unknown);
-    story.answer("id/r b@5 a=1", Answer::Rejected(Rejection::Absent { condition: 0 }));
+    story.answer("id/r b@5 a=1", Answer::Aborted(AbortReason::Absent { condition: 0 }));
     story.apply("a=1");
     story.shows(RolledBack);
 }
@@ -61,14 +61,14 @@ fn a_refusal_of_a_later_copy_says_nothing_of_the_first() {
 #[test]
 fn an_old_id_run_afresh() {
     let mut story = Story::new();
-    mint(story.run("id/r a=1"), TERMS.id_window + 2 * SECOND);
+    generate_id(story.run("id/r a=1"), TERMS.id_window + 2 * SECOND);
     story.shows(Window);
 }
 
 #[test]
 fn a_young_id_called_too_old() {
     let mut story = Story::new();
-    mint(story.answer("id/r a=1", Answer::TooOld), TERMS.id_window - 2 * SECOND);
+    generate_id(story.answer("id/r a=1", Answer::TooOld), TERMS.id_window - 2 * SECOND);
     story.shows(Window);
 }
 
@@ -113,7 +113,7 @@ fn a_commit_without_a_majority() {
 }
 
 #[test]
-fn an_old_verdict_may_be_repeated_without_a_majority() {
+fn an_old_outcome_may_be_repeated_without_a_majority() {
     let mut story = Story::new();
     let receipt = story.run("id/r a=1").answer.clone();
     let outage = Spell { from: story.now, until: story.now + SECOND, partitions: vec![0] };

@@ -81,17 +81,17 @@ impl Story {
     }
 
     pub fn run(&mut self, words: &str) -> &mut Call {
-        let verdict = match self.objection(&batch(words)) {
-            Some(rejection) => Answer::Rejected(rejection),
+        let outcome = match self.objection(&batch(words)) {
+            Some(reason) => Answer::Aborted(reason),
             None => self.apply(words),
         };
-        self.answer(words, verdict)
+        self.answer(words, outcome)
     }
 
     /// Commits the batch whatever its conditions say.
     pub fn force(&mut self, words: &str) -> &mut Call {
-        let verdict = self.apply(words);
-        self.answer(words, verdict)
+        let outcome = self.apply(words);
+        self.answer(words, outcome)
     }
 
     pub fn get(&mut self, key: &str) -> &mut Call {
@@ -127,7 +127,7 @@ impl Story {
         self.row(key).map_or(0, |row| row.value.parse().unwrap())
     }
 
-    fn objection(&self, batch: &Batch) -> Option<Rejection> {
+    fn objection(&self, batch: &Batch) -> Option<AbortReason> {
         let failed = batch.conditions.iter().enumerate().find_map(|(condition, expected)| {
             let (key, holds) = match expected {
                 Condition::Absent(key) => (key, self.row(key).is_none()),
@@ -136,20 +136,21 @@ impl Story {
                 Condition::Value(key, v) => (key, self.row(key).is_some_and(|r| r.value == *v)),
                 Condition::NextOffset(log, end) => {
                     let offset = self.logs[log.1 as usize].len() as u64;
-                    return (offset != *end).then_some(Rejection::NextOffset { condition, offset });
+                    return (offset != *end)
+                        .then_some(AbortReason::NextOffset { condition, offset });
                 }
             };
             (!holds).then(|| match self.row(key) {
                 Some(Row { value, version }) => {
-                    Rejection::Present { condition, version, value: Some(value) }
+                    AbortReason::Present { condition, version, value: Some(value) }
                 }
-                None => Rejection::Absent { condition },
+                None => AbortReason::Absent { condition },
             })
         });
         failed.or_else(|| {
             batch.writes.iter().enumerate().find_map(|(write, (key, change))| match *change {
                 Change::Add { delta, floor: Some(floor), .. } if self.sum(key) + delta < floor => {
-                    Some(Rejection::OutOfBounds { write, current: self.sum(key) })
+                    Some(AbortReason::OutOfBounds { write, current: self.sum(key) })
                 }
                 _ => None,
             })

@@ -1,5 +1,5 @@
 use kore_check::Anomaly::*;
-use kore_check::record::{Answer, Condition, Rejection, Request, Row};
+use kore_check::record::{Answer, Condition, AbortReason, Request, Row};
 
 use crate::story::{SECOND, Story};
 
@@ -99,17 +99,17 @@ fn two_winners_that_only_porcupine_can_tell() {
 fn a_condition_that_failed_though_it_held() {
     let mut story = Story::new();
     story.run("a=1");
-    let rejection = Rejection::Present { condition: 0, version: 2, value: None };
-    story.answer("a@2 a=2", Answer::Rejected(rejection));
-    story.shows(FalseRejection);
+    let reason = AbortReason::Present { condition: 0, version: 2, value: None };
+    story.answer("a@2 a=2", Answer::Aborted(reason));
+    story.shows(FalseAbort);
 }
 
 #[test]
 fn a_condition_that_lost_to_a_batch_that_aborted() {
     let mut story = Story::new();
     story.run("a=1");
-    let rejection = Rejection::Present { condition: 0, version: 3, value: None };
-    story.answer("a@2 a=2", Answer::Rejected(rejection));
+    let reason = AbortReason::Present { condition: 0, version: 3, value: None };
+    story.answer("a@2 a=2", Answer::Aborted(reason));
     story.shows(Invented);
 }
 
@@ -117,9 +117,9 @@ fn a_condition_that_lost_to_a_batch_that_aborted() {
 fn a_loser_that_is_not_told_what_the_winner_stored() {
     let mut story = Story::new();
     story.run("!a a=1");
-    let rejection = Rejection::Present { condition: 0, version: 2, value: None };
-    story.answer("!a a=2", Answer::Rejected(rejection));
-    story.shows(FalseRejection);
+    let reason = AbortReason::Present { condition: 0, version: 2, value: None };
+    story.answer("!a a=2", Answer::Aborted(reason));
+    story.shows(FalseAbort);
 }
 
 #[test]

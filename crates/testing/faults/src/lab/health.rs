@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Lab, say};
 use crate::node::Node;
-use crate::patience;
+use crate::wait;
 
 /// Longer than the planner takes between one round of moves and the next.
 const STILLNESS: Duration = Duration::from_secs(4);
@@ -26,7 +26,7 @@ impl Lab {
     pub async fn expect_recovery(&mut self) -> Result<()> {
         if self.may_have_moved {
             let library = &self.load.clients.libraries[0];
-            let map = patience::until("no replica is moving", || async {
+            let map = wait::until("no replica is moving", || async {
                 let before = library.describe().await?;
                 sleep(STILLNESS).await;
                 let map = library.describe().await?;
@@ -44,8 +44,8 @@ impl Lab {
     async fn expect_catch_up(&mut self) -> Result<()> {
         let nodes = &self.load.clients.nodes;
         let recovery = async {
-            let first = patience::until("every node answers", || groups(nodes)).await?;
-            patience::until("every replica has caught up", || async {
+            let first = wait::until("every node answers", || groups(nodes)).await?;
+            wait::until("every replica has caught up", || async {
                 let now = groups(nodes).await?;
                 first.iter().try_for_each(|(group, then)| {
                     let target = then.values().map(|replica| replica.applied_index).max();
@@ -76,7 +76,7 @@ impl Lab {
 
     /// With the load over, no batch may be left half done.
     pub async fn expect_rest(&self) -> Result<()> {
-        patience::until("no intent or transaction record is left", || async {
+        wait::until("no intent or transaction record is left", || async {
             let groups = groups(&self.load.clients.nodes).await?;
             let busy = groups.values().flatten().find(|(_, r)| r.intents + r.records > 0);
             ensure!(busy.is_none(), "{busy:?}");

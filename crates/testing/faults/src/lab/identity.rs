@@ -11,7 +11,7 @@ use tokio::task::block_in_place;
 
 use super::{Lab, disk, say};
 use crate::node::Node;
-use crate::patience;
+use crate::wait;
 
 impl Lab {
     /// Kills the node, and leaves it an empty directory until [`Self::mount`].
@@ -60,7 +60,7 @@ impl Lab {
     /// Waits until the clone knows a leader for each of its replicas.
     pub async fn expect_clone_at_work(&self, clone: &Cluster) -> Result<()> {
         let clone = Node::new(clone.address(0), &self.load.clients.libraries[0].to_builder())?;
-        patience::until("the clone takes part", || async {
+        wait::until("the clone takes part", || async {
             let replicas = clone.status().await?.replicas;
             let idle = replicas.iter().find(|it| it.leader.is_none() || !it.waiting_for.is_empty());
             ensure!(idle.is_none(), "{idle:?}");
@@ -111,7 +111,7 @@ impl Lab {
         let ask = async |(node, partition): (&Node, u32)| {
             let what = format!("{} reaches partition {partition}", node.address);
             let (stream, partition) = (&clients.names.payments, StreamPartition(partition));
-            patience::until(&what, || async {
+            wait::until(&what, || async {
                 let request = Request::EndOffset { stream: stream.clone(), partition };
                 let response = node.call(request, options).await;
                 ensure!(matches!(response, Response::Offset(_)), "{response:?}");

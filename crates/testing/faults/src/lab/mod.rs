@@ -205,7 +205,7 @@ impl Lab {
     pub fn split_off(&mut self, [isolated, other]: [usize; 2]) -> Result<()> {
         let rest = (0..=self.clone_host()).filter(|host| ![isolated, other].contains(host));
         for node in [other, isolated] {
-            network::mend(node)?;
+            network::heal(node)?;
             rest.clone().try_for_each(|host| self.cut(host, node))?;
         }
         self.cuts.retain(|&cut| cut != (isolated, other) && cut != (other, isolated));
@@ -217,12 +217,12 @@ impl Lab {
         Ok(network::lose(node, percent)?)
     }
 
-    pub fn mend_network(&mut self) -> Result<()> {
+    pub fn heal_network(&mut self) -> Result<()> {
         if !std::mem::take(&mut self.cuts).is_empty() {
             say!(self, "  mend the network");
         }
         let mut nodes = (0..self.nodes()).filter(|_| self.is_enclosed);
-        Ok(nodes.try_for_each(network::mend)?)
+        Ok(nodes.try_for_each(network::heal)?)
     }
 
     pub fn set_clock(&mut self, node: usize, seconds_ahead: i64) -> Result<()> {
@@ -319,7 +319,7 @@ impl Lab {
 
     /// Undoes all but what a disk has forgotten. The nodes are told nothing.
     pub fn heal(&mut self) -> Result<()> {
-        self.mend_network()?;
+        self.heal_network()?;
         for node in 0..self.nodes() {
             if self.is_enclosed {
                 disk::make_room(&self.sh, &self.cluster.data_dir(node))?;

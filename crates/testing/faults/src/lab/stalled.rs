@@ -8,12 +8,12 @@ use kore_wire::ResourceUsage;
 use rand::seq::IndexedRandom;
 
 use super::{Lab, say};
-use crate::patience;
+use crate::wait;
 
 impl Lab {
     pub async fn memory_of(&self, node: usize) -> Result<ResourceUsage> {
         let node = &self.load.clients.nodes[node];
-        Ok(patience::until("the node answers", || node.status()).await?.memory)
+        Ok(wait::until("the node answers", || node.status()).await?.memory)
     }
 
     /// Sends about `bytes` over all the transports. The senders stall until they are dropped.

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::interval;
 
 use super::{BALANCES, PAYMENTS, POSTINGS};
-use crate::patience;
+use crate::wait;
 
 const ACCOUNTS: u32 = 200;
 /// In an outage, payments beyond this many are not made.
@@ -57,15 +57,14 @@ fn payment() -> Event {
 
 /// Each balance is the sum of its account's payments, and of the ledger's own postings too.
 pub async fn audit(client: &Client, Paid { committed, unknown }: Paid) -> Result<()> {
-    let (payments, owed) = patience::until("payments are read", || fold(client, PAYMENTS)).await?;
-    let (postings, posted) =
-        patience::until("postings are read", || fold(client, POSTINGS)).await?;
+    let (payments, owed) = wait::until("payments are read", || fold(client, PAYMENTS)).await?;
+    let (postings, posted) = wait::until("postings are read", || fold(client, POSTINGS)).await?;
     println!("payments   {payments} in the stream: {committed} acknowledged, {unknown} in doubt");
     ensure!((committed..=committed + unknown).contains(&payments), "payments are lost or repeated");
     for (account, &sum) in &owed {
         let key = Key::new(BALANCES, account.clone());
         let read =
-            patience::until("a balance is read", || async { Ok(client.get(key.clone()).await?) });
+            wait::until("a balance is read", || async { Ok(client.get(key.clone()).await?) });
         let balance = read.await?.map(|row| amount(&row.value)).transpose()?;
         ensure!(balance == Some(sum), "{account:?} has {balance:?}, and was paid {sum}");
     }

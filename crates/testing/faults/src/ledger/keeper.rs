@@ -16,7 +16,7 @@ use tokio::process::Command;
 use tokio::time::sleep;
 
 use super::{BALANCES, GROUP, PAYMENTS, POSTINGS, span};
-use crate::patience;
+use crate::wait;
 
 const KEEPERS: usize = 3;
 const SESSION: Duration = Duration::from_secs(2);
@@ -131,10 +131,11 @@ impl Keeper {
 
 /// Until every partition is held by some other member.
 async fn await_replacement(client: Client, member: String) -> Result<()> {
-    patience::until(&format!("{member} is replaced"), || async {
-        let lanes = client.describe_group(GROUP).await?.partitions;
-        let kept =
-            lanes.iter().find(|(_, lane)| lane.member.as_ref().is_none_or(|it| *it == member));
+    wait::until(&format!("{member} is replaced"), || async {
+        let partitions = client.describe_group(GROUP).await?.partitions;
+        let kept = partitions
+            .iter()
+            .find(|(_, status)| status.member.as_ref().is_none_or(|it| *it == member));
         ensure!(kept.is_none(), "{kept:?}");
         Ok(())
     })

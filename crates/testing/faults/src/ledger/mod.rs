@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::watch;
 
 use self::keeper::Keepers;
-use crate::patience::{self, PATIENCE};
+use crate::wait::{self, WAIT_TIMEOUT};
 
 const GROUP: &str = "ledger";
 const PAYMENTS: &str = "payments";
@@ -75,14 +75,14 @@ impl Args {
         });
         let mut rng = StdRng::seed_from_u64(!seed);
         while began.elapsed() < self.duration || keepers.tally.fenced_on_waking == 0 {
-            ensure!(began.elapsed() < self.duration + PATIENCE, "no member woke to be fenced");
+            ensure!(began.elapsed() < self.duration + WAIT_TIMEOUT, "no member woke to be fenced");
             keepers.harm(&mut rng).await?;
         }
         end.send_replace(true);
         let (mut cluster, harm) = nodes.await?;
         let (NodeHarm { kills, pauses, blackouts }, paid) = (harm?, payer.await?);
 
-        let caught_up = patience::until("the ledger has no lag", || async {
+        let caught_up = wait::until("the ledger has no lag", || async {
             let lag = client.describe_group(GROUP).await?.lag();
             ensure!(lag == Some(0), "it is {lag:?}");
             Ok(())

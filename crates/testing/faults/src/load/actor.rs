@@ -88,7 +88,7 @@ impl Actor {
     }
 
     /// Usually at the batch's home, as the library would have it.
-    pub fn mint(&mut self, batch: &Batch, age: Duration) -> RequestId {
+    pub fn generate_id(&mut self, batch: &Batch, age: Duration) -> RequestId {
         let home = self.clients.map.catalog.home(batch).ok().filter(|_| self.chance(90));
         let partition = home.unwrap_or_else(|| self.any_partition());
         let created = self.clients.recorder.now() / 1000 - age.as_millis() as u64;
@@ -97,7 +97,7 @@ impl Actor {
 
     pub fn any_id(&mut self, batch: &Batch) -> RequestId {
         if self.chance(85) {
-            return self.mint(batch, Duration::ZERO);
+            return self.generate_id(batch, Duration::ZERO);
         }
         RequestId::chosen(
             format!("{}/{}", self.clients.names.ledger, self.clients.label()).into(),

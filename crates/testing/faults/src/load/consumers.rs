@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::Stage;
 use crate::clients::Clients;
 use crate::node::{self, Node, Stamped};
-use crate::{audit, patience, payload};
+use crate::{audit, wait, payload};
 
 const LIBRARY: &str = "tail";
 const PLAIN: &str = "plain-tail";
@@ -83,7 +83,7 @@ impl Consumers {
         end: u64,
     ) -> Result<()> {
         let what = format!("the {reader} of {stream}/{partition} reaches offset {end}");
-        patience::until(&what, || async {
+        wait::until(&what, || async {
             let progress = self.progress.lock();
             let next = progress.next(reader, stream, partition);
             ensure!(next >= end, "it is at {next}; error: {:?}", progress.failure);

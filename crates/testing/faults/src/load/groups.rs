@@ -16,9 +16,9 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::{folder, kafka};
+use super::{native_member, kafka};
 use crate::clients::Clients;
-use crate::patience::{self, PATIENCE};
+use crate::wait::{self, WAIT_TIMEOUT};
 use crate::{audit, transcribe};
 
 /// As franz-go's driver has it too.
@@ -94,7 +94,7 @@ impl Groups {
         finish(&mut self.tasks, "the groups' members end").await?;
         for group in &self.names {
             let what = format!("the positions of {group} are read");
-            patience::until(&what, || positions(&self.clients, group)).await?;
+            wait::until(&what, || positions(&self.clients, group)).await?;
         }
         caught_up
     }
@@ -103,7 +103,7 @@ impl Groups {
         finish(&mut self.producers, "the Kafka producers have all their answers").await?;
         let clients = &self.clients;
         for group in &self.names {
-            patience::until(&format!("{group} has no lag"), || async {
+            wait::until(&format!("{group} has no lag"), || async {
                 let positions = positions(clients, group).await?;
                 // Read anew each time: a batch whose outcome was unknown may yet commit.
                 let mut ends = Vec::new();
@@ -121,8 +121,8 @@ impl Groups {
 
 async fn finish(tasks: &mut JoinSet<Result<()>>, what: &str) -> Result<()> {
     loop {
-        let ended = timeout(PATIENCE, tasks.join_next()).await;
-        ensure!(ended.is_ok(), "waited {PATIENCE:?} until {what}");
+        let ended = timeout(WAIT_TIMEOUT, tasks.join_next()).await;
+        ensure!(ended.is_ok(), "waited {WAIT_TIMEOUT:?} until {what}");
         let Some(outcome) = ended? else { return Ok(()) };
         outcome??;
     }
@@ -130,7 +130,7 @@ async fn finish(tasks: &mut JoinSet<Result<()>>, what: &str) -> Result<()> {
 
 async fn fold(clients: Arc<Clients>, group: Name, fate: Fate) -> Result<()> {
     while *fate.phase.borrow() < Phase::Over {
-        folder::live(&clients, &group, fate.clone().come()).await?;
+        native_member::live(&clients, &group, fate.clone().come()).await?;
     }
     Ok(())
 }
@@ -187,7 +187,7 @@ async fn positions(clients: &Clients, group: &Name) -> Result<Vec<u64>> {
     let library = rand::random_range(0..clients.libraries.len());
     let saved = clients.libraries[library].committed_offsets(group.clone()).await?;
     let read = |partition| {
-        let position = saved.iter().find(|(lane, _)| lane.partition == partition);
+        let position = saved.iter().find(|(partition_ref, _)| partition_ref.partition == partition);
         let offset = position.map_or(0, |(_, offset)| offset.0);
         let request = Request::Position(transcribe::seat(group, stream, partition));
         clients.record("positions", sent, request, Answer::Position(offset));

@@ -3,7 +3,7 @@
 
 mod actor;
 mod consumers;
-mod folder;
+mod native_member;
 mod groups;
 mod kafka;
 mod probes;

@@ -9,7 +9,7 @@ use kore_model::{Batch, Request, StreamPartition};
 
 use super::Load;
 use super::actor::receipt;
-use crate::{patience, payload};
+use crate::{wait, payload};
 
 impl Load {
     /// Waits until each partition has committed a new event, and the library's tail has got it.
@@ -25,7 +25,7 @@ impl Load {
     async fn probe_one(&self, partition: StreamPartition) -> Result<()> {
         let payments = &self.clients.names.payments;
         let what = format!("partition {partition} commits");
-        let committed = patience::until(&what, || async {
+        let committed = wait::until(&what, || async {
             let mut actor = self.stage.actor(&mut rand::rng());
             let mut batch = Batch::new().append(payments.clone(), actor.event("probe"));
             batch.events[0].partition = Some(partition);

@@ -264,7 +264,7 @@ async fn abuse_an_id(actor: &mut Actor) -> Option<()> {
     });
     if actor.chance(50) {
         let age = actor.clients.map.settings.id_window.mul_f64(actor.rng.random_range(0.7..1.5));
-        let id = actor.mint(&first, age);
+        let id = actor.generate_id(&first, age);
         return actor.insist(first.with_id(id)).await.map(drop);
     }
     let (id, mut rival) = (actor.any_id(&first), actor.fork());

@@ -4,7 +4,7 @@
 //! goes.
 
 mod identity;
-mod strain;
+mod overload;
 pub mod trust_disk;
 
 use std::time::Duration;
@@ -216,13 +216,13 @@ impl Scenario {
             Self::ClonedNode => return identity::clone_node(lab, [a, b]).await,
             Self::SwappedAddresses => return identity::swap_addresses(lab, [a, b]).await,
             Self::FullDisk => return fill_disks(lab, a).await,
-            Self::GrownDisk => strain::grow_disk(lab, [a, b]).await?,
-            Self::DiskLimit => return strain::limit_disk(lab, [a, b]).await,
-            Self::SlowDisks => return strain::overlap_flushes(lab, [a, b, c]).await,
-            Self::Surge => return strain::surge(lab).await,
-            Self::Overload => return strain::overload(lab, a).await,
-            Self::StalledRequests => return strain::stall_requests(lab, a).await,
-            Self::Reshard => strain::reshard(lab).await?,
+            Self::GrownDisk => overload::grow_disk(lab, [a, b]).await?,
+            Self::DiskLimit => return overload::limit_disk(lab, [a, b]).await,
+            Self::SlowDisks => return overload::overlap_flushes(lab, [a, b, c]).await,
+            Self::Surge => return overload::surge(lab).await,
+            Self::Overload => return overload::overload(lab, a).await,
+            Self::StalledRequests => return overload::stall_requests(lab, a).await,
+            Self::Reshard => overload::reshard(lab).await?,
             Self::WrongClock => {
                 wrong_clock(lab, a).await?;
                 if lab.rng.random() {
@@ -283,7 +283,7 @@ async fn storm(lab: &mut Lab) -> Result<()> {
         match lab.rng.random_range(0..10) {
             0..3 => take_away(lab, a)?,
             3 if lab.is_enclosed => lab.cut(a, b)?,
-            4 | 5 => lab.mend_network()?,
+            4 | 5 => lab.heal_network()?,
             6 => lab.heal()?,
             _ => [a, b].into_iter().try_for_each(|node| lab.revive(node))?,
         }
@@ -346,7 +346,7 @@ async fn trap(lab: &mut Lab, [a, b, c]: [usize; 3], amnesia: Amnesia) -> Result<
         true => lab.freeze(b),
         false => lab.kill(b)?,
     }
-    lab.mend_network()?;
+    lab.heal_network()?;
     if is_cut {
         lab.isolate(b)?;
         lab.revive(b)?;

@@ -22,7 +22,7 @@ use super::cast;
 use crate::clients::Clients;
 use crate::lab::{Lab, say};
 use crate::node::{self, Node};
-use crate::{patience, payload, transcribe};
+use crate::{wait, payload, transcribe};
 
 const TABLE: &str = "trusted-rows";
 const STREAM: &str = "trusted-events";
@@ -44,7 +44,7 @@ struct Progress {
 pub async fn play(lab: &mut Lab) -> Result<()> {
     say!(lab, "trust-disk");
     let (clients, progress) = (lab.load.clients.clone(), Arc::new(Mutex::default()));
-    let library = clients.libraries[0].with_timeout(patience::PATIENCE);
+    let library = clients.libraries[0].with_timeout(wait::WAIT_TIMEOUT);
     library.create_table(TABLE).await?;
     library.create_stream(STREAM, None, Retention::default()).await?;
     let mut writers = JoinSet::new();
@@ -81,7 +81,7 @@ async fn harm(lab: &mut Lab, progress: &Mutex<Progress>) -> Result<()> {
         say!(lab, "  trust the disk of node{}", node + 1);
         let (clients, operator) = (&lab.load.clients, lab.operator()?);
         let trust = || async { Ok(operator.trust_disk(&clients.nodes[node].address).await?) };
-        patience::until("the disk is trusted", trust).await?;
+        wait::until("the disk is trusted", trust).await?;
     }
     progress.lock().is_trusted = true;
     expect_writes(lab, progress).await?;
@@ -101,7 +101,7 @@ async fn settle(lab: &mut Lab) -> Result<()> {
 
 async fn expect_writes(lab: &mut Lab, progress: &Mutex<Progress>) -> Result<()> {
     progress.lock().acknowledged.clear();
-    patience::until("every partition takes writes", || async {
+    wait::until("every partition takes writes", || async {
         let counts = progress.lock().acknowledged.clone();
         let served = counts.values().filter(|&&count| count >= EVENTS_PER_STAGE).count();
         ensure!(served == lab.replicas.len(), "they have taken {counts:?}");
@@ -142,13 +142,13 @@ async fn write(clients: Arc<Clients>, progress: Arc<Mutex<Progress>>) {
 async fn record_replicas(clients: &Clients) -> Result<()> {
     let map = clients.libraries[0].describe().await?;
     let stream = map.catalog.stream(&STREAM.into())?;
-    let statuses = patience::until("all replicas are at one entry", || level_statuses(clients));
+    let statuses = wait::until("all replicas are at one entry", || level_statuses(clients));
     for (node, status) in clients.nodes.iter().zip(statuses.await?) {
         for partition in (0..stream.partitions).map(StreamPartition) {
             let carrier = map.catalog.raft_partition(stream, partition)?;
             let mut replicas = status.replicas.iter();
             let Some(replica) = replicas.find(|it| it.group == carrier.into()) else { continue };
-            let events = patience::until("a replica is read", || read(node, partition)).await?;
+            let events = wait::until("a replica is read", || read(node, partition)).await?;
             clients.recorder.write(&Record::Replica(Replica {
                 node: node.address.as_str().into(),
                 partition: carrier.0,

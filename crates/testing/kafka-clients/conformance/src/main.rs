@@ -4,7 +4,7 @@
 //! is held against a native read, so no client is the judge of its own work.
 
 mod member;
-mod patience;
+mod wait;
 mod secured;
 mod story;
 mod tools;
@@ -82,7 +82,7 @@ async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path) ->
     for &client in clients {
         cast.stories.push(Story::begin(client, &drivers, &kore).await?);
     }
-    let tools = patience::within(tools::administer(&drivers, &kore));
+    let tools = wait::within(tools::administer(&drivers, &kore));
     let (tools, ()) = tokio::join!(tools, cast.play_calmly());
     cast.judge("the tools", "administer topics and groups", tools);
     cast.play_with_kills(&mut cluster).await?;
@@ -120,7 +120,7 @@ impl Cast {
 
     async fn act(&mut self, what: &str, act: impl AsyncFn(&mut Story) -> Result<()>) {
         let mut stories = std::mem::take(&mut self.stories);
-        let acts = stories.iter_mut().map(|story| patience::within(act(story)));
+        let acts = stories.iter_mut().map(|story| wait::within(act(story)));
         let outcomes = join_all(acts).await;
         for (story, outcome) in stories.into_iter().zip(outcomes) {
             if self.judge(&story.client.to_string(), what, outcome) {

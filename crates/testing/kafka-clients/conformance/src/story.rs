@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::member::Member;
 use crate::topic::{self, PARTITIONS, Topic};
-use crate::{patience, tools};
+use crate::{wait, tools};
 
 /// Often enough that some request is under way when a node is killed.
 const FLOW_PERIOD: Duration = Duration::from_millis(10);
@@ -89,7 +89,7 @@ impl Story {
         // kcat sends nothing until its input ends. Some clients then try again for minutes.
         child.close();
         let mut said = String::new();
-        patience::until(async || {
+        wait::until(async || {
             while let Ok(Ok(line)) = timeout(FLOW_PERIOD, child.hear()).await {
                 said += &line;
             }
@@ -110,7 +110,7 @@ impl Story {
         let mut strict = self.consumer("strict", Isolation::ReadCommitted)?;
         self.join()?;
         let log = self.await_delivery().await?;
-        patience::until(async || {
+        wait::until(async || {
             ensure!(strict.got().len() >= log.len(), "read_committed stalls: {:?}", strict.check());
             Ok(())
         })
@@ -123,7 +123,7 @@ impl Story {
     /// Publishes rounds until one is split between the two members.
     pub async fn rebalance(&mut self) -> Result<()> {
         self.join()?;
-        patience::until(async || {
+        wait::until(async || {
             let before: Vec<usize> = self.members.iter().map(|it| it.got().len()).collect();
             self.topic.publish_round().await?;
             self.await_delivery().await?;
@@ -171,7 +171,7 @@ impl Story {
     /// The member saves its positions unasked. Its successor then gets new events, and no others.
     pub async fn catch_up(&mut self) -> Result<()> {
         let (group, log) = (self.topic.name.clone(), self.topic.read().await?);
-        patience::until(async || tools::expect_lag(&self.drivers, &group, &log, 0).await).await?;
+        wait::until(async || tools::expect_lag(&self.drivers, &group, &log, 0).await).await?;
         self.got_before.extend(self.members.remove(0).leave().await?);
         self.topic.publish_round().await?;
         self.join()?;
@@ -206,7 +206,7 @@ impl Story {
     }
 
     async fn await_growth(&self, from: usize) -> Result<()> {
-        patience::until(async || {
+        wait::until(async || {
             ensure!(self.topic.read().await?.len() > from + 20, "the producer is stuck");
             Ok(())
         })
@@ -217,7 +217,7 @@ impl Story {
     async fn await_delivery(&mut self) -> Result<Vec<Record>> {
         let log = self.topic.read().await?;
         let place = |record: &Record| (record.partition, record.offset);
-        let got = patience::until(async || {
+        let got = wait::until(async || {
             if let Err(ended) = self.members.iter_mut().try_for_each(Member::check) {
                 return Ok(Err(ended));
             }

@@ -5,7 +5,7 @@ use kore_drivers::lines::Record;
 use kore_drivers::{Client, Drivers, Isolation, Role};
 
 use crate::member::Member;
-use crate::patience;
+use crate::wait;
 use crate::topic::{PARTITIONS, Topic};
 
 const TOPICS: &str = "TopicCommand";
@@ -34,7 +34,7 @@ pub async fn administer(drivers: &Drivers, kore: &kore_client::Client) -> Result
 async fn administer_group(drivers: &Drivers, log: &[Record]) -> Result<()> {
     let role = Role::Consume { group: NAME, isolation: Isolation::ReadUncommitted };
     let member = Member::new(Client::Console, drivers.start(NAME, Client::Console, NAME, role)?);
-    patience::until(async || {
+    wait::until(async || {
         ensure!(member.got().len() == log.len(), "nothing comes");
         Ok(())
     })

@@ -20,10 +20,10 @@ use tokio::time::sleep;
 
 use self::digest::{Appended, Reading};
 use self::summary::Step;
-pub use self::summary::Turnout;
+pub use self::summary::CrowdReport;
 use crate::Error;
 use crate::job::STREAM;
-use crate::load::{Clock, Lane, Work};
+use crate::load::{Clock, Executor, Work};
 use crate::measure::Latencies;
 use crate::node_flags::{NodeFlags, between};
 use crate::plan::cores;
@@ -31,7 +31,7 @@ use kore_progress::Progress;
 use crate::run::{Meter, Testbed, own_cpu};
 use crate::seeds::Seeds;
 
-const APPENDS_PER_LANE: u64 = 40_000;
+const APPENDS_PER_EXECUTOR: u64 = 40_000;
 const WRITERS_PERIOD: Duration = Duration::from_micros(500);
 const KEPT_BYTES: u64 = 512 << 20;
 
@@ -68,7 +68,7 @@ type Score = Arc<Mutex<Latencies>>;
 
 /// Threads that do one kind of work, each with its score.
 struct Side<T> {
-    lanes: Vec<(Lane, Score)>,
+    executors: Vec<(Executor, Score)>,
     work: Vec<Work<Result<T, kore_client::Error>>>,
 }
 
@@ -82,15 +82,15 @@ struct Brief {
 
 impl Crowd {
     /// Cleans up after itself, on Ctrl-C too.
-    pub async fn run(self) -> Result<Turnout, Error> {
+    pub async fn run(self) -> Result<CrowdReport, Error> {
         tokio::select! {
             biased;
             _ = tokio::signal::ctrl_c() => Err(Error::Interrupted),
-            turnout = self.measure() => turnout,
+            crowd_report = self.measure() => crowd_report,
         }
     }
 
-    async fn measure(self) -> Result<Turnout, Error> {
+    async fn measure(self) -> Result<CrowdReport, Error> {
         let testbed = Testbed::start(&self.nodes.clone().local(self.local), 0, None)?;
         let seeds = testbed.seeds().await?;
         let client = seeds.connect().await.map_err(Error::cannot("reach the cluster"))?;
@@ -100,10 +100,13 @@ impl Crowd {
 
         let (end, is_over) = watch::channel(false);
         let brief = Brief { seeds, clock: Clock::start(), is_over };
-        let lanes = self.rate.div_ceil(APPENDS_PER_LANE);
-        let mut writers = Side::<Vec<Appended>>::open("writer", lanes as usize, WRITERS_PERIOD)?;
-        let rate = self.rate as f64 / lanes as f64;
-        writers.grow(lanes as usize, |it| writer::write(brief.clone(), it, rate, self.event_bytes));
+        let executors = self.rate.div_ceil(APPENDS_PER_EXECUTOR);
+        let mut writers =
+            Side::<Vec<Appended>>::open("writer", executors as usize, WRITERS_PERIOD)?;
+        let rate = self.rate as f64 / executors as f64;
+        writers.grow(executors as usize, |it| {
+            writer::write(brief.clone(), it, rate, self.event_bytes)
+        });
         let mut readers = Side::<Reading>::open("reader", cores().div_ceil(2), Duration::ZERO)?;
 
         let (progress, mut meter, mut steps) = (Progress::new(), Meter::new(client), Vec::new());
@@ -135,28 +138,31 @@ impl Crowd {
         let readings = try_join_all(readers.work).await.map_err(Error::cannot("tail"))?;
         testbed.cluster.lock().check()?;
         let findings = digest::judge(appended.concat(), &readings);
-        Ok(Turnout::new(self.rate, self.event_bytes, steps, findings))
+        Ok(CrowdReport::new(self.rate, self.event_bytes, steps, findings))
     }
 }
 
 impl<T: Send + 'static> Side<T> {
-    fn open(name: &str, lanes: usize, period: Duration) -> Result<Self, Error> {
-        let open = |_| Ok((Lane::open(name, period, &[])?, Score::default()));
-        Ok(Self { lanes: (0..lanes).map(open).collect::<Result<_, Error>>()?, work: Vec::new() })
+    fn open(name: &str, executors: usize, period: Duration) -> Result<Self, Error> {
+        let open = |_| Ok((Executor::open(name, period, &[])?, Score::default()));
+        Ok(Self {
+            executors: (0..executors).map(open).collect::<Result<_, Error>>()?,
+            work: Vec::new(),
+        })
     }
 
     fn grow<F>(&mut self, count: usize, work: impl Fn(Score) -> F)
     where
         F: Future<Output = Result<T, kore_client::Error>> + Send + 'static,
     {
-        for (lane, score) in self.lanes.iter().cycle().take(count).skip(self.work.len()) {
-            self.work.push(lane.start(work(score.clone())));
+        for (executor, score) in self.executors.iter().cycle().take(count).skip(self.work.len()) {
+            self.work.push(executor.start(work(score.clone())));
         }
     }
 
     fn take(&self) -> Latencies {
         let mut all = Latencies::default();
-        for (_, score) in &self.lanes {
+        for (_, score) in &self.executors {
             let taken = std::mem::take(&mut *score.lock());
             all.absorb(&taken);
         }

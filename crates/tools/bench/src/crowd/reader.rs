@@ -10,14 +10,14 @@ use kore_model::Instant;
 use super::digest::{PARTITION, Reading};
 use super::{Brief, Score};
 use crate::job::{STREAM, fingerprint};
-use crate::load::audit::patiently;
+use crate::load::audit::retrying;
 
 pub async fn read(
     Brief { seeds, clock, mut is_over }: Brief,
     score: Score,
 ) -> Result<Reading, Error> {
-    let client = patiently(|| seeds.connect()).await?;
-    let first = patiently(|| client.end_offset(STREAM, PARTITION)).await?;
+    let client = retrying(|| seeds.connect()).await?;
+    let first = retrying(|| client.end_offset(STREAM, PARTITION)).await?;
     let from = vec![ReadPosition { partition: PARTITION, start: Start::Offset(first) }];
     let mut pages = pin!(client.tail_pages(STREAM, from).await?.take_until(is_over.changed()));
     let mut reading = Reading::from(first);

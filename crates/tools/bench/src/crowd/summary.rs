@@ -36,7 +36,7 @@ pub struct Step {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Turnout {
+pub struct CrowdReport {
     /// The largest step whose readers kept up.
     best: Option<Step>,
     steps: Vec<Step>,
@@ -88,7 +88,7 @@ impl Step {
     }
 }
 
-impl Turnout {
+impl CrowdReport {
     pub fn new(rate: u64, event_bytes: usize, steps: Vec<Step>, findings: Findings) -> Self {
         let best = steps.iter().rfind(|step| step.kept_up).copied();
         let (verified, verdict) = (findings.is_verified(), findings.verdict());
@@ -111,7 +111,7 @@ impl Display for Step {
     }
 }
 
-impl Display for Turnout {
+impl Display for CrowdReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.best {
             Some(best) => writeln!(f, "The most that kept up was {best}.")?,

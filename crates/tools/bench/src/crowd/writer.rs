@@ -12,7 +12,7 @@ use rand::{RngCore, SeedableRng};
 use super::digest::Appended;
 use super::{Brief, Score};
 use crate::job::{Merchant, STREAM, fingerprint};
-use crate::load::audit::patiently;
+use crate::load::audit::retrying;
 
 const TICK: Duration = Duration::from_millis(1);
 /// Beyond this many, appends start late, which counts in their latency.
@@ -72,6 +72,6 @@ async fn append(client: &Client, event: Event) -> Result<Appended, Error> {
             Outcome::Unknown(why) => Err(why.into()),
         }
     };
-    let EventOffset { offset, .. } = patiently(commit).await?;
+    let EventOffset { offset, .. } = retrying(commit).await?;
     Ok(Appended { offset, fingerprint })
 }

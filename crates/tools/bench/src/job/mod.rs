@@ -2,14 +2,14 @@
 //!
 //! These numbers define the benchmark. Changing one makes its results incomparable.
 
-mod audience;
+mod group_layout;
 mod order;
 mod payload;
 mod traffic;
 
 use std::time::Duration;
 
-pub use audience::Audience;
+pub use group_layout::GroupLayout;
 pub use order::{Order, STATES, Waiting};
 pub use payload::{LASTING_BYTES, Label, Payloads, RunId, Update};
 pub use payload::{fingerprint, is_lasting_value, lasting_key, lasting_value};

@@ -12,7 +12,7 @@ use super::Shared;
 use crate::job::{Merchant, Order, STREAM, lasting_key};
 use crate::verify::{Stored, Verifier};
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const BACK_OFF_MS: std::ops::Range<u64> = 100..500;
 /// Reads in flight, where there are many to make.
 const AT_ONCE: usize = 1024;
@@ -25,7 +25,7 @@ const PRELOADED_READ: u64 = 10_000;
 static RETRIES: Semaphore = Semaphore::const_new(16_384);
 
 pub async fn key(shared: &Shared, client: &Client, key: &Key, put: Option<Stored>) {
-    match patiently(|| client.get(key.clone())).await {
+    match retrying(|| client.get(key.clone())).await {
         Ok(found) => _ = shared.verifier.read(&key.bytes, put, found.as_ref(), shared.clock.now()),
         Err(_) => shared.verifier.unchecked(),
     }
@@ -50,7 +50,7 @@ pub async fn balances(shared: &Shared, client: &Client) {
 /// Reads back a sample of the records that were preloaded.
 pub async fn preloaded(verifier: &Verifier, client: &Client, records: u64) {
     let numbers = (0..records.min(PRELOADED_READ)).map(|_| rand::random_range(0..records));
-    let check = async |key: Key| match patiently(|| client.get(key.clone())).await {
+    let check = async |key: Key| match retrying(|| client.get(key.clone())).await {
         Ok(found) => verifier.preloaded(&key, found.as_ref()),
         Err(_) => verifier.unchecked(),
     };
@@ -58,16 +58,16 @@ pub async fn preloaded(verifier: &Verifier, client: &Client, records: u64) {
 }
 
 pub async fn end_offsets(client: &Client) -> Result<Vec<Offset>, Error> {
-    let end = |partition| patiently(move || client.end_offset(STREAM, StreamPartition(partition)));
+    let end = |partition| retrying(move || client.end_offset(STREAM, StreamPartition(partition)));
     stream::iter(0..client.map().catalog.partitions).map(end).buffered(AT_ONCE).try_collect().await
 }
 
 /// Repeats a call that is safe to repeat.
-pub async fn patiently<T, F>(call: impl Fn() -> F) -> Result<T, Error>
+pub async fn retrying<T, F>(call: impl Fn() -> F) -> Result<T, Error>
 where
     F: Future<Output = Result<T, Error>>,
 {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + RETRY_TIMEOUT;
     let mut result = call().await;
     loop {
         match result {
@@ -88,7 +88,7 @@ pub async fn retry<F: Future>(call: impl FnOnce() -> F) -> F::Output {
 }
 
 async fn balance(shared: &Shared, client: &Client, merchant: Merchant) {
-    match patiently(|| client.get(shared.payloads.balance_key(merchant))).await {
+    match retrying(|| client.get(shared.payloads.balance_key(merchant))).await {
         Ok(found) => shared.verifier.balance(merchant, found.as_ref()),
         Err(_) => shared.verifier.unchecked(),
     }

@@ -1,7 +1,7 @@
 //! The run's clock, and a way to wait on it that is finer than Tokio's timer.
 //!
 //! That one rounds up to a millisecond, which would be half of the latency that is measured.
-//! Spinning would take cores from the nodes. A kernel timer among the lane's sockets does neither.
+//! Spinning would take cores from the nodes. A kernel timer among the executor's sockets does neither.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -13,7 +13,7 @@ use rustix::time::{timerfd_create, timerfd_settime};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-/// A busy lane would otherwise set its timer for nearly every update. What this adds to an
+/// A busy executor would otherwise set its timer for nearly every update. What this adds to an
 /// update's start is counted in its latency.
 const SHORTEST_WAIT: Duration = Duration::from_micros(100);
 

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::{Shared, audit};
-use crate::job::{Audience, Label, STREAM, fingerprint};
+use crate::job::{GroupLayout, Label, STREAM, fingerprint};
 use crate::measure::Tally;
 use crate::seeds::Seeds;
 use crate::verify::{Delivery, Violation};
@@ -33,7 +33,7 @@ pub struct Group {
 /// Times and checks what one group is given.
 struct Examiner {
     shared: Arc<Shared>,
-    /// Its lane's.
+    /// Its executor's.
     tally: Arc<Mutex<Tally>>,
     group: usize,
     /// Of one page.
@@ -44,14 +44,14 @@ impl Group {
     /// Returns once its member has been given all its partitions.
     pub async fn join(
         seeds: Seeds,
-        audience: Audience,
+        group_layout: GroupLayout,
         number: usize,
         starts: Vec<Offset>,
     ) -> Result<Self, Error> {
-        let (client, name) = (audit::patiently(|| seeds.connect()).await?, new_name(number));
+        let (client, name) = (audit::retrying(|| seeds.connect()).await?, new_name(number));
         let starts: BTreeMap<_, _> =
-            audience.partitions_of(number).map(|it| (it, starts[it.0 as usize])).collect();
-        audit::patiently(|| client.set_committed_offsets(name.clone(), STREAM.into(), &starts))
+            group_layout.partitions_of(number).map(|it| (it, starts[it.0 as usize])).collect();
+        audit::retrying(|| client.set_committed_offsets(name.clone(), STREAM.into(), &starts))
             .await?;
         let mut consumer =
             joining(&client, &name).partitions(starts.keys().copied()).join().await?;
@@ -98,7 +98,7 @@ impl Group {
     async fn close(self, shared: &Shared) -> Result<(), Error> {
         let Self { number, name, client, consumer } = self;
         consumer.leave().await?;
-        let saved = audit::patiently(|| client.committed_offsets(name.clone())).await?;
+        let saved = audit::retrying(|| client.committed_offsets(name.clone())).await?;
         shared
             .verifier
             .saved(number, &saved.into_iter().map(|(at, to)| (at.partition, to)).collect());

@@ -1,4 +1,4 @@
-//! One lane's clients, and the open loop that feeds them.
+//! One executor's clients, and the open loop that feeds them.
 //!
 //! Each gateway has a Poisson process of its own, at its clients' share of the rate. Together they
 //! make one Poisson process that picks among all clients evenly.
@@ -15,12 +15,12 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::clock::Pacer;
-use super::errand::Errand;
+use super::update_task::UpdateTask;
 use super::{POLL, Shared};
 use crate::job::{Arrivals, Order};
 use crate::measure::Tally;
 
-/// Four seconds of a lane's work at 250,000 updates a second on 32 cores. An update that arrives
+/// Four seconds of an executor's work at 250,000 updates a second on 32 cores. An update that arrives
 /// beyond this is not sent, and counts as infinitely slow.
 const IN_FLIGHT_MAX: u64 = 65_536;
 /// Finished orders are gathered for this long and then read back by one client, so that their gets
@@ -33,7 +33,7 @@ pub struct Gateway {
     pub clients: Vec<Client>,
     pub tally: Mutex<Tally>,
     number: usize,
-    /// Errands, which count themselves.
+    /// Update tasks, which count themselves.
     pub in_flight: AtomicU64,
 }
 
@@ -88,17 +88,17 @@ impl Gateway {
                 }
             }
         };
-        tokio::spawn(self.errand(rng).update(order, intended));
+        tokio::spawn(self.update_task(rng).update(order, intended));
     }
 
     fn read_back(self: &Arc<Self>, finished: &mut Vec<Order>, rng: &mut SmallRng) {
         let client = rng.random_range(0..self.clients.len());
         for order in finished.drain(..) {
-            tokio::spawn(self.errand(rng).read_back(client, order));
+            tokio::spawn(self.update_task(rng).read_back(client, order));
         }
     }
 
-    fn errand(self: &Arc<Self>, rng: &mut SmallRng) -> Errand {
-        Errand::new(self.clone(), rng.random::<u64>() ^ self.shared.payloads.run.0)
+    fn update_task(self: &Arc<Self>, rng: &mut SmallRng) -> UpdateTask {
+        UpdateTask::new(self.clone(), rng.random::<u64>() ^ self.shared.payloads.run.0)
     }
 }

@@ -3,9 +3,9 @@
 pub mod audit;
 mod clock;
 mod consumer;
-mod errand;
+mod update_task;
 mod gateway;
-mod lane;
+mod executor;
 mod plant;
 mod replay;
 pub mod setup;
@@ -32,25 +32,25 @@ use tokio::sync::watch;
 pub use self::clock::Clock;
 use self::consumer::Group;
 use self::gateway::Gateway;
-use self::lane::Crew;
-pub use self::lane::{Lane, Work};
+use self::executor::ExecutorPool;
+pub use self::executor::{Executor, Work};
 pub use self::plant::Plant;
 pub use self::shared::Shared;
 use crate::Error;
-use crate::job::{Audience, STREAM};
+use crate::job::{GroupLayout, STREAM};
 use crate::measure::{Bystanders, Latencies, Tally};
 use crate::plan::Plan;
-use crate::seating::Seating;
+use crate::core_allocation::CoreAllocation;
 use crate::seeds::Seeds;
 use crate::team::Team;
 
-/// These keep a lane about two-thirds busy. An idler one loses its core between rounds, and with it
-/// all that was cached. What a lane adds to an update's start is reported as lateness.
-const GATEWAYS: Crew =
-    Crew { name: "gateway", per_lane: 12_000, period: Duration::from_micros(450) };
-const CONSUMERS: Crew =
-    Crew { name: "consumer", per_lane: 250_000, period: Duration::from_millis(1) };
-/// For each lane. More at once could overflow a node's queue of new connections.
+/// These keep an executor about two-thirds busy. An idler one loses its core between rounds, and with it
+/// all that was cached. What an executor adds to an update's start is reported as lateness.
+const GATEWAYS: ExecutorPool =
+    ExecutorPool { name: "gateway", per_executor: 12_000, period: Duration::from_micros(450) };
+const CONSUMERS: ExecutorPool =
+    ExecutorPool { name: "consumer", per_executor: 250_000, period: Duration::from_millis(1) };
+/// For each executor. More at once could overflow a node's queue of new connections.
 const CONNECTING_AT_ONCE: usize = 8;
 /// Files that are not a client's connections.
 const OTHER_FILES: u64 = 256;
@@ -61,9 +61,9 @@ const POLL: Duration = Duration::from_millis(20);
 pub struct Load {
     pub shared: Arc<Shared>,
     gateways: Vec<Arc<Gateway>>,
-    /// One for each of the consumers' lanes.
+    /// One for each of the consumers' executors.
     deliveries: Vec<Arc<Mutex<Tally>>>,
-    _lanes: [Vec<Lane>; 3],
+    _executors: [Vec<Executor>; 3],
 }
 
 /// What is still at work.
@@ -108,14 +108,14 @@ impl Sub for Attempts {
 impl Load {
     /// How many threads its clients should have.
     pub fn gateways(plan: &Plan) -> usize {
-        plan.threads.unwrap_or_else(|| GATEWAYS.lanes_for(plan.rate))
+        plan.threads.unwrap_or_else(|| GATEWAYS.executors_for(plan.rate))
     }
 
     /// Connects every client and consumer, and only then starts the clock and the arrivals.
     pub async fn start(
         plan: &Plan,
         client: &Client,
-        seating: &Seating,
+        core_allocation: &CoreAllocation,
         team: &mut Team,
     ) -> Result<(Self, Offering), Error> {
         let map = client.map();
@@ -130,58 +130,68 @@ impl Load {
         if needed > limit {
             return Err(Error::TooFewFiles { needed, limit });
         }
-        let seats = if seating.gateways.is_empty() { usize::MAX } else { seating.gateways.len() };
-        let threads = plan.threads.unwrap_or(GATEWAYS.lanes_for(own_rate).clamp(1, seats));
-        let seats = seating.gateways.chunks(1).cycle();
-        let writers = GATEWAYS.open(threads.min(own_clients), own_rate, seats)?;
+        let own_cores = if core_allocation.gateways.is_empty() {
+            usize::MAX
+        } else {
+            core_allocation.gateways.len()
+        };
+        let threads = plan.threads.unwrap_or(GATEWAYS.executors_for(own_rate).clamp(1, own_cores));
+        let own_cores = core_allocation.gateways.chunks(1).cycle();
+        let writers = GATEWAYS.open(threads.min(own_clients), own_rate, own_cores)?;
         if threads > 1 {
-            seating.among_others(|| kore_heap::start_prefaulter(u64::MAX))?;
+            core_allocation.among_others(|| kore_heap::start_prefaulter(u64::MAX))?;
         }
-        let audience = Audience::new(plan.groups, plan.reads, map.catalog.partitions);
+        let group_layout = GroupLayout::new(plan.groups, plan.reads, map.catalog.partitions);
         let deliveries =
-            (plan.rate * audience.reads as u64).div_ceil(share.of.min(plan.groups) as u64);
-        let threads = CONSUMERS.lanes_for(deliveries).min(own_groups.len());
-        let readers = CONSUMERS.open(threads, deliveries, repeat(&seating.others[..]))?;
+            (plan.rate * group_layout.reads as u64).div_ceil(share.of.min(plan.groups) as u64);
+        let threads = CONSUMERS.executors_for(deliveries).min(own_groups.len());
+        let readers = CONSUMERS.open(threads, deliveries, repeat(&core_allocation.others[..]))?;
 
         let starts = audit::end_offsets(client).await.map_err(Error::cannot("read the stream"))?;
-        let connecting = writers.iter().enumerate().map(|(number, lane)| {
+        let connecting = writers.iter().enumerate().map(|(number, executor)| {
             let count = (number..own_clients).step_by(writers.len()).count();
-            lane.start(connect(seeds.clone(), count))
+            executor.start(connect(seeds.clone(), count))
         });
         let clients = try_join_all(connecting).await.map_err(Error::cannot("connect a client"))?;
-        let join = |(group, lane): (usize, &Lane)| {
-            lane.start(Group::join(seeds.clone(), audience, group, starts.clone()))
+        let join = |(group, executor): (usize, &Executor)| {
+            executor.start(Group::join(seeds.clone(), group_layout, group, starts.clone()))
         };
         let joined = stream::iter(own_groups.zip(readers.iter().cycle()))
             .map(join)
             .buffered(CONNECTING_AT_ONCE);
         let joined: Vec<_> = joined.try_collect().await.map_err(Error::cannot("join a group"))?;
 
-        let shared = Shared::new(plan, team, map.catalog.clone(), audience, &starts, writers.len());
+        let shared =
+            Shared::new(plan, team, map.catalog.clone(), group_layout, &starts, writers.len());
         let shared = Arc::new(shared.await?);
         let tally = |_| Arc::new(Mutex::new(Tally::new(shared.measured.clone())));
         let deliveries: Vec<_> = readers.iter().map(tally).collect();
         let ((go_on, is_over), mut groups) = (watch::channel(()), Vec::new());
-        for (group, (lane, tally)) in
+        for (group, (executor, tally)) in
             joined.into_iter().zip(readers.iter().zip(&deliveries).cycle())
         {
-            groups.push(lane.start(group.follow(shared.clone(), tally.clone(), is_over.clone())));
+            groups.push(executor.start(group.follow(
+                shared.clone(),
+                tally.clone(),
+                is_over.clone(),
+            )));
         }
-        let replayers = CONSUMERS.open(plan.replay.into(), 0, repeat(&seating.others[..]))?;
-        for lane in &replayers {
-            groups.push(lane.start(replay::replay(shared.clone(), seeds.clone(), plan.groups)));
+        let replayers =
+            CONSUMERS.open(plan.replay.into(), 0, repeat(&core_allocation.others[..]))?;
+        for executor in &replayers {
+            groups.push(executor.start(replay::replay(shared.clone(), seeds.clone(), plan.groups)));
         }
         let (mut gateways, mut offers) = (Vec::new(), Vec::new());
         let mut rng = SmallRng::seed_from_u64(plan.seed ^ (share.index as u64).reverse_bits());
-        for (number, (lane, clients)) in writers.iter().zip(clients).enumerate() {
+        for (number, (executor, clients)) in writers.iter().zip(clients).enumerate() {
             let rate = plan.rate as f64 * clients.len() as f64 / plan.clients as f64;
             gateways.push(Arc::new(Gateway::new(shared.clone(), number, clients)));
             offers.push(
-                lane.start(gateways[number].clone().offer(rate, SmallRng::from_rng(&mut rng))),
+                executor.start(gateways[number].clone().offer(rate, SmallRng::from_rng(&mut rng))),
             );
         }
         Ok((
-            Self { shared, gateways, deliveries, _lanes: [writers, readers, replayers] },
+            Self { shared, gateways, deliveries, _executors: [writers, readers, replayers] },
             Offering { offers, groups, go_on },
         ))
     }
@@ -214,9 +224,9 @@ impl Load {
         drop(offering.go_on);
         join_all(offering.groups).await;
         verifier.close();
-        let others = team.gather(&verifier.testimony()).await?;
+        let others = team.gather(&verifier.partial_findings()).await?;
         if team.share.is_first() {
-            verifier.hear(others);
+            verifier.merge_findings(others);
             audit::balances(&self.shared, client).await;
         }
         Ok(())
@@ -273,7 +283,7 @@ impl Load {
 }
 
 async fn connect(seeds: Seeds, count: usize) -> Result<Vec<Client>, kore_client::Error> {
-    let clients = stream::iter(0..count).map(|_| audit::patiently(|| connect_everywhere(&seeds)));
+    let clients = stream::iter(0..count).map(|_| audit::retrying(|| connect_everywhere(&seeds)));
     clients.buffer_unordered(CONNECTING_AT_ONCE).try_collect().await
 }
 

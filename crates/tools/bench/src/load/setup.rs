@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use kore_client::{Client, Error as ClientError};
 use kore_model::{Batch, Invalid, Key, Outcome, NotAttempted, Retention};
 
-use super::audit::patiently;
+use super::audit::retrying;
 use super::plant::DECOY_STREAM;
 use crate::Error;
 use crate::job::{STREAM, TABLE, lasting_key, lasting_value};
@@ -26,7 +26,7 @@ pub async fn create_names(client: &Client, plan: &Plan) -> Result<(), Error> {
     let retention = Retention { age, bytes: Some(plan.keep_bytes.as_u64()) };
     create_table(client).await?;
     for name in [STREAM].into_iter().chain(plan.plant.map(|_| DECOY_STREAM)) {
-        create(patiently(|| client.create_stream(name, None, retention)).await)?;
+        create(retrying(|| client.create_stream(name, None, retention)).await)?;
     }
     let map = client.describe().await.map_err(Error::cannot("get the cluster's map"))?;
     let spanned = map.catalog.streams.get(STREAM).map(|stream| stream.partitions);
@@ -34,7 +34,7 @@ pub async fn create_names(client: &Client, plan: &Plan) -> Result<(), Error> {
 }
 
 pub async fn create_table(client: &Client) -> Result<(), Error> {
-    create(patiently(|| client.create_table(TABLE)).await)
+    create(retrying(|| client.create_table(TABLE)).await)
 }
 
 pub async fn preload(
@@ -83,5 +83,5 @@ async fn put(client: Client, keys: Vec<Key>) -> Result<u64, ClientError> {
             Outcome::Unknown(why) => Err(why.into()),
         }
     };
-    patiently(send).await
+    retrying(send).await
 }

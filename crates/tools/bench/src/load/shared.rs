@@ -1,4 +1,4 @@
-//! What all lanes share. Each lock covers one lane or one partition, and a few instructions.
+//! What all executors share. Each lock covers one executor or one partition, and a few instructions.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::clock::Clock;
 use super::plant::Saboteur;
 use crate::Error;
-use crate::job::{Audience, Label, Merchants, Payloads, RunId, Waiting};
+use crate::job::{GroupLayout, Label, Merchants, Payloads, RunId, Waiting};
 use crate::measure::WritePauses;
 use crate::plan::Plan;
 use crate::team::Team;
@@ -22,7 +22,7 @@ pub struct Shared {
     pub clock: Clock,
     pub measured: Range<Instant>,
     pub merchants: Merchants,
-    pub audience: Audience,
+    pub group_layout: GroupLayout,
     pub burst: u32,
     pub payloads: Payloads,
     pub verifier: Verifier,
@@ -52,7 +52,7 @@ impl Shared {
         plan: &Plan,
         team: &mut Team,
         catalog: Catalog,
-        audience: Audience,
+        group_layout: GroupLayout,
         starts: &[Offset],
         gateways: usize,
     ) -> Result<Self, Error> {
@@ -65,8 +65,8 @@ impl Shared {
                 Merchants::skewed(plan.hot_share, plan.hot_moves)
             },
             burst: plan.burst,
-            verifier: Verifier::new(starts, audience, plan.replay).sharing(team.share),
-            audience,
+            verifier: Verifier::new(starts, group_layout, plan.replay).sharing(team.share),
+            group_layout,
             saboteur: Saboteur::new(plan.plant),
             waiting: (0..gateways).map(|_| Mutex::default()).collect(),
             stopped: AtomicBool::new(false),

@@ -31,7 +31,7 @@ pub struct Tally {
     pub bystanders: Bystanders,
     /// Emptied by whoever shows progress.
     pub recent: Latencies,
-    /// Likewise, by the diary and by a fault.
+    /// Likewise, by the sampler and by a fault.
     pub since_sample: Latencies,
     pub since_fault: Latencies,
 }

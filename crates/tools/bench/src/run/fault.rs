@@ -20,7 +20,7 @@ use crate::Error;
 use crate::load::Shared;
 
 /// Retries are counted for this long after a fault.
-pub const AFTERMATH: Duration = Duration::from_secs(10);
+pub const IMPACT_WINDOW: Duration = Duration::from_secs(10);
 pub const POLL: Duration = Duration::from_millis(250);
 const SLOW_SYNC: &str = "150ms";
 const LOSS_PERCENT: u32 = 5;
@@ -118,7 +118,7 @@ impl Run<'_> {
             Ok::<_, Error>(())
         };
         let count_attempts = async {
-            clock.sleep_until(measured.end.min(at + AFTERMATH)).await;
+            clock.sleep_until(measured.end.min(at + IMPACT_WINDOW)).await;
             (self.load.attempts() - before).per_commit()
         };
         let (harmed, attempts_per_commit) =

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kore_model::Instant;
 
-use super::{Aftermath, Readings, Run};
+use super::{FaultImpact, Readings, Run};
 use crate::job::{ACKNOWLEDGED_WITHIN, DELIVERED_WITHIN};
 use crate::load::Shared;
 use crate::measure::{Latencies, Tally};
@@ -82,11 +82,11 @@ impl Run<'_> {
             cut_short,
             limited_by: None,
             setting: self.setting(team),
-            timeline: self.diary.samples(),
+            timeline: self.sampler.samples(),
             seconds: tally.timeline.by_second(measured.start..measured.end.min(ended)),
             p99_ms_by_second: tally.by_second.iter().map(|it| quantile(it, 0.99)).collect(),
             around_fault: strike.map(|strike| tally.timeline.around(strike.at)),
-            faults: self.aftermaths(&readings, &tally.timeline),
+            faults: self.fault_impacts(&readings, &tally.timeline),
         };
         if report.faults.is_empty() { report } else { with_worst_of_faults(report) }
     }
@@ -106,7 +106,7 @@ impl Run<'_> {
             generators: team.share.of,
             clients: plan.clients,
             groups: plan.groups,
-            reads: self.load.shared.audience.reads,
+            reads: self.load.shared.group_layout.reads,
             replay: plan.replay,
             preload: plan.preload,
             uniform: plan.uniform,
@@ -141,8 +141,8 @@ fn with_worst_of_faults(report: Report) -> Report {
 
 /// `None` if any of them lacks the figure.
 fn worst<'a, T: PartialOrd>(
-    faults: impl Iterator<Item = &'a Aftermath>,
-    figure: fn(&Aftermath) -> Option<T>,
+    faults: impl Iterator<Item = &'a FaultImpact>,
+    figure: fn(&FaultImpact) -> Option<T>,
 ) -> Option<T> {
     let figures: Vec<_> = faults.map(figure).collect::<Option<_>>()?;
     figures.into_iter().reduce(|worst, next| if next > worst { next } else { worst })

@@ -1,13 +1,13 @@
 //! One run, from an empty directory to its report.
 
-mod aftermath;
-pub mod diary;
+mod fault_impact;
+pub mod sampler;
 pub mod disk;
 mod fault;
 mod figures;
-mod lookout;
+mod fault_watcher;
 mod meter;
-mod pulse;
+mod live_totals;
 mod readings;
 mod rejoin;
 mod testbed;
@@ -16,8 +16,8 @@ use std::pin::pin;
 
 use kore_client::Client;
 
-pub use self::aftermath::Aftermath;
-use self::diary::Diary;
+pub use self::fault_impact::FaultImpact;
+use self::sampler::Sampler;
 pub use self::fault::Fault;
 use self::figures::Account;
 pub use self::figures::round;
@@ -40,7 +40,7 @@ struct Run<'a> {
     client: &'a Client,
     load: &'a Load,
     progress: &'a Progress,
-    diary: Diary,
+    sampler: Sampler,
 }
 
 /// Cleans up after itself, on Ctrl-C too. Every generator of the team gets the same report.
@@ -98,12 +98,13 @@ async fn run_on(
         None if team.share.is_first() => meter.follow(&client.status().await),
         _ => {}
     }
-    let seating = testbed.map(|testbed| testbed.seating.clone()).unwrap_or_default();
-    let (load, offering) = Load::start(plan, client, &seating, team).await?;
-    let run = Run { plan, testbed, client, load: &load, progress, diary: Diary::default() };
+    let core_allocation =
+        testbed.map(|testbed| testbed.core_allocation.clone()).unwrap_or_default();
+    let (load, offering) = Load::start(plan, client, &core_allocation, team).await?;
+    let run = Run { plan, testbed, client, load: &load, progress, sampler: Sampler::default() };
     let (mut readings, cut_short) = tokio::select! {
         ending = run.see_through(meter, team) => ending?,
-        never = run.keep_diary(), if plan.keeps_diary => never,
+        never = run.take_samples(), if plan.takes_samples => never,
     };
     let ended = load.shared.clock.now();
     if cut_short.is_some() {

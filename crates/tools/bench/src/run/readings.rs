@@ -5,9 +5,9 @@ use std::time::Duration;
 use kore_model::Instant;
 use serde::{Deserialize, Serialize};
 
-use super::aftermath::Trace;
+use super::fault_impact::Trace;
 use super::fault::Strike;
-use super::lookout::{Lookout, Outage};
+use super::fault_watcher::{FaultWatcher, Outage};
 use super::{Meter, Run, Testbed, own_cpu};
 use crate::Error;
 use crate::load::{Attempts, Shared};
@@ -61,11 +61,11 @@ impl Run<'_> {
     async fn measure_cluster(&self, mut meter: Meter) -> Result<Readings, Error> {
         let shared @ Shared { clock, measured, .. } = &*self.load.shared;
         let disk_used = || self.testbed.map(Testbed::disk_used);
-        let mut lookout = Lookout::new(self.client, shared, self.progress);
+        let mut fault_watcher = FaultWatcher::new(self.client, shared, self.progress);
         let mut wait_until = async |due: Instant, meter: &mut Meter| {
             tokio::select! {
                 () = clock.sleep_until(due) => {}
-                never = lookout.watch(meter), if self.plan.expects_faults => never,
+                never = fault_watcher.watch(meter), if self.plan.expects_faults => never,
             }
         };
         wait_until(measured.start, &mut meter).await;
@@ -81,7 +81,7 @@ impl Run<'_> {
             peak_rss_bytes: last.map(|last| last.peak_rss_bytes),
             disk_bytes: disk.zip(disk_used()).map(|(first, last)| last.saturating_sub(first)),
             elections: first.zip(last).map(|(first, last)| last.elections - first.elections),
-            outages: lookout.outages,
+            outages: fault_watcher.outages,
             strike,
             ..Readings::default()
         })

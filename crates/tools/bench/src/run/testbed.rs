@@ -14,7 +14,7 @@ use super::fault::Fault;
 use crate::Error;
 use crate::plan::{GiveUp, Local, Plan};
 use kore_progress::Progress;
-use crate::seating::Seating;
+use crate::core_allocation::CoreAllocation;
 use crate::seeds::Seeds;
 
 /// Checkpoints have settled when the nodes' files change by less than this in a second.
@@ -27,7 +27,7 @@ const GRANTS: [&str; 4] =
 #[derive(Debug)]
 pub struct Testbed {
     pub cluster: Mutex<Cluster>,
-    pub seating: Seating,
+    pub core_allocation: CoreAllocation,
     pub sync_time: Duration,
     dir: TempDir,
 }
@@ -68,10 +68,11 @@ impl Testbed {
         let log_size = format!("--log-size={}", local.log_size.as_u64());
         let flags = local.flags.iter().cloned().chain([log_size]).collect();
         let hosts = if network::is_enclosed() { network::build(nodes)? } else { Vec::new() };
-        let seating = Seating::new(nodes, shards.filter(|_| local.pins), gateways);
-        let seating = if local.pins { seating } else { seating.without_shards() };
+        let core_allocation = CoreAllocation::new(nodes, shards.filter(|_| local.pins), gateways);
+        let core_allocation =
+            if local.pins { core_allocation } else { core_allocation.without_shards() };
         let (shards, mut own_flags) =
-            (seating.shards.first().map(Vec::len).or(shards), seating.flags());
+            (core_allocation.shards.first().map(Vec::len).or(shards), core_allocation.flags());
         if fault == Some(Fault::SlowDisk) {
             own_flags.resize(nodes, Vec::new());
             for (node, flags) in own_flags.iter_mut().enumerate() {
@@ -94,8 +95,8 @@ impl Testbed {
             ..options
         };
         Ok(Self {
-            cluster: Mutex::new(seating.among_others(|| Cluster::start(options))?),
-            seating,
+            cluster: Mutex::new(core_allocation.among_others(|| Cluster::start(options))?),
+            core_allocation,
             sync_time,
             dir,
         })

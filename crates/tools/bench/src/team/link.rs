@@ -13,7 +13,7 @@ use super::Message;
 use crate::Error;
 
 /// The longest wait is for the slowest to preload its share.
-const PATIENCE: Duration = Duration::from_secs(15 * 60);
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// The largest message has a run's digests, which take under 10 kB for each second at 250,000
 /// updates a second.
 const MESSAGE_BYTES_MAX: usize = 1 << 30;
@@ -34,7 +34,7 @@ impl Link {
 
     pub async fn send(&mut self, message: &impl Message) -> Result<(), Error> {
         let frame = Bytes::from(serde_json::to_vec(message).expect("messages are plain data"));
-        within_patience(self.to, self.frames.send(frame)).await
+        within_timeout(self.to, self.frames.send(frame)).await
     }
 
     pub async fn receive<T: Message>(&mut self) -> Result<T, Error> {
@@ -42,14 +42,14 @@ impl Link {
             let frame = self.frames.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
             Ok(serde_json::from_slice(&frame)?)
         };
-        within_patience(self.to, next).await
+        within_timeout(self.to, next).await
     }
 }
 
-async fn within_patience<T>(
+async fn within_timeout<T>(
     generator: usize,
     exchange: impl Future<Output = io::Result<T>>,
 ) -> Result<T, Error> {
-    let result = timeout(PATIENCE, exchange).await.unwrap_or_else(|late| Err(late.into()));
+    let result = timeout(EXCHANGE_TIMEOUT, exchange).await.unwrap_or_else(|late| Err(late.into()));
     result.map_err(|cause| Error::LostGenerator { generator, cause })
 }

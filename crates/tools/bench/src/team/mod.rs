@@ -7,7 +7,7 @@
 //!
 //! A generator that runs alone is a team of one, whose exchanges return at once.
 
-mod assembly;
+mod rendezvous;
 mod link;
 mod share;
 mod skew;
@@ -20,7 +20,7 @@ use kore_model::Instant;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::assembly::TeamFlags;
+pub use self::rendezvous::TeamFlags;
 use self::link::Link;
 pub use self::share::Share;
 use self::skew::Skew;
@@ -47,7 +47,7 @@ pub struct Team {
     /// By generator: its clock against the first's, now and when the run started.
     skews: Vec<Skew>,
     skews_at_start: Vec<Skew>,
-    worst_doubt: Duration,
+    worst_uncertainty: Duration,
 }
 
 impl Team {
@@ -63,7 +63,7 @@ impl Team {
             clock,
             skews_at_start: skews.clone(),
             skews,
-            worst_doubt: Duration::ZERO,
+            worst_uncertainty: Duration::ZERO,
         }
     }
 
@@ -104,7 +104,7 @@ impl Team {
         for _ in 0..COMPARISONS_BEFORE_A_RUN {
             self.compare_clocks().await?;
         }
-        (self.skews_at_start, self.worst_doubt) = (self.skews.clone(), Duration::ZERO);
+        (self.skews_at_start, self.worst_uncertainty) = (self.skews.clone(), Duration::ZERO);
         let start = self.adopt(self.clock.now() + NOTICE).await?;
         let start = Instant(start.0.saturating_add_signed(self.skews[self.share.index].lead_us()));
         self.clock.sleep_until(start).await;
@@ -125,7 +125,7 @@ impl Team {
             }
         }
         self.skews = self.adopt(self.skews.clone()).await?;
-        self.worst_doubt = self.worst_doubt.max(Skew::doubt_among(&self.skews));
+        self.worst_uncertainty = self.worst_uncertainty.max(Skew::uncertainty_among(&self.skews));
         let gain = |it: usize| self.skews[it].lead_us() - self.skews_at_start[it].lead_us();
         Ok((0..self.share.of).map(|other| gain(self.share.index) - gain(other)).collect())
     }
@@ -133,7 +133,7 @@ impl Team {
     /// The most by which a time from one generator's clock to another's can have been out, in this
     /// run.
     pub fn clock_uncertainty(&self) -> Option<Duration> {
-        (!self.share.is_whole()).then_some(self.worst_doubt)
+        (!self.share.is_whole()).then_some(self.worst_uncertainty)
     }
 }
 

@@ -40,7 +40,7 @@ impl Skew {
     }
 
     /// The most by which any two of these clocks can be misjudged against each other.
-    pub fn doubt_among(skews: &[Self]) -> Duration {
+    pub fn uncertainty_among(skews: &[Self]) -> Duration {
         let mut widths: Vec<_> = skews.iter().map(|it| it.most_us.abs_diff(it.least_us)).collect();
         widths.sort_unstable();
         Duration::from_micros(widths.iter().rev().take(2).sum::<u64>().div_ceil(2))
@@ -62,9 +62,9 @@ mod tests {
             let read = asked + rng.random_range(100..200);
             let answered = read + if rng.random() { 150 } else { 30_000 };
             skew.observe(Instant(asked)..Instant(answered), Instant(read + lead_at(read)));
-            let doubt = Skew::doubt_among(&[Skew::default(), skew]).as_micros() as u64;
-            assert!(skew.lead_us().abs_diff(lead_at(read) as i64) <= doubt);
-            assert!(doubt < 1000 || asked < 2_000_000, "{doubt}");
+            let uncertainty = Skew::uncertainty_among(&[Skew::default(), skew]).as_micros() as u64;
+            assert!(skew.lead_us().abs_diff(lead_at(read) as i64) <= uncertainty);
+            assert!(uncertainty < 1000 || asked < 2_000_000, "{uncertainty}");
         }
     }
 

@@ -6,7 +6,7 @@
 
 mod books;
 mod summary;
-mod teller;
+mod client_loop;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,10 +22,10 @@ use serde::Serialize;
 use self::books::{Books, OPENING_BALANCE};
 use self::summary::Score;
 pub use self::summary::Summary;
-use self::teller::Teller;
+use self::client_loop::ClientLoop;
 use crate::Error;
 use crate::job::STREAM;
-use crate::load::{Clock, Lane, audit, setup};
+use crate::load::{Clock, Executor, audit, setup};
 use crate::node_flags::{NodeFlags, between};
 use crate::plan::cores;
 use crate::run::{Meter, Testbed};
@@ -35,7 +35,7 @@ use crate::seeds::Seeds;
 const AT_ONCE: usize = 256;
 const AUDIT_PERIOD: Duration = Duration::from_millis(250);
 /// For the next event, when they are read back.
-const EVENT_PATIENCE: Duration = Duration::from_secs(30);
+const EVENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Move money between accounts from many clients at once, and verify that none is made or lost
 #[derive(Clone, Debug, clap::Args)]
@@ -103,15 +103,16 @@ impl Transfers {
         setup::create_table(client).await?;
         open(client, &books).await.map_err(Error::cannot("open the accounts"))?;
 
-        let lanes = (0..cores().div_ceil(4)).map(|_| Lane::open("teller", Duration::ZERO, &[]));
-        let lanes = lanes.collect::<Result<Vec<_>, _>>()?;
+        let executors =
+            (0..cores().div_ceil(4)).map(|_| Executor::open("teller", Duration::ZERO, &[]));
+        let executors = executors.collect::<Result<Vec<_>, _>>()?;
         let measured = Instant(0) + self.warm_up..Instant(0) + self.warm_up + self.duration;
         let clock = Clock::start();
-        let tellers = lanes.iter().cycle().take(mix.clients).map(|lane| {
-            let teller = |_| Teller::new(mix, books.clone(), clock, measured.clone());
-            lane.start(share_a_client((0..mix.depth).map(teller).collect(), seeds.clone()))
+        let client_loops = executors.iter().cycle().take(mix.clients).map(|executor| {
+            let client_loop = |_| ClientLoop::new(mix, books.clone(), clock, measured.clone());
+            executor.start(share_a_client((0..mix.depth).map(client_loop).collect(), seeds.clone()))
         });
-        let tellers = try_join_all(tellers.collect::<Vec<_>>());
+        let client_loops = try_join_all(client_loops.collect::<Vec<_>>());
 
         let mut meter = Meter::new(client.clone());
         clock.sleep_until(measured.start).await;
@@ -121,7 +122,7 @@ impl Transfers {
             clock.sleep_until(measured.end.min(clock.now() + AUDIT_PERIOD)).await;
         }
         let usage = first.zip(meter.read().await);
-        let scores = tellers.await.map_err(Error::cannot("connect a client"))?;
+        let scores = client_loops.await.map_err(Error::cannot("connect a client"))?;
         let scores: Vec<Score> = scores.into_iter().flatten().collect();
         testbed.cluster.lock().check()?;
         close(client, &books).await.map_err(Error::cannot("read the accounts back"))?;
@@ -130,11 +131,11 @@ impl Transfers {
 }
 
 async fn share_a_client(
-    tellers: Vec<Teller>,
+    client_loops: Vec<ClientLoop>,
     seeds: Seeds,
 ) -> Result<Vec<Score>, kore_client::Error> {
-    let client = audit::patiently(|| seeds.connect()).await?;
-    let work = tellers.into_iter().map(|teller| teller.work(&client));
+    let client = audit::retrying(|| seeds.connect()).await?;
+    let work = client_loops.into_iter().map(|client_loop| client_loop.work(&client));
     Ok(work.collect::<FuturesUnordered<_>>().collect().await)
 }
 
@@ -142,7 +143,7 @@ async fn open(client: &Client, books: &Books) -> Result<(), kore_client::Error> 
     client.create_stream(STREAM, None, Retention::default()).await?;
     let put = |account| {
         let value = books.value(account, OPENING_BALANCE);
-        audit::patiently(move || client.put(Books::key(account), value.clone()))
+        audit::retrying(move || client.put(Books::key(account), value.clone()))
     };
     stream::iter(books.accounts())
         .map(put)
@@ -163,7 +164,7 @@ async fn check_total(client: &Client, books: &Books) {
 /// Once every transfer is settled, reads back every account and every event.
 async fn close(client: &Client, books: &Books) -> Result<(), kore_client::Error> {
     let check = async |account| {
-        let row = audit::patiently(|| client.get(Books::key(account))).await?;
+        let row = audit::retrying(|| client.get(Books::key(account))).await?;
         books.closing(account, row.as_ref());
         Ok::<_, kore_client::Error>(())
     };
@@ -175,7 +176,7 @@ async fn close(client: &Client, books: &Books) -> Result<(), kore_client::Error>
         (0..ends.len() as u32).map(|it| ReadPosition { partition: StreamPartition(it), start });
     let mut tail = client.tail_from(STREAM, from.collect()).await?;
     for _ in 0..ends.iter().map(|end| end.0).sum::<u64>() {
-        let Ok(Some(delivery)) = tokio::time::timeout(EVENT_PATIENCE, tail.next()).await else {
+        let Ok(Some(delivery)) = tokio::time::timeout(EVENT_TIMEOUT, tail.next()).await else {
             break;
         };
         books.delivered(&delivery?);

@@ -4,11 +4,11 @@
 //!   or several generators.
 //! - What it cannot judge is counted as unchecked, never passed: such a run is not verified.
 
-mod chronicle;
+mod offset_history;
 mod digests;
-mod ledger;
+mod matcher;
 mod stored;
-mod testimony;
+mod partial_findings;
 #[cfg(test)]
 mod tests;
 mod violation;
@@ -24,28 +24,28 @@ use kore_model::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use self::chronicle::Chronicle;
+use self::offset_history::OffsetHistory;
 use self::digests::Digests;
-use self::ledger::Ledger;
+use self::matcher::Matcher;
 pub use self::stored::Stored;
 pub use self::violation::Violation;
-use crate::job::{Audience, MERCHANTS, Merchant, Order, TTL, Update, is_lasting_value};
+use crate::job::{GroupLayout, MERCHANTS, Merchant, Order, TTL, Update, is_lasting_value};
 
 /// An event and its acknowledgement must meet within this long. It is longer than anyone tries
 /// to settle an unknown outcome.
-const PATIENCE: Duration = Duration::from_secs(90);
+const MATCH_TIMEOUT: Duration = Duration::from_secs(90);
 /// Of a page, under one hold of a lock for which a gateway may be waiting.
 const DELIVERIES_AT_ONCE: usize = 32;
 const EXAMPLES_KEPT: usize = 10;
 
 #[derive(Debug)]
 pub struct Verifier {
-    audience: Audience,
+    group_layout: GroupLayout,
     /// By stream partition.
-    ledgers: Vec<Mutex<Ledger>>,
+    matchers: Vec<Mutex<Matcher>>,
     /// Likewise, if there are to be replays.
-    chronicles: Vec<Mutex<Chronicle>>,
-    /// Likewise, if there are other generators. The ledgers then check only the order of offsets.
+    offset_historys: Vec<Mutex<OffsetHistory>>,
+    /// Likewise, if there are other generators. The matchers then check only the order of offsets.
     digests: Vec<Mutex<Digests>>,
     /// By merchant: the sum of its acknowledged payments.
     balances: Vec<AtomicI64>,
@@ -129,14 +129,15 @@ impl fmt::Display for Findings {
 
 impl Verifier {
     /// `starts` has, for each stream partition, the offset from which all groups read.
-    pub fn new(starts: &[Offset], audience: Audience, has_replays: bool) -> Self {
+    pub fn new(starts: &[Offset], group_layout: GroupLayout, has_replays: bool) -> Self {
         let starts = || (0..).map(StreamPartition).zip(starts);
-        let ledger = |(partition, &start)| Ledger::new(partition, start, audience.reads).into();
-        let chronicle = |(partition, &start)| Chronicle::new(partition, start).into();
+        let matcher =
+            |(partition, &start)| Matcher::new(partition, start, group_layout.reads).into();
+        let offset_history = |(partition, &start)| OffsetHistory::new(partition, start).into();
         Self {
-            audience,
-            ledgers: starts().map(ledger).collect(),
-            chronicles: starts().filter(|_| has_replays).map(chronicle).collect(),
+            group_layout,
+            matchers: starts().map(matcher).collect(),
+            offset_historys: starts().filter(|_| has_replays).map(offset_history).collect(),
             digests: Vec::new(),
             balances: (0..MERCHANTS).map(|_| AtomicI64::new(0)).collect(),
             findings: Mutex::default(),
@@ -190,7 +191,7 @@ impl Verifier {
         if let Some(digests) = self.digests(partition) {
             digests.lock().acknowledged(offset, event);
         } else {
-            let noted = self.ledger(partition).lock().acknowledged(offset, event, now);
+            let noted = self.matcher(partition).lock().acknowledged(offset, event, now);
             noted.unwrap_or_else(|violation| self.flag(violation));
         }
         if let Some((_, amount)) = update.payment {
@@ -208,7 +209,7 @@ impl Verifier {
         let partition = partition_of(update);
         match self.digests(partition) {
             Some(digests) => digests.lock().excuse(),
-            None => self.ledger(partition).lock().excuse(update.fingerprints.event),
+            None => self.matcher(partition).lock().excuse(update.fingerprints.event),
         }
         self.unchecked();
     }
@@ -220,32 +221,32 @@ impl Verifier {
         deliveries: &[Delivery],
         now: Instant,
     ) {
-        let Some(seat) = self.audience.seat(group, partition) else {
+        let Some(seat) = self.group_layout.seat(group, partition) else {
             return self.flag(Violation::WrongPartition { group, partition });
         };
         let digests = self.digests(partition);
-        let for_ledger = |&delivery: &Delivery| Delivery {
+        let for_matcher = |&delivery: &Delivery| Delivery {
             fingerprint: delivery.fingerprint.filter(|_| digests.is_none()),
             ..delivery
         };
         for deliveries in deliveries.chunks(DELIVERIES_AT_ONCE) {
             digests.iter().for_each(|digests| digests.lock().delivered(group, deliveries));
-            let mut ledger = self.ledger(partition).lock();
+            let mut matcher = self.matcher(partition).lock();
             let noted =
-                deliveries.iter().map(|it| ledger.delivered(group, seat, for_ledger(it), now));
+                deliveries.iter().map(|it| matcher.delivered(group, seat, for_matcher(it), now));
             noted.filter_map(Result::err).for_each(|violation| self.flag(violation));
         }
         if seat == 0 {
-            self.chronicle(partition, deliveries);
+            self.offset_history(partition, deliveries);
         }
     }
 
     /// A group that has stopped must have saved just the positions that it came to.
     pub fn saved(&self, group: usize, positions: &BTreeMap<StreamPartition, Offset>) {
-        for partition in (0..self.ledgers.len() as u32).map(StreamPartition) {
+        for partition in (0..self.matchers.len() as u32).map(StreamPartition) {
             let found = positions.get(&partition).map(|position| position.0);
-            let seat = self.audience.seat(group, partition);
-            match seat.map(|seat| self.ledger(partition).lock().next(seat)) {
+            let seat = self.group_layout.seat(group, partition);
+            match seat.map(|seat| self.matcher(partition).lock().next(seat)) {
                 Some(expected) if found != Some(expected.0) => {
                     self.flag(Violation::WrongPosition { group, partition, expected, found });
                 }
@@ -271,13 +272,13 @@ impl Verifier {
                 self.flag(Violation::NotDense { group, partition, offset, expected });
             }
         }
-        self.chronicle(partition, deliveries);
+        self.offset_history(partition, deliveries);
     }
 
     /// Call it once every update is settled. An event past the end is lost, whoever straggles.
     pub fn ends_at(&self, ends: &[Offset]) {
-        for (ledger, &end) in self.ledgers.iter().zip(ends) {
-            ledger.lock().judge(|offset, _| offset >= end).for_each(|it| self.flag(it));
+        for (matcher, &end) in self.matchers.iter().zip(ends) {
+            matcher.lock().judge(|offset, _| offset >= end).for_each(|it| self.flag(it));
         }
         for ((partition, digests), &end) in (0..).map(StreamPartition).zip(&self.digests).zip(ends)
         {
@@ -285,7 +286,7 @@ impl Verifier {
                 self.flag(Violation::LostEvent {
                     partition,
                     offset,
-                    missed_by: self.audience.reads,
+                    missed_by: self.group_layout.reads,
                 });
             }
         }
@@ -293,7 +294,7 @@ impl Verifier {
 
     /// Whether every group has been given every event below these offsets.
     pub fn has_read_to(&self, ends: &[Offset]) -> bool {
-        self.ledgers.iter().zip(ends).all(|(ledger, &end)| ledger.lock().read_to() >= end)
+        self.matchers.iter().zip(ends).all(|(matcher, &end)| matcher.lock().read_to() >= end)
     }
 
     /// A consumer has fallen too far behind to finish. The run is not verified, but an event that
@@ -309,7 +310,7 @@ impl Verifier {
 
     /// Judges, and forgets, what has waited too long for its match.
     pub fn sweep(&self, now: Instant) {
-        self.judge(|since| since + PATIENCE <= now);
+        self.judge(|since| since + MATCH_TIMEOUT <= now);
     }
 
     /// Judges all that is left, once every update is settled and the consumers have caught up.
@@ -345,19 +346,19 @@ impl Verifier {
     }
 
     fn judge(&self, is_due: impl Fn(Instant) -> bool) {
-        for ledger in &self.ledgers {
-            ledger.lock().judge(|_, since| is_due(since)).for_each(|violation| match violation {
+        for matcher in &self.matchers {
+            matcher.lock().judge(|_, since| is_due(since)).for_each(|violation| match violation {
                 Violation::LostEvent { .. } if self.has_straggler() => self.unchecked(),
                 violation => self.flag(violation),
             });
         }
     }
 
-    fn chronicle(&self, partition: StreamPartition, deliveries: &[Delivery]) {
-        let Some(chronicle) = self.chronicles.get(partition.0 as usize) else { return };
-        let mut chronicle = chronicle.lock();
+    fn offset_history(&self, partition: StreamPartition, deliveries: &[Delivery]) {
+        let Some(offset_history) = self.offset_historys.get(partition.0 as usize) else { return };
+        let mut offset_history = offset_history.lock();
         for &delivery in deliveries {
-            match chronicle.note(delivery) {
+            match offset_history.note(delivery) {
                 Ok(true) => {}
                 Ok(false) => self.unchecked(),
                 Err(violation) => self.flag(violation),
@@ -365,8 +366,8 @@ impl Verifier {
         }
     }
 
-    fn ledger(&self, partition: StreamPartition) -> &Mutex<Ledger> {
-        &self.ledgers[partition.0 as usize]
+    fn matcher(&self, partition: StreamPartition) -> &Mutex<Matcher> {
+        &self.matchers[partition.0 as usize]
     }
 
     fn digests(&self, partition: StreamPartition) -> Option<&Mutex<Digests>> {

@@ -26,8 +26,8 @@ impl Story {
             status: None,
             offset: None,
         };
-        let audience = Audience::new(GROUPS, None, 1);
-        Self { verifier: Verifier::new(&[Offset(0)], audience, true), order }
+        let group_layout = GroupLayout::new(GROUPS, None, 1);
+        Self { verifier: Verifier::new(&[Offset(0)], group_layout, true), order }
     }
 
     fn update(&self) -> Update {
@@ -93,7 +93,7 @@ fn a_sound_history_passes_whichever_side_comes_first_and_is_forgotten() {
     let second = story.update();
     story.deliver(&second, 1);
     story.acknowledge(&second, 1);
-    assert_eq!(story.verifier.ledger(ONLY).lock().open_lines(), 0);
+    assert_eq!(story.verifier.matcher(ONLY).lock().open_lines(), 0);
     assert!(story.verifier.has_read_to(&[Offset(2)]));
     assert_eq!(story.violations(), []);
     assert!(story.verifier.findings().is_verified());
@@ -261,9 +261,9 @@ fn a_balance_must_be_the_sum_of_its_payments() {
 fn what_waits_too_long_is_judged_while_the_run_goes_on() {
     let mut story = Story::new();
     story.commit(0);
-    story.verifier.sweep(NOW + PATIENCE / 2);
+    story.verifier.sweep(NOW + MATCH_TIMEOUT / 2);
     assert_eq!(story.verifier.findings().violations, 0);
-    story.verifier.sweep(NOW + PATIENCE);
+    story.verifier.sweep(NOW + MATCH_TIMEOUT);
     assert_eq!(story.verifier.findings().violations, 1);
-    assert_eq!(story.verifier.ledger(ONLY).lock().open_lines(), 0);
+    assert_eq!(story.verifier.matcher(ONLY).lock().open_lines(), 0);
 }

@@ -12,13 +12,13 @@ use kore_model::{Batch, UnknownOutcome, Outcome, PartitionId, NotAttempted, Requ
 use tokio::signal::ctrl_c;
 
 use super::receipt::Committed;
-use super::rejection;
+use super::abort;
 use crate::connection::Connection;
 use crate::failure::{CHECK_NODES, Failure, Kind};
 use crate::output::{Output, note};
 
 /// How long an error message may be held up to learn which replicas are there.
-const ROLL_CALL: Duration = Duration::from_secs(1);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Retry {
@@ -54,9 +54,9 @@ impl Retry {
                 }
                 return Ok(());
             }
-            Outcome::Aborted(why) => rejection::explain(&batch, why),
-            Outcome::NotAttempted(refusal) => self.refused(&client, refusal).await,
-            Outcome::Unknown(doubt) => unknown(&client, &batch, doubt).await,
+            Outcome::Aborted(why) => abort::explain(&batch, why),
+            Outcome::NotAttempted(refusal) => self.not_attempted(&client, refusal).await,
+            Outcome::Unknown(unknown_outcome) => unknown(&client, &batch, unknown_outcome).await,
         };
         Err(failure.with_fact("request_id", batch.id.map(|id| id.to_string())))
     }
@@ -65,33 +65,33 @@ impl Retry {
         let Some(text) = self.request_id.clone() else { return Ok(None) };
         match (self.keep, text.parse()) {
             (Some(keep), _) => Ok(Some(RequestId::chosen(text.into(), keep))),
-            (None, Ok(minted)) => Ok(Some(RequestId::Generated(minted))),
+            (None, Ok(generated)) => Ok(Some(RequestId::Generated(generated))),
             (None, Err(_)) => Err(Failure::usage(format!(
                 "`{text}` is a name of your own, so say how long to remember it with --keep"
             ))),
         }
     }
 
-    async fn refused(&self, client: &Client, refusal: NotAttempted) -> Failure {
+    async fn not_attempted(&self, client: &Client, refusal: NotAttempted) -> Failure {
         let effect = match self.request_id {
             None => "Nothing was written.",
             Some(_) => "This attempt wrote nothing. An earlier one with the same ID may have.",
         };
-        let failure = Failure::refused(&refusal, effect);
+        let failure = Failure::not_attempted(&refusal, effect);
         match refusal {
             NotAttempted::Unavailable { partition: Some(partition) }
             | NotAttempted::NotLeader { partition: Some(partition), .. } => {
-                failure.with_cause(roll_call(client, partition).await)
+                failure.with_cause(reachable_replicas(client, partition).await)
             }
             _ => failure,
         }
     }
 }
 
-async fn unknown(client: &Client, batch: &Batch, doubt: UnknownOutcome) -> Failure {
-    let Some(id) = &batch.id else { return kore_client::Error::Unknown(doubt).into() };
-    let failure = Failure::new(Kind::Unknown, doubt);
-    if doubt == UnknownOutcome::TooOld {
+async fn unknown(client: &Client, batch: &Batch, unknown_outcome: UnknownOutcome) -> Failure {
+    let Some(id) = &batch.id else { return kore_client::Error::Unknown(unknown_outcome).into() };
+    let failure = Failure::new(Kind::Unknown, unknown_outcome);
+    if unknown_outcome == UnknownOutcome::TooOld {
         return failure
             .advise("This attempt wrote nothing. An earlier one may have committed.")
             .advise("Read the batch's keys to find out, before sending it under a new ID.");
@@ -112,13 +112,13 @@ async fn unknown(client: &Client, batch: &Batch, doubt: UnknownOutcome) -> Failu
         .advise(format!("{rerun}."))
         .advise("It will be applied at most once.");
     match map.catalog.home(batch) {
-        Ok(home) => failure.with_cause(roll_call(client, home).await),
+        Ok(home) => failure.with_cause(reachable_replicas(client, home).await),
         Err(_) => failure,
     }
 }
 
-async fn roll_call(client: &Client, partition: PartitionId) -> String {
-    let (client, map) = (client.with_timeout(ROLL_CALL), client.map());
+async fn reachable_replicas(client: &Client, partition: PartitionId) -> String {
+    let (client, map) = (client.with_timeout(STATUS_TIMEOUT), client.map());
     let replicas = map.placement(partition.into()).into_iter().flat_map(|placed| &placed.replicas);
     let members = replicas.filter_map(|node| map.members.get(node));
     let answers = join_all(members.map(|member| client.node_status(&member.address))).await;

@@ -3,7 +3,7 @@
 mod commit;
 mod flags;
 mod receipt;
-mod rejection;
+mod abort;
 
 use std::path::{Path, PathBuf};
 

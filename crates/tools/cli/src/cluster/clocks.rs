@@ -19,7 +19,7 @@ expire as if that much time had passed. If they are behind, batches with generat
 
 /// Nodes report on their clocks once a second.
 const POLL: Duration = Duration::from_millis(250);
-const PATIENCE: Duration = Duration::from_secs(15);
+const ACCEPT_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Serialize)]
 struct Accepted {
@@ -30,9 +30,12 @@ pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<()
     let status = client.status().await;
     let furthest = reports(&status).max_by_key(|(_, clocks)| clocks.vote_ahead_ms.unsigned_abs());
     let Some((node, ClockStatus { vote_ahead_ms, .. })) = furthest else {
-        return Err(Failure::new(Kind::Refused, "no node can compare its clock with a peer's")
-            .advise("Nothing was changed.")
-            .advise(CHECK_NODES));
+        return Err(Failure::new(
+            Kind::NotAttempted,
+            "no node can compare its clock with a peer's",
+        )
+        .advise("Nothing was changed.")
+        .advise(CHECK_NODES));
     };
     if !is_sure {
         return Err(Failure::new(Kind::Malformed, "accepting the clocks needs --yes")
@@ -40,19 +43,19 @@ pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<()
             .advise(WARNING)
             .advise("Nothing was changed."));
     }
-    let in_doubt = |why: String| {
+    let unknown = |why: String| {
         Failure::new(Kind::Unknown, why)
             .advise("The clocks may or may not have been accepted. It is safe to repeat this.")
             .advise(CHECK_NODES)
     };
     client.accept_clocks(node).await.map_err(|error| match error {
         kore_client::Error::NotAttempted(_) => error.into(),
-        _ => in_doubt(error.to_string()),
+        _ => unknown(error.to_string()),
     })?;
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + ACCEPT_TIMEOUT;
     while reports(&client.status().await).any(|(_, it)| it.state != ClockState::Following) {
         if Instant::now() > deadline {
-            return Err(in_doubt("some nodes still do not follow the wall clocks".into()));
+            return Err(unknown("some nodes still do not follow the wall clocks".into()));
         }
         sleep(POLL).await;
     }

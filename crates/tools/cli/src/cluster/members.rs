@@ -30,7 +30,8 @@ pub struct Target {
 #[derive(Serialize)]
 struct Changed {
     node: NodeId,
-    standing: NodeState,
+    #[serde(rename = "standing")]
+    state: NodeState,
     replicas: usize,
 }
 
@@ -41,25 +42,25 @@ struct Voters {
 }
 
 impl Target {
-    pub async fn set_standing(
+    pub async fn set_state(
         self,
-        standing: NodeState,
+        state: NodeState,
         client: &Client,
         output: Output,
     ) -> Result<(), Failure> {
         let node = find(&*client.describe().await?, &self.node)?;
-        client.set_node_state(node, standing).await.map_err(failure)?;
+        client.set_node_state(node, state).await.map_err(failure)?;
         let held = |map: &ClusterMap| map.groups().filter(|(_, it)| it.is_held_by(node)).count();
-        if !self.no_wait && standing != NodeState::Active {
+        if !self.no_wait && state != NodeState::Active {
             let left = |map: &ClusterMap| {
-                let is_done = standing == NodeState::Draining && held(map) == 0;
-                (map.members[&node].state == standing && !is_done).then(|| held(map))
+                let is_done = state == NodeState::Draining && held(map) == 0;
+                (map.members[&node].state == state && !is_done).then(|| held(map))
             };
             watch(client, left).await;
         }
         let map = client.map();
-        let standing = map.members[&node].state;
-        Ok(output.print(&Changed { node, standing, replicas: held(&map) })?)
+        let state = map.members[&node].state;
+        Ok(output.print(&Changed { node, state, replicas: held(&map) })?)
     }
 }
 
@@ -83,7 +84,7 @@ pub async fn voters(
 fn find(map: &ClusterMap, name: &str) -> Result<NodeId, Failure> {
     let at_address = || map.nodes().find(|(_, it)| it.address == name).map(|(node, _)| node);
     name.parse().ok().map(NodeId).or_else(at_address).ok_or_else(|| {
-        Failure::new(Kind::Refused, format!("the cluster has no node at `{name}`"))
+        Failure::new(Kind::NotAttempted, format!("the cluster has no node at `{name}`"))
             .advise("Nothing was changed.")
             .advise(CHECK_NODES)
     })
@@ -91,7 +92,7 @@ fn find(map: &ClusterMap, name: &str) -> Result<NodeId, Failure> {
 
 fn failure(error: Error) -> Failure {
     match error {
-        Error::Unknown(doubt) => Failure::new(Kind::Unknown, doubt)
+        Error::Unknown(unknown_outcome) => Failure::new(Kind::Unknown, unknown_outcome)
             .advise("The change may or may not have been made. It is safe to repeat.")
             .advise(CHECK_NODES),
         other => other.into(),
@@ -136,7 +137,7 @@ fn backlog(status: &ClusterStatus) -> String {
 impl fmt::Display for Changed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (node, replicas) = (self.node, count(self.replicas, "replica"));
-        match self.standing {
+        match self.state {
             NodeState::Active => writeln!(f, "node {node} takes replicas again"),
             NodeState::Draining if self.replicas == 0 => writeln!(f, "node {node} is drained"),
             NodeState::Draining => writeln!(f, "node {node} is draining, with {replicas} left"),

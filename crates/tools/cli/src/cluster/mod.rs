@@ -81,13 +81,13 @@ impl Verb {
                 health::show(connection, wait.unwrap_or_default(), output).await
             }
             Self::Drain(node) => {
-                node.set_standing(NodeState::Draining, &connection.open().await?, output).await
+                node.set_state(NodeState::Draining, &connection.open().await?, output).await
             }
             Self::Undrain(node) => {
-                node.set_standing(NodeState::Active, &connection.open().await?, output).await
+                node.set_state(NodeState::Active, &connection.open().await?, output).await
             }
             Self::Remove(node) => {
-                node.set_standing(NodeState::Removing, &connection.open().await?, output).await
+                node.set_state(NodeState::Removing, &connection.open().await?, output).await
             }
             Self::Voters { nodes, auto } => {
                 let choice = (auto || !nodes.is_empty()).then_some(nodes);

@@ -7,16 +7,16 @@ use kore_model::{Name, Timestamp};
 
 use crate::failure::Failure;
 use crate::output::{Output, count, note};
-use crate::stream::{Line, moment};
+use crate::stream::{Line, parse_time};
 
-const SAVE_PERIOD: Duration = Duration::from_secs(1);
+const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Consume {
     group: Name,
     stream: Name,
     /// Where the group has no position, start at this time [default: the oldest event]
-    #[arg(long, value_name = "TIME", value_parser = moment)]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<Timestamp>,
     /// Leave after this many events
     #[arg(long, value_name = "N")]
@@ -29,7 +29,7 @@ impl Consume {
         let joining = joining.start(self.since.map_or(Start::OLDEST, Start::Time));
         // One at a time, so that no event counts as dealt with that has not been printed.
         let mut consumer =
-            joining.events_per_poll(1).auto_commit_interval(SAVE_PERIOD).join().await?;
+            joining.events_per_poll(1).auto_commit_interval(COMMIT_INTERVAL).join().await?;
         let printed = tokio::select! {
             printed = self.print(&mut consumer, output) => printed,
             _ = tokio::signal::ctrl_c() => Ok(()),

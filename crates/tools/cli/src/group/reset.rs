@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::failure::{CHECK_NODES, Failure, Kind};
 use crate::output::{Output, columns, count, or_dash};
-use crate::stream::{Selection, moment};
+use crate::stream::{Selection, parse_time};
 
 #[derive(clap::Args)]
 pub struct Reset {
@@ -35,7 +35,7 @@ struct Target {
     #[arg(long, value_name = "OFFSET")]
     to_offset: Option<u64>,
     /// To the first event from this time on: `2027-01-31T09:00:00Z`, or `5m` for that long ago
-    #[arg(long, value_name = "TIME", value_parser = moment)]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     to_time: Option<Timestamp>,
 }
 
@@ -89,7 +89,7 @@ impl Target {
 
 fn explain(error: Error) -> Failure {
     match error {
-        Error::Unknown(doubt) => Failure::new(Kind::Unknown, doubt)
+        Error::Unknown(unknown_outcome) => Failure::new(Kind::Unknown, unknown_outcome)
             .advise("The positions may all have been moved, or may be yet.")
             .advise(format!("{CHECK_NODES} Then look with `kore group describe`.")),
         other => other.into(),

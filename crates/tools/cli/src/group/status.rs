@@ -76,16 +76,18 @@ impl From<GroupSummary> for Listed {
 
 impl From<GroupStatus> for Described {
     fn from(status: GroupStatus) -> Self {
-        let (lag, GroupStatus { description, partitions: lanes }) = (status.lag(), status);
+        let (lag, GroupStatus { description, partitions: partitions }) = (status.lag(), status);
         let Listed { name, state, protocol_type, .. } = description.summary.into();
         let member =
-            |MemberDescription { member, instance, client: origin, partitions: lanes, .. }| {
+            |MemberDescription {
+                 member, instance, client: client, partitions: partitions, ..
+             }| {
                 Member {
                     member,
                     instance,
-                    client: origin.id,
-                    host: origin.host,
-                    partitions: lanes.len(),
+                    client: client.id,
+                    host: client.host,
+                    partitions: partitions.len(),
                 }
             };
         let partition =
@@ -96,7 +98,7 @@ impl From<GroupStatus> for Described {
             };
         let members = description.members.into_iter().map(member).collect();
         let (generation, partitions) =
-            (description.generation, lanes.into_iter().map(partition).collect());
+            (description.generation, partitions.into_iter().map(partition).collect());
         Self { name, state, protocol_type, generation, lag, members, partitions }
     }
 }

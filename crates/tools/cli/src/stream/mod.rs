@@ -10,7 +10,7 @@ use kore_model::{Append, Batch, Event, Header, Name, Offset, Retention, StreamIn
 use serde::Serialize;
 
 use self::read::Reading;
-pub use self::read::{Line, Selection, moment};
+pub use self::read::{Line, Selection, parse_time};
 use crate::batch::Retry;
 use crate::connection::Connection;
 use crate::data::JsonBytes;

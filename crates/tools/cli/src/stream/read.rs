@@ -37,7 +37,7 @@ pub struct Reading {
     #[arg(long, value_name = "OFFSET")]
     from: Option<u64>,
     /// Start at this time: `2027-01-31T09:00:00Z`, or `5m` for that long ago
-    #[arg(long, value_name = "TIME", value_parser = moment, conflicts_with = "from")]
+    #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "from")]
     since: Option<Timestamp>,
     /// Stop after this many events
     #[arg(long, value_name = "N")]
@@ -77,7 +77,7 @@ impl Reading {
                 let page = client.fetch(fetch.clone()).await?;
                 if page.is_empty() && fetch.wait > Duration::ZERO {
                     let lag = format!("the replica serving partition {partition} is far behind");
-                    return Err(Failure::new(Kind::Refused, lag).advise(CHECK_NODES));
+                    return Err(Failure::new(Kind::NotAttempted, lag).advise(CHECK_NODES));
                 }
                 for record in page.records().take(wanted) {
                     output.print(&Line::new(partition, record.map_err(Error::from)?))?;
@@ -108,7 +108,7 @@ impl Reading {
     }
 }
 
-pub fn moment(text: &str) -> Result<Timestamp, &'static str> {
+pub fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
     let ago = |span| SystemTime::now().checked_sub(span).unwrap_or(UNIX_EPOCH);
     let time = humantime::parse_rfc3339_weak(text).or(humantime::parse_duration(text).map(ago));
     let time = time.or(Err("write a time in UTC, as 2027-01-31T09:00:00Z, or a span, as 5m"))?;

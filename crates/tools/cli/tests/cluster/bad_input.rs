@@ -15,7 +15,7 @@ use kore_wire::{CallResponse, pb};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::support::{Kore, PATIENCE, STREAM, TABLE, committed, key};
+use crate::support::{Kore, TEST_TIMEOUT, STREAM, TABLE, committed, key};
 
 /// Sound parts, which a bad one must take down with it.
 fn bait(kore: &Kore) -> Batch {
@@ -30,7 +30,7 @@ async fn assert_untouched(kore: &Kore) {
 async fn refusal(kore: &Kore, batch: impl Into<pb::Batch>) -> Invalid {
     let options = Some(
         kore_wire::CallOptions {
-            timeout: PATIENCE,
+            timeout: TEST_TIMEOUT,
             direct: false,
             coordinator: None,
             unconfirmed: false,
@@ -50,7 +50,7 @@ async fn whatever_is_over_a_limit_is_refused_with_that_limit() {
     let kore = Kore::start(3).await;
     let over = |limit: usize| vec![b'x'; limit + 1];
     let headers = vec![Header { name: "h".into(), value: None }; limits::EVENT_HEADERS + 1];
-    let long_id = RequestId::chosen(over(limits::CHOSEN_ID_BYTES).into(), PATIENCE);
+    let long_id = RequestId::chosen(over(limits::CHOSEN_ID_BYTES).into(), TEST_TIMEOUT);
     let put_large = |batch: Batch, n| batch.put(key(n), vec![0; limits::VALUE_BYTES]);
     for (batch, expected) in [
         (bait(&kore).put(Key::new(TABLE, over(limits::KEY_BYTES)), ""), limits::KEY_BYTES),
@@ -119,7 +119,7 @@ async fn a_batch_that_makes_no_sense_is_refused() {
             bait(&kore).put_with_ttl(key("k"), "", Duration::ZERO),
             bait(&kore).put_with_ttl(key("k"), "", Duration::MAX),
             bait(&kore).add(key("k"), Add { delta: 0, floor: Some(1), ceiling: Some(0) }),
-            bait(&kore).with_id(RequestId::chosen("".into(), PATIENCE)),
+            bait(&kore).with_id(RequestId::chosen("".into(), TEST_TIMEOUT)),
         ]
         .map(pb::Batch::from),
     );
@@ -144,8 +144,8 @@ async fn a_batch_that_makes_no_sense_is_refused() {
 #[tokio::test]
 async fn what_only_the_data_can_show_to_be_wrong_rejects_the_batch() {
     let kore = Kore::start(3).await;
-    let rejection = async |batch| match kore.client.commit(batch).await {
-        Outcome::Aborted(rejection) => rejection,
+    let abort_reason = async |batch| match kore.client.commit(batch).await {
+        Outcome::Aborted(abort_reason) => abort_reason,
         other => panic!("{other:?}"),
     };
     // At home, and away from it.
@@ -153,14 +153,14 @@ async fn what_only_the_data_can_show_to_be_wrong_rejects_the_batch() {
         let add = |delta| bait(&kore).add(counter.clone(), Add::unbounded(delta));
         for (current, delta) in [(i64::MAX, 1), (-1, i64::MIN)] {
             kore.client.put(counter.clone(), current.to_string()).await.unwrap();
-            assert_eq!(rejection(add(delta)).await, AbortReason::Overflow { write: 1, current });
+            assert_eq!(abort_reason(add(delta)).await, AbortReason::Overflow { write: 1, current });
         }
         kore.client.put(counter.clone(), "many").await.unwrap();
-        assert_eq!(rejection(add(1)).await, AbortReason::NotACounter { write: 1 });
+        assert_eq!(abort_reason(add(1)).await, AbortReason::NotACounter { write: 1 });
     }
     kore.client.put(key("large"), vec![0; limits::VALUE_BYTES]).await.unwrap();
     let greedy = vec![key("large"); 4000].into_iter().fold(bait(&kore), Batch::read);
-    assert_eq!(rejection(greedy).await, AbortReason::ReadsTooLarge);
+    assert_eq!(abort_reason(greedy).await, AbortReason::ReadsTooLarge);
     assert_untouched(&kore).await;
 }
 

@@ -78,9 +78,9 @@ fn racing_transfers_conserve_their_total() {
 fn a_crowd_on_one_partition_is_given_what_was_appended() {
     let brief = "--local 3 --partitions 8 --rate 2000 --readers 40 --warm-up 2s --duration 1s";
     let (code, stdout) = kore(&format!("bench crowd --json {brief}"));
-    let turnout: Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
-    assert_eq!((code, &turnout["verified"]), (0, &Value::Bool(true)), "{turnout}");
-    assert_eq!(turnout["steps"][1]["readers"], 40, "{turnout}");
+    let report: Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+    assert_eq!((code, &report["verified"]), (0, &Value::Bool(true)), "{report}");
+    assert_eq!(report["steps"][1]["readers"], 40, "{report}");
 }
 
 #[test]

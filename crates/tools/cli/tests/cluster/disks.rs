@@ -13,14 +13,14 @@ use kore_local::Options;
 use kore_model::Batch;
 
 use crate::support::load::Load;
-use crate::support::{Kore, PATIENCE, STREAM, committed, until};
+use crate::support::{Kore, TEST_TIMEOUT, STREAM, committed, until};
 
 /// A hundred of these fill the log.
 const VALUE_BYTES: usize = 10_000;
 
 async fn start(options: Options, env: Env) -> Kore {
     let flags = vec!["--log-size=1MiB".into()];
-    Kore::start_with(Options { flags, env, patience: PATIENCE, ..options }).await
+    Kore::start_with(Options { flags, env, timeout: TEST_TIMEOUT, ..options }).await
 }
 
 fn value(number: usize) -> String {
@@ -186,7 +186,7 @@ async fn a_lone_node_that_cannot_read_its_log_gives_no_answer_rather_than_an_old
 
 #[tokio::test]
 async fn a_log_whose_identity_is_lost_does_not_become_a_new_nodes() {
-    let mut kore = Kore::start_with(Options { patience: PATIENCE, ..Kore::options(1) }).await;
+    let mut kore = Kore::start_with(Options { timeout: TEST_TIMEOUT, ..Kore::options(1) }).await;
     kore.nodes.kill(0);
     for name in ["identity", "identity.copy"] {
         fs::remove_file(kore.nodes.data_dir(0).join(name)).unwrap();

@@ -15,11 +15,11 @@ use kore_wire::{CallResponse, Call, Fetch, ReadPosition, Push, TailRole, Start, 
 use tonic::Streaming;
 use tonic::transport::Channel;
 
-use crate::support::{BINARY, Kore, PATIENCE, STREAM, key, soon};
+use crate::support::{BINARY, Kore, TEST_TIMEOUT, STREAM, key, soon};
 
 async fn call(node: &mut KoreClient<Channel>, request: Request) -> CallResponse {
     let options = kore_wire::CallOptions {
-        timeout: PATIENCE,
+        timeout: TEST_TIMEOUT,
         direct: false,
         coordinator: None,
         unconfirmed: false,
@@ -87,7 +87,7 @@ async fn one_node_serves_partitions_that_it_neither_leads_nor_holds() {
         ));
 
         let fetch =
-            Fetch { wait: PATIENCE, ..Fetch::new(STREAM, partition, Start::Offset(Offset(0))) };
+            Fetch { wait: TEST_TIMEOUT, ..Fetch::new(STREAM, partition, Start::Offset(Offset(0))) };
         let fetched = node.fetch(pb::FetchRequest::from(fetch)).await.unwrap().into_inner();
         let page: Result<kore_wire::Page, NotAttempted> = fetched.try_into().unwrap();
         assert_eq!(page.unwrap().next, Offset(1));
@@ -126,7 +126,7 @@ async fn bad_input_hurts_only_its_sender() {
         let mut socket = TcpStream::connect(kore.nodes.address(0)).unwrap();
         socket.write_all(&[opening, &[0xab; 100]].concat()).unwrap();
         // It ends, whether in good order or not.
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
         let end = socket.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
         assert_ne!(end, Err(std::io::ErrorKind::WouldBlock), "{opening:?}");
     }

@@ -7,7 +7,7 @@ use kore_wire::{CallResponse, Call, CallOptions, framed, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::support::{Kore, PATIENCE, key, soon};
+use crate::support::{Kore, TEST_TIMEOUT, key, soon};
 
 /// Sends so many gets of a value of that size, in writes of `step` bytes, and ends its side of the
 /// connection. Only then does it read.
@@ -18,7 +18,7 @@ async fn send_all_then_read(gets: u64, value_bytes: usize, step: usize) {
     let mut calls = framed::MAGIC.to_vec();
     for number in 0..gets {
         let options = CallOptions {
-            timeout: PATIENCE,
+            timeout: TEST_TIMEOUT,
             direct: number % 2 == 0,
             coordinator: None,
             unconfirmed: false,

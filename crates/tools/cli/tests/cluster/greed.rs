@@ -14,7 +14,7 @@ use tokio::net::TcpSocket;
 use tonic::Code;
 use tonic::transport::Endpoint;
 
-use crate::support::{Kore, PATIENCE, STREAM, committed, key, soon, until};
+use crate::support::{Kore, TEST_TIMEOUT, STREAM, committed, key, soon, until};
 
 const MIB: u64 = 1 << 20;
 
@@ -38,7 +38,7 @@ async fn assert_modest(kore: &Kore, bound: u64) {
 /// Sends all the copies down one pipeline, with no regard for their answers, and then reads those.
 async fn flood(kore: &Kore, request: Request, copies: u64) {
     let options =
-        CallOptions { timeout: PATIENCE, direct: true, coordinator: None, unconfirmed: false };
+        CallOptions { timeout: TEST_TIMEOUT, direct: true, coordinator: None, unconfirmed: false };
     let call = move |number| {
         pb::Call::from(Call { correlation_id: number, options, request: request.clone() })
     };
@@ -169,7 +169,7 @@ async fn framed_answers_that_nobody_reads_do_not_pile_up() {
     kore.client.put(large.clone(), vec![7; 1_000_000]).await.unwrap();
     let reads = vec![large.clone(); 4].into_iter().fold(Batch::new(), Batch::read);
     let options =
-        CallOptions { timeout: PATIENCE, direct: true, coordinator: None, unconfirmed: false };
+        CallOptions { timeout: TEST_TIMEOUT, direct: true, coordinator: None, unconfirmed: false };
     let call = pb::Call::from(Call { correlation_id: 0, options, request: Request::Batch(reads) });
     let mut unread = Vec::new();
     for _ in 0..400 {

@@ -11,14 +11,17 @@ use kore_model::{
 use kore_wire::pb;
 use serde_json::json;
 
-use crate::support::{Kore, PATIENCE, STREAM, committed, key, soon, until};
+use crate::support::{Kore, TEST_TIMEOUT, STREAM, committed, key, soon, until};
 
 const GROUP: &str = "ledger";
 
 impl Kore {
     /// It is never replaced for being slow, unless a test says so.
     fn member(&self) -> ConsumerBuilder {
-        self.client.consumer(GROUP, STREAM).session_timeout(PATIENCE).release_timeout(PATIENCE)
+        self.client
+            .consumer(GROUP, STREAM)
+            .session_timeout(TEST_TIMEOUT)
+            .release_timeout(TEST_TIMEOUT)
     }
 
     async fn append_to_each(&self, rounds: usize) {
@@ -65,7 +68,7 @@ fn counting(events: &[ConsumerRecord]) -> Batch {
 #[tokio::test]
 async fn a_newcomer_takes_its_share_and_the_rest_stay_put() {
     let kore = Kore::start(3).await;
-    let mut first = kore.member().auto_commit_interval(PATIENCE).join().await.unwrap();
+    let mut first = kore.member().auto_commit_interval(TEST_TIMEOUT).join().await.unwrap();
     kore.append_to_each(2).await;
     take(&mut first, 10).await;
     let before = first.offset_commit();
@@ -97,17 +100,17 @@ async fn a_replaced_member_cannot_commit() {
     let mut slow = kore.member().release_timeout(Duration::from_millis(200)).join().await.unwrap();
     let in_hand = take(&mut slow, 5).await;
 
-    let mut heir = kore.member().join().await.unwrap();
-    let inherited = take(&mut heir, 1).await;
+    let mut successor = kore.member().join().await.unwrap();
+    let inherited = take(&mut successor, 1).await;
     let fenced = slow.commit(counting(&in_hand)).await;
     assert!(matches!(fenced, Outcome::Aborted(AbortReason::Fenced { .. })), "{fenced:?}");
     assert_eq!((kore.count().await, kore.positions().await), (0, vec![]));
 
-    committed(heir.commit(counting(&inherited)).await);
+    committed(successor.commit(counting(&inherited)).await);
     slow.leave().await.unwrap();
     while kore.count().await < 5 {
-        let events = soon(heir.poll()).await.unwrap();
-        committed(heir.commit(counting(&events)).await);
+        let events = soon(successor.poll()).await.unwrap();
+        committed(successor.commit(counting(&events)).await);
     }
     assert_eq!((kore.count().await, kore.positions().await), (5, vec![1; 5]));
 }
@@ -178,7 +181,7 @@ async fn a_member_finds_the_heir_of_a_frozen_coordinator() {
         .stranger()
         .await
         .consumer(GROUP, STREAM)
-        .session_timeout(PATIENCE)
+        .session_timeout(TEST_TIMEOUT)
         .join()
         .await
         .unwrap();

@@ -7,7 +7,7 @@ use kore_wire::{CallResponse, pb};
 
 use crate::support::command::{command, finish};
 use crate::support::load::Load;
-use crate::support::{Kore, PATIENCE, TABLE, key, until};
+use crate::support::{Kore, TEST_TIMEOUT, TABLE, key, until};
 
 /// One more node, which is not among the seeds.
 fn join(seeds: &Cluster) -> Cluster {
@@ -26,7 +26,7 @@ async fn partitions_are_placed_when_the_last_expected_node_joins() {
     let mut fourth = join(&founders);
     founders.wait_ready().unwrap();
     until("all four are at work", async || says("is healthy: 4 nodes")).await;
-    let client = Client::builder().timeout(PATIENCE).connect(fourth.addresses()).await.unwrap();
+    let client = Client::builder().timeout(TEST_TIMEOUT).connect(fourth.addresses()).await.unwrap();
     client.create_table(TABLE).await.unwrap();
 
     // Partitions 1 and 2 are on nodes 2, 3 and 4, counted from 1, so they now need the fourth.
@@ -52,7 +52,7 @@ async fn a_node_that_joins_a_formed_cluster_takes_any_request() {
     let mut late = pb::kore_client::KoreClient::connect(address).await.unwrap();
     let options = Some(
         kore_wire::CallOptions {
-            timeout: PATIENCE,
+            timeout: TEST_TIMEOUT,
             direct: false,
             coordinator: None,
             unconfirmed: false,

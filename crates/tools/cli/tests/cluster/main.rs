@@ -29,7 +29,7 @@ mod membership;
 mod memory;
 mod outages;
 mod random;
-mod referrals;
+mod follower_reads;
 mod request_ids;
 mod security;
 mod streams;

@@ -7,7 +7,7 @@ use tokio::task::block_in_place;
 
 use crate::support::command::Finished;
 use crate::support::load::Load;
-use crate::support::{Kore, PATIENCE, key, until};
+use crate::support::{Kore, TEST_TIMEOUT, key, until};
 
 /// Lets the load run on meanwhile.
 fn run(kore: &Kore, line: &str) -> Finished {
@@ -29,7 +29,7 @@ async fn until_at_rest(kore: &Kore, nodes: usize) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn three_nodes_grow_to_six_and_shrink_to_the_other_three() {
     let mut kore = Kore::start(3).await;
-    let load = Load::with_timeout(&kore, PATIENCE).await;
+    let load = Load::with_timeout(&kore, TEST_TIMEOUT).await;
     load.advance().await;
     run(&kore, "cluster remove 1").failed(4, &["2 nodes", "3 are needed", "Add a node"]);
 
@@ -59,7 +59,7 @@ async fn three_nodes_grow_to_six_and_shrink_to_the_other_three() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_rolling_restart_lets_no_error_reach_a_caller() {
     let mut kore = Kore::start(3).await;
-    let load = Load::with_timeout(&kore, PATIENCE).await;
+    let load = Load::with_timeout(&kore, TEST_TIMEOUT).await;
     for node in 0..3 {
         load.advance().await;
         assert!(block_in_place(|| kore.nodes.stop(node)).unwrap().success());

@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::kafka::wire::{Wire, batch, events, text};
-use crate::support::{Kore, PATIENCE, committed, key, soon};
+use crate::support::{Kore, TEST_TIMEOUT, committed, key, soon};
 
 const LIMIT: u64 = 512 << 20;
 
@@ -90,7 +90,7 @@ async fn a_sender_that_stalls_is_disconnected_though_there_is_room() {
 
 fn get_through_a_follower(kore: &Kore, number: u64) -> pb::Call {
     let options = kore_wire::CallOptions {
-        timeout: PATIENCE,
+        timeout: TEST_TIMEOUT,
         direct: false,
         coordinator: None,
         unconfirmed: false,

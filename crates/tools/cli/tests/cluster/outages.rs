@@ -80,7 +80,7 @@ async fn the_command_says_that_an_outcome_is_unknown_and_how_to_learn_it() {
 }
 
 #[tokio::test]
-async fn disks_that_nobody_can_vouch_for_wait_until_the_operator_does() {
+async fn disks_with_no_attestor_wait_until_the_operator_trusts_them() {
     let mut kore = Kore::start(3).await;
     kore.client.put(key("k"), "kept").await.unwrap();
     kore.nodes.kill_all();

@@ -24,9 +24,9 @@ fn payment(kore: &Kore, name: &str) -> Batch {
 
 /// One with a minted ID, and one with a chosen ID that lives away from home.
 fn payments(kore: &Kore) -> [Batch; 2] {
-    let (minted, chosen) = (payment(kore, "minted"), payment(kore, "chosen"));
-    let (id, name) = (kore.client.generate_id(&minted), kore.key_on(3, "id").bytes);
-    [minted.with_id(id), chosen.with_id(RequestId::chosen(name, HOUR))]
+    let (generated, chosen) = (payment(kore, "minted"), payment(kore, "chosen"));
+    let (id, name) = (kore.client.generate_id(&generated), kore.key_on(3, "id").bytes);
+    [generated.with_id(id), chosen.with_id(RequestId::chosen(name, HOUR))]
 }
 
 async fn assert_paid_twice(kore: &Kore) {
@@ -68,7 +68,7 @@ async fn a_retry_gets_the_first_answer_after_each_failover_and_a_full_restart() 
 }
 
 #[tokio::test]
-async fn a_rejection_is_final_though_its_condition_comes_true_and_its_leader_dies() {
+async fn an_abort_is_final_though_its_condition_comes_true_and_its_leader_dies() {
     let mut kore = Kore::start(3).await;
     let batches = payments(&kore).map(|batch| batch.expect(key("open"), Expect::Present));
     let first = join_all(batches.clone().map(|batch| kore.client.commit(batch))).await;

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use kore_client::{ConsumerRecord, Fetch, ReadPosition, Start};
 use kore_model::{Event, Header, Invalid, Offset, EventOffset, Retention, StreamPartition, Timestamp};
 
-use crate::support::{Kore, PATIENCE, STREAM, soon, until};
+use crate::support::{Kore, TEST_TIMEOUT, STREAM, soon, until};
 
 const FIRST: StreamPartition = StreamPartition(0);
 
@@ -65,7 +65,7 @@ async fn a_fetch_starts_at_an_offset_or_a_time_and_no_limit_hides_an_event() {
 #[tokio::test]
 async fn a_fetch_at_the_end_waits_for_the_next_event() {
     let kore = Kore::start(3).await;
-    let fetch = Fetch { wait: PATIENCE, ..Fetch::new(STREAM, FIRST, Start::Offset(Offset(0))) };
+    let fetch = Fetch { wait: TEST_TIMEOUT, ..Fetch::new(STREAM, FIRST, Start::Offset(Offset(0))) };
     let append = async {
         tokio::time::sleep(Duration::from_millis(200)).await;
         kore.client.append(STREAM, kore.event_on(0, "late")).await.unwrap();

@@ -11,7 +11,7 @@ use kore_local::Cluster;
 use kore_model::{Batch, Key, Offset, Outcome, PartitionId, RequestId, Response};
 use kore_wire::{CallResponse, pb};
 
-use crate::support::{Kore, PATIENCE, STREAM, committed, soon, until};
+use crate::support::{Kore, TEST_TIMEOUT, STREAM, committed, soon, until};
 
 const BRIEFLY: Duration = Duration::from_secs(2);
 
@@ -38,7 +38,7 @@ impl Stuck {
             let (stuck, mut leader) = (Self::plan(kore, round), kore.plain(0).await);
             let options = Some(
                 kore_wire::CallOptions {
-                    timeout: PATIENCE,
+                    timeout: TEST_TIMEOUT,
                     direct: true,
                     coordinator: None,
                     unconfirmed: false,
@@ -65,7 +65,7 @@ impl Stuck {
         let value = format!("stuck{round}");
         let (at_home, away) = (kore.key_on(0, &value), kore.key_on(3, &value));
         let batch = Batch::new()
-            .with_id(RequestId::chosen(at_home.bytes.clone(), 60 * PATIENCE))
+            .with_id(RequestId::chosen(at_home.bytes.clone(), 60 * TEST_TIMEOUT))
             .put(at_home.clone(), value.clone())
             .put(away.clone(), value.clone())
             .append(STREAM, kore.event_on(0, &value))

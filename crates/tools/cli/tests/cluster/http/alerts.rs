@@ -10,7 +10,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::Value;
 
 use crate::support::tool::Tool;
-use crate::support::{Kore, PATIENCE, STREAM, committed, key, until};
+use crate::support::{Kore, TEST_TIMEOUT, STREAM, committed, key, until};
 
 const RULES: &str = include_str!("../../../../../../deploy/alerts.yml");
 const CONFIG: &str = include_str!("../../../../../../deploy/prometheus.yml");
@@ -20,7 +20,7 @@ const RUNBOOKS: &str = include_str!("../../../../../../docs/runbooks.md");
 
 struct Prometheus {
     tool: Tool,
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Prometheus {
@@ -51,7 +51,7 @@ impl Prometheus {
         });
         let tool = tool.await;
         until("it is ready", async || tool.http.get("/-/ready").await.status == 200).await;
-        Self { tool, patience: if is_real_time { 8 * PATIENCE } else { PATIENCE } }
+        Self { tool, timeout: if is_real_time { 8 * TEST_TIMEOUT } else { TEST_TIMEOUT } }
     }
 
     async fn query(&self, expression: &str) -> Vec<Value> {
@@ -63,7 +63,7 @@ impl Prometheus {
     async fn wait_for(&self, expression: &str) {
         let began = Instant::now();
         while self.query(expression).await.is_empty() {
-            assert!(began.elapsed() < self.patience, "waited in vain for {expression}");
+            assert!(began.elapsed() < self.timeout, "waited in vain for {expression}");
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         eprintln!("after {:.0?}: {expression}", began.elapsed());

@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::support::http::{Http, Lines};
-use crate::support::{Kore, PATIENCE, STREAM, TABLE, key, soon, until};
+use crate::support::{Kore, TEST_TIMEOUT, STREAM, TABLE, key, soon, until};
 
 fn claim(order: &str) -> Value {
     json!({ "parts": [
@@ -211,7 +211,9 @@ async fn every_batch_is_applied_and_tailed_once_while_nodes_are_killed() {
         for attempt in 0.. {
             match all_answered.get() {
                 Some(_) if seen.len() >= committed.load(Relaxed) => break,
-                Some(since) => assert!(since.elapsed() < PATIENCE, "the tail is stuck at {next:?}"),
+                Some(since) => {
+                    assert!(since.elapsed() < TEST_TIMEOUT, "the tail is stuck at {next:?}")
+                }
                 None => {}
             }
             let Some(open) = &mut tail else {

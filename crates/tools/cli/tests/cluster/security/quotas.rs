@@ -11,7 +11,7 @@ use kore_wire::{
 };
 use tokio::io::AsyncWriteExt;
 
-use crate::support::{Kore, PATIENCE, STREAM, key, soon, until};
+use crate::support::{Kore, TEST_TIMEOUT, STREAM, key, soon, until};
 
 #[tokio::test]
 async fn connections_beyond_the_quota_are_refused_until_one_closes() {
@@ -47,7 +47,7 @@ async fn requests_and_bytes_are_held_to_their_rates() {
     kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
     let served = async |token, direct| {
         let options =
-            CallOptions { timeout: PATIENCE, direct, coordinator: None, unconfirmed: false };
+            CallOptions { timeout: TEST_TIMEOUT, direct, coordinator: None, unconfirmed: false };
         let get = move |number| {
             Call { correlation_id: number, options, request: Request::Get(key("k")) }.into()
         };

@@ -24,11 +24,11 @@ use tokio::net::TcpStream;
 use super::{UNAUTHENTICATED, denied, refusal, until_closed};
 use crate::support::command::{command, finish};
 use crate::support::users::grants;
-use crate::support::{Kore, PATIENCE, STREAM, TABLE, committed, key, until};
+use crate::support::{Kore, TEST_TIMEOUT, STREAM, TABLE, committed, key, until};
 
 const FIRST: StreamPartition = StreamPartition(0);
 const OPTIONS: CallOptions =
-    CallOptions { timeout: PATIENCE, direct: false, coordinator: None, unconfirmed: false };
+    CallOptions { timeout: TEST_TIMEOUT, direct: false, coordinator: None, unconfirmed: false };
 
 enum Rpc {
     Call(Request),
@@ -150,12 +150,12 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
                 }
             }
             Rpc::AlterCluster(change) => {
-                let amend = AlterCluster {
+                let alter = AlterCluster {
                     proposal: MetadataProposal { token: 0, change },
                     options: OPTIONS,
                 };
                 of_answer(
-                    grpc.alter_cluster(pb::AlterClusterRequest::from(amend)).await?.into_inner(),
+                    grpc.alter_cluster(pb::AlterClusterRequest::from(alter)).await?.into_inner(),
                 )
             }
             Rpc::ListGroups => {

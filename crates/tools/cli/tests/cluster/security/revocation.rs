@@ -9,7 +9,7 @@ use tokio::io::AsyncWriteExt;
 use super::{UNAUTHENTICATED, denied, refusal, until_closed};
 use crate::support::command::finish;
 use crate::support::users::grants;
-use crate::support::{Kore, PATIENCE, STREAM, key, soon, until};
+use crate::support::{Kore, TEST_TIMEOUT, STREAM, key, soon, until};
 
 const OLDEST: Start = Start::Offset(Offset(0));
 
@@ -63,7 +63,7 @@ async fn a_revoked_right_stops_a_tail_and_a_fetch_that_is_waiting() {
     let mut tail = client.tail(STREAM, OLDEST).await.unwrap();
     kore.client.append(STREAM, kore.event_on(1, "before")).await.unwrap();
     soon(tail.next()).await.unwrap().unwrap();
-    let fetch = Fetch { wait: PATIENCE, ..Fetch::new(STREAM, StreamPartition(0), OLDEST) };
+    let fetch = Fetch { wait: TEST_TIMEOUT, ..Fetch::new(STREAM, StreamPartition(0), OLDEST) };
     let fetching = client.clone();
     let fetch = tokio::spawn(async move { fetching.fetch(fetch).await });
     client.fetch(Fetch::new(STREAM, StreamPartition(0), OLDEST)).await.unwrap();

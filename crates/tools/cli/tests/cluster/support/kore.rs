@@ -15,7 +15,7 @@ use kore_wire::pb::kore_client::KoreClient;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tonic::transport::Channel;
 
-use super::{BINARY, PATIENCE, STREAM, TABLE, key, until};
+use super::{BINARY, TEST_TIMEOUT, STREAM, TABLE, key, until};
 
 /// Bounds the clusters that run at once, and with them memory and disk.
 static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
@@ -85,7 +85,7 @@ impl Kore {
         while (records.len() as u64) < end.0 {
             let next = Start::Offset(Offset(records.len() as u64));
             let fetch = Fetch::new(STREAM, StreamPartition(partition), next);
-            let page = self.client.fetch(Fetch { wait: PATIENCE, ..fetch }).await.unwrap();
+            let page = self.client.fetch(Fetch { wait: TEST_TIMEOUT, ..fetch }).await.unwrap();
             assert!(
                 !page.is_empty(),
                 "partition {partition} ends at {end}, and {next:?} is absent"
@@ -143,7 +143,7 @@ impl Kore {
 fn as_root(nodes: &Cluster) -> ClientBuilder {
     let [ca, token] =
         [nodes.ca_file(), nodes.root_token_file()].map(|it| it.exists().then_some(it));
-    Client::builder().timeout(PATIENCE).with_files(ca, token).unwrap()
+    Client::builder().timeout(TEST_TIMEOUT).with_files(ca, token).unwrap()
 }
 
 impl Drop for Kore {

@@ -16,7 +16,7 @@ pub use self::kore::Kore;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_kore");
 /// For anything that should happen. Only a failing test waits this long.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// Every test cluster starts with these.
 pub const TABLE: &str = "orders";
 pub const STREAM: &str = "payments";
@@ -36,11 +36,11 @@ pub fn committed(outcome: Outcome) -> Receipt {
 pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     let began = Instant::now();
     while !holds().await {
-        assert!(began.elapsed() < PATIENCE, "waited in vain until {what}");
+        assert!(began.elapsed() < TEST_TIMEOUT, "waited in vain until {what}");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }
 
 pub async fn soon<T>(future: impl Future<Output = T>) -> T {
-    tokio::time::timeout(PATIENCE, future).await.expect("it should not take this long")
+    tokio::time::timeout(TEST_TIMEOUT, future).await.expect("it should not take this long")
 }

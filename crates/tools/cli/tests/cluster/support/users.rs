@@ -9,7 +9,7 @@ use serde_json::Value;
 use tokio::net::TcpStream;
 use tonic::transport::Endpoint;
 
-use super::{Kore, PATIENCE};
+use super::{Kore, TEST_TIMEOUT};
 
 /// With spaces between.
 pub fn grants(text: &str) -> Vec<Grant> {
@@ -47,7 +47,7 @@ impl Kore {
 
     /// With TLS, and no token.
     pub fn anonymous(&self) -> ClientBuilder {
-        Client::builder().timeout(PATIENCE).tls(self.connector())
+        Client::builder().timeout(TEST_TIMEOUT).tls(self.connector())
     }
 
     pub fn settings(&self, token: &Token) -> ClientBuilder {

@@ -14,7 +14,7 @@ use kore_model::{Instant, Offset, StreamPartition};
 use super::{Delivery, Violation};
 
 #[derive(Debug)]
-pub struct Ledger {
+pub struct Matcher {
     partition: StreamPartition,
     /// By the group's seat: the offset that it should be given next.
     next: Vec<Offset>,
@@ -32,7 +32,7 @@ struct Line {
     deliveries: usize,
 }
 
-impl Ledger {
+impl Matcher {
     pub fn new(partition: StreamPartition, start: Offset, groups: usize) -> Self {
         Self { partition, next: vec![start; groups], open: HashMap::new(), excused: HashSet::new() }
     }

@@ -1,9 +1,9 @@
 //! A thread with a runtime of its own.
 //!
-//! A client's calls, sockets and timers all stay on its lane, so that an update wakes no other
+//! A client's calls, sockets and timers all stay on its executor, so that an update wakes no other
 //! thread and the generator's cost does not grow with its size.
 //!
-//! A busy lane works in rounds, and naps between them. To be woken for each answer would add half to
+//! A busy executor works in rounds, and naps between them. To be woken for each answer would add half to
 //! the kernel's share of its work, and cost the node that wakes it too. The wait for the next round
 //! counts in every latency that is measured.
 
@@ -17,50 +17,50 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use crate::plan::cores;
-use crate::seating::keep_to;
+use crate::core_allocation::keep_to;
 
 thread_local! {
     static ROUND_BEGAN: Cell<Instant> = Cell::new(Instant::now());
 }
 
-/// Lanes that share one kind of work.
+/// Executors that share one kind of work.
 #[derive(Clone, Copy, Debug)]
-pub struct Crew {
+pub struct ExecutorPool {
     pub name: &'static str,
     /// Pieces of work a second.
-    pub per_lane: u64,
-    /// Of a lane that has that much. With less it is shorter, and with little there are no naps.
+    pub per_executor: u64,
+    /// Of an executor that has that much. With less it is shorter, and with little there are no naps.
     pub period: Duration,
 }
 
-impl Crew {
-    pub fn lanes_for(self, per_second: u64) -> usize {
-        (per_second.div_ceil(self.per_lane) as usize).min(cores().div_ceil(2))
+impl ExecutorPool {
+    pub fn executors_for(self, per_second: u64) -> usize {
+        (per_second.div_ceil(self.per_executor) as usize).min(cores().div_ceil(2))
     }
 
-    /// Each lane keeps to the next of `seats`, while there are any.
+    /// Each executor keeps to the next of `own_cores`, while there are any.
     pub fn open<'a>(
         self,
-        lanes: usize,
+        executors: usize,
         per_second: u64,
-        mut seats: impl Iterator<Item = &'a [usize]>,
-    ) -> io::Result<Vec<Lane>> {
-        let load = per_second as f64 / (self.per_lane * lanes as u64) as f64;
+        mut own_cores: impl Iterator<Item = &'a [usize]>,
+    ) -> io::Result<Vec<Executor>> {
+        let load = per_second as f64 / (self.per_executor * executors as u64) as f64;
         let period = if load < 0.25 { Duration::ZERO } else { self.period.mul_f64(load.min(1.0)) };
-        (0..lanes)
-            .map(|_| Lane::open(self.name, period, seats.next().unwrap_or_default()))
+        (0..executors)
+            .map(|_| Executor::open(self.name, period, own_cores.next().unwrap_or_default()))
             .collect()
     }
 }
 
 /// Dropping it ends its tasks, and waits until their sockets are closed.
 #[derive(Debug)]
-pub struct Lane {
+pub struct Executor {
     runtime: Handle,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
-impl Lane {
+impl Executor {
     /// Its rounds begin at least `period` apart.
     pub fn open(name: &str, period: Duration, cores: &[usize]) -> io::Result<Self> {
         let runtime = Builder::new_current_thread()
@@ -91,7 +91,7 @@ impl Lane {
 
 pub type Work<T> = futures::future::BoxFuture<'static, T>;
 
-impl Drop for Lane {
+impl Drop for Executor {
     fn drop(&mut self) {
         if let Some((stop, thread)) = self.running.take() {
             drop(stop);

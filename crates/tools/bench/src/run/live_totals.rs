@@ -21,14 +21,14 @@ const SECOND: Duration = Duration::from_secs(1);
 const SWAMPED_SECONDS: u64 = 1;
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Pulse {
+struct LiveTotals {
     recent: Latencies,
     in_flight: u64,
     late: u64,
     violations: u64,
 }
 
-impl Pulse {
+impl LiveTotals {
     fn absorb(&mut self, other: &Self) {
         self.recent.absorb(&other.recent);
         self.in_flight += other.in_flight;
@@ -55,24 +55,24 @@ impl Run<'_> {
         for now in seconds.take_while(|&now| now < measured.end) {
             clock.sleep_until(now).await;
             verifier.sweep(now);
-            let pulse = team.sum(self.pulse(), Pulse::absorb).await?;
+            let live_totals = team.sum(self.live_totals(), LiveTotals::absorb).await?;
             self.keep_in_step(team).await?;
-            self.show(now, &pulse);
+            self.show(now, &live_totals);
             if let Some(testbed) = self.testbed {
                 testbed.cluster.lock().check()?;
                 if testbed.is_disk_full()? {
                     return Ok(Some(Limit::Disk));
                 }
             }
-            if pulse.is_hopeless(self.plan) {
+            if live_totals.is_hopeless(self.plan) {
                 return Ok(Some(Limit::Latency));
             }
         }
         Ok(None)
     }
 
-    fn pulse(&self) -> Pulse {
-        Pulse {
+    fn live_totals(&self) -> LiveTotals {
+        LiveTotals {
             recent: self.load.take(|tally| &mut tally.recent),
             in_flight: self.load.in_flight(),
             late: if self.plan.give_up == GiveUp::Failed { self.load.late() } else { 0 },
@@ -93,7 +93,7 @@ impl Run<'_> {
         Ok(())
     }
 
-    fn show(&self, now: Instant, Pulse { recent, violations, .. }: &Pulse) {
+    fn show(&self, now: Instant, LiveTotals { recent, violations, .. }: &LiveTotals) {
         let measured = &self.load.shared.measured;
         self.progress.show(now.0, measured.end.0, || {
             let phase = if now <= measured.start { "warming up" } else { "measuring" };

@@ -25,14 +25,14 @@ static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
 
 /// By default nobody has a seat, and all run where they can.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Seating {
+pub struct CoreAllocation {
     /// By node.
     pub shards: Vec<Vec<usize>>,
     pub gateways: Vec<usize>,
     pub others: Vec<usize>,
 }
 
-impl Seating {
+impl CoreAllocation {
     /// `shards` is for each node, if it has been chosen. There are seats for at most `gateways`.
     pub fn new(nodes: usize, shards: Option<usize>, gateways: usize) -> Self {
         Self::share(&CORES, nodes, shards, gateways).unwrap_or_default()
@@ -98,10 +98,11 @@ mod tests {
     #[test]
     fn every_core_has_one_use_or_nobody_has_a_seat() {
         let cores: Vec<_> = (0..31).collect();
-        let Seating { shards, gateways, others } = Seating::share(&cores, 3, None, 99).unwrap();
+        let CoreAllocation { shards, gateways, others } =
+            CoreAllocation::share(&cores, 3, None, 99).unwrap();
         assert_eq!([shards.concat(), others, gateways].concat(), cores);
-        assert_eq!(Seating::share(&cores[..8], 3, None, 1), None);
-        assert_eq!(Seating::share(&cores, 40, None, 1), None);
-        assert_eq!(Seating::share(&cores, 3, Some(10), 1), None);
+        assert_eq!(CoreAllocation::share(&cores[..8], 3, None, 1), None);
+        assert_eq!(CoreAllocation::share(&cores, 40, None, 1), None);
+        assert_eq!(CoreAllocation::share(&cores, 3, Some(10), 1), None);
     }
 }

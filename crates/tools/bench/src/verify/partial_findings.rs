@@ -11,7 +11,7 @@ use super::{Findings, Verifier, Violation};
 use crate::team::Share;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct PartialFindings {
     findings: Findings,
     has_straggler: bool,
     /// By stream partition.
@@ -26,17 +26,17 @@ impl Verifier {
         if share.is_whole() {
             return self;
         }
-        for (partition, ledger) in (0..).map(StreamPartition).zip(&mut self.ledgers) {
-            let elsewhere = (0..self.audience.groups).filter(|&group| !share.holds(group));
-            let seats = elsewhere.filter_map(|group| self.audience.seat(group, partition));
-            seats.for_each(|seat| ledger.get_mut().vacate(seat));
+        for (partition, matcher) in (0..).map(StreamPartition).zip(&mut self.matchers) {
+            let elsewhere = (0..self.group_layout.groups).filter(|&group| !share.holds(group));
+            let seats = elsewhere.filter_map(|group| self.group_layout.seat(group, partition));
+            seats.for_each(|seat| matcher.get_mut().vacate(seat));
             self.digests.push(Mutex::default());
         }
         self
     }
 
-    pub fn testimony(&self) -> Testimony {
-        Testimony {
+    pub fn partial_findings(&self) -> PartialFindings {
+        PartialFindings {
             findings: self.findings(),
             has_straggler: self.has_straggler(),
             digests: self.digests.iter().map(|digests| digests.lock().clone()).collect(),
@@ -45,8 +45,8 @@ impl Verifier {
     }
 
     /// Takes in what all the others saw, and matches the acknowledgements with the events.
-    pub fn hear(&self, others: Vec<Testimony>) {
-        for Testimony { findings, has_straggler, digests, paid } in others {
+    pub fn merge_findings(&self, others: Vec<PartialFindings>) {
+        for PartialFindings { findings, has_straggler, digests, paid } in others {
             self.findings.lock().absorb(findings);
             self.has_straggler.fetch_or(has_straggler, Relaxed);
             self.digests.iter().zip(digests).for_each(|(ours, theirs)| ours.lock().absorb(theirs));
@@ -55,8 +55,8 @@ impl Verifier {
             }
         }
         for (partition, digests) in (0..).map(StreamPartition).zip(&self.digests) {
-            let follows = |&group: &usize| self.audience.seat(group, partition).is_some();
-            let groups = (0..self.audience.groups).filter(follows);
+            let follows = |&group: &usize| self.group_layout.seat(group, partition).is_some();
+            let groups = (0..self.group_layout.groups).filter(follows);
             for violation in groups.flat_map(|group| digests.lock().judge(partition, group)) {
                 match violation {
                     Violation::Unmatched { acknowledged, delivered, .. }

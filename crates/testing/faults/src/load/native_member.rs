@@ -21,7 +21,7 @@ use crate::{payload, transcribe};
 const PAUSE: Duration = Duration::from_millis(40);
 const POLL_MAX: Duration = Duration::from_millis(500);
 
-struct Folder<'a> {
+struct NativeMember<'a> {
     clients: &'a Clients,
     group: &'a Name,
     library: usize,
@@ -44,24 +44,25 @@ pub async fn live(clients: &Clients, group: &Name, fate: impl Future<Output = Ex
         sleep(PAUSE).await;
         return Ok(());
     };
-    let mut folder = Folder { clients, group, library, grants: HashSet::new() };
+    let mut native_member = NativeMember { clients, group, library, grants: HashSet::new() };
     let (mut fate, mut is_in_doubt) = (pin!(fate), false);
     let (exit, in_hand) = loop {
         let polled = timeout(POLL_MAX, consumer.poll()).await.unwrap_or(Ok(Vec::new()));
-        let fold = folder.fold(&consumer, polled.context("a native member's poll failed")?)?;
+        let fold =
+            native_member.fold(&consumer, polled.context("a native member's poll failed")?)?;
         if let Some(exit) = (&mut fate).now_or_never() {
             break (exit, fold);
         }
         let Some(fold) = fold else { continue };
         sleep(PAUSE.mul_f64(rand::random_range(0.0..2.0))).await;
-        let ((batch, transcript), sent) = (folder.batch(&fold), clients.recorder.now());
+        let ((batch, transcript), sent) = (native_member.batch(&fold), clients.recorder.now());
         let outcome = consumer.commit(batch).await;
         let is_committed = matches!(outcome, Outcome::Committed(_));
         is_in_doubt |= matches!(outcome, Outcome::Unknown(_));
         clients.record("folder", sent, transcript, transcribe::answer(&response(outcome)));
         // Another batch for the same events, as one that was given up for lost would be.
         if is_committed && rand::random_ratio(1, 50) {
-            folder.send(fold).await;
+            native_member.send(fold).await;
         }
     };
     if exit == Exit::Leave {
@@ -70,12 +71,12 @@ pub async fn live(clients: &Clients, group: &Name, fate: impl Future<Output = Ex
         drop(consumer);
     }
     if let Some(fold) = in_hand.filter(|_| exit != Exit::Crash) {
-        folder.haunt(fold, is_in_doubt).await;
+        native_member.haunt(fold, is_in_doubt).await;
     }
     Ok(())
 }
 
-impl Folder<'_> {
+impl NativeMember<'_> {
     fn fold(&mut self, consumer: &Consumer, events: Vec<ConsumerRecord>) -> Result<Option<Fold>> {
         let (clients, names) = (self.clients, &self.clients.names);
         if events.is_empty() {

@@ -5,21 +5,21 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio::time::{Instant, sleep, timeout};
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// Tries until it succeeds.
 pub async fn until<T>(mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + WAIT_TIMEOUT;
     loop {
         match attempt().await {
             Err(_) if Instant::now() < deadline => sleep(PAUSE).await,
-            result => return result.with_context(|| format!("after {PATIENCE:?}")),
+            result => return result.with_context(|| format!("after {WAIT_TIMEOUT:?}")),
         }
     }
 }
 
 /// For a whole act. It outlasts [`until`], which can say better what is wrong.
 pub async fn within(act: impl Future<Output = Result<()>>) -> Result<()> {
-    timeout(3 * PATIENCE, act).await.context("a client hangs")?
+    timeout(3 * WAIT_TIMEOUT, act).await.context("a client hangs")?
 }

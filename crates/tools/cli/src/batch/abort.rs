@@ -6,12 +6,12 @@ use serde_json::json;
 use crate::data::JsonBytes;
 use crate::failure::{Failure, Kind};
 
-pub fn explain(batch: &Batch, rejection: AbortReason) -> Failure {
-    let what = describe(batch, &rejection).unwrap_or_else(|| rejection.to_string());
-    let failure = Failure::new(Kind::Rejected, what)
+pub fn explain(batch: &Batch, abort_reason: AbortReason) -> Failure {
+    let what = describe(batch, &abort_reason).unwrap_or_else(|| abort_reason.to_string());
+    let failure = Failure::new(Kind::Aborted, what)
         .advise("Nothing was written, and nothing ever will be under this request ID.")
         .advise("To try again, send the corrected batch under a new ID.");
-    let (reason, found) = match rejection {
+    let (reason, found) = match abort_reason {
         AbortReason::ConditionFailed { found, .. } => (
             "condition_failed",
             match found {
@@ -33,9 +33,9 @@ pub fn explain(batch: &Batch, rejection: AbortReason) -> Failure {
     failure.with_fact("reason", reason).with_fact("found", found)
 }
 
-fn describe(batch: &Batch, rejection: &AbortReason) -> Option<String> {
+fn describe(batch: &Batch, abort_reason: &AbortReason) -> Option<String> {
     let written = |write: &u32| batch.writes.get(*write as usize).map(|write| name(&write.key));
-    Some(match rejection {
+    Some(match abort_reason {
         AbortReason::ConditionFailed { condition, found } => {
             let expected = expectation(batch.conditions.get(*condition as usize)?);
             match found {

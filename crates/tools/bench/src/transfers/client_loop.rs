@@ -22,7 +22,7 @@ const AMOUNTS: Range<i64> = 1..100;
 /// Within the minute for which a request ID is remembered.
 const SETTLED_WITHIN: Duration = Duration::from_secs(45);
 
-pub struct Teller {
+pub struct ClientLoop {
     mix: Mix,
     books: Arc<Books>,
     clock: Clock,
@@ -31,7 +31,7 @@ pub struct Teller {
 }
 
 /// How a turn ended.
-enum Turn {
+enum TransferResult {
     Read,
     Transferred,
     /// Another transfer came first, or the payer had too little.
@@ -39,7 +39,7 @@ enum Turn {
     Failed,
 }
 
-impl Teller {
+impl ClientLoop {
     pub fn new(mix: Mix, books: Arc<Books>, clock: Clock, measured: Range<Instant>) -> Self {
         Self { mix, books, clock, measured, rng: SmallRng::from_rng(&mut rand::rng()) }
     }
@@ -51,17 +51,19 @@ impl Teller {
         {
             let turn = if self.rng.random_ratio(self.mix.read_percent, 100) {
                 let account = self.rng.random_range(self.books.accounts());
-                self.get(client, account).await.map_or(Turn::Failed, |_| Turn::Read)
+                self.get(client, account)
+                    .await
+                    .map_or(TransferResult::Failed, |_| TransferResult::Read)
             } else {
                 self.transfer(client).await
             };
             let took = Some(self.clock.now() - began);
             match turn {
                 _ if began < self.measured.start => {}
-                Turn::Read => score.reads.record(took),
-                Turn::Transferred => score.transfers.record(took),
-                Turn::Lost => score.lost += 1,
-                Turn::Failed => score.failed += 1,
+                TransferResult::Read => score.reads.record(took),
+                TransferResult::Transferred => score.transfers.record(took),
+                TransferResult::Lost => score.lost += 1,
+                TransferResult::Failed => score.failed += 1,
             }
         }
         score
@@ -74,7 +76,7 @@ impl Teller {
         Some((row?.version, balance))
     }
 
-    async fn transfer(&mut self, client: &Client) -> Turn {
+    async fn transfer(&mut self, client: &Client) -> TransferResult {
         let (legs, event) = self.draw();
         let batch = match self.mix.swap {
             true => self.swaps(client, &legs).await,
@@ -98,17 +100,17 @@ impl Teller {
         match outcome {
             Outcome::Committed(receipt) => {
                 self.books.committed(&legs, &event, &receipt);
-                if is_in_doubt { Turn::Failed } else { Turn::Transferred }
+                if is_in_doubt { TransferResult::Failed } else { TransferResult::Transferred }
             }
             Outcome::Aborted(
                 AbortReason::ConditionFailed { .. } | AbortReason::OutOfBounds { .. },
-            ) => Turn::Lost,
+            ) => TransferResult::Lost,
             Outcome::Aborted(why) => {
                 let (expected, answer) = ("run".into(), why.to_string());
                 self.books.flag(Violation::WrongAnswer { expected, answer });
-                Turn::Failed
+                TransferResult::Failed
             }
-            Outcome::NotAttempted(_) | Outcome::Unknown(_) => Turn::Failed,
+            Outcome::NotAttempted(_) | Outcome::Unknown(_) => TransferResult::Failed,
         }
     }
 
@@ -123,11 +125,13 @@ impl Teller {
         (legs, event)
     }
 
-    async fn swaps(&self, client: &Client, legs: &[Leg]) -> Result<Batch, Turn> {
+    async fn swaps(&self, client: &Client, legs: &[Leg]) -> Result<Batch, TransferResult> {
         let found = join_all(legs.iter().map(|&(account, _)| self.get(client, account))).await;
         legs.iter().zip(found).try_fold(Batch::new(), |batch, (&(account, delta), found)| {
-            let ((version, balance), key) = (found.ok_or(Turn::Failed)?, Books::key(account));
-            let balance = Some(balance + delta).filter(|&left| left >= 0).ok_or(Turn::Lost)?;
+            let ((version, balance), key) =
+                (found.ok_or(TransferResult::Failed)?, Books::key(account));
+            let balance =
+                Some(balance + delta).filter(|&left| left >= 0).ok_or(TransferResult::Lost)?;
             let value = self.books.value(account, balance);
             Ok(batch.expect(key.clone(), Expect::Version(version)).put(key, value))
         })

@@ -29,7 +29,7 @@ const RIVALLED: f64 = 0.001;
 const SETTLED_WITHIN: Duration = Duration::from_secs(45);
 
 #[derive(Debug)]
-pub struct Errand {
+pub struct UpdateTask {
     gateway: Arc<Gateway>,
     rng: SmallRng,
 }
@@ -48,7 +48,7 @@ impl Sent {
     }
 }
 
-impl Errand {
+impl UpdateTask {
     pub fn new(gateway: Arc<Gateway>, seed: u64) -> Self {
         gateway.in_flight.fetch_add(1, Ordering::Relaxed);
         Self { gateway, rng: SmallRng::seed_from_u64(seed) }
@@ -90,8 +90,8 @@ impl Errand {
             other => match Box::pin(self.settle(sent, other)).await {
                 Some(Ok(receipt)) => receipt,
                 // Nobody else writes this order, and it was read a moment ago.
-                Some(Err(rejection)) => {
-                    return self.wrong("committed", Outcome::Aborted(rejection));
+                Some(Err(abort_reason)) => {
+                    return self.wrong("committed", Outcome::Aborted(abort_reason));
                 }
                 None => return self.shared().verifier.unsettled(&sent.update),
             },
@@ -116,7 +116,7 @@ impl Errand {
         loop {
             match outcome {
                 Outcome::Committed(receipt) => return Some(Ok(receipt)),
-                Outcome::Aborted(rejection) => return Some(Err(rejection)),
+                Outcome::Aborted(abort_reason) => return Some(Err(abort_reason)),
                 Outcome::NotAttempted(NotAttempted::Invalid(_)) => self.wrong("valid", outcome),
                 Outcome::Unknown(UnknownOutcome::TooOld) => {}
                 _ if self.shared().clock.now() > sent.at + SETTLED_WITHIN => {}
@@ -138,7 +138,7 @@ impl Errand {
         }
     }
 
-    /// The order's next read shows that the loser set no status, and the ledger that it published
+    /// The order's next read shows that the loser set no status, and the matcher that it published
     /// no event.
     async fn lose_race(&mut self, order: Order, winner: &Sent) {
         let Gateway { shared, clients, .. } = &*self.gateway;
@@ -194,7 +194,7 @@ impl Errand {
     }
 }
 
-impl Drop for Errand {
+impl Drop for UpdateTask {
     fn drop(&mut self) {
         self.gateway.in_flight.fetch_sub(1, Ordering::Release);
     }

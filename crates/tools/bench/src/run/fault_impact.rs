@@ -9,9 +9,9 @@ use std::time::Duration;
 use kore_model::Instant;
 use serde::{Deserialize, Serialize};
 
-use super::fault::AFTERMATH;
+use super::fault::IMPACT_WINDOW;
 use super::figures::{round, seconds};
-use super::lookout::Outage;
+use super::fault_watcher::Outage;
 use super::{Readings, Run};
 use crate::load::{Attempts, Shared};
 use crate::measure::{Bystanders, Moment, Timeline, WritePauses};
@@ -29,7 +29,7 @@ pub struct Trace {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Aftermath {
+pub struct FaultImpact {
     address: String,
     at_s: f64,
     partitions_led: usize,
@@ -75,20 +75,24 @@ impl Run<'_> {
     }
 
     /// A fault answers for all that happens until the next, and for ten seconds at least.
-    pub(super) fn aftermaths(&self, readings: &Readings, timeline: &Timeline) -> Vec<Aftermath> {
+    pub(super) fn fault_impacts(
+        &self,
+        readings: &Readings,
+        timeline: &Timeline,
+    ) -> Vec<FaultImpact> {
         let Readings { outages, traces, .. } = readings;
         let hot = self.load.shared.payloads.hot_partition();
         let attempts_before = |at: Instant| {
             traces.iter().take(step_of(at)).next_back().map(|it| it.attempts).unwrap_or_default()
         };
         let since_start = |at: Instant| seconds(at - Instant(0));
-        let aftermath = |(number, outage): (usize, &Outage)| {
+        let fault_impact = |(number, outage): (usize, &Outage)| {
             let &Outage { node, at, returned, caught_up, .. } = outage;
-            let next = outages.get(number + 1).map(|next| next.at.max(at + AFTERMATH));
+            let next = outages.get(number + 1).map(|next| next.at.max(at + IMPACT_WINDOW));
             let steps = traces.iter().take(next.map_or(usize::MAX, step_of)).skip(step_of(at));
             let bystanders = steps.clone().filter_map(|it| it.bystanders.slowest_sparing(node));
-            let attempts = attempts_before(at + AFTERMATH) - attempts_before(at);
-            Aftermath {
+            let attempts = attempts_before(at + IMPACT_WINDOW) - attempts_before(at);
+            FaultImpact {
                 address: outage.address.clone(),
                 at_s: since_start(at),
                 partitions_led: outage.led.len(),
@@ -104,7 +108,7 @@ impl Run<'_> {
                 around_fault: timeline.around(at),
             }
         };
-        outages.iter().enumerate().map(aftermath).collect()
+        outages.iter().enumerate().map(fault_impact).collect()
     }
 }
 
@@ -112,7 +116,7 @@ fn step_of(at: Instant) -> usize {
     (at.0 / STEP.as_micros() as u64) as usize
 }
 
-impl Display for Aftermath {
+impl Display for FaultImpact {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { address, at_s, partitions_led, .. } = self;
         let hot = if self.led_hot_partition { ", the hot one among them" } else { "" };

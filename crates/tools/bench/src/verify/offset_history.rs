@@ -7,14 +7,14 @@ use kore_model::{Offset, StreamPartition};
 use super::{Delivery, Violation};
 
 #[derive(Debug)]
-pub struct Chronicle {
+pub struct OffsetHistory {
     partition: StreamPartition,
     start: Offset,
     /// According to whoever was given it first. Another run's events count as 0.
     fingerprints: Vec<u64>,
 }
 
-impl Chronicle {
+impl OffsetHistory {
     pub fn new(partition: StreamPartition, start: Offset) -> Self {
         Self { partition, start, fingerprints: Vec::new() }
     }

@@ -14,10 +14,10 @@ use crate::report::Millis;
 
 const PERIOD: Duration = Duration::from_secs(5);
 /// For a node's answer, so that one that is frozen leaves a gap in its own line only.
-const PATIENCE: Duration = Duration::from_secs(2);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
-pub struct Diary(Mutex<Vec<Sample>>);
+pub struct Sampler(Mutex<Vec<Sample>>);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Sample {
@@ -36,20 +36,20 @@ struct Use {
 }
 
 impl Run<'_> {
-    pub(super) async fn keep_diary(&self) -> ! {
-        let (client, mut now) = (self.client.with_timeout(PATIENCE), Instant(0));
+    pub(super) async fn take_samples(&self) -> ! {
+        let (client, mut now) = (self.client.with_timeout(STATUS_TIMEOUT), Instant(0));
         loop {
             now = now + PERIOD;
             self.load.shared.clock.sleep_until(now).await;
             let latencies = self.load.take(|tally| &mut tally.since_sample);
             let [p50_ms, p99_ms] = [0.5, 0.99].map(|q| latencies.quantile_ms(q).map(Millis));
             let (second, nodes) = ((now - Instant(0)).as_secs(), uses(&client).await);
-            self.diary.0.lock().push(Sample { second, p50_ms, p99_ms, nodes });
+            self.sampler.0.lock().push(Sample { second, p50_ms, p99_ms, nodes });
         }
     }
 }
 
-impl Diary {
+impl Sampler {
     pub fn samples(&self) -> Vec<Sample> {
         self.0.lock().clone()
     }

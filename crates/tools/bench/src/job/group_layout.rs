@@ -7,14 +7,14 @@ const READS_USUAL: usize = 10;
 
 /// Each group follows a range of partitions, so it meets every node, and the ranges overlap evenly.
 #[derive(Clone, Copy, Debug)]
-pub struct Audience {
+pub struct GroupLayout {
     pub groups: usize,
     /// How many of them read each event.
     pub reads: usize,
     partitions: usize,
 }
 
-impl Audience {
+impl GroupLayout {
     /// `reads` is raised if some group would be left with nothing.
     pub fn new(groups: usize, reads: Option<usize>, partitions: u32) -> Self {
         let partitions = partitions as usize;
@@ -41,14 +41,14 @@ mod tests {
     #[test]
     fn every_seat_is_taken_once_and_no_group_is_idle() {
         for (groups, partitions, reads) in [(4, 512, 4), (300, 512, 10), (300, 8, 38)] {
-            let audience = Audience::new(groups, None, partitions);
+            let group_layout = GroupLayout::new(groups, None, partitions);
             for partition in (0..partitions).map(StreamPartition) {
                 let mut seats: Vec<_> =
-                    (0..groups).filter_map(|group| audience.seat(group, partition)).collect();
+                    (0..groups).filter_map(|group| group_layout.seat(group, partition)).collect();
                 seats.sort_unstable();
                 assert_eq!(seats, Vec::from_iter(0..reads));
             }
-            assert!((0..groups).all(|group| audience.partitions_of(group).next().is_some()));
+            assert!((0..groups).all(|group| group_layout.partitions_of(group).next().is_some()));
         }
     }
 }

@@ -13,16 +13,16 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::fault::{AFTERMATH, POLL, has_caught_up};
+use super::fault::{IMPACT_WINDOW, POLL, has_caught_up};
 use super::meter::Meter;
 use super::rejoin::is_one_pass;
 use crate::load::Shared;
 use kore_progress::Progress;
 
 /// A node that takes longer to answer has failed.
-const PATIENCE: Duration = Duration::from_secs(1);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub struct Lookout<'a> {
+pub struct FaultWatcher<'a> {
     client: Client,
     shared: &'a Shared,
     progress: &'a Progress,
@@ -57,9 +57,9 @@ struct Absence {
     last_closed: Option<Instant>,
 }
 
-impl<'a> Lookout<'a> {
+impl<'a> FaultWatcher<'a> {
     pub fn new(client: &Client, shared: &'a Shared, progress: &'a Progress) -> Self {
-        let (client, absences) = (client.with_timeout(PATIENCE), BTreeMap::new());
+        let (client, absences) = (client.with_timeout(STATUS_TIMEOUT), BTreeMap::new());
         Self { client, shared, progress, last: None, absences, outages: Vec::new() }
     }
 
@@ -75,7 +75,7 @@ impl<'a> Lookout<'a> {
                 }
             }
             // An update that a fault held up must still count as having touched the failed node.
-            if self.outages.last().is_none_or(|outage| outage.at + AFTERMATH < asked) {
+            if self.outages.last().is_none_or(|outage| outage.at + IMPACT_WINDOW < asked) {
                 let leaders = status.leaders();
                 let leader = |it| leaders.get(&GroupId::Partition(PartitionId(it))).copied();
                 *self.shared.leaders.lock() =
