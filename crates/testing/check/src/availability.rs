@@ -1,4 +1,4 @@
-//! When the cluster must not commit, when it must, and by when it must answer.
+//! Checks when the cluster must not commit, when it must, and by when it must answer.
 
 use hashbrown::HashSet;
 

@@ -1,4 +1,4 @@
-//! A loss shows only if somebody looks. So a history fails unless, after its last write to each
+//! Checks that the history could have shown a loss. It fails unless, after the last write to each
 //! key and log, the key was read and the log was replayed to its end twice.
 
 use hashbrown::HashMap;

@@ -1,4 +1,4 @@
-//! Turns calls into operations, and works out what became of each.
+//! Groups calls into operations, and works out the outcome of each.
 //!
 //! All calls with one request ID and one body are one operation. It took effect, if at all, at
 //! one instant between `sent` and `known`. An operation that was never answered counts as

@@ -61,7 +61,7 @@ pub struct Terms {
     pub clock_error: Micros,
     /// How far from the true time the cluster may put an expiry or the edge of the ID window.
     pub tolerance: Micros,
-    /// How long the cluster remembers a minted request ID.
+    /// How long the cluster remembers a generated request ID.
     pub id_window: Micros,
 }
 
@@ -102,7 +102,7 @@ pub struct Seat(pub Text, pub Log);
 pub struct Batch {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub id: Option<Text>,
-    /// The creation time that a minted ID carries.
+    /// The creation time that a generated ID carries.
     #[serde(rename = "minted", skip_serializing_if = "Option::is_none")]
     pub generated: Option<Micros>,
     /// The partitions of the cluster that its writes and events go to.

@@ -101,7 +101,7 @@ pub struct Tally {
     /// Batches that were never answered, but whose effects were seen.
     pub seen: usize,
     pub unknown: usize,
-    /// Batches that got their verdict more than once.
+    /// Batches that got their final outcome more than once.
     pub repeated: usize,
     pub too_old: usize,
     pub id_reused: usize,
@@ -200,7 +200,7 @@ impl fmt::Display for Tally {
         )?;
         write!(f, "batches    {committed} committed, {rejected} rejected, {refused} refused, ")?;
         writeln!(f, "{seen} unanswered but seen, {unknown} unknown")?;
-        write!(f, "reached    {repeated} repeated verdicts, {too_old} IDs too old, ")?;
+        write!(f, "reached    {repeated} repeated outcomes, {too_old} IDs too old, ")?;
         writeln!(f, "{id_reused} IDs reused, {expiries} expiries")?;
         write!(f, "groups     {grants} seats granted, {saves} saves, {fenced} fenced, ")?;
         writeln!(f, "{produced} events from Kafka producers")?;

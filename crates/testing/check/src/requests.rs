@@ -49,7 +49,7 @@ fn check_window(op: &Operation, closes: Micros, history: &History, findings: &Fi
     }
 }
 
-/// Whether what the rejection reports would, if true, stop the batch.
+/// Whether what the abort reports would, if true, stop the batch.
 fn is_reason(reason: &AbortReason, batch: &Batch) -> bool {
     match *reason {
         AbortReason::Absent { condition } => {

@@ -1,4 +1,4 @@
-//! Rebuilds each log from what its readers got, and holds it against the batches.
+//! Rebuilds each log from what its readers got, and checks it against the batches.
 
 use hashbrown::HashMap;
 

@@ -1,5 +1,5 @@
-//! Holds a key's chain against the clock. With the order of states known, the key is
-//! linearizable if no call met a state that was already known to be over when the call began.
+//! Checks a key's chain of states against real time. With the order of states known, the key is
+//! linearizable if no call saw a state that was known to be over when the call began.
 
 use crate::Anomaly;
 use crate::chain::{Chain, Link, State};

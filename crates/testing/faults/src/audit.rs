@@ -1,5 +1,6 @@
-//! The last look, once the load has ended: replay the streams, read every key, and replay them
-//! again from each replica. Whichever part of a batch is seen first, a later look owes the rest.
+//! The final reads, once the load has ended. They replay the streams, read every key, and replay
+//! the streams again from each replica. Whichever part of a batch is seen first, a later read must
+//! see the rest.
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, stream};

@@ -1,5 +1,5 @@
-//! The run's ways into the cluster. Every request and every delivery passes through here, so
-//! none goes unrecorded.
+//! The run's clients. Every request and every delivery passes through here, so that all are
+//! recorded.
 
 use std::collections::HashSet;
 use std::path::Path;

@@ -1,8 +1,9 @@
 //! Tries to break Kore's promises on real processes.
 //!
 //! The [`load`] and the [`audit`] make calls through [`clients`], which records them. The [`lab`]
-//! does harm, as each [`scenario`] tells it. `kore-check` alone says whether an answer was right.
-//! A run also fails if a node ends by itself, or if the cluster does not recover without help.
+//! injects faults, as each [`scenario`] tells it. `kore-check` alone says whether an answer was
+//! right. A run also fails if a node ends by itself, or if the cluster does not recover without
+//! help.
 //!
 //! The [`ledger`] is a test of its own, of an application as a user would write it.
 

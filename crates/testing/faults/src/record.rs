@@ -1,4 +1,5 @@
-//! `kore-faults record`: the load and the audit alone, for a cluster that somebody else harms.
+//! `kore-faults record`: the load and the audit alone, for a cluster whose faults are injected
+//! externally.
 
 use std::fs;
 use std::path::PathBuf;

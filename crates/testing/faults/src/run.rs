@@ -1,7 +1,7 @@
 //! `kore-faults run`: a local cluster, load, one scenario after another, and the verdict.
 //!
-//! The harm is done by a second copy of this program, enclosed in network and mount namespaces
-//! of its own. The checking is done outside them, where Go can reach its modules.
+//! The faults are injected by a second copy of this program, enclosed in network and mount
+//! namespaces of its own. The checking is done outside them, where Go can reach its modules.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;

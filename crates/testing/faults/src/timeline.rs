@@ -47,7 +47,7 @@ pub fn draw(history: &History) -> String {
     };
     let throughput = vec![
         line("commits", &|moment| rate(moment.latencies.len())),
-        line("reads and rejections", &|moment| rate(moment.reads)),
+        line("reads and aborts", &|moment| rate(moment.reads)),
         line("refused or unknown", &|moment| rate(moment.failures)),
     ];
     let latency = vec![

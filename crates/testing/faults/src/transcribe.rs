@@ -1,4 +1,4 @@
-//! Puts Kore's requests and responses into the checker's words.
+//! Translates Kore's requests and responses to the checker's types.
 
 use kore_check::record::{self, Answer, Log, Seat, Text};
 use kore_model::{

@@ -1,4 +1,4 @@
-//! Who gets which core, when a cluster and its load share one machine.
+//! Divides the cores between a local cluster and its load generator. See `journal/cores.md`.
 //!
 //! Once a machine is two thirds busy, Linux stops looking for an idle core, and leaves a woken
 //! thread behind another for milliseconds. So each busy thread gets a core of its own, as it would
@@ -23,7 +23,7 @@ static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
     (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
 });
 
-/// By default nobody has a seat, and all run where they can.
+/// The cores of each kind of thread. By default no thread is pinned.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CoreAllocation {
     /// By node.
@@ -33,7 +33,8 @@ pub struct CoreAllocation {
 }
 
 impl CoreAllocation {
-    /// `shards` is for each node, if it has been chosen. There are seats for at most `gateways`.
+    /// `shards` is for each node, if it has been chosen. At most `gateways` cores go to the
+    /// generator.
     pub fn new(nodes: usize, shards: Option<usize>, gateways: usize) -> Self {
         Self::share(&CORES, nodes, shards, gateways).unwrap_or_default()
     }

@@ -1,4 +1,4 @@
-//! Everything that is decided before a run.
+//! The settings of one run.
 
 use std::path::PathBuf;
 use std::thread::available_parallelism;

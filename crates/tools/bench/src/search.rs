@@ -1,4 +1,4 @@
-//! Which rate to try next, in search of the highest that passes. Pure.
+//! Chooses the next rate to try, in search of the highest that passes. Pure.
 //!
 //! Short probes double the rate until one fails, then close in. They only steer, having no preload
 //! and no expiry. Full-length runs start near the best probe, step up or down until one has passed

@@ -71,7 +71,7 @@ impl Verb {
             }
             Self::RotateRoot { dir } => {
                 output.print(&rotate_root(&dir)?)?;
-                note("A node takes the old token until it is given its new `root.hash`.");
+                note("A node accepts the old token until it is given its new `root.hash`.");
             }
         }
         Ok(())

@@ -17,7 +17,7 @@ use crate::failure::{Failure, Kind};
 use crate::output::{Output, columns, count, note, or_dash};
 
 const WATCH_EVERY: Duration = Duration::from_millis(200);
-/// The first node's, unless it is taken.
+/// The first node listens here, unless the port is taken.
 const KAFKA_PORT: u16 = 9092;
 const HTTP_PORT: u16 = 7480;
 
@@ -62,7 +62,7 @@ impl Args {
             ..Options::new(std::env::current_exe()?)
         };
         let mut cluster = Cluster::start(options)?;
-        // Only now, or Ctrl-C could not cut short a start that hangs.
+        // Signals are caught only from here on, so that Ctrl-C can end a start that hangs.
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut hangup = signal(SignalKind::hangup())?;

@@ -1,4 +1,4 @@
-//! How a command with no `--servers` finds the cluster of `kore dev`.
+//! Lets a command with no `--servers` find the cluster of `kore dev`.
 //!
 //! Each `kore dev` lists its nodes in a file in the user's state directory, and holds a lock on
 //! it. The lock ends with the process, however that ends, so a leftover file misleads nobody.
@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::{env, process};
 
-/// Dropping it withdraws it.
+/// The locked file that lists a running `kore dev`'s nodes. Dropping it deletes the file.
 pub struct Advertisement {
     path: PathBuf,
     _lock: File,

@@ -1,7 +1,7 @@
 //! How a command fails: what happened, whether anything was written, and what to do next.
 //!
-//! The reader may be in the middle of an incident. Only [`Kind::Unknown`] leaves doubt, and no
-//! other kind may be given to a write that could still commit.
+//! The reader may be in the middle of an incident. A write that could still commit must be reported
+//! as [`Kind::Unknown`], and never as another kind.
 
 use std::fmt::{self, Display};
 use std::io::{self, ErrorKind};
@@ -17,11 +17,11 @@ use crate::output::{Output, note};
 
 pub const CHECK_NODES: &str = "Check the nodes with `kore cluster status`.";
 
-/// Its number is the exit code.
+/// The class of a failure. Its number is the exit code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
-    /// Whoever was reading stdout has had enough, as `head` does.
+    /// The reader of stdout closed it, as `head` does.
     StdoutClosed = 0,
     Failed = 1,
     Malformed = 2,
@@ -32,6 +32,7 @@ pub enum Kind {
     Unknown = 5,
 }
 
+/// A failed command, with advice for its user.
 #[derive(Debug, Serialize)]
 pub struct Failure {
     outcome: Kind,
@@ -86,12 +87,12 @@ impl Failure {
         self
     }
 
-    /// For a result that tells of the failure itself, and must stay the last line of stdout.
+    /// Keeps this failure off stdout, where the result has reported it and must stay the last line.
     pub fn after_result(self) -> Self {
         Self { follows_result: true, ..self }
     }
 
-    /// People read it on stderr. With `--json`, scripts get it on stdout as well.
+    /// Prints the failure on stderr and, with `--json`, on stdout as well.
     pub fn report(self, output: Output) -> ExitCode {
         if self.outcome != Kind::StdoutClosed {
             note(&self);
@@ -114,7 +115,7 @@ fn remedy(refusal: &NotAttempted) -> &'static str {
         NotAttempted::Invalid(invalid) => match invalid {
             Invalid::UnknownTable(_) => "See `kore table list` and `kore table create`.",
             Invalid::UnknownStream(_) => "See `kore stream list` and `kore stream create`.",
-            Invalid::AlreadyExists(_) => "Use it is, drop it first, or choose another name.",
+            Invalid::AlreadyExists(_) => "Use it as it is, drop it first, or choose another name.",
             Invalid::IdReused => "Send the first batch exactly as it was, or use a new ID.",
             Invalid::OffsetDropped { .. } => "Start from an offset that is still kept.",
             Invalid::UnknownNode(_) | Invalid::NodeUnavailable(_) => CHECK_NODES,
@@ -137,7 +138,7 @@ impl Display for Failure {
     }
 }
 
-/// For a call that only reads, so that it has no outcome to be in doubt about.
+/// Only for calls that change nothing, since it never reports an unknown outcome.
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         const EFFECT: &str = "Nothing was changed.";

@@ -1,5 +1,5 @@
-//! What we ask of the kernel, for the sake of the slowest requests. It holds for all the threads
-//! that start afterwards. If the kernel declines, Kore is only slower.
+//! Tunes the process for tail latency and many sockets. The settings apply to all threads that
+//! start afterwards. If the kernel declines a scheduling hint, Kore is only slower.
 
 use std::fs;
 use std::path::Path;
@@ -18,8 +18,8 @@ pub fn raise_open_files_limit() {
 }
 
 /// An update is handed from thread to thread some twenty times. By default a thread that is woken
-/// can wait milliseconds for a core that another has just taken, and those waits add up. Short
-/// turns give us no more of the CPU than before. Linux before 6.12 ignores the request.
+/// can wait milliseconds for a core that another has just taken, and those waits add up. Short time
+/// slices give us no more of the CPU than before. Linux before 6.12 ignores the request.
 #[expect(unsafe_code, reason = "no library that we use wraps these calls")]
 pub fn request_short_time_slices() {
     const SIZE: usize = size_of::<libc::sched_attr>();

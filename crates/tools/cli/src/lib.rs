@@ -1,3 +1,3 @@
-//! How the `kore` command spells bytes and batches. The command itself starts in `main.rs`.
+//! The JSON forms of bytes and batches that the `kore` command uses. It starts in `main.rs`.
 
 pub use kore_wire::json::{data, document};

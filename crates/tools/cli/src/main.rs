@@ -50,8 +50,8 @@ Exit codes:
   0  done: a write has committed
   1  failed on this machine, or a check did not pass
   2  the command is malformed
-  3  rejected: nothing was written, and this request ID never will be
-  4  refused: this attempt was not run
+  3  aborted: nothing was written, and this request ID never will be
+  4  not attempted: this attempt changed nothing
   5  unknown: the write may have committed, or may yet"
 )]
 struct Cli {
@@ -79,13 +79,13 @@ Examples:
     #[command(after_help = "Example:\n  kore stream tail payments --since 5m")]
     Stream(Noun<stream::Verb>),
     Batch(Box<batch::Args>),
-    /// Read streams in consumer groups, and look after those
+    /// Read streams in consumer groups, and manage the groups
     #[command(after_help = "Example:\n  kore group describe ledger")]
     Group(Noun<group::Verb>),
-    /// Look after a cluster
+    /// Show and change the nodes of a cluster
     #[command(after_help = "Example:\n  kore cluster status --servers 10.0.0.1:7420")]
     Cluster(Noun<cluster::Verb>),
-    /// Look after users, their tokens and their rights
+    /// Manage users, their tokens and their rights
     #[command(
         after_help = "Example:\n  kore user create gateway --grant 'read,write:table:orders*'"
     )]

@@ -1,4 +1,4 @@
-//! What creating and dropping a table, a stream or a group have in common.
+//! Reports the outcome of creating or dropping a table, a stream or a group.
 
 use std::fmt;
 

@@ -1,4 +1,4 @@
-//! The one way to stdout.
+//! Prints results. Nothing else writes to stdout.
 //!
 //! A result is one value that is both `Display` and `Serialize`, so text and JSON cannot drift.
 
@@ -19,7 +19,8 @@ pub struct Output {
 }
 
 impl Output {
-    /// A result's text ends each of its lines itself, so that it may have none.
+    /// Prints a result. Its text must end each of its own lines, so that an empty result prints
+    /// nothing.
     pub fn print(self, result: &(impl Display + Serialize)) -> io::Result<()> {
         let text =
             if self.json { json_line(result)? } else { escape_controls(&result.to_string()) };
@@ -27,7 +28,7 @@ impl Output {
     }
 }
 
-/// For people only: a warning, a hint or an error.
+/// Prints a warning, a hint or an error on stderr.
 pub fn note(text: impl Display) {
     // With stderr gone, there is nowhere left to complain.
     _ = writeln!(io::stderr(), "{}", escape_controls(&text.to_string()));
@@ -37,8 +38,8 @@ fn json_line(value: &impl Serialize) -> io::Result<String> {
     Ok(escape_controls(&serde_json::to_string(value)?) + "\n")
 }
 
-/// Spells out what a terminal would obey. In JSON that can only be inside a string, where the
-/// escape means the same.
+/// Escapes the characters that a terminal would act on. In JSON that can only be inside a string,
+/// where the escape means the same.
 fn escape_controls(text: &str) -> String {
     let mut safe = String::with_capacity(text.len());
     for c in text.chars() {

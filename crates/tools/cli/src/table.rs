@@ -62,10 +62,10 @@ Examples:
         #[command(flatten)]
         target: Target,
         delta: i64,
-        /// Reject the add if the sum would be below this
+        /// Abort the add if the sum would be below this
         #[arg(long, value_name = "N")]
         floor: Option<i64>,
-        /// Reject the add if the sum would be above this
+        /// Abort the add if the sum would be above this
         #[arg(long, value_name = "N")]
         ceiling: Option<i64>,
     },

@@ -1,4 +1,4 @@
-//! The cluster, and what can be done to its nodes.
+//! Starts, stops, freezes and wipes the nodes of a local cluster.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -82,7 +82,7 @@ impl Cluster {
     }
 
     /// For a node that should end by itself, as one that is removed from the cluster does. It is
-    /// killed if it outlasts the cluster's patience.
+    /// killed if it outlasts [`Options::timeout`].
     pub fn await_end(&mut self, node: usize) -> Option<ExitStatus> {
         let deadline = Instant::now() + self.options.timeout;
         while self.pid(node).is_some()
@@ -183,7 +183,7 @@ impl Cluster {
         self.processes[node] = None;
     }
 
-    /// SIGTERM, as for a planned stop. Kills the node if it outlasts the cluster's patience.
+    /// SIGTERM, as for a planned stop. Kills the node if it outlasts [`Options::timeout`].
     pub fn stop(&mut self, node: usize) -> Option<ExitStatus> {
         self.processes[node].as_mut()?.await_loading();
         self.signal(node, Signal::TERM);

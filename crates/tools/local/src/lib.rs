@@ -1,4 +1,4 @@
-//! Runs a cluster of separate `kore serve` processes on one machine, and does them harm.
+//! Runs a cluster of separate `kore serve` processes on one machine, and injects faults.
 //!
 //! - No node outlives the process that started it, however that process ends.
 //! - A node keeps its address through restarts, wipes and reopenings of the directory.

@@ -1,4 +1,4 @@
-//! One run of one node.
+//! One process of one node.
 
 use std::io::{self, BufRead, BufReader};
 use std::os::unix::process::CommandExt;

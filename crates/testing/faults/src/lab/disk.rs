@@ -1,4 +1,4 @@
-//! Harm to a data directory. It knows no file format, only that the log's files end in `.wal`.
+//! Damages a data directory. It knows no file format, only that the log's files end in `.wal`.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};

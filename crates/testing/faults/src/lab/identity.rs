@@ -1,4 +1,4 @@
-//! Harms in which an address leads to something other than the node that has it.
+//! Faults in which an address leads to something other than its own node.
 
 use std::path::PathBuf;
 use std::time::Duration;

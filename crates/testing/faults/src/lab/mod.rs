@@ -1,4 +1,4 @@
-//! A local cluster under load, and the single harms from which [`crate::scenario`]s are made.
+//! A local cluster under load, and the single faults from which [`crate::scenario`]s are made.
 //!
 //! The lab knows what it has done, so it knows which partitions must commit and which must not.
 //! Everything it does goes to the terminal with the history's own clock.
@@ -126,8 +126,8 @@ impl Lab {
         self.clocks.is_some()
     }
 
-    /// A client for an operator. On a secured cluster it is root, as a node that has come back alone
-    /// lets in nobody else.
+    /// A client for an operator. On a secured cluster it is root, as a node that has come back
+    /// alone lets in nobody else.
     pub fn operator(&self) -> Result<Client> {
         let files = [self.cluster.ca_file(), self.cluster.root_token_file()];
         let [ca, token] = files.map(|file| file.exists().then_some(file));
@@ -147,7 +147,7 @@ impl Lab {
         Ok(())
     }
 
-    /// A planned stop, in which the node hands over what it leads. A frozen one is just killed.
+    /// A planned stop, in which the node transfers its leaders. A frozen one is just killed.
     pub fn stop(&mut self, node: usize) -> Result<()> {
         self.cluster.check()?;
         if self.cluster.pid(node).is_none() || self.frozen.contains(&node) {
@@ -219,7 +219,7 @@ impl Lab {
 
     pub fn heal_network(&mut self) -> Result<()> {
         if !std::mem::take(&mut self.cuts).is_empty() {
-            say!(self, "  mend the network");
+            say!(self, "  heal the network");
         }
         let mut nodes = (0..self.nodes()).filter(|_| self.is_enclosed);
         Ok(nodes.try_for_each(network::heal)?)

@@ -1,4 +1,4 @@
-//! The payments, and the sums that they must come to.
+//! Makes the ledger's payments, and checks the balances against them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

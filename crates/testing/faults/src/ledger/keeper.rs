@@ -1,4 +1,4 @@
-//! The ledger's processes, and the harm that is done to them.
+//! Runs the ledger's consumer processes, and kills and pauses them.
 
 use std::fmt;
 use std::path::PathBuf;

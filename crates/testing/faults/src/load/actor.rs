@@ -1,4 +1,4 @@
-//! One run of one workload, and the many ways in which it sends a batch.
+//! Runs one workload once, and sends its batches by varied routes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -158,5 +158,5 @@ impl Actor {
 }
 
 pub fn receipt(response: Response) -> Option<Receipt> {
-    if let Response::Final(verdict) = response { verdict.ok() } else { None }
+    if let Response::Final(outcome) = response { outcome.ok() } else { None }
 }

@@ -1,4 +1,4 @@
-//! Writes that a fault asks for.
+//! Writes that a scenario makes during its fault.
 
 use std::time::{Duration, Instant};
 

@@ -255,7 +255,7 @@ async fn append_at_end(actor: &mut Actor) -> Option<()> {
     actor.commit(batch).await.map(drop)
 }
 
-/// Sends two different batches under one ID, or one under an ID minted about a window ago.
+/// Sends two different batches under one ID, or one under an ID generated about a window ago.
 async fn abuse_an_id(actor: &mut Actor) -> Option<()> {
     let [first, second] = [(); 2].map(|()| {
         let (label, payments) = (actor.clients.label(), actor.clients.names.payments.clone());

@@ -1,4 +1,4 @@
-//! The stories of harm. Each starts on a sound cluster, and is followed by healing.
+//! The fault scenarios. Each starts on a healthy cluster, and is followed by healing.
 //!
 //! They stay inside the promise: one node at most has forgotten anything. Inside that, anything
 //! goes.
@@ -61,7 +61,7 @@ pub enum Scenario {
     EmptyDiskTrap,
     /// The same, with A's log damaged
     DamagedDiskTrap,
-    /// The same, with a bit flipped in A's last write, and B away only once it has vouched for A
+    /// The same, with a bit flipped in A's last write, and B away only once it has attested for A
     LastWriteTrap,
     /// Commit through A and B while C hears only A; flip A's last bit, kill B, start A
     LaggingAttestorTrap,
@@ -356,7 +356,7 @@ async fn trap(lab: &mut Lab, [a, b, c]: [usize; 3], amnesia: Amnesia) -> Result<
     pause(lab, 4000, 6000).await
 }
 
-/// C can vouch for A's last heartbeat, but has none of what A then acknowledged to B.
+/// C can attest to A's last heartbeat, but has none of what A then acknowledged to B.
 async fn lagging_attestor(lab: &mut Lab, [a, b, c]: [usize; 3], amnesia: Amnesia) -> Result<()> {
     lab.cut(b, c)?;
     lab.cut(c, b)?;

@@ -1,4 +1,4 @@
-//! Harm to a cluster that is short of room or of time, which takes paths that one at ease never does.
+//! Faults on a cluster that is short of disk or CPU, which reach code that an idle one never does.
 //!
 //! These may change the nodes' flags. [`super::Scenario::play`] puts them back.
 

@@ -1,4 +1,4 @@
-//! A client that tails the partition from the moment that it joins.
+//! A client that tails the partition from its present end.
 
 use std::pin::pin;
 

@@ -1,4 +1,4 @@
-//! How a growing crowd of readers fared, as JSON and as text.
+//! The report of `kore bench crowd`, as JSON and as text.
 
 use std::fmt::{self, Display};
 use std::time::Duration;

@@ -59,7 +59,7 @@ fn value(intended: Instant, bytes: usize, rng: &mut SmallRng) -> Vec<u8> {
     value
 }
 
-/// Sends it under one ID until there is a verdict, as every offset has to be accounted for.
+/// Sends it under one ID until its outcome is final, as every offset has to be accounted for.
 async fn append(client: &Client, event: Event) -> Result<Appended, Error> {
     let fingerprint = fingerprint(event.key.as_deref(), event.value.as_deref());
     let batch = Batch::new().append(STREAM, event);

@@ -1,4 +1,4 @@
-//! Which groups follow which partitions.
+//! Assigns partitions to consumer groups.
 
 use kore_model::StreamPartition;
 
@@ -23,14 +23,15 @@ impl GroupLayout {
     }
 
     /// The group's place among the partition's readers, if it is one.
-    pub fn seat(&self, group: usize, partition: StreamPartition) -> Option<usize> {
+    pub fn reader_index(&self, group: usize, partition: StreamPartition) -> Option<usize> {
         let first = partition.0 as usize * self.groups / self.partitions;
-        Some((group + self.groups - first) % self.groups).filter(|&seat| seat < self.reads)
+        Some((group + self.groups - first) % self.groups)
+            .filter(|&reader_index| reader_index < self.reads)
     }
 
     pub fn partitions_of(&self, group: usize) -> impl Iterator<Item = StreamPartition> {
         let all = (0..self.partitions as u32).map(StreamPartition);
-        all.filter(move |&partition| self.seat(group, partition).is_some())
+        all.filter(move |&partition| self.reader_index(group, partition).is_some())
     }
 }
 
@@ -43,10 +44,11 @@ mod tests {
         for (groups, partitions, reads) in [(4, 512, 4), (300, 512, 10), (300, 8, 38)] {
             let group_layout = GroupLayout::new(groups, None, partitions);
             for partition in (0..partitions).map(StreamPartition) {
-                let mut seats: Vec<_> =
-                    (0..groups).filter_map(|group| group_layout.seat(group, partition)).collect();
-                seats.sort_unstable();
-                assert_eq!(seats, Vec::from_iter(0..reads));
+                let mut reader_indexes: Vec<_> = (0..groups)
+                    .filter_map(|group| group_layout.reader_index(group, partition))
+                    .collect();
+                reader_indexes.sort_unstable();
+                assert_eq!(reader_indexes, Vec::from_iter(0..reads));
             }
             assert!((0..groups).all(|group| group_layout.partitions_of(group).next().is_some()));
         }

@@ -1,4 +1,4 @@
-//! An order's life.
+//! The states of an order.
 //!
 //! An order is a token: it is either waiting in one queue or held by one update. So nothing else
 //! writes its status, and its holder knows the one right answer to every question about it.

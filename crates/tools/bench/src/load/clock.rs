@@ -1,7 +1,8 @@
 //! The run's clock, and a way to wait on it that is finer than Tokio's timer.
 //!
 //! That one rounds up to a millisecond, which would be half of the latency that is measured.
-//! Spinning would take cores from the nodes. A kernel timer among the executor's sockets does neither.
+//! Spinning would take cores from the nodes. A kernel timer among the executor's sockets does
+//! neither.
 
 use std::io;
 use std::os::fd::OwnedFd;

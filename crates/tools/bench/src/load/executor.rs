@@ -1,11 +1,11 @@
-//! A thread with a runtime of its own.
+//! A thread with a Tokio runtime of its own.
 //!
 //! A client's calls, sockets and timers all stay on its executor, so that an update wakes no other
 //! thread and the generator's cost does not grow with its size.
 //!
-//! A busy executor works in rounds, and naps between them. To be woken for each answer would add half to
-//! the kernel's share of its work, and cost the node that wakes it too. The wait for the next round
-//! counts in every latency that is measured.
+//! A busy executor polls its sockets once in each period, and sleeps in between. To be woken for
+//! each answer would add half to the kernel's share of its work, and cost the node that wakes it
+//! too. The wait for the next poll counts in every latency that is measured.
 
 use std::cell::Cell;
 use std::io;
@@ -29,7 +29,7 @@ pub struct ExecutorPool {
     pub name: &'static str,
     /// Pieces of work a second.
     pub per_executor: u64,
-    /// Of an executor that has that much. With less it is shorter, and with little there are no naps.
+    /// The time between polls at full load. It is shorter with less load, and zero with little.
     pub period: Duration,
 }
 

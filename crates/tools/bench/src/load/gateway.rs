@@ -20,8 +20,8 @@ use super::{POLL, Shared};
 use crate::job::{Arrivals, Order};
 use crate::measure::Tally;
 
-/// Four seconds of an executor's work at 250,000 updates a second on 32 cores. An update that arrives
-/// beyond this is not sent, and counts as infinitely slow.
+/// Four seconds of an executor's work at 250,000 updates a second on 32 cores. An update that
+/// arrives beyond this is not sent, and counts as infinitely slow.
 const IN_FLIGHT_MAX: u64 = 65_536;
 /// Finished orders are gathered for this long and then read back by one client, so that their gets
 /// share a few packets. These gets are checks, and no part of the job.

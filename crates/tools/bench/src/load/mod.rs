@@ -44,8 +44,8 @@ use crate::core_allocation::CoreAllocation;
 use crate::seeds::Seeds;
 use crate::team::Team;
 
-/// These keep an executor about two-thirds busy. An idler one loses its core between rounds, and with it
-/// all that was cached. What an executor adds to an update's start is reported as lateness.
+/// These keep an executor about two-thirds busy. An idler one loses its core between polls, and
+/// with it all that was cached. What an executor adds to an update's start is reported as lateness.
 const GATEWAYS: ExecutorPool =
     ExecutorPool { name: "gateway", per_executor: 12_000, period: Duration::from_micros(450) };
 const CONSUMERS: ExecutorPool =
@@ -75,16 +75,16 @@ pub struct Offering {
     go_on: watch::Sender<()>,
 }
 
-/// Of batches.
+/// How many copies of batches were sent, and how many batches got a final outcome.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Attempts {
     copies: u64,
-    verdicts: u64,
+    final_outcomes: u64,
 }
 
 impl Attempts {
     pub fn per_commit(self) -> Option<f64> {
-        (self.verdicts > 0).then(|| self.copies as f64 / self.verdicts as f64)
+        (self.final_outcomes > 0).then(|| self.copies as f64 / self.final_outcomes as f64)
     }
 }
 
@@ -92,7 +92,10 @@ impl Add for Attempts {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { copies: self.copies + other.copies, verdicts: self.verdicts + other.verdicts }
+        Self {
+            copies: self.copies + other.copies,
+            final_outcomes: self.final_outcomes + other.final_outcomes,
+        }
     }
 }
 
@@ -100,8 +103,8 @@ impl Sub for Attempts {
     type Output = Self;
 
     fn sub(self, earlier: Self) -> Self {
-        let verdicts = self.verdicts.saturating_sub(earlier.verdicts);
-        Self { copies: self.copies - earlier.copies, verdicts }
+        let final_outcomes = self.final_outcomes.saturating_sub(earlier.final_outcomes);
+        Self { copies: self.copies - earlier.copies, final_outcomes }
     }
 }
 
@@ -273,7 +276,7 @@ impl Load {
         let (copies, batches) = counts.fold((0, 0), |(copies, batches), counts| {
             (copies + counts.batch_attempts, batches + counts.batches)
         });
-        Attempts { copies, verdicts: batches - undecided }
+        Attempts { copies, final_outcomes: batches - undecided }
     }
 
     fn tallies(&self) -> impl Iterator<Item = &Mutex<Tally>> {

@@ -1,4 +1,5 @@
-//! What all executors share. Each lock covers one executor or one partition, and a few instructions.
+//! What all executors share. Each lock covers one executor or one partition, and a few
+//! instructions.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};

@@ -1,4 +1,4 @@
-//! One order update, from its read to the last check that it calls for.
+//! Runs one order update, from its get to its last check.
 //!
 //! The clock stops at the client library's answer. Whatever follows is verification, and extra
 //! load on the cluster.
@@ -111,7 +111,7 @@ impl UpdateTask {
         }
     }
 
-    /// Sends the same batch from any client, until there is a verdict.
+    /// Sends the same batch from any client, until its outcome is final.
     async fn settle(&mut self, sent: &Sent, mut outcome: Outcome) -> Option<FinalOutcome> {
         loop {
             match outcome {

@@ -1,4 +1,4 @@
-//! Harm done to a local cluster under load.
+//! Injects a fault into a local cluster under load.
 
 use std::collections::BTreeMap;
 use std::fs::write;

@@ -1,4 +1,4 @@
-//! What each fault from outside cost.
+//! Works out what each externally injected fault cost.
 //!
 //! Faults are noticed late, and by one generator. So all keep a trace of every quarter of a second,
 //! and the figures are worked out from those when the run is over.

@@ -1,4 +1,4 @@
-//! Notices harm that is done to a cluster from outside, by asking its nodes how they are.
+//! Detects externally injected faults, by polling the nodes' status.
 //!
 //! A fault is dated to the last time that its node answered, and a return to the last time that it
 //! was away. So no figure gains from the gap between two questions.

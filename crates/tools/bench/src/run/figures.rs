@@ -1,4 +1,4 @@
-//! From what a run saw to its report.
+//! Builds a run's report from its measurements.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! What the nodes and the generator use, by their own accounts.
+//! Reads the CPU, memory and disk that the nodes and the generator report using.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,7 +27,8 @@ pub struct Usage {
     pub cpu: Duration,
     /// Of the largest node.
     pub peak_rss_bytes: u64,
-    /// In all groups together, since they began. Each raised a term, as a handover does too.
+    /// In all groups together, since they began. Each raised a term, as a leadership transfer does
+    /// too.
     pub elections: u64,
 }
 

@@ -1,4 +1,4 @@
-//! What is known only of a run that reached its end. Costs are of the measured span.
+//! The measurements that only a finished run has. Costs are those of the measured span.
 
 use std::time::Duration;
 

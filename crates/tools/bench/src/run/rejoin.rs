@@ -1,4 +1,4 @@
-//! A node that comes back with an empty disk, and what it takes to be whole again.
+//! Measures how a node that restarts with an empty disk catches up.
 
 use std::fmt::{self, Display};
 

@@ -1,4 +1,4 @@
-//! The course of a run: every few seconds, what each node used and how slow updates were.
+//! Samples each node's memory and disk, and the latency of updates, every few seconds.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -118,8 +118,8 @@ impl Testbed {
         }
     }
 
-    /// On a secured cluster this creates the benchmark's user, so call it once. Root would be spared
-    /// the look-up of its rights.
+    /// On a secured cluster this creates the benchmark's user, so call it once. Root would be
+    /// spared the look-up of its rights.
     pub async fn seeds(&self) -> Result<Seeds, Error> {
         let (addresses, ca, root) = {
             let cluster = self.cluster.lock();

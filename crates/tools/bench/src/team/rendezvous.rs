@@ -1,4 +1,4 @@
-//! How generators find each other. They may be started in any order.
+//! Connects the generators of one run to each other. They may be started in any order.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -1,4 +1,4 @@
-//! How far another machine's clock is ahead of ours. Pure.
+//! Estimates how far another machine's clock is ahead of ours. Pure.
 //!
 //! It was read at some moment between our question and its answer, which bounds the lead on both
 //! sides however unevenly the trip was split. Each trip narrows the bounds, and time widens them.

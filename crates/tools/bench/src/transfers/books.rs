@@ -1,4 +1,4 @@
-//! What the accounts must hold, going by the acknowledgements. Pure.
+//! Checks the accounts' balances against the acknowledged transfers. Pure.
 //!
 //! - A get finds a whole value, no overdraft, and no older a version than was seen before it began.
 //! - Read at one instant, the balances add up to what they opened with.

@@ -16,7 +16,7 @@ use super::{Delivery, Violation};
 #[derive(Debug)]
 pub struct Matcher {
     partition: StreamPartition,
-    /// By the group's seat: the offset that it should be given next.
+    /// By the group's reader index: the offset that it should be given next.
     next: Vec<Offset>,
     open: HashMap<Offset, Line>,
     /// The fingerprints of updates whose outcome stayed unknown.
@@ -52,11 +52,11 @@ impl Matcher {
     pub fn delivered(
         &mut self,
         group: usize,
-        seat: usize,
+        reader_index: usize,
         Delivery { offset, fingerprint }: Delivery,
         now: Instant,
     ) -> Result<(), Violation> {
-        let expected = std::mem::replace(&mut self.next[seat], Offset(offset.0 + 1));
+        let expected = std::mem::replace(&mut self.next[reader_index], Offset(offset.0 + 1));
         let entered = fingerprint.map_or(Ok(()), |fingerprint| {
             self.enter(offset, fingerprint, now, |line| line.deliveries += 1)
         });
@@ -70,13 +70,13 @@ impl Matcher {
         self.excused.insert(fingerprint);
     }
 
-    /// That seat's group is another generator's, and is not waited for.
-    pub fn vacate(&mut self, seat: usize) {
-        self.next[seat] = Offset(u64::MAX);
+    /// Stops waiting for that reader, whose group runs in another generator.
+    pub fn vacate(&mut self, reader_index: usize) {
+        self.next[reader_index] = Offset(u64::MAX);
     }
 
-    pub fn next(&self, seat: usize) -> Offset {
-        self.next[seat]
+    pub fn next(&self, reader_index: usize) -> Offset {
+        self.next[reader_index]
     }
 
     /// Every group has been given all offsets below this.

@@ -221,7 +221,7 @@ impl Verifier {
         deliveries: &[Delivery],
         now: Instant,
     ) {
-        let Some(seat) = self.group_layout.seat(group, partition) else {
+        let Some(reader_index) = self.group_layout.reader_index(group, partition) else {
             return self.flag(Violation::WrongPartition { group, partition });
         };
         let digests = self.digests(partition);
@@ -232,11 +232,12 @@ impl Verifier {
         for deliveries in deliveries.chunks(DELIVERIES_AT_ONCE) {
             digests.iter().for_each(|digests| digests.lock().delivered(group, deliveries));
             let mut matcher = self.matcher(partition).lock();
-            let noted =
-                deliveries.iter().map(|it| matcher.delivered(group, seat, for_matcher(it), now));
+            let noted = deliveries
+                .iter()
+                .map(|it| matcher.delivered(group, reader_index, for_matcher(it), now));
             noted.filter_map(Result::err).for_each(|violation| self.flag(violation));
         }
-        if seat == 0 {
+        if reader_index == 0 {
             self.offset_history(partition, deliveries);
         }
     }
@@ -245,8 +246,9 @@ impl Verifier {
     pub fn saved(&self, group: usize, positions: &BTreeMap<StreamPartition, Offset>) {
         for partition in (0..self.matchers.len() as u32).map(StreamPartition) {
             let found = positions.get(&partition).map(|position| position.0);
-            let seat = self.group_layout.seat(group, partition);
-            match seat.map(|seat| self.matcher(partition).lock().next(seat)) {
+            let reader_index = self.group_layout.reader_index(group, partition);
+            match reader_index.map(|reader_index| self.matcher(partition).lock().next(reader_index))
+            {
                 Some(expected) if found != Some(expected.0) => {
                     self.flag(Violation::WrongPosition { group, partition, expected, found });
                 }

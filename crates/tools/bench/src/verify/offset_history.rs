@@ -1,4 +1,4 @@
-//! What each offset of one stream partition held, for comparing replays with live deliveries.
+//! Records what each offset of one stream partition held, to compare replays with live deliveries.
 //!
 //! It takes eight bytes for each event, so only a run that replays keeps one.
 

@@ -1,4 +1,5 @@
-//! What one generator of several cannot judge alone, and hands to the first when the run is over.
+//! The findings that one of several generators cannot judge alone. It sends them to the first
+//! generator when the run is over.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -28,8 +29,9 @@ impl Verifier {
         }
         for (partition, matcher) in (0..).map(StreamPartition).zip(&mut self.matchers) {
             let elsewhere = (0..self.group_layout.groups).filter(|&group| !share.holds(group));
-            let seats = elsewhere.filter_map(|group| self.group_layout.seat(group, partition));
-            seats.for_each(|seat| matcher.get_mut().vacate(seat));
+            let reader_indexes =
+                elsewhere.filter_map(|group| self.group_layout.reader_index(group, partition));
+            reader_indexes.for_each(|reader_index| matcher.get_mut().vacate(reader_index));
             self.digests.push(Mutex::default());
         }
         self
@@ -55,7 +57,8 @@ impl Verifier {
             }
         }
         for (partition, digests) in (0..).map(StreamPartition).zip(&self.digests) {
-            let follows = |&group: &usize| self.group_layout.seat(group, partition).is_some();
+            let follows =
+                |&group: &usize| self.group_layout.reader_index(group, partition).is_some();
             let groups = (0..self.group_layout.groups).filter(follows);
             for violation in groups.flat_map(|group| digests.lock().judge(partition, group)) {
                 match violation {

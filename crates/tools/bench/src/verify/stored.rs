@@ -1,4 +1,4 @@
-//! What is remembered of an acknowledged put.
+//! The verifier's record of an acknowledged put.
 
 use std::time::Duration;
 

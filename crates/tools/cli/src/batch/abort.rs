@@ -1,4 +1,4 @@
-//! Says why a batch was rejected in the user's terms: by key, where the cluster gives an index.
+//! Explains why a batch was aborted. It names the key, where the cluster gives only an index.
 
 use kore_model::{Batch, Condition, Expect, FoundState, Key, AbortReason};
 use serde_json::json;

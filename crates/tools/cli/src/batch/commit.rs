@@ -1,4 +1,4 @@
-//! Sends a batch, and tells its outcome.
+//! Sends a batch, and reports its outcome.
 //!
 //! A batch that writes gets its ID before it is sent, so that whatever cuts the wait short, even
 //! Ctrl-C, the user is told how to find out what happened.
@@ -20,6 +20,7 @@ use crate::output::{Output, note};
 /// How long an error message may be held up to learn which replicas are there.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
+// The flags that give a write its request ID. A doc comment here would become help text.
 #[derive(clap::Args)]
 pub struct Retry {
     /// Apply at most once under this ID: one that an earlier attempt printed or, with --keep, any
@@ -48,7 +49,7 @@ impl Retry {
         };
         let failure = match outcome {
             Outcome::Committed(receipt) => {
-                // Failing to say so must not pass for failing to commit.
+                // A failure to print must not look like a failure to commit.
                 if let Err(why) = output.print(&Committed::new(&batch, receipt)) {
                     note(format!("The batch committed, but its result cannot be printed: {why}"));
                 }

@@ -1,4 +1,4 @@
-//! `kore batch`, and the way from a batch to its outcome that every other write takes too.
+//! `kore batch`. Every other command that writes also commits through this module.
 
 mod commit;
 mod flags;

@@ -20,7 +20,7 @@ pub struct Committed {
     events: Vec<Published>,
 }
 
-/// An absent key has no value and no version.
+/// The result of one read. An absent key has no value and no version.
 #[derive(Serialize)]
 pub struct Lookup {
     pub table: Name,

@@ -1,4 +1,4 @@
-//! A cluster at a glance: a line for each node, and one for each kind of trouble.
+//! `kore cluster status`: a line for each node, and one for each kind of problem.
 
 use std::fmt;
 use std::time::{Duration, Instant};
@@ -34,7 +34,7 @@ pub async fn show(connection: &Connection, wait: Duration, output: Output) -> Re
         tokio::time::sleep(POLL).await;
     };
     let printed = output.print(&health);
-    // The verdict comes first: a reader that has had enough, as `head` does, must not make it a pass.
+    // Health is checked first, so that a closed stdout, as under `head`, cannot make this a pass.
     match health.problems.iter().find(|problem| problem.is_fault()) {
         None => Ok(printed?),
         Some(worst) => Err(Failure::new(Kind::Failed, "the cluster is not healthy")
@@ -55,7 +55,7 @@ pub struct Health {
     problems: Vec<Problem>,
 }
 
-/// The figures are those of a node that answered.
+/// One row of the status. Its figures are `None` if the node did not answer.
 #[derive(Serialize)]
 struct Node {
     node: NodeId,

@@ -1,7 +1,7 @@
 //! Draining and removing nodes, and choosing the control group's voters.
 //!
-//! Each is one amendment, after which the cluster does the moving. Waiting is only watching, so
-//! it can be interrupted, and taken up again by repeating the command.
+//! Each command makes one change to the cluster map, and the planner then moves the replicas. The
+//! command only watches that, so it can be interrupted and repeated.
 
 use std::fmt;
 use std::time::{Duration, Instant};
@@ -64,7 +64,8 @@ impl Target {
     }
 }
 
-/// With no choice it only shows them, and an empty one leaves them to the cluster.
+/// Shows the control group's voters, after setting them to `choice`. An empty choice leaves them to
+/// the planner.
 pub async fn voters(
     choice: Option<Vec<String>>,
     client: &Client,
@@ -124,7 +125,7 @@ fn pace(done: usize, left: usize, spent: Duration) -> String {
     format!(", {rate:.1} a second, about {} left", humantime::format_duration(time_left))
 }
 
-/// What tells a slow move from a stuck one.
+/// Describes the work in progress, so that a slow move looks different from a stuck one.
 fn backlog(status: &ClusterStatus) -> String {
     let answers = status.members.iter().flat_map(|member| &member.status);
     let replicas = answers.flat_map(|it| &it.replicas).filter(|it| it.group != GroupId::Control);

@@ -51,7 +51,7 @@ pub enum Verb {
         #[arg(long, conflicts_with = "nodes")]
         auto: bool,
     },
-    /// Vouch that the nodes' wall clocks are right, and set cluster time to them
+    /// Confirm that the nodes' wall clocks are right, and set cluster time to them
     #[command(after_help = format!(
         "Warning: {}\n\nExample:\n  kore cluster accept-clocks --yes", clocks::WARNING
     ))]
@@ -60,7 +60,7 @@ pub enum Verb {
         #[arg(long)]
         yes: bool,
     },
-    /// Vouch that a restarted node's disk has forgotten nothing, so that it stops waiting for peers
+    /// Declare that a restarted node's disk is not an old copy, so that it stops waiting for peers
     #[command(after_help = format!(
         "Warning: {TRUST_WARNING}\n\nExample:\n  kore cluster trust-disk 10.0.0.2:7420 --yes"
     ))]

@@ -15,7 +15,7 @@ const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Consume {
     group: Name,
     stream: Name,
-    /// Where the group has no position, start at this time [default: the oldest event]
+    /// Where the group has no committed offset, start at this time [default: the oldest event]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<Timestamp>,
     /// Leave after this many events
@@ -27,7 +27,7 @@ impl Consume {
     pub async fn run(self, client: &Client, output: Output) -> Result<(), Failure> {
         let joining = client.consumer(self.group.clone(), self.stream.clone()).name("kore-cli");
         let joining = joining.start(self.since.map_or(Start::OLDEST, Start::Time));
-        // One at a time, so that no event counts as dealt with that has not been printed.
+        // Poll one event at a time, so that no offset is committed before its event is printed.
         let mut consumer =
             joining.events_per_poll(1).auto_commit_interval(COMMIT_INTERVAL).join().await?;
         let printed = tokio::select! {

@@ -16,23 +16,23 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
-    /// List the groups, be their members Kore's clients or Kafka's
+    /// List the groups, both native and Kafka's
     #[command(after_help = "Example:\n  kore group list --json")]
     List,
-    /// Show a group's members, and its position and lag in each partition
+    /// Show a group's members, and its committed offset and lag in each partition
     #[command(after_help = "\
 Examples:
   kore group describe ledger
   kore group describe ledger --json")]
     Describe { group: Name },
-    /// Move a group's positions, while it has no members
+    /// Set a group's committed offsets, while it has no members
     #[command(after_help = "\
 Examples:
   kore group reset ledger payments --to-oldest
   kore group reset ledger payments --to-time 2027-01-31T09:00:00Z --dry-run
   kore group reset ledger payments --partition 3 --to-offset 1200")]
     Reset(Reset),
-    /// Delete a group and its positions, while it has no members
+    /// Delete a group and its committed offsets, while it has no members
     #[command(after_help = "Example:\n  kore group delete ledger")]
     Delete { group: Name },
     /// Join a group and print its share of the events, until Ctrl-C
@@ -42,7 +42,7 @@ Examples:
   kore group consume audit payments --limit 10 --json
 
 Each line has partition, offset, time, key, value and any headers, with tabs between.
-Positions are saved every second and on leaving, so only a crash repeats events.")]
+Offsets are committed every second and on leaving, so only a crash repeats events.")]
     Consume(Consume),
 }
 

@@ -1,4 +1,4 @@
-//! Moving a group's positions by hand.
+//! `kore group reset`: sets a group's committed offsets.
 
 use std::fmt;
 
@@ -17,7 +17,7 @@ pub struct Reset {
     selection: Selection,
     #[command(flatten)]
     target: Target,
-    /// Show where the positions would go, and leave them
+    /// Show the new offsets without committing them
     #[arg(long)]
     dry_run: bool,
 }
@@ -90,7 +90,7 @@ impl Target {
 fn explain(error: Error) -> Failure {
     match error {
         Error::Unknown(unknown_outcome) => Failure::new(Kind::Unknown, unknown_outcome)
-            .advise("The positions may all have been moved, or may be yet.")
+            .advise("The offsets may all have been reset, or may be yet.")
             .advise(format!("{CHECK_NODES} Then look with `kore group describe`.")),
         other => other.into(),
     }

@@ -1,4 +1,4 @@
-//! What `list` and `describe` print.
+//! The output of `kore group list` and `kore group describe`.
 
 use std::fmt;
 
@@ -76,20 +76,15 @@ impl From<GroupSummary> for Listed {
 
 impl From<GroupStatus> for Described {
     fn from(status: GroupStatus) -> Self {
-        let (lag, GroupStatus { description, partitions: partitions }) = (status.lag(), status);
+        let (lag, GroupStatus { description, partitions }) = (status.lag(), status);
         let Listed { name, state, protocol_type, .. } = description.summary.into();
-        let member =
-            |MemberDescription {
-                 member, instance, client: client, partitions: partitions, ..
-             }| {
-                Member {
-                    member,
-                    instance,
-                    client: client.id,
-                    host: client.host,
-                    partitions: partitions.len(),
-                }
-            };
+        let member = |MemberDescription { member, instance, client, partitions, .. }| Member {
+            member,
+            instance,
+            client: client.id,
+            host: client.host,
+            partitions: partitions.len(),
+        };
         let partition =
             |(StreamPartitionRef { stream, partition }, status): (_, GroupPartitionStatus)| {
                 let (lag, GroupPartitionStatus { committed: position, end, member }) =

@@ -1,4 +1,4 @@
-//! Reading a stream: up to its present end, or on and on.
+//! `kore stream fetch` and `kore stream tail`.
 
 use std::fmt;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};

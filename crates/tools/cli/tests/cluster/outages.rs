@@ -58,7 +58,8 @@ async fn the_command_says_that_an_outcome_is_unknown_and_how_to_learn_it() {
     let mut kore = Kore::start(3).await;
     let name = String::from_utf8(kore.key_on(0, "total").bytes.into()).unwrap();
     let add = format!("table add orders {name} 1 --floor 0");
-    // The leader must take the batch before it misses its followers, which a busy machine can spoil.
+    // The leader must take the batch before it misses its followers, which a busy machine can
+    // spoil.
     let mut attempt = None;
     until("a write is caught in the log", async || {
         kore.settle().await;

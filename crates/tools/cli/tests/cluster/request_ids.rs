@@ -22,9 +22,9 @@ fn payment(kore: &Kore, name: &str) -> Batch {
         .append(STREAM, kore.event_on(2, name))
 }
 
-/// One with a minted ID, and one with a chosen ID that lives away from home.
+/// One with a generated ID, and one with a chosen ID that lives away from home.
 fn payments(kore: &Kore) -> [Batch; 2] {
-    let (generated, chosen) = (payment(kore, "minted"), payment(kore, "chosen"));
+    let (generated, chosen) = (payment(kore, "generated"), payment(kore, "chosen"));
     let (id, name) = (kore.client.generate_id(&generated), kore.key_on(3, "id").bytes);
     [generated.with_id(id), chosen.with_id(RequestId::chosen(name, HOUR))]
 }

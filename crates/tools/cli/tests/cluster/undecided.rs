@@ -49,7 +49,7 @@ impl Stuck {
             set_followers(&mut kore.nodes, Cluster::freeze);
             let answer = tokio::time::timeout(BRIEFLY, leader.batch(request)).await;
             let answer = answer.map(|it| CallResponse::try_from(it.unwrap().into_inner()).unwrap());
-            // An intent outlives its batch's verdict for a moment.
+            // An intent outlives its batch's decision for a moment.
             let is_decided = answer.is_ok_and(|it| matches!(it.response, Response::Final(_)));
             if !is_decided && kore.replica(3, 3).await.intents == 1 {
                 return stuck;

@@ -41,7 +41,8 @@ async fn each_outcome_has_its_status_and_a_retry_gets_the_first_answer() {
     assert_eq!(again.batch(&claim("order/3")).await.json(200), unkeyed);
     assert_eq!(kore.values(2).await, ["order/1", "order/3"]);
 
-    // Without a majority, an attempt is refused or unknown. Once that is back, its retry settles it.
+    // Without a majority, an attempt is refused or unknown. Once that is back, its retry settles
+    // it.
     let retrying = keyed(2, "pay-4");
     kore.nodes.freeze(0);
     kore.nodes.freeze(1);

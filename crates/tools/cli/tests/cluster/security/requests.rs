@@ -338,7 +338,7 @@ async fn a_request_id_is_private_to_its_user_by_every_route_and_token() {
             unary(&mut kore.grpc(node, &kore.settings(token)), Request::Batch(batch)).await;
         CallResponse::try_from(answer.unwrap()).unwrap()
     };
-    // The node mints this one.
+    // The node generates this one.
     let CallResponse { generated_id, response, .. } = send(&ann, 1, batch("ann")).await;
     let by_node = generated_id.unwrap();
     assert_eq!(send(&ann, 2, batch("ann").with_id(by_node.clone())).await.response, response);

@@ -86,7 +86,7 @@ async fn an_old_disk_does_not_bring_a_revoked_token_back() {
     kore.revoke(&token).await;
     kore.nodes.kill_all();
 
-    // Alone, it cannot know, so it lets no user in. Root can come, to mend things.
+    // Alone, it cannot know, so it lets no user in. Root can come, to repair things.
     kore.nodes.restart(2).unwrap();
     let describe = async |kore: &Kore, settings| {
         let described = kore.grpc(2, &settings).describe(pb::DescribeRequest::default()).await;

@@ -138,7 +138,7 @@ async fn write(client: Client, writer: usize, progress: Arc<Progress>) -> Vec<(S
         let name = format!("{writer}/{}", answers.len());
         let mut batch = Batch::new();
         for (key, half) in keys(&name).into_iter().zip(halves(&name)) {
-            // A retry that ran afresh would fail this, and be caught as a rejection.
+            // A retry that ran afresh would fail this, and be caught as an abort.
             batch = batch.expect(key.clone(), Expect::Absent).put(key, name.clone());
             batch = batch.append(STREAM, Event::new(format!("event/{half}"), half));
         }
