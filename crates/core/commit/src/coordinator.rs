@@ -1,7 +1,7 @@
-//! The batches that one leader coordinates, during one term: those at home on its partition, and
-//! those of hot homes elsewhere.
+//! The batches that one leader coordinates during one term: those whose home is its own partition,
+//! and those for which it is the remote coordinator of a hot home.
 //!
-//! A caller is told "refused" only if its batch's Decide is certain never to commit.
+//! A caller is told "not attempted" only if its batch's Decide can never commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,34 +17,38 @@ use crate::inflight::{NextStep, InflightBatch, response_to_duplicate, redirect_t
 use crate::session::Session;
 use crate::{TxnAction, TxnContext, BatchPlan};
 
-/// About 100 ms of the hottest partition that we expect. Beyond either, batches are refused.
+/// Admission control: the most batches, and bytes of batches, in flight. This is about 100 ms of
+/// the hottest partition that we expect. Beyond either limit, a batch is refused as busy.
 const INFLIGHT_MAX: usize = 8192;
 const BYTES_MAX: usize = 32 << 20;
-/// Copies of one batch that may wait for it together.
+/// The most callers that may wait for one batch, each with its own copy.
 const CALLERS_MAX: usize = 16;
 pub(crate) const BUSY: Response =
     Response::NotAttempted(NotAttempted::Busy { retry_after: Duration::from_millis(20) });
 pub(crate) const INTERRUPTED: Response = Response::Unknown(UnknownOutcome::Interrupted);
 
+/// The coordinator's role in two-phase commit. `C` identifies a caller.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Coordinator<C> {
     term: u64,
     last_sequence: u64,
-    /// By the sequence of their latest attempts.
+    /// The batches in flight, by the sequence number of their latest attempt.
     batches: BTreeMap<u64, Box<InflightBatch<C>>>,
+    /// The same sequence numbers by request ID, so that a retry can join its batch.
     sequences: Unordered<HashMap<BatchIdentity, u64>>,
-    /// The sequences of the runs that rest after a conflict, oldest first.
+    /// The sequence numbers of the batches that are backing off after a conflict, oldest first.
     backing_off: BTreeMap<Priority, u64>,
     bytes: usize,
     /// The partitions whose votes were overdue at the last tick.
     overdue_partitions: BTreeSet<PartitionId>,
-    /// By home. They last for the term, since home counts on their serial numbers.
+    /// The sessions with hot homes. They last for the whole term, because home relies on their
+    /// serial numbers never starting again.
     sessions: BTreeMap<PartitionId, Session<C>>,
-    /// Batches that wait or run in those sessions. Their bytes are in `bytes`.
+    /// The number of batches that wait or run in those sessions. `bytes` includes them.
     remote: usize,
 }
 
-/// A batch that has yet to begin.
+/// A batch whose first attempt has not begun.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Submission<C> {
     pub caller: C,
@@ -53,7 +57,7 @@ pub(crate) struct Submission<C> {
     pub deadline: Instant,
 }
 
-/// A request ID's digest and fingerprint, which every true copy of a batch shares.
+/// A request ID's digest and its batch's fingerprint. All copies of a batch have the same.
 type BatchIdentity = ([u8; 16], [u8; 8]);
 
 fn identity(id: &RequestIdPart) -> BatchIdentity {
@@ -97,7 +101,8 @@ impl<C> Coordinator<C> {
         if self.batches.len() >= INFLIGHT_MAX || self.bytes + plan.bytes > BYTES_MAX {
             return cx.reply(submission.caller, BUSY);
         }
-        // Half the room is kept for batches that can finish, or an outage would spread to here.
+        // Rule 12: half the capacity is reserved for batches that can finish. Otherwise another
+        // partition's outage would fill it.
         if (self.batches.len() >= INFLIGHT_MAX / 2 || self.bytes >= BYTES_MAX / 2)
             && let Some(late) = self.overdue_participant(plan)
         {
@@ -107,7 +112,8 @@ impl<C> Coordinator<C> {
         self.start(submission, cx);
     }
 
-    /// Other homes' batches may take a quarter of the room, so that ours go on whatever they meet.
+    /// Queues a batch for a hot home. Such batches may take only a quarter of the capacity, so that
+    /// they cannot crowd out this partition's own.
     fn submit_remote(&mut self, submission: Submission<C>, cx: &mut TxnContext<C>) {
         let Submission { plan, .. } = &submission;
         let home = plan.home();
@@ -115,7 +121,7 @@ impl<C> Coordinator<C> {
         if self.remote >= INFLIGHT_MAX / 4 || self.bytes + plan.bytes > BYTES_MAX / 4 {
             return cx.reply(submission.caller, BUSY);
         }
-        // As at home, half of that is kept for batches that can finish.
+        // As in `submit`, half of that is reserved for batches that can finish.
         if (self.remote >= INFLIGHT_MAX / 8 || self.bytes >= BYTES_MAX / 8)
             && let Some(late) = self.overdue_participant(plan)
         {
@@ -145,7 +151,8 @@ impl<C> Coordinator<C> {
         }
     }
 
-    /// Gives the submission back, unless it is a copy of a batch in flight.
+    /// Adds the caller to a copy of its batch that is already in flight. Returns the submission if
+    /// there is no such copy.
     fn join_inflight_copy(
         &mut self,
         submission: Submission<C>,
@@ -171,7 +178,7 @@ impl<C> Coordinator<C> {
         self.begin(Box::new(batch), first, cx);
     }
 
-    /// Takes a home's answer to our Open.
+    /// Handles a home's answer to our [`crate::Message::Open`].
     pub fn on_opened(
         &mut self,
         home: PartitionId,
@@ -196,13 +203,15 @@ impl<C> Coordinator<C> {
         self.admit(home, cx);
     }
 
+    /// Asks for a new session, because home has said that the attempt's term is over.
     pub fn reopen(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
         if attempt.is_remote() && self.batch_mut(attempt).is_some() {
             self.sessions[&attempt.home].probe(self.term, false, cx);
         }
     }
 
-    /// Takes a home's answer to our Decide. Returns the record that home made, for us to deliver.
+    /// Handles a home's answer to our Decide. Returns a copy of the transaction record that home
+    /// made, for our resolver.
     pub fn on_remote_result(
         &mut self,
         attempt: Attempt,
@@ -251,13 +260,15 @@ impl<C> Coordinator<C> {
             let next = batch.on_decide_result(result, cx);
             let is_over = matches!(next, NextStep::Answer(_));
             self.take_step(attempt.sequence, next, cx);
-            // A batch that rests holds no place in any queue, so newcomers would pass it for ever.
+            // A batch that is backing off is in no lock's queue, so new batches could overtake it
+            // for ever. Retry the oldest one whenever a batch finishes.
             if is_over && let Some((_, oldest)) = self.backing_off.pop_first() {
                 self.take_step(oldest, NextStep::Retry, cx);
             }
         }
     }
 
+    /// Handles deadlines, timeouts and resends, and sheds load.
     pub fn tick(&mut self, cx: &mut TxnContext<C>) {
         self.shed_lock_waiters(cx);
         let (now, mut steps) = (cx.now, Vec::new());
@@ -298,8 +309,9 @@ impl<C> Coordinator<C> {
         }
     }
 
-    /// Batches that wait for locks may have a quarter of the room, or one key that an outage holds
-    /// would close this home to all. The oldest stay, so a contended key still has its winners.
+    /// Sheds the youngest batches that wait for locks, once those take a quarter of the capacity.
+    /// Otherwise one key that stays locked through an outage would block all of this home's
+    /// batches. The oldest stay, so a contended key still makes progress.
     fn shed_lock_waiters(&mut self, cx: &mut TxnContext<C>) {
         let exceeds_quarter =
             |batches, bytes| batches >= INFLIGHT_MAX / 4 || bytes >= BYTES_MAX / 4;
@@ -329,6 +341,8 @@ impl<C> Coordinator<C> {
         }
     }
 
+    /// Answers every caller at the end of the term. A batch whose Decide may commit has an unknown
+    /// outcome, and the rest were not attempted.
     pub fn resign(self, leader: Option<NodeId>, cx: &mut TxnContext<C>) {
         let partition = Some(cx.partition.id());
         let not_leader = Response::NotAttempted(NotAttempted::NotLeader { partition, leader });
@@ -347,6 +361,7 @@ impl<C> Coordinator<C> {
         }
     }
 
+    /// The batch whose current attempt this is.
     fn batch_mut(&mut self, attempt: Attempt) -> Option<&mut Box<InflightBatch<C>>> {
         self.batches.get_mut(&attempt.sequence).filter(|batch| batch.attempt == attempt)
     }
@@ -382,6 +397,7 @@ impl<C> Coordinator<C> {
         self.batches.insert(attempt.sequence, batch);
     }
 
+    /// Does what a batch has asked for.
     fn take_step(&mut self, sequence: u64, next: NextStep, cx: &mut TxnContext<C>) {
         match next {
             NextStep::Continue => {}

@@ -1,11 +1,13 @@
-//! Home's side of its sessions with remote coordinators: which of their Decides enter its log.
+//! Home's side of its sessions with remote coordinators. The gate chooses which of their Decides
+//! enter home's log, and so keeps rule 13:
 //!
-//! - At most one Decide of an attempt is proposed, so an attempt has one result. A second could be
-//!   told that the request ID had been used, and its coordinator would abort a committed batch.
-//! - No Decide is proposed for an attempt that home has called aborted.
+//! - At most one Decide of an attempt is proposed, so an attempt has one result. A second Decide
+//!   could find the request ID already used, and its coordinator would then abort a committed
+//!   batch.
+//! - No Decide is proposed for an attempt that home has reported as aborted.
 //!
-//! All of this is in memory, and ends with the term. That is enough, as a Decide counts only in
-//! its attempt's own term.
+//! The gate's state is in memory, and ends with the term. That is enough, because a Decide counts
+//! only in its attempt's own term. See `journal/hot-home.md`.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -15,37 +17,41 @@ use kore_partition::{Attempt, PartitionCommand, Decide, DecideResult, SessionId,
 
 use crate::{TxnContext, Message};
 
-/// The batches that all remote coordinators together may run. At 75,000 a second that lets each
-/// take 400 ms, and under overload it is how long the queue at home can grow.
+/// The most batches that all remote coordinators together may have in flight. At 75,000 a second,
+/// each may then take 400 ms. Under overload, this bounds the queue at home.
 const WINDOW_TOTAL: usize = 32_768;
 const WINDOW_MIN: usize = 8;
 const WINDOW_MAX: usize = 2048;
-/// Windows are exceeded only while they shrink, or if there are thousands of sessions.
+/// A hard limit on Decides in the log. The total window is exceeded only while windows shrink, or
+/// if there are thousands of sessions.
 const DECIDING_MAX: usize = 2 * WINDOW_TOTAL;
 
+/// Admits remote coordinators' Decides to home's log, for one term.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct DecideGate {
     term: u64,
-    /// The latest of each coordinator's partition. Its earlier sessions are closed.
+    /// The latest session of each coordinator's partition. Its earlier sessions are closed.
     sessions: Unordered<HashMap<PartitionId, RemoteSession>>,
-    /// How many Decides are in the log, of all sessions.
+    /// The number of Decides that are proposed and not yet applied, over all sessions.
     deciding: usize,
 }
 
+/// What home knows of one remote coordinator.
 #[derive(Clone, Debug, Hash)]
 struct RemoteSession {
     id: SessionId,
-    /// Of the coordinator's partition.
+    /// The coordinator's term in its own partition.
     term: u64,
     serials: ReplayWindow,
-    /// Every attempt before this sequence is closed, and so is each of `aborted`.
+    /// No Decide is admitted for a sequence number below `floor`, or for one in `aborted`.
     floor: u64,
     aborted: BTreeSet<u64>,
-    /// In the log and not yet applied, in order. Some may be of the partition's earlier sessions.
+    /// The attempts whose Decides are proposed and not yet applied, in order. Some may belong to
+    /// the partition's earlier sessions.
     deciding: VecDeque<Attempt>,
 }
 
-/// Tells a new serial number from a repeated one, as IPsec's anti-replay window does.
+/// Detects duplicated serial numbers, as IPsec's anti-replay window does.
 #[derive(Clone, Copy, Debug, Default, Hash)]
 struct ReplayWindow {
     highest: u64,
@@ -58,7 +64,8 @@ impl DecideGate {
         Self { term, sessions: Unordered::default(), deciding: 0 }
     }
 
-    /// `coordinator_term` is that of the leader of `from`, who asks.
+    /// Opens a session for the leader that `from` has in `coordinator_term`, or confirms the one
+    /// that it has.
     pub fn open<C>(&mut self, from: PartitionId, coordinator_term: u64, cx: &mut TxnContext<C>) {
         let id = match self.sessions.get(&from) {
             Some(known) if known.term > coordinator_term => return,
@@ -78,7 +85,8 @@ impl DecideGate {
         cx.send(from, Message::Opened { coordinator_term, term, session: id, window });
     }
 
-    /// A Decide that may be a copy of an earlier one gets no result.
+    /// Proposes a remote coordinator's Decide. One that may be a duplicate is dropped, and gets no
+    /// result.
     pub fn propose<C>(&mut self, decide: Decide, serial: u64, floor: u64, cx: &mut TxnContext<C>) {
         let attempt = decide.attempt;
         if attempt.term < self.term {
@@ -122,8 +130,8 @@ impl DecideGate {
         cx.send(attempt.coordinator(), Message::Decided { attempt, result, window });
     }
 
-    /// For an attempt of this term that has no record. Makes sure that it never will have one,
-    /// unless its Decide is in the log already. Returns whether that is so.
+    /// Aborts an attempt of this term that has no record, so that its Decide will never be
+    /// proposed. Returns false, and does nothing, if the Decide is already in the log.
     pub fn abort(&mut self, attempt: Attempt) -> bool {
         let latest = self.sessions.get(&attempt.coordinator());
         if latest.is_some_and(|remote| remote.deciding.contains(&attempt)) {
@@ -170,7 +178,8 @@ impl RemoteSession {
 }
 
 impl ReplayWindow {
-    /// One that is too far behind the highest counts as repeated.
+    /// Records the serial number, and returns whether it is new. One that is too far behind the
+    /// highest counts as a duplicate.
     fn is_new(&mut self, serial: u64) -> bool {
         let distance = |from: u64, to: u64| u32::try_from(to - from).unwrap_or(u32::MAX);
         if serial > self.highest {

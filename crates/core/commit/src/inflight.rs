@@ -1,7 +1,7 @@
-//! One batch in its coordinator's hands, through as many attempts as it takes.
+//! One batch at its coordinator, through as many attempts as it takes.
 //!
-//! An attempt may be given up at any time except while its Decide is in the log, or has
-//! committed. Until then nothing of the batch has shown, and nothing ever will.
+//! The coordinator may abort an attempt at any time until it has proposed or sent the Decide.
+//! Nothing of an aborted attempt is ever visible.
 
 use std::collections::BTreeSet;
 use std::mem::take;
@@ -19,73 +19,71 @@ use crate::message::ResendTimer;
 use crate::plan::SubBatchMeta;
 use crate::{TxnAction, TxnContext, Message, BatchPlan};
 
-/// How long an attempt may hold keys on some partitions while it waits for another. It grows
-/// with each such failure, so that a slow cluster still commits.
+/// How long an attempt may hold locks on some partitions while it waits for another. It doubles
+/// with each timeout, so that a slow cluster still commits.
 const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
-/// Most conflicts are with a batch that is a moment from done, so the first retries do not rest.
+/// The number of retries without backoff. Most conflicts are with a batch that is about to finish.
 const EAGER_RETRIES: u32 = 2;
-/// A remote coordinator sends a batch home after this many conflicts, for only there can it queue.
+/// After this many conflicts, a remote coordinator redirects the batch to its home, because only
+/// there can its Decide queue for locks.
 const REMOTE_CONFLICTS_MAX: u32 = 5;
-/// How long a remote coordinator waits for the result of a Decide, either of which may be lost.
+/// How long a remote coordinator waits for the result of a Decide. Either message may be lost.
 const DECIDE_TIMEOUT: Duration = Duration::from_secs(1);
 const BACKOFF_MAX: Duration = Duration::from_millis(40);
 
+/// A batch that its coordinator has started, and not yet answered.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct InflightBatch<C> {
     pub plan: BatchPlan,
-    /// With their deadlines. A retry of a batch in flight joins it.
+    /// The callers that wait for it, with their deadlines. A retry of a batch in flight joins it
+    /// here.
     pub callers: SmallVec<[(C, Instant); 1]>,
     pub attempt: Attempt,
-    /// Of the values in this attempt's votes.
+    /// The size of the values that this attempt's votes have read.
     pub read_bytes: usize,
     pub priority: Priority,
     stage: Stage,
-    /// Of this attempt: one for each share away from home.
+    /// This attempt's votes, in the order of `plan.away`.
     votes: SmallVec<[Option<Vote>; 2]>,
-    /// An earlier attempt may have committed, so the batch can no longer be refused.
+    /// An earlier attempt may have committed, so the caller must not be told "not attempted".
     pub is_in_doubt: bool,
     /// Whether it counts against the window of a session with a remote home.
     pub is_in_window: bool,
     conflicts: u32,
     timeouts: u32,
-    /// It failed to vote last time. It is asked alone, so that an outage there locks nothing
-    /// elsewhere.
+    /// A participant that did not vote in time. The next attempt prepares it first, and alone, so
+    /// that an outage there locks nothing elsewhere.
     suspect: Option<PartitionId>,
 }
 
+/// How far the current attempt has got.
 #[derive(Clone, Debug, Hash)]
 enum Stage {
-    Backoff {
-        until: Instant,
-    },
-    Voting {
-        resend_timer: ResendTimer,
-        until: Instant,
-    },
-    /// The Decide is in the log.
+    /// There is no current attempt.
+    Backoff { until: Instant },
+    /// The Prepares have been sent.
+    Voting { resend_timer: ResendTimer, until: Instant },
+    /// The Decide has been proposed to our own log.
     Deciding,
     /// The Decide has been sent to home.
-    Sent {
-        until: Instant,
-    },
-    /// The Decide did nothing but queue for home's locks.
-    Queued {
-        until: Instant,
-    },
-    /// Committed, and waiting for the offsets of events away from home.
+    Sent { until: Instant },
+    /// The Decide was applied, but only queued for home's locks.
+    Queued { until: Instant },
+    /// The batch has committed, and waits for the offsets of its events on other partitions.
     AwaitingOffsets,
 }
 
-/// What the coordinator is to do with a run.
+/// What the coordinator must do next with a batch.
 #[must_use]
 pub(crate) enum NextStep {
     Continue,
-    /// Its attempt has been given up, and it needs a new one now.
+    /// Its attempt has been aborted. Begin another now.
     Retry,
-    /// It has met conflict after conflict, and will want a new attempt in a while.
+    /// It has met repeated conflicts, and will ask for another attempt after its backoff.
     BackOff,
-    /// Its Decide is for its session to send to home.
+    /// Send its Decide to home, through the session.
     Send(Box<Decide>),
+    /// It is finished. Send this to all its callers.
     Answer(Response),
 }
 
@@ -112,13 +110,13 @@ impl<C> InflightBatch<C> {
         matches!(self.stage, Stage::Deciding | Stage::Sent { .. } | Stage::AwaitingOffsets)
     }
 
-    /// Whether it has met another batch's lock, and can still be given up.
+    /// Whether it has conflicted with another batch's lock, and can still be aborted.
     pub fn waits_for_lock(&self) -> bool {
         matches!(self.stage, Stage::Queued { .. }) || (self.conflicts > 0 && !self.is_irrevocable())
     }
 
-    /// Whether it has just stopped counting against its session's window. A batch that waits long for
-    /// a vote does, or one partition's outage would stop all the session's batches.
+    /// Stops counting the batch against its session's window if a vote is overdue, and returns
+    /// whether it just did. Otherwise one partition's outage would stop all the session's batches.
     pub fn leave_window(&mut self, now: Instant) -> bool {
         self.is_in_window && self.overdue(now).is_some() && take(&mut self.is_in_window)
     }
@@ -132,6 +130,8 @@ impl<C> InflightBatch<C> {
         matches!(self.stage, Stage::Backoff { .. })
     }
 
+    /// Begins an attempt. A batch on one partition needs no votes, so its Decide is proposed at
+    /// once.
     pub fn begin(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
         self.attempt = attempt;
         if self.plan.away.is_empty() {
@@ -144,7 +144,8 @@ impl<C> InflightBatch<C> {
         self.send_prepares(false, cx);
     }
 
-    /// What a vote has read is held here and goes into our log, so it must fit in `room`.
+    /// Counts a vote. The values that it read are held here and go into the Decide, so they must
+    /// fit in `room` bytes.
     pub fn on_vote(
         &mut self,
         from: PartitionId,
@@ -176,7 +177,8 @@ impl<C> InflightBatch<C> {
             Vote::Duplicate(duplicate) => return self.on_duplicate(duplicate, cx),
             Vote::Yes { .. } | Vote::No { .. } => *slot = Some(vote),
         }
-        // Even a No waits for the rest: the request ID's vote may yet outrank it.
+        // Rule 4: even after a No, wait for the other votes. The partition of the request ID may
+        // yet report a duplicate, which takes precedence.
         if self.votes.iter().all(Option::is_some) {
             self.suspect = None;
             if self.attempt.is_remote() {
@@ -241,8 +243,9 @@ impl<C> InflightBatch<C> {
         NextStep::Continue
     }
 
-    /// Its home has a new leader, who will decide no attempt of an earlier term. If the last one may
-    /// have committed, the next is a retry like a caller's, which the request ID makes safe.
+    /// Handles a new leader at a remote home, which will decide no attempt of an earlier term. If
+    /// the last attempt may have committed, the next one is like a caller's retry: the request ID
+    /// makes it safe.
     pub fn end_session(&mut self, cx: &mut TxnContext<C>) -> NextStep {
         if !self.is_irrevocable() {
             self.abort_attempt(cx);
@@ -251,19 +254,19 @@ impl<C> InflightBatch<C> {
         self.is_in_doubt = true;
         match self.plan.id.map(|id| id.lifetime) {
             Some(IdLifetime::Generated { .. } | IdLifetime::Lookup { .. }) => NextStep::Retry,
-            // A chosen ID may have been kept for less time than this took.
+            // A chosen ID may have expired meanwhile, so a retry could apply the batch twice.
             Some(IdLifetime::Chosen { .. }) | None => NextStep::Answer(INTERRUPTED),
         }
     }
 
-    /// Asks again for those of its missing votes that are to come from `moved`.
+    /// Resends the Prepare to those of these partitions that have not voted.
     pub fn resend_prepares_to(&self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
         if let Stage::Voting { .. } = self.stage {
             self.send_prepares_where(|partition| moved.contains(&partition), false, cx);
         }
     }
 
-    /// Why it has not committed yet.
+    /// Why it has not committed yet, for a caller whose deadline has passed.
     pub fn blocked_reason(&self) -> NotAttempted {
         match self.missing_vote().filter(|_| self.conflicts == 0 || self.suspect.is_some()) {
             Some(partition) => NotAttempted::Unavailable { partition: Some(partition) },
@@ -271,13 +274,14 @@ impl<C> InflightBatch<C> {
         }
     }
 
-    /// A partition whose vote it has waited too long for.
+    /// A participant whose vote is overdue.
     pub fn overdue(&self, now: Instant) -> Option<PartitionId> {
         let Stage::Voting { until, .. } = self.stage else { return None };
         if now >= until { self.missing_vote() } else { self.suspect }
     }
 
-    /// Frees what the attempt holds. Should a message be lost, the intent's inquiry does it.
+    /// Tells the attempt's partitions to drop its intents. If a message is lost, the participant's
+    /// Inquire has the same effect.
     pub fn abort_attempt(&self, cx: &mut TxnContext<C>) {
         if matches!(self.stage, Stage::Queued { .. }) {
             cx.send(self.plan.home(), self.abort_message());
@@ -313,7 +317,7 @@ impl<C> InflightBatch<C> {
         self.stage = Stage::Deciding;
     }
 
-    /// Those that hold an intent, by their votes.
+    /// The participants that hold an intent, according to their votes.
     pub fn participants(&self) -> Participants {
         let voted = self.plan.away.iter().zip(self.votes.iter().flatten());
         let participant =
@@ -328,7 +332,8 @@ impl<C> InflightBatch<C> {
         voted.filter_map(participant).collect()
     }
 
-    /// What the votes come to.
+    /// Combines the votes into a Decide. After a No, home's sub-batch is cut down to the request
+    /// ID.
     fn build_decide(&self) -> Decide {
         let (mut results, mut first_reason) = (PartResults::default(), None);
         for vote in self.votes.iter().flatten() {
@@ -346,7 +351,8 @@ impl<C> InflightBatch<C> {
         Decide { attempt, priority, sub_batch, votes: combined, participants: self.participants() }
     }
 
-    /// Never reported to the caller as a failed condition, for the batch in the way may abort.
+    /// Aborts the attempt after a lock conflict. Rule 10: the caller never sees this as a failed
+    /// condition, because the other batch may still abort.
     fn on_conflict(&mut self, cx: &mut TxnContext<C>) -> NextStep {
         self.abort_away(|_| true, cx);
         self.conflicts += 1;
@@ -367,6 +373,8 @@ impl<C> InflightBatch<C> {
         NextStep::Answer(response_to_duplicate(duplicate))
     }
 
+    /// Aborts the attempt at the participants that `is_selected` picks, given whether they have the
+    /// request ID.
     fn abort_away(&self, is_selected: impl Fn(bool) -> bool, cx: &mut TxnContext<C>) {
         for away in self.plan.away.iter().filter(|away| is_selected(away.has_id)) {
             cx.send(away.partition, self.abort_message());
@@ -377,7 +385,7 @@ impl<C> InflightBatch<C> {
         Message::Resolve { attempt: self.attempt, position: None, decision: Decision::Abort }
     }
 
-    /// A partition that has been asked, and has not voted.
+    /// A participant that has been sent a Prepare, and has not voted.
     fn missing_vote(&self) -> Option<PartitionId> {
         let Stage::Voting { .. } = self.stage else { return None };
         let missing = self.plan.away.iter().zip(&self.votes).find(|(_, vote)| vote.is_none());

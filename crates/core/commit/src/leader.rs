@@ -1,5 +1,4 @@
-//! A partition's leader, in its four parts: it coordinates batches, delivers their verdicts, votes
-//! on batches at home elsewhere, and logs the Decides of remote coordinators.
+//! The commit protocol's entry point, which routes each input to one of a leader's four roles.
 
 use std::collections::BTreeSet;
 
@@ -12,18 +11,23 @@ use crate::gate::DecideGate;
 use crate::participant::ParticipantRole;
 use crate::{TxnContext, Message, BatchPlan};
 
+/// What a partition's leader does for the commit protocol during one term. `C` identifies a caller.
 #[derive(Clone, Debug, Hash)]
 pub struct TxnLeader<C> {
     term: u64,
+    /// Gathers votes for batches, and proposes or sends their Decides.
     coordinator: Coordinator<C>,
+    /// Sends decisions to participants.
     resolver: Resolver,
+    /// Votes on batches whose home is elsewhere.
     participant: ParticipantRole,
+    /// Admits the Decides of remote coordinators.
     gate: DecideGate,
 }
 
 impl<C> TxnLeader<C> {
-    /// To be made once the leader has applied an entry of its own `term`: it then has every
-    /// record that an earlier leader could have made, and takes over their delivery.
+    /// Call this once the leader has applied an entry of its own `term`. It then has every
+    /// transaction record that an earlier leader could have made, and takes over resolving them.
     pub fn new(term: u64, cx: &mut TxnContext<C>) -> Self {
         let mut resolver = Resolver::default();
         for attempt in cx.partition.recorded() {
@@ -39,8 +43,8 @@ impl<C> TxnLeader<C> {
         }
     }
 
-    /// Takes a batch whose home this is, or that [suits](Plan::suits_remote) this partition as its
-    /// remote coordinator. The caller gets exactly one reply.
+    /// Takes a batch whose home is this partition, or that [it can
+    /// coordinate](BatchPlan::can_be_coordinated_by) remotely. The caller gets exactly one reply.
     pub fn submit(
         &mut self,
         caller: C,
@@ -52,18 +56,20 @@ impl<C> TxnLeader<C> {
         self.coordinator.submit(Submission { caller, plan, arrived, deadline }, cx);
     }
 
-    /// Of the batches that it is coordinating.
+    /// The size of the batches that it is coordinating.
     pub fn bytes_in_flight(&self) -> usize {
         self.coordinator.bytes()
     }
 
+    /// Handles a message from the leader of `from`.
     pub fn receive(&mut self, from: PartitionId, message: Message, cx: &mut TxnContext<C>) {
         match message {
             Message::Prepare { attempt, priority, sub_batch } => {
                 self.participant.prepare(attempt, priority, sub_batch, cx);
             }
-            // Its Prepare may have been overtaken by the abort that our predecessor sent. Nobody
-            // would then free the intent until its participant asked, so answer as if it had.
+            // This vote is for an earlier leader's attempt. That leader's abort may have overtaken
+            // its Prepare, which would leave the intent until the participant's next Inquire. So
+            // answer as if that had come already.
             Message::Vote { attempt, vote: Vote::Yes { position, .. } }
                 if attempt.home == cx.partition.id()
                     && attempt.term < self.term
@@ -83,7 +89,8 @@ impl<C> TxnLeader<C> {
                 }
             }
             Message::Open { term } => self.gate.open(from, term, cx),
-            // An earlier leader's session would name our attempts as it named its own.
+            // Ignore a session that was opened for an earlier leader of our partition. Our attempts
+            // would get the same IDs as that leader's.
             Message::Opened { coordinator_term, .. } if coordinator_term != self.term => {}
             Message::Opened { term, session, window, .. } => {
                 self.coordinator.on_opened(from, term, session, window, cx);
@@ -102,7 +109,7 @@ impl<C> TxnLeader<C> {
         }
     }
 
-    /// Takes what came of a command, before the next command is applied.
+    /// Handles an output of a command. Call it before the next command is applied.
     pub fn observe(&mut self, output: ApplyOutput, cx: &mut TxnContext<C>) {
         match output {
             ApplyOutput::Prepared { attempt, vote } => {
@@ -124,32 +131,34 @@ impl<C> TxnLeader<C> {
         }
     }
 
+    /// Handles timeouts and resends. Call it regularly.
     pub fn tick(&mut self, cx: &mut TxnContext<C>) {
         self.coordinator.tick(cx);
         self.resolver.tick(cx);
         self.participant.tick(cx);
     }
 
-    /// These partitions have new leaders, who know nothing of what the old ones were told. Waiting
-    /// for reminders would do as well, but for the time.
+    /// Resends at once what the new leaders of these partitions may have missed. This only saves
+    /// time: the resend timers would do the same.
     pub fn on_leader_changes(&mut self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
         self.coordinator.on_leader_changes(moved, cx);
         self.resolver.on_leader_changes(moved, cx);
         self.participant.on_leader_changes(moved, cx);
     }
 
-    /// Spares a successor from delivering again what has been delivered.
+    /// Deletes resolved records now, so that the next leader need not resolve them again.
     pub fn flush_forgets(&mut self, cx: &mut TxnContext<C>) {
         self.resolver.forget(cx);
     }
 
-    /// Answers every caller, pointing at `successor` where that is safe. Proposes nothing.
+    /// Ends the term. Answers every caller, and points it at `successor` if its batch cannot
+    /// commit. Proposes nothing.
     pub fn resign(self, successor: Option<NodeId>, cx: &mut TxnContext<C>) {
         self.coordinator.resign(successor, cx);
     }
 
-    /// What became of an intent. With no record we presume an abort, but only once we know that
-    /// no record can still appear. How long the intent has waited proves nothing.
+    /// The decision for an intent, or `None` if there is none yet. Rule 2: with no record we
+    /// presume abort, but only once no record can still appear. The intent's age proves nothing.
     fn decision(
         &mut self,
         attempt: Attempt,

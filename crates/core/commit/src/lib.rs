@@ -1,19 +1,26 @@
-//! How a batch commits across partitions: at its home, in one entry.
+//! The leader's half of two-phase commit with presumed abort.
+//!
+//! A batch's coordinator is the leader of one of its partitions, the *home*. Home votes last, and
+//! one entry in its log decides the batch.
 //!
 //! ```text
-//! client        home leader                        other partitions
-//!   |--batch------>|--Prepare------------------------->|  lock, check
-//!   |              |<-------------------------Vote-----|
-//!   |              |  Decide: home's share, the record
-//!   |<--verdict----|--Resolve------------------------->|  apply, unlock
+//! client        home's leader                          participants
+//!   |--batch------>|--Prepare------------------------------>|  lock, evaluate
+//!   |              |<------------------------------Vote-----|
+//!   |              |  Decide: home's sub-batch, the record
+//!   |<--outcome----|--Resolve------------------------------>|  apply, unlock
 //! ```
 //!
-//! If a home is hot, a participant's leader does the coordinating instead, and sends home only the
-//! Decide: see `session` and `gate`.
+//! If a home is hot, the leader of a participant coordinates instead, and sends home only the
+//! Decide. See `session` and `gate`.
 //!
-//! This crate is what a partition's leader does about that during one term. It keeps nothing
-//! that matters: the next leader starts again from the partition's state. It knows nothing of
-//! nodes or of Raft, only that commands which it proposes may come out of the log.
+//! [`TxnLeader`] is the entry point, and lasts for one term. It keeps nothing that the next leader
+//! needs, because that one starts from the partition's replicated state (`kore_partition`). This
+//! crate knows nothing of nodes or of Raft, except that a command which it proposes may later be
+//! applied.
+//!
+//! The numbered rules are in `docs/commit.md`. `journal/commit-protocol.md` and
+//! `journal/parallel-commit.md` have the alternatives.
 
 mod coordinator;
 mod resolver;

@@ -1,4 +1,4 @@
-//! What leaders say to each other, and what they ask of their node.
+//! The messages between leaders, and the actions that a leader asks of its node.
 
 use std::time::Duration;
 
@@ -9,71 +9,43 @@ use kore_partition::{
 };
 use serde::{Deserialize, Serialize};
 
-/// Any of these may be lost, late or repeated.
+/// A message of the commit protocol, from one partition's leader to another's. Any may be lost,
+/// delayed or duplicated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
-    Prepare {
-        attempt: Attempt,
-        priority: Priority,
-        sub_batch: SubBatch,
-    },
-    Vote {
-        attempt: Attempt,
-        vote: Vote,
-    },
-    Resolve {
-        attempt: Attempt,
-        position: Option<ApplyPosition>,
-        decision: Decision,
-    },
-    Ack {
-        attempt: Attempt,
-        ack: Ack,
-    },
-    /// Asks home what became of an old intent. The answer, if there is one yet, is a Resolve.
-    Inquire {
-        attempt: Attempt,
-        position: ApplyPosition,
-    },
-    /// From a remote coordinator, which leads its own partition in `term`, to a home.
-    Open {
-        term: u64,
-    },
-    /// The answer. With no session, the coordinator's batches must be sent to their home.
-    Opened {
-        coordinator_term: u64,
-        term: u64,
-        session: Option<SessionId>,
-        window: u32,
-    },
-    /// Asks home to log this. `serial` counts the session's Decides, and the coordinator has finished
-    /// with every attempt before `floor`.
-    Decide {
-        decide: Box<Decide>,
-        serial: u64,
-        floor: u64,
-    },
-    /// What came of that, and how many batches the coordinator may now run at once.
-    Decided {
-        attempt: Attempt,
-        result: DecideResult,
-        window: u32,
-    },
-    /// Instead of that: the attempt is of an earlier term, so its coordinator needs a new session.
-    Reopen {
-        attempt: Attempt,
-    },
-    /// From a remote coordinator: every participant has applied these records.
+    /// Asks a participant to lock and evaluate its sub-batch.
+    Prepare { attempt: Attempt, priority: Priority, sub_batch: SubBatch },
+    /// The answer to a Prepare.
+    Vote { attempt: Attempt, vote: Vote },
+    /// Tells a participant the decision for its intent.
+    Resolve { attempt: Attempt, position: Option<ApplyPosition>, decision: Decision },
+    /// The answer to a Resolve.
+    Ack { attempt: Attempt, ack: Ack },
+    /// Asks home for the decision on an old intent. If there is one yet, the answer is a Resolve.
+    Inquire { attempt: Attempt, position: ApplyPosition },
+    /// Asks a home for a session. `term` is the remote coordinator's term in its own partition.
+    Open { term: u64 },
+    /// The answer to an Open. If there is no session, the coordinator's batches must go to their
+    /// home.
+    Opened { coordinator_term: u64, term: u64, session: Option<SessionId>, window: u32 },
+    /// Asks home to propose this Decide. `serial` numbers the session's Decides. The coordinator
+    /// has finished with every attempt whose sequence number is below `floor`.
+    Decide { decide: Box<Decide>, serial: u64, floor: u64 },
+    /// The result of a Decide. `window` is how many batches the coordinator may now have in flight.
+    Decided { attempt: Attempt, result: DecideResult, window: u32 },
+    /// The answer to a Decide from an earlier term of home. Its coordinator needs a new session.
+    Reopen { attempt: Attempt },
+    /// From a remote coordinator to home: every participant has applied these records.
     AllResolved(Vec<Attempt>),
 }
 
-/// `C` is the node's name for a caller.
+/// Something that a leader asks its node to do. `C` identifies a caller.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TxnAction<C> {
-    /// Append this to our own log, in order, in this term or never.
+    /// Append this to our own log, in order, and either in this term or never.
     Propose(PartitionCommand),
-    /// To the leader of a partition, which may be our own. `is_resend` hints that an earlier one went
-    /// unanswered, so the route may be wrong.
+    /// Send this to the leader of a partition, which may be our own. `is_resend` means that an
+    /// earlier message got no answer, so the cached leader may be wrong.
     Send {
         to: PartitionId,
         message: Message,
@@ -83,15 +55,16 @@ pub enum TxnAction<C> {
         caller: C,
         response: Response,
     },
-    /// Refuse the batch: home is short of room, and the votes of `late` are overdue. Only the node
-    /// can tell whether that partition is down or merely busy.
+    /// Refuse the batch, because the coordinator is short of capacity and the votes of `late` are
+    /// overdue. The node chooses the reason, since only it can tell whether that partition is down
+    /// or busy.
     Refuse {
         caller: C,
         late: PartitionId,
     },
 }
 
-/// What a leader may look at, and where it puts what it wants done.
+/// The context of one call to a leader: what it may read, and where it puts its actions.
 pub struct TxnContext<'a, C> {
     pub now: Instant,
     pub partition: &'a Partition,
@@ -112,7 +85,8 @@ impl<C> TxnContext<'_, C> {
     }
 }
 
-/// When to say something again. The gaps double, so that a slow cluster is not made slower.
+/// When to resend a message. The interval doubles, so that resends do not make a slow cluster
+/// slower.
 #[derive(Clone, Copy, Debug, Hash)]
 pub(crate) struct ResendTimer {
     at: Instant,
@@ -127,7 +101,7 @@ impl ResendTimer {
         Self { at: now + Self::GAP_MIN, gap: Self::GAP_MIN }
     }
 
-    /// If so, it is set for the next time.
+    /// Whether it is time to resend. If so, the timer is set for the next resend.
     pub fn is_due(&mut self, now: Instant) -> bool {
         let due = now >= self.at;
         if due {

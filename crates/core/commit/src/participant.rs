@@ -1,7 +1,8 @@
-//! A leader's part in batches whose home is elsewhere.
+//! A leader's role as a participant, in batches whose home is another partition.
 //!
-//! It decides nothing itself: it passes messages into the log, and answers with what comes out.
-//! So a vote or an acknowledgement always tells of something that survives this leader.
+//! The leader decides nothing itself. It proposes each Prepare and Resolve, and answers with the
+//! result of applying it. So a vote or an acknowledgement always describes replicated state, which
+//! outlives this leader (rule 7).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,21 +16,23 @@ use kore_partition::{
 
 use crate::{TxnAction, TxnContext, Message};
 
-/// An intent is asked about once it has seen two of these go by. Nearly all are settled within
-/// a few milliseconds, unasked.
+/// Intents are checked this often, and home is asked about each one that is seen twice. Nearly all
+/// are resolved within a few milliseconds, with no Inquire.
 const INQUIRY_PERIOD: Duration = Duration::from_millis(100);
-/// Asking about a remote coordinator's attempt aborts it, if it is undecided. So such an intent must
-/// have seen this many go by, which is about as long as its coordinator waits for votes.
+/// An Inquire aborts a remote coordinator's attempt if that is undecided. So such an intent waits
+/// this many periods, which is about as long as its coordinator waits for votes.
 const REMOTE_INQUIRY_PERIODS: usize = 5;
 
+/// The participant's role in two-phase commit.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct ParticipantRole {
-    /// In the log and not yet applied. A repeat of either is dropped, to spare a slow log.
+    /// The attempts whose Prepare is proposed and not yet applied. A duplicate is dropped, so as
+    /// not to add to a slow log.
     preparing: Unordered<HashSet<Attempt>>,
-    /// With the partition that sent the Resolve, and is owed the acknowledgement.
+    /// The same for Resolves, each with the partition that sent it and awaits the acknowledgement.
     resolving: Unordered<HashMap<Attempt, PartitionId>>,
     next_inquiry: Instant,
-    /// The partition's positions at the last few rounds of inquiries, the latest first.
+    /// The partition's positions at the last few checks, latest first. They tell an intent's age.
     past_positions: [ApplyPosition; REMOTE_INQUIRY_PERIODS],
 }
 
@@ -61,8 +64,8 @@ impl ParticipantRole {
 
     pub fn on_prepared<C>(&mut self, attempt: Attempt, vote: Option<Vote>, cx: &mut TxnContext<C>) {
         self.preparing.remove(&attempt);
-        // It may have met its own first try, which a former leader of its home or of its coordinator's
-        // partition left behind.
+        // The conflict may be with an earlier attempt of the same batch, left by a former leader of
+        // its home or of its coordinator's partition. Ask about such intents now.
         if matches!(vote, Some(Vote::Conflict)) || (vote.is_none() && attempt.is_remote()) {
             let is_superseded = |other: Attempt| {
                 let has_same_coordinator = other.coordinator() == attempt.coordinator();
@@ -123,7 +126,7 @@ impl ParticipantRole {
             (cx.now + INQUIRY_PERIOD, cx.partition.position());
     }
 
-    /// Asks about some intents now, however young they are.
+    /// Sends an Inquire for each selected intent now, however young it is.
     fn inquire<C>(&self, is_selected: impl Fn(Attempt) -> bool, cx: &mut TxnContext<C>) {
         for (attempt, position) in cx.partition.unresolved_intents(cx.partition.position()) {
             if is_selected(attempt) && !self.resolving.contains_key(&attempt) {

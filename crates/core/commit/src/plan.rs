@@ -1,7 +1,7 @@
-//! A batch, checked and split into shares.
+//! Validating a batch, and splitting it into sub-batches.
 //!
-//! The thread that plans a batch encodes all its shares into one buffer, and notes the little
-//! that a coordinator must know of each. A coordinator never looks inside one.
+//! The thread that plans a batch encodes all its sub-batches into one buffer, and notes the little
+//! that a coordinator must know of each. The coordinator never decodes them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,45 +15,51 @@ use kore_partition::{SubBatchHeader, IdLifetime, RequestIdPart, KeyRef, BatchPar
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// What even an empty part or header counts for. A part is dear because its lock takes longer to
-/// get and to free for each other batch that shares it, so few wide batches may run at once.
+/// What even an empty part or header counts for in admission control. A part is expensive because
+/// its lock takes longer to acquire and release for each other batch that shares it. So only a few
+/// wide batches may run at once.
 const PART_BYTES: usize = 256;
 const HEADER_BYTES: usize = 64;
-/// Enough to encode a common part or head, less its keys and values.
+/// Enough to encode a typical part or sub-batch header, not counting keys and values.
 const FRAMING_BYTES: usize = 32;
-/// Home bounds remote coordinators' batches by their number alone, so each must be small.
+/// The largest batch for a remote coordinator. Home limits such batches only by number, so each
+/// must be small.
 const REMOTE_BYTES_MAX: usize = 16 << 10;
 
+/// A valid batch, split into one encoded sub-batch for each of its partitions.
 #[derive(Clone, Debug, Hash)]
 pub struct BatchPlan {
     sub_batches: Bytes,
+    /// Home's sub-batch.
     pub(crate) own: SubBatchMeta,
-    /// In order of their partitions.
+    /// The participants' sub-batches, in order of partition.
     pub(crate) away: SmallVec<[SubBatchMeta; 2]>,
     pub(crate) id: Option<RequestIdPart>,
     has_reads: bool,
     pub(crate) read_bytes_max: usize,
-    /// What it counts for against the bound on batches in flight.
+    /// What it counts for against the limit on bytes in flight.
     pub(crate) bytes: usize,
 }
 
-/// Where one partition's share is in a plan, and what it has.
+/// Where one partition's sub-batch is in a plan's buffer, and what it contains.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct SubBatchMeta {
     pub partition: PartitionId,
     at: Range<u32>,
     pub has_id: bool,
     pub has_events: bool,
+    /// Whether it would add a row or an event.
     adds: bool,
 }
 
 /// A batch's parts, each with its partition and its number.
 type Parts<'a> = SmallVec<[(PartitionId, (u32, BatchPart<'a>)); 8]>;
 
-/// The stored form of those of a batch's keys that have one of their own. See [`Key::qualified`].
+/// The stored form of those keys of a batch for which it differs from the given one. See
+/// [`Key::qualified`].
 type Qualified<'a> = BTreeMap<&'a Key, Bytes>;
 
-/// One of a batch's positions, with the bytes that its parts borrow.
+/// The offset commit for one stream partition, with the bytes that its two [`BatchPart`]s borrow.
 struct OffsetCommitParts {
     partition: PartitionId,
     key: Bytes,
@@ -62,6 +68,7 @@ struct OffsetCommitParts {
 }
 
 impl BatchPlan {
+    /// Validates the batch against the limits and the catalog, and splits it.
     pub fn new(catalog: &Catalog, batch: &Batch) -> Result<Self, Invalid> {
         let size = limits::check_batch(batch)?;
         let bytes = size + batch.parts() * PART_BYTES + batch.headers() * HEADER_BYTES;
@@ -87,7 +94,7 @@ impl BatchPlan {
         partitions.extend(id_at.into_iter().chain([home]));
         partitions.sort_unstable();
         partitions.dedup();
-        // Stable, for a share's parts keep the batch's order.
+        // The sort is stable, because a sub-batch's parts must keep the batch's order.
         parts.sort_by_key(|(at, _)| *at);
         let mut remaining = &parts[..];
         let metas = partitions.iter().map(|&partition| {
@@ -116,7 +123,7 @@ impl BatchPlan {
         })
     }
 
-    /// A get that has to lock its key.
+    /// A plan that reads one key under a lock, for a get that met pending adds.
     pub fn read(home: PartitionId, key: RowKey) -> Self {
         let (header, mut sub_batches) = (SubBatchHeader::default(), Vec::new());
         let own = SubBatchMeta::encode(
@@ -137,7 +144,7 @@ impl BatchPlan {
         }
     }
 
-    /// A plan that changes nothing, and only asks for the verdict of this one's minted ID.
+    /// A plan that changes nothing, and only looks up the outcome of this plan's generated ID.
     pub fn lookup(&self) -> Self {
         let Some(id @ RequestIdPart { lifetime: IdLifetime::Generated { created }, .. }) = self.id
         else {
@@ -164,11 +171,12 @@ impl BatchPlan {
         }
     }
 
-    /// A group coordinator's own batch, on the [`GroupTable`]s of one partition. It is never sent
-    /// twice, so it needs no ID. Groups have limits of their own, and go on when room is short.
+    /// A plan for a group coordinator's own batch, on the [`GroupTable`]s of one partition. It is
+    /// never resent, so it needs no request ID. It counts as adding nothing, because groups have
+    /// their own limits, and must keep working when memory or disk is short.
     pub fn of_groups(home: PartitionId, batch: &Batch) -> Self {
         let tables = GroupTable::ALL.map(|table| (table.name(), table.id())).into();
-        // Their keys are stored as they are, just as a position's is.
+        // The groups' keys are stored as they are given, as in an offset commit.
         let none = Qualified::new();
         let (catalog, mut parts) = (Catalog { tables, ..Catalog::new(1) }, Parts::new());
         locate_parts(&catalog, batch, &none, &mut parts).expect("it names only the groups' tables");
@@ -193,6 +201,7 @@ impl BatchPlan {
         }
     }
 
+    /// What it counts for in admission control.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -201,7 +210,7 @@ impl BatchPlan {
         self.own.partition
     }
 
-    /// Whether the leader of `partition`, which is not its home, may coordinate it.
+    /// Whether the leader of `partition` may be its remote coordinator.
     pub fn can_be_coordinated_by(&self, partition: PartitionId) -> bool {
         self.bytes <= REMOTE_BYTES_MAX
             && !self.has_reads
@@ -271,6 +280,7 @@ impl OffsetCommitParts {
     }
 }
 
+/// Resolves the names in the batch's parts, and finds each part's partition.
 fn locate_parts<'a>(
     catalog: &Catalog,
     batch: &'a Batch,
@@ -314,13 +324,14 @@ fn locate_parts<'a>(
     Ok(())
 }
 
-/// Leaves `scratch` empty.
+/// Computes the request ID's digest and the batch's fingerprint. Leaves `scratch` empty.
 fn request_id_part(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> RequestIdPart {
-    // Without the ID or the home, which do not change what the batch does.
+    // The fingerprint leaves out the ID and the home, which do not change what the batch does.
     let body =
         (&batch.conditions, &batch.reads, &batch.writes, &batch.events, &batch.offset_commits);
     let body = match &batch.writes[..] {
-        // A Kafka producer's row has a digest of the events, without what a retry may change.
+        // For a Kafka producer, hash only its row. That has a digest of the events, without the
+        // fields that a retry may change.
         [row] if row.key.table == PRODUCERS => postcard::to_io(row, scratch),
         _ => postcard::to_io(&body, scratch),
     };

@@ -1,10 +1,11 @@
-//! Carries each record's verdict to its participants, until all have applied it.
+//! Sends the decision in each transaction record to its participants, until all have acknowledged
+//! it.
 //!
-//! A record with events away from home takes two rounds: one to place them, and, once home has
-//! logged their offsets, one to open the batch's keys.
+//! A batch with events away from home takes two rounds. The first assigns their offsets. The
+//! second, once home has logged those, releases the batch's locks.
 //!
-//! A remote coordinator delivers from its own copy of the record, and then tells home to forget
-//! the original. Home delivers only those that it has not been told of in time.
+//! A remote coordinator resolves from its own copy of the record, and then tells home to forget the
+//! original. Home resolves such a record itself only if that takes too long.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -18,26 +19,31 @@ use smallvec::SmallVec;
 use crate::message::ResendTimer;
 use crate::{TxnAction, TxnContext, Message};
 
-/// Finished records are forgotten together this often, rather than by a command each.
+/// Resolved records are deleted together this often, rather than by one command each.
 const FORGET_PERIOD: Duration = Duration::from_millis(100);
-/// Home takes over a remote coordinator's record once it has seen it at two of these in a row. No
-/// intent waits for that, since it asks. Any sooner, a slow spell would double home's work.
+/// Home looks this often for remote coordinators' records, and takes over those that it sees twice
+/// in a row. No intent waits that long, because it sends an Inquire. A shorter period would double
+/// home's work whenever the cluster is slow.
 const TAKEOVER_PERIOD: Duration = Duration::from_millis(1500);
 
+/// The second phase of two-phase commit, for all of a leader's decided attempts.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Resolver {
     rounds: Unordered<HashMap<Attempt, Round>>,
+    /// The attempts that every participant has acknowledged, and whose records are yet to be
+    /// deleted.
     finished: Vec<Attempt>,
     next_forget: Instant,
-    /// Remote coordinators' records, as of the last look.
+    /// The attempts of remote coordinators that had records at the last look.
     remote: Unordered<HashSet<Attempt>>,
     next_takeover: Instant,
 }
 
+/// One round of Resolves for one attempt.
 #[derive(Clone, Debug, Hash)]
 struct Round {
     unacknowledged: SmallVec<[PartitionId; 4]>,
-    /// The offsets so far, in a round that places events.
+    /// The offsets received so far, if this round assigns offsets.
     offsets: Option<Box<PartResults>>,
     resend_timer: ResendTimer,
     /// A remote coordinator's copy of the record.
@@ -45,7 +51,7 @@ struct Round {
 }
 
 impl Resolver {
-    /// Starts the round that the attempt's record calls for, if it has a record.
+    /// Starts the next round for the attempt, if it has a record.
     pub fn start<C>(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
         let Some(record) = cx.partition.record(attempt) else { return };
         let round = Round::new(record, cx.now);
@@ -53,13 +59,14 @@ impl Resolver {
         self.rounds.insert(attempt, round);
     }
 
+    /// At a remote coordinator: starts the round from our copy of home's record.
     pub fn start_remote<C>(&mut self, attempt: Attempt, record: TxnRecord, cx: &mut TxnContext<C>) {
         let round = Round::new(&record, cx.now);
         round.send(attempt, &record, false, cx);
         self.rounds.insert(attempt, Round { copy: Some(record), ..round });
     }
 
-    /// At home: a remote coordinator has had every acknowledgement of these records.
+    /// At home: a remote coordinator has had every acknowledgement for these records.
     pub fn on_all_resolved(&mut self, attempts: Vec<Attempt>) {
         self.finished.extend(attempts.into_iter().filter(|attempt| attempt.is_remote()));
     }
@@ -107,6 +114,7 @@ impl Resolver {
         self.resend(|round| round.unacknowledged.iter().any(|it| moved.contains(it)), false, cx);
     }
 
+    /// Proposes to delete our resolved records, and tells other homes about theirs.
     pub fn forget<C>(&mut self, cx: &mut TxnContext<C>) {
         if !self.finished.is_empty() {
             self.next_forget = cx.now + FORGET_PERIOD;

@@ -1,10 +1,10 @@
-//! A remote coordinator's session with one home.
+//! A remote coordinator's session with one home. See `journal/hot-home.md`.
 //!
 //! - A session belongs to one term of the home and one term of the coordinator's partition.
-//! - Each Decide is sent once. If its result does not come, the attempt is in doubt, and only home may
+//! - Each Decide is sent only once. If no result comes, the attempt is in doubt, and only home may
 //!   abort it.
-//! - Only as many batches run as home's window allows. The rest wait here, before any Prepare, so
-//!   a home that is overloaded costs its participants nothing.
+//! - Home's window limits the batches in flight. The rest wait here, before any Prepare is sent, so
+//!   an overloaded home costs its participants nothing.
 
 use std::collections::VecDeque;
 use std::mem::take;
@@ -16,16 +16,18 @@ use kore_partition::{Attempt, Decide, SessionId, rare};
 use crate::coordinator::{BUSY, Submission};
 use crate::{TxnAction, TxnContext, Message};
 
-/// While batches wait for a home that says nothing, it is asked this often who leads it.
+/// While batches wait for a home that does not answer, the Open is resent this often to find its
+/// leader.
 const PROBE_PERIOD: Duration = Duration::from_millis(50);
-/// A queue that lasts longer than this is no backlog from a failover, but overload.
+/// Congestion that lasts longer than this is overload, and not a backlog from a failover.
 const BACKLOG_DURATION_MAX: Duration = Duration::from_secs(3);
-/// Under overload, a batch that has waited this long is refused. Waiting here holds no lock, so it
-/// is long enough that a slow network alone does not look like overload.
+/// Under overload, a batch that has waited this long is refused. A waiting batch holds no lock, so
+/// this can be long enough that a slow network alone does not look like overload.
 const OVERLOAD_WAIT_MAX: Duration = Duration::from_millis(500);
-/// Overload is over when no batch has had to wait that long for this long.
+/// Overload is over when, for this long, no batch has waited for [`OVERLOAD_WAIT_MAX`].
 const OVERLOAD_COOLDOWN: Duration = Duration::from_secs(1);
 
+/// The coordinator's side of a session, with the batches that wait for its window.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Session<C> {
     home: PartitionId,
@@ -34,11 +36,11 @@ pub(crate) struct Session<C> {
     /// How many batches may run at once, and how many do.
     window: u32,
     pub running: u32,
-    /// Of the last Decide sent.
+    /// The serial number of the last Decide sent.
     serial: u64,
     waiting: VecDeque<(Instant, Submission<C>)>,
     next_probe: Instant,
-    /// When a batch that had waited long was first and last seen in the queue.
+    /// When the current congestion was first and last seen.
     congested: Option<(Instant, Instant)>,
 }
 
@@ -65,7 +67,7 @@ impl<C> Session<C> {
         self.running == 0 && self.waiting.is_empty()
     }
 
-    /// `term` is the coordinator's own.
+    /// Queues a batch. `term` is the coordinator's term in its own partition.
     pub fn enqueue(&mut self, submission: Submission<C>, term: u64, cx: &mut TxnContext<C>) {
         if self.is_idle() {
             self.next_probe = cx.now + 2 * PROBE_PERIOD;
@@ -76,12 +78,12 @@ impl<C> Session<C> {
         self.waiting.push_back((cx.now, submission));
     }
 
-    /// The next batch that may run.
+    /// Takes the next waiting batch, if the window has room for it.
     pub fn admit(&mut self) -> Option<Submission<C>> {
         (self.running < self.window).then(|| self.waiting.pop_front())?.map(|(_, it)| it)
     }
 
-    /// Takes home's answer to a probe. Returns whether that ends an earlier session.
+    /// Handles home's answer to an Open. Returns whether that ends an earlier session.
     pub fn open(&mut self, term: u64, session: SessionId, window: u32, now: Instant) -> bool {
         let (old, new) = (self.opened, Some((term, session)));
         if new >= old {
@@ -98,14 +100,14 @@ impl<C> Session<C> {
         (self.window, self.next_probe) = (window, now + 2 * PROBE_PERIOD);
     }
 
-    /// No attempt before `floor` will have a Decide that counts.
+    /// Sends a Decide to home. The coordinator has finished with every attempt below `floor`.
     pub fn send(&mut self, decide: Box<Decide>, floor: u64, cx: &mut TxnContext<C>) {
         assert_eq!(decide.attempt, self.attempt(decide.attempt.sequence), "its session has ended");
         self.serial += 1;
         cx.send(self.home, Message::Decide { decide, serial: self.serial, floor });
     }
 
-    /// Asks home to open the session. If it is open already, the answer only says so.
+    /// Sends an Open. If the session is already open, home only confirms it.
     pub fn probe(&self, term: u64, is_resend: bool, cx: &mut TxnContext<C>) {
         cx.actions.push(TxnAction::Send {
             to: self.home,
@@ -142,7 +144,7 @@ impl<C> Session<C> {
         refuse(refused, |it| if it.deadline <= now { unavailable.clone() } else { BUSY }, cx)
     }
 
-    /// Returns how many batches were waiting, and their bytes.
+    /// Refuses all waiting batches. Returns how many there were, and their bytes.
     pub fn refuse_all(&mut self, reason: &Response, cx: &mut TxnContext<C>) -> (usize, usize) {
         refuse(take(&mut self.waiting), |_| reason.clone(), cx)
     }

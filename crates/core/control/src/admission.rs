@@ -1,11 +1,11 @@
-//! When a data directory may become a member, and when it may take another member's place.
+//! When a data directory may join the cluster, and when it may replace a member.
 //!
 //! An empty directory at a member's address may mean a lost disk, or only a volume that is not
-//! mounted yet. Nothing tells the two apart, so a replacement must be harmless in both cases:
+//! mounted yet. The cluster cannot tell which, so a replacement must be harmless in both cases:
 //!
-//! - The old member is retired only while every group that it holds has a leader, and a majority of
+//! - The old member is retired only if every group that it holds has a leader, and a majority of
 //!   complete replicas, without it.
-//! - If its disk comes back, it takes its place again by the same rule.
+//! - If the old disk comes back, it replaces its replacement under the same rule.
 //!
 //! See `journal/identity.md`.
 
@@ -29,13 +29,13 @@ pub enum ReplacementBlocked {
 }
 
 impl ClusterMap {
-    /// The nodes whose replicas [`Self::admission`] needs to know of.
+    /// The nodes whose reports [`Self::admission`] needs.
     pub fn nodes_to_poll(&self, address: &str) -> Vec<NodeId> {
         let with_neighbours = |old| self.neighbours(old).into_iter().chain([old]);
         self.node_at(address).into_iter().flat_map(with_neighbours).collect()
     }
 
-    /// The amendment that admits the newcomer. The survey must be no older than this map.
+    /// The change that admits the new member. The reports must be no older than this map.
     pub fn admission(
         &self,
         newcomer: ClusterMember,
@@ -109,7 +109,8 @@ mod tests {
         ClusterMap::bootstrap(ClusterId(1), settings, (1..=5).map(|n| disk_at(n, n)).collect())
     }
 
-    /// These answer, and are complete. Each group is led by the first of them that holds it.
+    /// Reports in which these nodes answer, and are complete. The first of them that holds a group
+    /// leads it.
     fn reports(map: &ClusterMap, nodes: &[u32]) -> ReplicaReports {
         let mut reports = ReplicaReports::new();
         for (group, placement) in map.groups() {

@@ -1,7 +1,8 @@
-//! The entries of the control group's log, and what each does to the map.
+//! The entries of the control group's log, and how each changes the map.
 //!
-//! A dropped name is free again only once every partition has logged the drop. Until then a leader
-//! with an old map could take the name for its old table, and acknowledge a write that is lost.
+//! A dropped name is free again only once every partition has logged the drop. Until then, a leader
+//! with an old map could take the name for the old table, and acknowledge a write that is then
+//! lost. See `journal/names.md`.
 
 use std::time::Duration;
 
@@ -13,16 +14,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, DiskId, GroupId, ClusterMember, PlacementChange, NodeState, UserChange};
 
-/// Far more amendments than are made while one caller is still retrying.
+/// Far more changes than are made while one caller is still retrying.
 const RECENT_TOKENS_MAX: usize = 1024;
-/// Keeps the map, which travels whole, within a few megabytes.
+/// Keeps the map, which is always sent whole, within a few megabytes.
 const NAMES_MAX: usize = 10_000;
 const NAME_NOT_YET_FREE: NotAttempted =
     NotAttempted::Busy { retry_after: Duration::from_millis(100) };
 
+/// One change to the [`ClusterMap`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MetadataChange {
-    /// Changes nothing. Its answer shows how new a map must be to have all earlier amendments.
+    /// Changes nothing. Its response gives the version that a map must have to include all earlier
+    /// changes.
     Barrier,
     /// Admits a data directory at an address that no member has.
     Join {
@@ -36,20 +39,21 @@ pub enum MetadataChange {
         disk: DiskId,
         address: String,
         rack: String,
-        /// The ring when the replacement was found to be safe. With any other, it is refused.
+        /// The ring when the replacement was found to be safe. The change is refused if the ring
+        /// differs.
         members: Vec<NodeId>,
     },
-    /// A node says where Kafka's clients reach it: nowhere, if the address is empty.
+    /// Sets the address at which Kafka's clients reach a node. An empty address removes it.
     Advertise {
         node: NodeId,
         kafka: String,
     },
-    /// Drains a node, removes it, or takes either back.
+    /// Drains or removes a node, or cancels either.
     SetNodeState {
         node: NodeId,
         state: NodeState,
     },
-    /// For the control group. With none, the planner chooses again.
+    /// Sets the control group's voters. With an empty list, the planner chooses them again.
     ChooseVoters(Vec<NodeId>),
     CreateTable {
         name: Name,
@@ -66,32 +70,39 @@ pub enum MetadataChange {
     DropStream {
         name: Name,
     },
-    /// Every partition has logged this drop. Only the control group's own leader proposes it.
+    /// Frees a dropped name, once every partition has logged the drop. Only the control group's
+    /// leader proposes it.
     FreeName {
         of: Collection,
     },
-    /// From the planner, as are the next two: who has fallen silent and when, and who is back.
+    /// Records which nodes have stopped answering and since when, and which are back (`None`). The
+    /// planner proposes this and the next two.
     RecordLiveness(Vec<(NodeId, Option<Timestamp>)>),
+    /// Changes the replicas or the preferred leader of some groups.
     StartMoves(Vec<PlacementChange>),
-    /// Lets go of those who are leaving each group, if it has made just that many moves.
+    /// Drops the leaving replicas of each group, if its [`crate::Placement::moves`] is still this
+    /// number.
     FinishMoves(Vec<(GroupId, u32)>),
     AlterUser {
         name: Name,
         change: UserChange,
     },
-    /// Goes on from a newer map, whose entries the log has lost. Only the control group's own leader
-    /// proposes it, after an operator has trusted a disk.
+    /// Replaces the map with a newer one, whose entries the log has lost. Only the control group's
+    /// leader proposes it, after an operator has trusted a disk.
     Restore(Box<ClusterMap>),
 }
 
+/// An entry of the control group's log: a change, and a token that deduplicates it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MetadataProposal {
-    /// Random, and the same in every retry, so that a late copy of a drop spares a new table.
+    /// It is random, and the same in every retry. So a late duplicate of a drop does not drop a new
+    /// table of the same name.
     pub token: u64,
     pub change: MetadataChange,
 }
 
 impl MetadataChange {
+    /// The name of the table or stream that it drops, if it drops one.
     pub fn dropped_name(&self) -> Option<&Name> {
         match self {
             Self::DropTable { name } | Self::DropStream { name } => Some(name),
@@ -101,7 +112,7 @@ impl MetadataChange {
 }
 
 impl ClusterMap {
-    /// On an error the map is unchanged.
+    /// Applies a committed proposal, unless it is a duplicate. On an error the map is unchanged.
     pub fn apply(&mut self, proposal: MetadataProposal) -> Result<(), NotAttempted> {
         if self.recent_tokens.contains(&proposal.token) {
             return Ok(());
@@ -165,8 +176,8 @@ impl ClusterMap {
         Ok(())
     }
 
-    /// Passes over the versions, and the numbers of tables and streams, that amendments which are
-    /// now lost may have given out. A partition may still hold rows under such a number.
+    /// Skips the versions, and the table and stream IDs, that lost changes may have given out. A
+    /// partition may still hold rows under such an ID.
     pub fn skip_to_version(&mut self, version: u64) {
         assert!(version > self.version, "versions only rise");
         self.version = version;
@@ -190,7 +201,8 @@ impl ClusterMap {
             return Err(Invalid::Malformed(format!("a stream has 1 to {all} partitions")).into());
         }
         let id = self.allocate_name_id(&name, self.catalog.streams.contains_key(&name))?;
-        // Narrow streams start at different places, or partition 0 would carry them all.
+        // Streams with few partitions start at different ones. Otherwise partition 0 would carry
+        // them all.
         let start = u64::from(id) * u64::from(partitions) % u64::from(all);
         let stream = StreamInfo {
             id: StreamId(id),
@@ -202,7 +214,7 @@ impl ClusterMap {
         Ok(())
     }
 
-    /// Takes the next number for a new name.
+    /// Checks a new name, and gives it the next table or stream ID.
     fn allocate_name_id(&mut self, name: &Name, taken: bool) -> Result<u32, NotAttempted> {
         limits::check_name(name)?;
         if taken {

@@ -1,8 +1,10 @@
-//! What the control group's log means: the cluster's members, placement and names.
+//! The replicated state machine of the control group: the cluster's members, replica placement,
+//! tables, streams and users.
 //!
-//! All of it is one value, the [`ClusterMap`]. Every node keeps a copy on disk and passes newer
-//! ones to its neighbours, so reads, writes and failover never wait for the control group.
-//! The [`Planner`] works out how the map should change as nodes come and go.
+//! All this metadata is one value, the [`ClusterMap`], and each log entry is a [`MetadataChange`]
+//! to it. Every node keeps a copy on disk and gossips newer versions to its neighbours, so reads,
+//! writes and failover never wait for the control group. The [`Planner`] proposes changes as nodes
+//! come and go.
 
 mod admission;
 mod change;

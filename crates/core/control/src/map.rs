@@ -1,4 +1,4 @@
-//! The cluster's map.
+//! The cluster map, and the identifiers and settings in it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -9,17 +9,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMember, Placement, Users};
 
-/// Drawn at random when a cluster is founded.
+/// Identifies a cluster. It is drawn at random at bootstrap.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[display("{_0:016x}")]
 pub struct ClusterId(pub u64);
 
-/// Drawn at random when a data directory is made, so that an emptied one can be told apart.
+/// Identifies a data directory. It is drawn at random when the directory is made, so an emptied
+/// directory gets a new one.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[display("{_0:016x}")]
 pub struct DiskId(pub u64);
 
-/// A Raft group.
+/// Identifies a Raft group.
 #[derive(
     Clone, Copy, Debug, Display, From, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -30,45 +31,48 @@ pub enum GroupId {
     Partition(PartitionId),
 }
 
-/// Fixed when the cluster is founded.
+/// The settings that are fixed at bootstrap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSettings {
     pub partitions: u32,
-    /// Copies of each partition. A cluster of fewer nodes keeps one on each.
+    /// The replication factor. A cluster with fewer nodes keeps one replica on each.
     pub replicas: u32,
     /// Partitions are placed once this many nodes have joined.
     pub nodes: u32,
-    /// How long a minted request ID is remembered.
+    /// How long a generated request ID is remembered.
     pub id_window: Duration,
-    /// How long a node may be silent before its replicas are made anew elsewhere.
+    /// How long a node may be silent before its replicas are rebuilt on other nodes.
     pub replace_after: Duration,
 }
 
+/// All of a cluster's metadata, at one version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub cluster: ClusterId,
-    /// Rises with every amendment. Two maps of one version are equal.
+    /// It rises with every change. Two maps of the same version are equal.
     pub version: u64,
     pub settings: ClusterSettings,
     pub members: BTreeMap<NodeId, ClusterMember>,
-    /// Members up to this number were in the first map.
+    /// The members with IDs up to this one were in the first map.
     pub last_founder: NodeId,
     /// The members that are not retired, in the order that decides which may share a partition.
     pub ring: Vec<NodeId>,
+    /// The placement of the control group.
     pub control: Placement,
     /// Whether an operator has chosen the control group's voters.
     pub voters_are_chosen: bool,
-    /// By partition. Empty until enough nodes have joined.
+    /// The placement of each partition. It is empty until enough nodes have joined.
     pub partitions: Vec<Placement>,
     pub catalog: Catalog,
-    /// Dropped, but perhaps not yet in every partition's log. Their names are not free.
+    /// The tables and streams whose drop may not yet be in every partition's log. Their names are
+    /// not free.
     pub dropping: BTreeMap<Collection, Name>,
-    /// The last number given to a table or a stream. One at or below it that is not in the
-    /// catalog has been dropped.
+    /// The last ID given to a table or a stream. An ID up to this one that is not in the catalog
+    /// has been dropped.
     pub last_name_id: u32,
-    /// The tokens of the latest amendments, by which a repeated one is known.
+    /// The tokens of the latest changes, for detecting duplicates.
     pub recent_tokens: VecDeque<u64>,
-    /// Only nodes have these. A client's copy of the map has none.
+    /// The users. Only nodes have them: a client's copy of the map has none.
     pub users: Users,
 }
 
@@ -111,8 +115,8 @@ impl ClusterSettings {
 }
 
 impl ClusterMap {
-    /// The first map of a cluster. The founders become nodes 1, 2 and so on, and five
-    /// of them at most are the control group.
+    /// The first map of a cluster. The founders become nodes 1, 2 and so on, and up to five of them
+    /// form the control group.
     pub fn bootstrap(
         cluster: ClusterId,
         settings: ClusterSettings,
@@ -142,13 +146,14 @@ impl ClusterMap {
         map
     }
 
-    /// The first map, from which the control group's log starts.
+    /// Rebuilds the cluster's first map, from which the control group's log starts.
     pub fn first(&self) -> Self {
         let founders = self.members.range(..=self.last_founder).map(|(_, member)| member);
         let founders = founders.map(|it| ClusterMember::new(it.disk, &it.address, &it.rack));
         Self::bootstrap(self.cluster, self.settings, founders.collect())
     }
 
+    /// Whether enough nodes have joined for the partitions to be placed.
     pub fn is_formed(&self) -> bool {
         !self.partitions.is_empty()
     }
@@ -192,17 +197,18 @@ impl ClusterMap {
         self.members.get(&node).is_some_and(ClusterMember::is_retired)
     }
 
-    /// Whether so many holders are silent that the network is the likelier cause. None is then
-    /// replaced: copying all that they hold would only swamp the rest.
+    /// Whether so many nodes with replicas are silent that a network fault is the likelier cause.
+    /// None is then replaced, because copying all that they hold would overload the rest.
     pub fn is_mass_silence(&self) -> bool {
         let holders = self.holders();
         let silent = holders.iter().filter(|node| self.members[node].silent_since.is_some());
         silent.count() > (self.nodes().count() / 4).max(1)
     }
 
-    /// The nodes that share a group with `node`, or stand beside it on the ring, so that maps reach
-    /// everybody. Heartbeats go to these alone, so that their number does not grow with the fleet.
-    /// A node with no group leans on the control group.
+    /// The nodes that exchange heartbeats and maps with `node`. They are those that share a group
+    /// with it, so their number does not grow with the cluster, and those next to it on the ring,
+    /// so that a new map reaches every node. A node with no group also has the control group's
+    /// nodes.
     pub fn neighbours(&self, node: NodeId) -> BTreeSet<NodeId> {
         let shared = self.groups().filter(|(_, placement)| placement.is_held_by(node));
         let mut neighbours: BTreeSet<_> = shared.flat_map(|(_, it)| it.holders()).collect();

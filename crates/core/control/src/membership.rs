@@ -1,7 +1,8 @@
-//! Who belongs to the cluster.
+//! The cluster's members, and the changes to them.
 //!
-//! A node is retired only when its disk is gone or it holds nothing. One that merely stays silent
-//! may have the only other copy of the newest writes, so it remains a member, and may come back.
+//! A node is retired only when its disk is gone or it holds no replica. A node that is merely
+//! silent may have the only other copy of the newest writes, so it remains a member, and may come
+//! back.
 
 use std::collections::BTreeSet;
 
@@ -12,27 +13,29 @@ use crate::{ClusterMap, DiskId};
 
 const LABEL_BYTES_MAX: usize = 300;
 
+/// A node, as the cluster map records it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMember {
     pub disk: DiskId,
     /// `host:port`, for clients and peers alike.
     pub address: String,
-    /// `host:port`, for Kafka's clients. It may change from one run to the next.
+    /// `host:port`, for Kafka's clients. It may change when the node restarts.
     pub kafka: Option<String>,
-    /// Nodes that are likely to fail together have the same one.
+    /// Its failure domain. Nodes that are likely to fail together have the same rack.
     pub rack: String,
     pub state: NodeState,
-    /// Since when it has not answered the planner.
+    /// Since when it has not answered the planner, if it is silent.
     pub silent_since: Option<Timestamp>,
 }
 
+/// Whether a node is in service, or how far it has got in leaving.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     Active,
     /// Its replicas move to other nodes, and it is given none.
     Draining,
-    /// The same, and it is retired once it has none.
+    /// It is draining, and is retired once it has no replicas.
     Removing,
     /// It has been removed, or another disk has taken its place. It can come back only by taking
     /// the place of a member at its own address.
@@ -79,7 +82,8 @@ impl ClusterMap {
         Ok(())
     }
 
-    /// A disk that was a member before gets its old number back, since its logs are that node's.
+    /// Retires the member at the new member's address, and gives the new one its replicas. A disk
+    /// that was a member before gets its old node ID back, since its logs belong to that node.
     pub(crate) fn replace(
         &mut self,
         member: ClusterMember,
@@ -108,6 +112,7 @@ impl ClusterMap {
         NodeId(self.members.keys().last().map_or(1, |last| last.0 + 1))
     }
 
+    /// Whether the map already has this Kafka address for the node.
     pub fn advertises(&self, node: NodeId, kafka: &str) -> bool {
         self.members.get(&node).is_some_and(|it| it.kafka.as_deref().unwrap_or_default() == kafka)
     }
@@ -157,7 +162,8 @@ impl ClusterMap {
         Ok(())
     }
 
-    /// Whether the cluster can do without the node.
+    /// Checks that draining the node would cost no group its majority, and would leave enough
+    /// nodes.
     fn check_removable(&self, node: NodeId) -> Result<(), Invalid> {
         let is_silent = |node: &NodeId| self.members[node].silent_since.is_some();
         for (group, placement) in self.groups().filter(|(_, it)| it.replicas.contains(&node)) {

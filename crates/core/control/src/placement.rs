@@ -1,32 +1,36 @@
-//! Which nodes hold each group.
+//! Which nodes hold the replicas of each Raft group.
 //!
-//! A move only ever adds holders. They are taken away when it is finished, and it is finished only
-//! if no other move has been made since the planner looked.
+//! Starting a move only adds replicas. Finishing it drops the old ones, and that happens only if no
+//! other move has started since the planner looked.
 
 use kore_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, GroupId, ClusterMember};
 
+/// The nodes that hold one Raft group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     /// The voters at the start of the group's log. A new replica replays from here.
     pub founders: Vec<NodeId>,
-    /// The voters that the group should have; its leader works towards them. The first leads
-    /// when it can.
+    /// The voters that the group should have. Its leader changes the Raft membership towards them.
+    /// The first is the preferred leader.
     pub replicas: Vec<NodeId>,
-    /// Former replicas, which keep their data until the newcomers have all of it.
+    /// Former replicas, which keep their data until the new ones have all of it.
     pub leaving: Vec<NodeId>,
-    /// How often `replicas` has changed its members.
+    /// How many times the set of `replicas` has changed.
     pub moves: u32,
 }
 
+/// Moves a group's replicas to other nodes, or changes its preferred leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlacementChange {
     pub group: GroupId,
-    /// The [`Placement::moves`] that it was planned from. At any other, it is passed over.
+    /// The [`Placement::moves`] that it was planned from. The change is ignored if that has
+    /// changed.
     pub after: u32,
-    /// If these are the same nodes in another order, only the lead moves.
+    /// The new replicas. If they are the same nodes in another order, only the preferred leader
+    /// changes.
     pub to: Vec<NodeId>,
 }
 

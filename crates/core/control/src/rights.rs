@@ -1,4 +1,4 @@
-//! What a request needs to be allowed, and what a user has been granted.
+//! Authorization: the permissions that a request needs, and the grants that a user holds.
 
 use std::fmt;
 
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::MetadataChange;
 
-/// `Admin` includes the other two. `Write` does not include `Read`.
+/// What a user may do. `Admin` includes the other two, and `Write` does not include `Read`.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Right {
     #[display("read")]
@@ -22,7 +22,7 @@ pub enum Right {
 /// The kind of thing to which a right applies.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Scope {
-    /// Its status, its members and its users. It has no name.
+    /// The cluster's status, members and users. This scope has no names.
     #[display("cluster")]
     Cluster,
     #[display("table")]
@@ -72,7 +72,7 @@ impl<'a> Permission<'a> {
         self.scope == Scope::Table && self.name.starts_with('$')
     }
 
-    /// Passes all that the request needs to `check`, up to the first failure.
+    /// Calls `check` for each permission that the request needs, and stops at the first failure.
     pub fn check_request<E>(
         request: &'a Request,
         mut check: impl FnMut(Self) -> Result<(), E>,
@@ -86,7 +86,8 @@ impl<'a> Permission<'a> {
         // Every field is named, so that a new kind of part cannot go unchecked.
         let Batch { id, home: _, conditions, reads, writes, events, offset_commits: progress } =
             batch;
-        // A chosen ID keeps the batch's answer for as long as the caller likes, and so is a write.
+        // A chosen ID stores the batch's reads for as long as the caller likes, so it needs the
+        // right to write.
         let only_keeps = matches!(id, Some(RequestId::Chosen { .. })) && batch.is_read_only();
         let conditions = conditions.iter().map(|condition| match condition {
             Condition::Key { key, .. } => Self::table(Read, &key.table),
@@ -102,7 +103,8 @@ impl<'a> Permission<'a> {
             check(Self::table(Write, &write.key.table))?;
             match write.mutation {
                 Mutation::Put { .. } | Mutation::Delete => {}
-                // Its receipt or its rejection can show the counter.
+                // An add also reads: its receipt, or the reason for its abort, can reveal the
+                // counter.
                 Mutation::Add(_) => check(Self::table(Read, &write.key.table))?,
             }
         }
@@ -116,7 +118,7 @@ impl<'a> Permission<'a> {
         Ok(())
     }
 
-    /// `None` if any user may make the amendment.
+    /// The permission needed to make the change, or `None` if any user may make it.
     pub fn for_change(change: &'a MetadataChange) -> Option<Self> {
         Some(match change {
             MetadataChange::Barrier => return None,
@@ -132,7 +134,8 @@ impl<'a> Permission<'a> {
 }
 
 impl Grant {
-    /// An admin of the cluster could grant itself anything, so it has everything.
+    /// Whether it includes the permission. An admin of the cluster could grant itself anything, so
+    /// that grant covers everything.
     pub fn covers(&self, needed: Permission<'_>) -> bool {
         if self.scope != needed.scope {
             return (self.scope, self.right) == (Scope::Cluster, Right::Admin);
@@ -179,7 +182,7 @@ impl fmt::Display for Permission<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.scope {
             Scope::Cluster => write!(f, "{}:{}", self.right, self.scope),
-            // A request's names are checked for their size only after its rights.
+            // Truncate the name, because a request's sizes are checked only after its permissions.
             _ => write!(f, "{}:{}:{:.3$}", self.right, self.scope, self.name, limits::NAME_BYTES),
         }
     }

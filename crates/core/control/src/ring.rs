@@ -1,8 +1,9 @@
-//! The few sets of nodes that may share a partition.
+//! Copysets: the few sets of nodes that may hold a partition together. See `journal/placement.md`.
 //!
-//! The nodes stand on a ring, and each starts one *copyset*: itself and the next few in other
-//! racks. With only as many sets as nodes, few pairs of failures meet in a partition. A node keeps
-//! its place on the ring for life, so a join or a death changes only the sets around it.
+//! The nodes are arranged in a ring, and each starts one copyset: itself and the next few nodes in
+//! other racks. There are only as many copysets as nodes, so two failures seldom hit the same
+//! partition. A node keeps its position on the ring for life, so a join or a failure changes only
+//! the copysets around it.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,7 @@ use kore_model::NodeId;
 use crate::{ClusterMap, Placement, NodeState};
 
 impl ClusterMap {
+    /// Places all partitions, the first time that enough nodes are active.
     pub(crate) fn place_when_ready(&mut self) {
         let mut nodes = self.ring.clone();
         nodes.retain(|node| self.members[node].state == NodeState::Active);
@@ -23,7 +25,8 @@ impl ClusterMap {
         self.partitions = sets.cloned().map(Placement::new).collect();
     }
 
-    /// One for each of `nodes`, which are in the ring's order and number at least `size`.
+    /// The copyset that each of `nodes` starts. They must be in the ring's order, and number at
+    /// least `size`.
     pub(crate) fn copysets(&self, nodes: &[NodeId], size: usize) -> Vec<Vec<NodeId>> {
         let racks = self.racks(nodes);
         let room = |per_rack: usize| racks.values().map(move |rack| rack.len().min(per_rack));
@@ -42,7 +45,8 @@ impl ClusterMap {
         (0..nodes.len()).map(copyset).collect()
     }
 
-    /// The place on the ring that is furthest from the node's rack mates, and the last of those.
+    /// The position on the ring that is furthest from the other nodes of the node's rack. Of equal
+    /// ones, it is the last.
     pub(crate) fn ring_position_for(&self, node: NodeId) -> usize {
         let reach = self.settings.replicas as usize;
         let is_in_other_rack = |other: &&NodeId| self.rack(**other) != self.rack(node);
@@ -65,7 +69,7 @@ impl ClusterMap {
         others.iter().filter(|&&it| it != node && self.rack(it) == self.rack(node)).count()
     }
 
-    /// Spaces each rack's nodes evenly.
+    /// Orders the nodes so that those of each rack are evenly spaced.
     pub(crate) fn interleave(&self, nodes: &[NodeId]) -> Vec<NodeId> {
         let mut spaced = Vec::new();
         for mut rack in self.racks(nodes).into_values() {

@@ -14,11 +14,11 @@ use crate::{Grant, Permission};
 /// The user that has every right. It is not in the map: each node has its token's hash in a file,
 /// so that it can log in to a new cluster, and to one whose control group is down.
 pub const ROOT: &str = "root";
-/// That file, in the node's certificates directory.
+/// The file with that hash, in the node's certificates directory.
 pub const ROOT_HASH_FILE: &str = "root.hash";
-/// Of users, grants and tokens together. It keeps the map within a few megabytes.
+/// The most users, grants and tokens together. It keeps the map within a few megabytes.
 const ENTRIES_MAX: usize = 10_000;
-/// Each part of a request is compared with these one by one.
+/// The most grants of one user. Each part of a request is compared with them one by one.
 const GRANTS_MAX: usize = 256;
 const TOKENS_MAX: usize = 32;
 const NAME_BYTES_MAX: usize = 64;
@@ -28,7 +28,8 @@ const TOKEN_PREFIX: &str = "kore_";
 #[derive(Clone, PartialEq, Eq)]
 pub struct Token(String);
 
-/// All that is kept of a [`Token`]. That is too random to guess, so a fast hash is enough.
+/// The hash of a [`Token`], which is all that the cluster stores. A token is too random to guess,
+/// so a fast hash is enough.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct TokenHash(pub [u8; 32]);
 
@@ -42,26 +43,26 @@ pub struct TokenId(pub u64);
 pub struct Quotas {
     pub connections: Option<NonZero<u64>>,
     pub requests_per_second: Option<NonZero<u64>>,
-    /// Of requests, and of the events that are read.
+    /// The bytes of requests, and of the events that are read.
     pub bytes_per_second: Option<NonZero<u64>>,
 }
 
 /// One user, as the map has it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct User {
-    /// Each with the time at which its maker says that it was made.
+    /// The hash of each token, with the creation time that its creator gave.
     pub tokens: Vec<(TokenHash, Timestamp)>,
     pub grants: BTreeSet<Grant>,
     pub quotas: Quotas,
 }
 
-/// What an amendment does to one user.
+/// A change to one user.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UserChange {
     Create(User),
     Drop,
     Grant(Vec<Grant>),
-    /// Each must be one that the user has, exactly.
+    /// Removes grants. Each must be exactly one that the user has.
     Revoke(Vec<Grant>),
     AddToken(TokenHash, Timestamp),
     RevokeToken(TokenId),
@@ -73,12 +74,12 @@ pub enum UserChange {
 pub struct Users(BTreeMap<Name, User>);
 
 impl Token {
-    /// `secret` must come from a generator that is fit for keys.
+    /// `secret` must come from a cryptographically secure generator.
     pub fn new(user: &str, secret: [u8; 32]) -> Self {
         Self(format!("{TOKEN_PREFIX}{user}_{}", blake3::Hash::from_bytes(secret).to_hex()))
     }
 
-    /// Whose it claims to be, if it has the form of a token.
+    /// The user that it claims to belong to, if it has the form of a token.
     pub fn user(&self) -> Option<&str> {
         let (user, secret) = self.0.strip_prefix(TOKEN_PREFIX)?.rsplit_once('_')?;
         (secret.len() == 64 && check_name(user).is_ok()).then_some(user)
@@ -88,12 +89,13 @@ impl Token {
         TokenHash(blake3::hash(self.0.as_bytes()).into())
     }
 
+    /// The secret itself. Never log it.
     pub fn expose(&self) -> &str {
         &self.0
     }
 }
 
-/// Space around it is dropped, as a token often comes from a file.
+/// Trims whitespace, because a token often comes from a file.
 impl From<&str> for Token {
     fn from(text: &str) -> Self {
         Self(text.trim().into())
@@ -120,7 +122,7 @@ impl TokenHash {
     }
 }
 
-/// It takes the same time wherever two hashes differ.
+/// Compares in constant time.
 impl PartialEq for TokenHash {
     fn eq(&self, other: &Self) -> bool {
         blake3::Hash::from_bytes(self.0) == other.0
@@ -182,7 +184,7 @@ impl User {
 }
 
 impl Users {
-    /// On an error nothing has changed.
+    /// Applies the change. On an error nothing has changed.
     pub fn alter(&mut self, name: Name, change: UserChange) -> Result<(), Invalid> {
         check_name(&name)?;
         if name == ROOT {

@@ -16,7 +16,7 @@ struct Fleet {
     planner: Planner,
     seconds: u64,
     down: BTreeSet<NodeId>,
-    /// These have yet to get all of anything.
+    /// The nodes whose replicas are not yet complete.
     slow: BTreeSet<NodeId>,
     demoted: Option<NodeId>,
     /// Requests a second, given the time.
@@ -66,7 +66,7 @@ impl Fleet {
         self.apply(MetadataChange::SetNodeState { node: NodeId(node), state })
     }
 
-    /// Returns how many amendments were made.
+    /// Returns how many changes were made.
     fn run(&mut self, seconds: u64) -> u64 {
         let before = self.map.version;
         for _ in 0..seconds {

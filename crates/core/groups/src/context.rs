@@ -1,4 +1,4 @@
-//! One request or tick in a group's life, and what came of it.
+//! The context of one request or tick in a group, and the changes that it makes.
 
 use kore_control::ClusterMap;
 use kore_model::group::{StreamPartitionRef, GroupResult};
@@ -9,13 +9,14 @@ use serde::{Deserialize, Serialize};
 use crate::streams::{StreamPartitionId, TrackedStreams};
 use crate::{GroupCaller};
 
-/// What a group keeps whichever members come and go.
+/// The state of a group that does not depend on its members.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct GroupMetadata {
     pub generation: Generation,
     pub streams: TrackedStreams,
 }
 
+/// What a group's members may use and change while they handle one request or tick.
 pub struct GroupContext<'a> {
     pub map: &'a ClusterMap,
     pub rng: &'a mut ChaCha8Rng,
@@ -23,12 +24,12 @@ pub struct GroupContext<'a> {
     pub changes: Changes,
 }
 
-/// The replies may be sent once all the rest is saved.
+/// The changes that one request or tick made. The replies may be sent once the rest is saved.
 #[derive(Debug, Default)]
 pub struct Changes {
-    /// Whether the group's own row, and so perhaps its claims, must be written.
+    /// Whether the group's row, and so perhaps its owner rows, must be written.
     pub is_changed: bool,
-    /// To save, or to remove.
+    /// The offsets to commit, or with `None` to delete.
     pub offsets: Vec<(StreamPartitionId, Option<CommittedOffset>)>,
     pub replies: Vec<(GroupCaller, GroupResult)>,
 }
@@ -44,11 +45,12 @@ impl GroupContext<'_> {
         self.metadata.generation
     }
 
-    /// Does nothing if nobody waits.
+    /// Queues a reply. Does nothing if there is no caller.
     pub fn reply(&mut self, to: impl Into<Option<GroupCaller>>, reply: GroupResult) {
         self.changes.replies.extend(to.into().map(|caller| (caller, reply)));
     }
 
+    /// Adds the stream to the group's streams, if it is new.
     pub fn track(&mut self, stream: &Name) -> Result<StreamInfo, Invalid> {
         self.changes.is_changed |= self.metadata.streams.track(self.map, stream)?;
         self.map.catalog.stream(stream).copied()
@@ -63,7 +65,7 @@ impl GroupContext<'_> {
         Ok((stream.id, stream_partition.partition))
     }
 
-    /// Removes every position in these streams.
+    /// Deletes every committed offset in these streams.
     pub fn delete_offsets_of(&mut self, streams: &TrackedStreams) {
         for stream_partition in streams.stream_partitions() {
             self.mark_changed();

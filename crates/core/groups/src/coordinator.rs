@@ -1,6 +1,7 @@
-//! All the groups of one node.
+//! The coordinator of all the groups on the partitions that one node leads.
 //!
-//! A partition's office opens when it is first needed, so a cluster with no groups does nothing.
+//! A partition's groups are loaded when they are first needed, so a cluster with no groups does no
+//! work.
 
 use std::collections::BTreeMap;
 
@@ -12,17 +13,19 @@ use rand_chacha::ChaCha8Rng;
 use crate::partition_coordinator::{Operation, CoordinatorContext, PartitionCoordinator, Unloaded};
 use crate::{GroupCaller, GroupBatchTag, Effect, Input, CoordinatorView, footprint, limits};
 
+/// One node's group coordinator. It is a pure state machine: see [`Input`] and [`Effect`].
 #[derive(Debug)]
 pub struct GroupCoordinator {
     partitions: LoadedPartitions,
     rng: ChaCha8Rng,
 }
 
+/// The partitions whose groups are loaded, or are being loaded.
 #[derive(Debug, Default)]
 struct LoadedPartitions {
     loaded: BTreeMap<PartitionId, PartitionCoordinator>,
     last_incarnation: u64,
-    /// For all the groups together.
+    /// The limit on the memory of all the groups together.
     bytes_max: Option<usize>,
 }
 
@@ -31,17 +34,18 @@ impl GroupCoordinator {
         Self { partitions: LoadedPartitions::default(), rng: ChaCha8Rng::seed_from_u64(seed) }
     }
 
-    /// Members that would take its groups beyond this much memory are refused as busy.
+    /// Limits the groups' memory. A member that would take them beyond it is refused as busy.
     pub fn with_bytes_max(mut self, bytes: usize) -> Self {
         self.partitions.bytes_max = Some(bytes);
         self
     }
 
-    /// Whether it has no use for ticks.
+    /// Whether nothing is loaded, so that it needs no ticks.
     pub fn is_idle(&self) -> bool {
         self.partitions.loaded.is_empty()
     }
 
+    /// Handles one input, and appends what is to be done to `effects`.
     pub fn step(&mut self, view: &CoordinatorView, input: Input, effects: &mut Vec<Effect>) {
         let (partitions, cx) = (
             &mut self.partitions,
@@ -118,7 +122,8 @@ impl LoadedPartitions {
         bytes + growth <= footprint::ceiling(group, growth, bytes_max)
     }
 
-    /// Closes an office whose term is over, and returns the term that this node leads in now.
+    /// Unloads the partition if the term in which it was loaded is over. Returns the term in which
+    /// this node leads it now.
     fn check_leadership(
         &mut self,
         view: &CoordinatorView,

@@ -1,14 +1,15 @@
-//! Estimates the memory that groups take, so that a coordinator can hold them all to one bound.
+//! Estimates the memory that groups take, so that a coordinator can limit their total.
 //!
-//! Their rows are written even when a node is near its memory limit, since consumers must go on
-//! then. So nothing else would stop a client that joins thousands of groups with a megabyte each.
+//! Groups' rows are written even when a node is near its memory limit, because consumers must keep
+//! working then. So nothing else would stop a client that joins thousands of groups with a megabyte
+//! each.
 
 use kore_model::group::{GroupProtocol, GroupRequest};
 use crate::group::{Group, Members};
 
 /// What a member takes besides its opaque bytes.
 pub const MEMBER_BYTES: usize = 256;
-/// A member's right to one position, which has a row of its own.
+/// What an owner row takes.
 const OWNER_BYTES: usize = 64;
 const SMALL_GROUP_BYTES: usize = 64 << 10;
 
@@ -24,7 +25,7 @@ pub fn of_protocols(protocols: &[GroupProtocol]) -> usize {
     protocols.iter().map(|it| it.name.len() + it.metadata.len()).sum()
 }
 
-/// How much larger the request could make the group. A member that says nothing new adds nothing.
+/// How many bytes the request could add to the group. A member that rejoins unchanged adds none.
 pub fn growth(group: Option<&Group>, request: &GroupRequest) -> usize {
     let classic = group.and_then(|group| match &group.members {
         Members::Classic(classic) => Some(classic),
@@ -46,8 +47,8 @@ pub fn growth(group: Option<&Group>, request: &GroupRequest) -> usize {
     }
 }
 
-/// How full the coordinator may be with this group grown. Large groups leave room for new ones, and
-/// new ones for the rebalances of those that are there.
+/// The most memory that all groups may take after this group has grown. Large groups leave room for
+/// new ones, and new ones leave room for existing groups to rebalance.
 pub fn ceiling(group: Option<&Group>, growth: usize, bytes_max: usize) -> usize {
     match group.map(of_group) {
         bytes if bytes.unwrap_or(0) + growth > SMALL_GROUP_BYTES => bytes_max / 2,

@@ -1,6 +1,7 @@
-//! A group's members, whichever protocol they speak, and the rules for its positions.
+//! A consumer group: its members, of either protocol, and the rules for committing offsets.
 //!
-//! A group has members of one kind at a time. Its positions stay when the kind changes.
+//! A group's members all use the same protocol. Its committed offsets stay when the protocol
+//! changes.
 
 use std::mem::take;
 
@@ -18,7 +19,7 @@ use crate::streams::StreamPartitionId;
 use crate::context::{GroupMetadata, GroupContext};
 use crate::{GroupCaller, limits};
 
-/// The value of a group's own row.
+/// A consumer group. It is stored as the value of the group's row.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Group {
     pub name: Name,
@@ -26,13 +27,14 @@ pub struct Group {
     pub members: Members,
 }
 
+/// A group's members, by the protocol that they use.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Members {
     Native(NativeMembers),
     Classic(ClassicMembers),
 }
 
-/// A member's right to move one position.
+/// A member's ownership of a stream partition, which lets it commit that partition's offset.
 pub struct Ownership<'a> {
     pub stream_partition: StreamPartitionId,
     pub member: &'a Name,
@@ -75,7 +77,7 @@ impl Default for Members {
 }
 
 impl Members {
-    /// For the requests that may change something. On an error the caller has not been answered.
+    /// Handles a request that may change the group. On an error, the caller has not been answered.
     pub fn handle_request(
         &mut self,
         caller: GroupCaller,
@@ -185,7 +187,7 @@ impl Members {
         if self.is_empty() { Ok(()) } else { Err(GroupError::NotEmpty) }
     }
 
-    /// For one who may be joining, as is the next.
+    /// The native members, for a request that may be a join. An empty group switches protocol.
     fn native_for_join(&mut self) -> Result<&mut NativeMembers, GroupError> {
         if self.is_empty() {
             *self = Self::Native(NativeMembers::default());
@@ -193,6 +195,7 @@ impl Members {
         if let Self::Native(native) = self { Ok(native) } else { Err(GroupError::Incompatible) }
     }
 
+    /// The classic members, for a join. An empty group switches protocol.
     fn classic_for_join(&mut self) -> Result<&mut ClassicMembers, GroupError> {
         if matches!(self, Self::Native(native) if native.len() == 0) {
             *self = Self::default();
@@ -200,7 +203,7 @@ impl Members {
         self.classic_mut().or(Err(GroupError::Incompatible))
     }
 
-    /// For one who claims to be among them.
+    /// The classic members, for a request from a client that claims to be one.
     fn classic_mut(&mut self) -> Result<&mut ClassicMembers, GroupError> {
         if let Self::Classic(classic) = self { Ok(classic) } else { Err(GroupError::UnknownMember) }
     }

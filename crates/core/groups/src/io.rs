@@ -1,4 +1,4 @@
-//! What goes into a coordinator, and what comes out.
+//! The inputs and effects of a group coordinator.
 
 use std::time::Duration;
 
@@ -6,23 +6,26 @@ use kore_control::ClusterMap;
 use kore_model::group::{StreamPartitionRef, GroupResult, GroupRequest};
 use kore_model::{Batch, Name, PartitionId, NotAttempted, Response};
 
-/// Time is counted in ticks that happened. So a node that was frozen does not wake to find that
-/// every member has been silent for too long.
+/// The period of [`Input::Tick`]. The coordinator counts time in ticks, so a node that was frozen
+/// does not wake up and expire every member's session.
 pub const TICK: Duration = Duration::from_millis(100);
-/// Short, because a batch that waits for a lock makes others wait behind it.
+/// The timeout of the coordinator's own batches. It is short, because a batch that waits for a lock
+/// makes others wait behind it.
 pub const GROUP_BATCH_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Of the driver's choosing. Each gets exactly one reply.
+/// Identifies a request. The driver chooses it, and each gets exactly one reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct GroupCaller(pub u64);
 
 /// What this node knows of the cluster.
 pub struct CoordinatorView<'a> {
     pub map: &'a ClusterMap,
-    /// The term in which this node leads the partition, or else who does. A wrong belief is safe.
+    /// The term in which this node leads the partition, or else an error that names the leader. A
+    /// stale answer is safe.
     pub term_led: &'a dyn Fn(PartitionId) -> Result<u64, NotAttempted>,
 }
 
+/// An input to [`crate::GroupCoordinator::step`].
 #[derive(Debug)]
 pub enum Input {
     Request {
@@ -35,31 +38,35 @@ pub enum Input {
         caller: GroupCaller,
         partition: PartitionId,
     },
+    /// The response to an [`Effect::RunBatch`].
     BatchDone(GroupBatchTag, Response),
     Tick,
 }
 
+/// Something that the coordinator asks its driver to do.
 #[derive(Debug)]
 pub enum Effect {
     Reply(GroupCaller, GroupResult),
-    /// Run it once, on this node alone, and say how it went.
+    /// Run the batch once, on this node only, and report its response with [`Input::BatchDone`].
     RunBatch(GroupBatchTag, Batch),
 }
 
-/// Why the coordinator runs a batch.
+/// Identifies one of the coordinator's own batches. The driver hands it back with the response.
 #[derive(Debug)]
 pub struct GroupBatchTag {
     pub partition: PartitionId,
-    /// Tells an office from an earlier one, whose chores may still be ending.
+    /// Distinguishes this load of the partition from an earlier one, whose batches may still be
+    /// finishing.
     pub(crate) incarnation: u64,
     pub(crate) purpose: BatchPurpose,
 }
 
+/// Why the coordinator runs a batch.
 #[derive(Debug)]
 pub(crate) enum BatchPurpose {
     Load,
     Save(Name),
     Read(GroupCaller, Vec<StreamPartitionRef>),
-    /// Finds out whether an idle group has any position.
+    /// Finds out whether an idle group has any committed offset.
     CheckForOffsets(Name),
 }

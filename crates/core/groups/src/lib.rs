@@ -1,20 +1,22 @@
-//! The coordinator of consumer groups, for native members and Kafka's alike.
+//! The coordinator of consumer groups, for Kore's native protocol and Kafka's classic one. See
+//! `docs/groups.md` and `journal/groups.md`.
 //!
-//! A group is coordinated by the leader of the partition that has its rows. All that must outlast
-//! that leader is in those rows, and is written by ordinary batches. This crate knows nothing of
-//! logs or sockets, and has no clock but its ticks.
+//! A group's coordinator is the leader of the partition that has the group's rows. Everything that
+//! must survive a failover is in those rows, and is written by ordinary batches. This crate knows
+//! nothing of logs or sockets, and has no clock but its ticks.
 //!
 //! ```text
-//! Coordinator     one on each node
-//!   Office        one for each partition that the node leads, for one term
-//!     Desk        one for each group: saves its changes, and holds replies until they are saved
-//!       Group     its streams, and its members: Native or Classic
+//! GroupCoordinator        one on each node
+//!   PartitionCoordinator  one for each partition that the node leads, for one term
+//!     GroupStore          one for each group: saves its changes, and holds replies until then
+//!       Group             its metadata, and its members: native or classic
 //! ```
 //!
-//! - A partition of a stream has one holder in a group, whose *claim* is a row. A batch that saves
-//!   a position checks that row, so the coordinator has no part in it.
-//! - Nobody is told of a claim before it is written. Writing it waits for every batch that passed
-//!   the old one. So what a new holder then reads is the last word of the old.
+//! - Each stream partition has at most one owner in a group, who is named in an *owner row*. A
+//!   batch that commits an offset checks that row, so the coordinator takes no part in it.
+//! - No member is told of an assignment before its owner rows are written. That write waits for
+//!   every batch that passed the check against the old row. So the committed offset that a new
+//!   owner reads is the old owner's last.
 
 mod classic;
 mod coordinator;

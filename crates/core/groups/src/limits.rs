@@ -1,4 +1,5 @@
-//! How large a group may be. Together these keep any batch of a coordinator's to a few megabytes.
+//! The limits on a group's size. Together they keep each of a coordinator's batches to a few
+//! megabytes.
 
 use std::time::Duration;
 
@@ -6,11 +7,12 @@ use kore_model::group::{GroupError, ClientInfo};
 use kore_model::limits::{NAME_BYTES, at_most};
 use kore_model::{Invalid, Name, NotAttempted};
 
-/// Of what a Kafka consumer saves with a position.
+/// The most metadata that a Kafka consumer may commit with one offset.
 pub const OFFSET_METADATA_BYTES: usize = 4096;
-/// Of all the streams that a group has positions in, together.
+/// The most partitions that all of a group's streams may have together.
 pub const STREAM_PARTITIONS: usize = 16_384;
-/// For all members' metadata together, for their assignments, and for notes that wait to be saved.
+/// The limit on each of these: all members' metadata, their assignments, and the offset metadata
+/// that waits to be saved.
 pub const OPAQUE_BYTES: usize = 1 << 20;
 pub const BUSY: GroupError =
     GroupError::NotAttempted(NotAttempted::Busy { retry_after: crate::TICK });

@@ -1,8 +1,9 @@
-//! Members that speak Kore's own protocol, among which the coordinator shares partitions out.
+//! Kore's native group protocol, in which the coordinator assigns partitions incrementally, as in
+//! Kafka's KIP-848.
 //!
-//! There is no barrier. A partition moves in two steps: its holder is told to release it, and once
-//! that has obeyed or gone, another is given it. No other partition's claim changes, so its holder
-//! goes on committing throughout.
+//! A rebalance never stops the group. A partition moves in two steps: its owner is told to release
+//! it, and it is assigned to another member once the owner has acknowledged that or left. No other
+//! partition changes owner, so the other members go on committing throughout.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,12 +21,13 @@ use crate::streams::TrackedStreams;
 use crate::context::GroupContext;
 use crate::{GroupCaller, TICK, limits};
 
+/// The members of a native group, by the stream that they subscribe to.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct NativeMembers {
     by_stream: BTreeMap<StreamId, Subscribers>,
 }
 
-/// The members that follow one stream. There is at least one.
+/// The members that subscribe to one stream. There is at least one.
 #[derive(Debug, Serialize, Deserialize)]
 struct Subscribers {
     partitions: BTreeSet<StreamPartition>,
@@ -38,15 +40,16 @@ struct Member {
     session_timeout: Duration,
     release_timeout: Duration,
     assignment: Assignment,
-    /// Still its own, so that it can save how far it got.
+    /// The partitions that it has been told to release. It still owns them, so that it can commit
+    /// their offsets.
     releasing: BTreeMap<StreamPartition, Generation>,
-    /// When it was last told to release any.
+    /// The generation in which it was last told to release any.
     revoked_in: Generation,
     #[serde(skip)]
     silence: Duration,
     #[serde(skip)]
     releasing_for: Duration,
-    /// Its heartbeat, which waits for news.
+    /// Its heartbeat, which is a long poll for a new assignment.
     #[serde(skip)]
     parked: Option<GroupCaller>,
 }
@@ -56,6 +59,7 @@ impl NativeMembers {
         self.by_stream.values().map(|subscribers| subscribers.members.len()).sum()
     }
 
+    /// Handles a heartbeat, which also serves to join and to acknowledge a release.
     pub fn heartbeat(
         &mut self,
         caller: GroupCaller,
@@ -203,8 +207,8 @@ impl NativeMembers {
 }
 
 impl Subscribers {
-    /// Takes every member as near to its share as it can get now. Those that hold most get the
-    /// larger shares, so that as few partitions move as can be.
+    /// Moves each member as close to an even share as it can get now. Those that own the most get
+    /// the larger shares, so that as few partitions as possible move.
     fn balance(&mut self, cx: &mut GroupContext) {
         let generation = cx.next_generation();
         let taken: BTreeSet<_> =

@@ -1,10 +1,11 @@
-//! The groups of one partition, while this node leads it.
+//! The coordinator of one partition's groups, for one term in which this node leads it.
 //!
-//! An office opens with one batch that reads every group and writes the partition's *seal*. Each of
-//! its later batches expects that version of the seal. So once another office has opened, here or
-//! on any node, nothing that this one still has on its way can commit.
+//! It loads with one batch, which reads every group and writes the partition's *epoch row*. Each of
+//! its later batches is conditional on that row's version. So once another coordinator has loaded,
+//! on any node, this one is fenced: none of its batches in flight can commit.
 //!
-//! An office that cannot tell whether a batch committed closes. The next starts from the rows.
+//! A coordinator that cannot tell whether a batch committed unloads. The next one starts from the
+//! rows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -22,38 +23,46 @@ use crate::group::Group;
 use crate::io::BatchPurpose;
 use crate::{GroupCaller, GroupBatchTag, Effect, footprint, limits};
 
+/// Coordinates the groups whose rows are on one partition.
 #[derive(Debug)]
 pub struct PartitionCoordinator {
     pub term: u64,
+    /// Distinguishes it from this node's other loads of the partition.
     pub incarnation: u64,
     partition: PartitionId,
-    /// `None` until it has opened.
+    /// The version of the epoch row that it wrote, or `None` while it is loading.
     epoch: Option<Version>,
+    /// The operations that arrived while it was loading.
     waiting: Vec<(GroupCaller, Operation)>,
     waiting_bytes: usize,
     stores: BTreeMap<Name, GroupStore>,
     unanswered: BTreeSet<GroupCaller>,
 }
 
+/// What a caller wants of a partition's coordinator.
 #[derive(Debug)]
 pub enum Operation {
     Request(Name, Box<GroupRequest>),
     List,
 }
 
+/// The context of one input to the coordinator.
 pub struct CoordinatorContext<'a> {
     pub map: &'a ClusterMap,
     pub rng: &'a mut ChaCha8Rng,
     pub effects: &'a mut Vec<Effect>,
 }
 
-/// The office must close, and tell this to those whose business it had not begun.
+/// The coordinator must unload, and give this reason to the callers whose operations it had not
+/// begun.
 pub struct Unloaded(pub NotAttempted);
 
+/// The key of the epoch row. Its bytes are stored on disk, so they cannot change.
 fn epoch_key() -> Key {
     Key::new(GroupTable::Groups.name(), "the seal")
 }
 
+/// The numbers of a partition's group rows. Rows cannot be scanned, so a load reads every slot.
 fn slots(map: &ClusterMap) -> std::ops::Range<u32> {
     0..limits::groups_per_partition(map.catalog.partitions)
 }
@@ -93,7 +102,7 @@ impl PartitionCoordinator {
         self.stores.get(name)?.group()
     }
 
-    /// About the memory that its groups take, with the requests that wait for it to open.
+    /// About the memory that its groups take, with the requests that wait for it to load.
     pub fn bytes(&self) -> usize {
         self.waiting_bytes + self.stores.values().map(|store| store.bytes).sum::<usize>()
     }
@@ -128,7 +137,8 @@ impl PartitionCoordinator {
         cx: &mut CoordinatorContext,
     ) {
         match request {
-            // Even with nothing to read, for only the seal can show that there is still nothing.
+            // Run a batch even if there is nothing to read. Only its condition on the epoch row
+            // shows that no other coordinator has committed an offset.
             GroupRequest::FetchOffsets(of) => {
                 let store = self.stores.get(&group);
                 let (stream_partitions, reads) =
@@ -224,7 +234,8 @@ impl PartitionCoordinator {
         }
     }
 
-    /// A group that does not exist gets one too, which goes again if nothing comes of it.
+    /// The group's store. A group that does not exist gets one too, which is dropped again if the
+    /// request creates nothing.
     fn store_for(&mut self, group: &Name, map: &ClusterMap) -> Result<&mut GroupStore, Invalid> {
         if !self.stores.contains_key(group) {
             let taken: BTreeSet<u32> = self.stores.values().map(|store| store.slot).collect();
@@ -248,7 +259,7 @@ impl PartitionCoordinator {
         self.drain_store(group, cx);
     }
 
-    /// Does whatever the group's desk has come to need.
+    /// Runs the batch and sends the replies that the group's store has ready.
     fn drain_store(&mut self, group: &Name, cx: &mut CoordinatorContext) {
         let store = self.stores.get_mut(group).expect("it has just been used");
         let (batch, replies) = (store.take_batch(), store.take_replies());

@@ -1,8 +1,9 @@
-//! Keeps one group's rows up with the group.
+//! Saves one group's changes to its rows.
 //!
-//! - No reply leaves before all that happened ahead of it is saved.
-//! - One batch is in flight at a time, and the next takes all that has gathered meanwhile. So
-//!   changes are saved in order, and a thousand members that join or save at once cost few batches.
+//! - No reply is sent until every earlier change is saved.
+//! - One batch is in flight at a time, and the next takes all the changes made meanwhile. So
+//!   changes are saved in order, and a thousand members that join or commit at once need only a few
+//!   batches.
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -19,35 +20,38 @@ use crate::streams::{StreamPartitionId, TrackedStreams};
 use crate::context::{GroupContext, Changes};
 use crate::{GroupCaller, TICK, footprint, limits};
 
-/// For how long replies wait for a batch that does not get through.
+/// How long replies wait for a batch that does not commit. They then fail with an unknown outcome.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A group that has no members and no positions goes after this long. Tools make one for each run.
+/// A group with no members and no committed offsets is deleted after this long. Tools create one
+/// for each run.
 const IDLE_GROUP_TIMEOUT: Duration = Duration::from_secs(60);
 
 type Replies = Vec<(GroupCaller, GroupResult)>;
 
+/// One group, with its unsaved changes and the replies that wait for them.
 #[derive(Debug)]
 pub struct GroupStore {
-    /// Which of its partition's rows for groups is this one's.
+    /// The number of the group's row on its partition.
     pub slot: u32,
     group: Group,
     /// The group's footprint at its last change.
     pub bytes: usize,
-    /// It does not before its first change, or after it has been deleted.
+    /// False before the group's first change, and after it is deleted.
     exists: bool,
-    /// As of the last batch.
+    /// The values of the owner rows, as of the last batch that was built.
     owners: BTreeMap<StreamPartitionId, Bytes>,
-    /// As of the last batch that committed.
+    /// The group's streams, as of the last batch that committed.
     streams: TrackedStreams,
     /// For how long it has had no members, and no change.
     idle: Duration,
     unsaved: Unsaved,
     saving: Option<Saving>,
-    /// Those that wait for nothing any more.
+    /// The replies that may be sent now.
     ready: Replies,
 }
 
+/// The changes for the next batch, and the replies that wait for them.
 #[derive(Debug, Default)]
 struct Unsaved {
     is_changed: bool,
@@ -56,6 +60,7 @@ struct Unsaved {
     replies: Replies,
 }
 
+/// The batch in flight, and the replies that wait for it.
 #[derive(Debug)]
 struct Saving {
     batch: Batch,
@@ -69,7 +74,7 @@ struct Saving {
 enum SaveStage {
     Due,
     Running,
-    /// It is due again at the next tick.
+    /// It was not attempted, and is due again at the next tick.
     RetryAtNextTick,
 }
 
@@ -80,7 +85,7 @@ impl GroupStore {
         Self { slot, group, bytes: 0, exists: false, owners, streams, idle, unsaved, saving, ready }
     }
 
-    /// Every member's session begins afresh.
+    /// Loads a group from its row. Every member's session starts afresh.
     pub fn load(slot: u32, row: &[u8]) -> (Name, Self) {
         let group: Group = postcard::from_bytes(row).expect("a coordinator wrote it");
         let (name, owners, streams) =
@@ -156,12 +161,13 @@ impl GroupStore {
         }
     }
 
-    /// True for one tick: it is time to look whether the group has any position.
+    /// Whether it is time to check if the group has any committed offset. It is true for one tick.
     pub fn is_idle_check_due(&self) -> bool {
         self.idle == IDLE_GROUP_TIMEOUT
     }
 
-    /// It had none when that was looked into, and only a change since can have given it one.
+    /// Deletes the group, which the check found to have no committed offsets. Only a change since
+    /// could have given it one, and that would have reset `idle`.
     pub fn delete_if_idle(&mut self) {
         if self.idle >= IDLE_GROUP_TIMEOUT {
             (self.group.metadata.streams, self.exists) = Default::default();
@@ -169,7 +175,7 @@ impl GroupStore {
         }
     }
 
-    /// Where the positions of these lanes, or of all, may be found.
+    /// The keys of the committed offsets of these stream partitions, or of all the group's.
     pub fn offset_keys(
         &self,
         of: Option<Vec<StreamPartitionRef>>,
@@ -223,6 +229,8 @@ impl GroupStore {
         cx.changes
     }
 
+    /// Adds the changes to the next batch, and holds their replies until everything before them is
+    /// saved.
     fn queue_changes(&mut self, Changes { is_changed, offsets, replies }: Changes) {
         if is_changed {
             self.bytes = footprint::of_group(&self.group);

@@ -1,7 +1,7 @@
-//! The streams in which a group may have positions. Rows cannot be scanned, so this is how they
-//! are found.
+//! The streams in which a group may have committed offsets. Rows cannot be scanned, so the offsets
+//! are found through this list.
 //!
-//! Positions go by a stream's number. A new stream of an old name starts with none.
+//! Offsets are keyed by stream ID, so a new stream with an old name starts with none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,9 +13,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{limits};
 
-/// A [`StreamPartitionRef`], by number.
+/// A [`StreamPartitionRef`] with the stream's ID instead of its name.
 pub type StreamPartitionId = (StreamId, StreamPartition);
 
+/// The streams in which a group may have committed offsets.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TrackedStreams(BTreeMap<StreamId, TrackedStream>);
 
@@ -26,7 +27,7 @@ struct TrackedStream {
 }
 
 impl TrackedStreams {
-    /// Returns whether the stream is new to the group.
+    /// Adds the stream, and returns whether it is new to the group.
     pub fn track(&mut self, map: &ClusterMap, name: &Name) -> Result<bool, Invalid> {
         let stream = map.catalog.stream(name)?;
         if self.0.contains_key(&stream.id) {
@@ -44,7 +45,8 @@ impl TrackedStreams {
         Ok(true)
     }
 
-    /// Takes out the streams that have been dropped, and not those that the map has yet to hear of.
+    /// Removes and returns the streams that have been dropped. A stream that is newer than `map`
+    /// stays.
     pub fn take_dropped(&mut self, map: &ClusterMap) -> Self {
         let is_dropped = |id: &StreamId, tracked: &TrackedStream| {
             let named = map.catalog.streams.get(&tracked.name);
@@ -66,7 +68,7 @@ impl TrackedStreams {
         self.0.contains_key(&stream)
     }
 
-    /// Those of the lanes that are in these streams, in order and each once.
+    /// The IDs of those partitions that belong to these streams.
     pub fn find(&self, stream_partitions: &[StreamPartitionRef]) -> BTreeSet<StreamPartitionId> {
         let by_name: BTreeMap<_, _> =
             self.0.iter().map(|(&id, it)| (&it.name, (id, it.partitions))).collect();

@@ -1,12 +1,12 @@
-//! A partition's state as a run of blocks, made while it goes on changing.
+//! Incremental checkpoints, written while the partition goes on applying entries.
 //!
-//! Rows and request IDs that have changed are saved a slice at a time, and one that changes
-//! again is simply saved again: the later copy wins. When a slice leaves nothing behind, it takes
-//! in the rest of the state too, which is small, and ends with a *seal*. All the blocks up to a
-//! seal are then exactly the state at one index of the log.
+//! Dirty rows and request IDs are written one slice at a time. One that changes again is written
+//! again, and the later copy wins. The slice that leaves nothing dirty also takes the rest of the
+//! state, which is small, and ends with a [`CheckpointEnd`]. The blocks up to that item hold
+//! exactly the state at one log index.
 //!
-//! The next checkpoint carries on from there with what has changed since, so nothing is ever
-//! copied in memory, and nothing pauses for longer than a slice.
+//! The next checkpoint appends only what has changed since. So the state is never copied in memory,
+//! and the partition never pauses for longer than one slice. See `journal/checkpoints.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -22,24 +22,30 @@ use crate::request_ids::RequestIdDelta;
 use crate::table::{Expiry, RowRef, Table, TableDelta};
 use crate::{Attempt, Collection, Partition, ApplyPosition, TxnRecord, TimeBounds, Unordered};
 
-/// A block is closed once it is this large. So only a large item makes it outgrow its room.
+/// A block is closed at this size, so only a large item makes it outgrow its capacity.
 const BLOCK_BYTES: usize = BLOCK_CAPACITY - (4 << 10);
-/// Small enough for the allocator to use again for other things.
+/// A block's initial capacity. It is small enough for the allocator to reuse for other things.
 const BLOCK_CAPACITY: usize = 64 << 10;
 
+/// One item of a block. The order of the variants is part of the format on disk.
 #[derive(Debug, Serialize, Deserialize)]
 enum Item<'a> {
     Row(TableId, #[serde(borrow)] RowRef<'a>),
+    /// The row with this key has been deleted.
     Tombstone(TableId, #[serde(with = "serde_bytes")] &'a [u8]),
     RequestId(RequestIdDelta),
     Intent(Attempt, Intent),
+    /// One entry of a lock's queue. They are written in the queue's order.
     Lock(LockTarget, Attempt, LockMode),
     TxnRecord(Attempt, TxnRecord),
     End(CheckpointEnd),
+    /// Every row with this expiry or an earlier one has been deleted.
     Expired(TableId, Expiry),
     Membership(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
+/// The last item of a checkpoint: its log position, and the state that is too small to track as
+/// dirty.
 #[derive(Debug, Serialize, Deserialize)]
 struct CheckpointEnd {
     index: u64,
@@ -51,17 +57,20 @@ struct CheckpointEnd {
     dropped: BTreeSet<Collection>,
 }
 
+/// The blocks that one call of [`Partition::checkpoint_slice`] produced.
 #[derive(Debug, Default)]
 pub struct CheckpointSlice {
     pub blocks: Vec<Vec<u8>>,
+    /// Whether these blocks complete a checkpoint.
     pub is_complete: bool,
 }
 
-/// Builds a partition from blocks.
+/// Rebuilds a partition from the blocks of its checkpoints.
 #[derive(Debug)]
 pub struct CheckpointLoader {
     partition: Partition,
-    /// These are saved whole each time, and take effect at the seal.
+    /// Each checkpoint has all the intents, locks and records. They replace the partition's when
+    /// its end is loaded.
     intents: Intents,
     locks: Locks,
     records: Unordered<HashMap<Attempt, TxnRecord>>,
@@ -69,7 +78,7 @@ pub struct CheckpointLoader {
 }
 
 impl CheckpointSlice {
-    /// Returns the item's size.
+    /// Appends the item, and returns its size in bytes.
     fn push(&mut self, item: &Item) -> usize {
         if self.blocks.last().is_none_or(|block| block.len() >= BLOCK_BYTES) {
             self.blocks.push(Vec::with_capacity(BLOCK_CAPACITY));
@@ -82,18 +91,18 @@ impl CheckpointSlice {
 }
 
 impl Partition {
-    /// Makes the next checkpoint a whole one, which needs no earlier blocks.
+    /// Marks everything as dirty, so that the next checkpoint needs no earlier blocks.
     pub fn start_full_checkpoint(&mut self) {
         self.tables.values_mut().for_each(Table::mark_all_dirty);
         self.request_ids.mark_all_dirty();
     }
 
-    /// How many changes the next seal must wait for.
+    /// The number of changes that must be written before the checkpoint can end.
     pub fn dirty_count(&self) -> usize {
         self.tables.values().map(Table::dirty_count).sum::<usize>() + self.request_ids.dirty_count()
     }
 
-    /// The next slice, of about `budget` bytes. To be called between entries.
+    /// Writes the next slice, of about `budget` bytes. Call it only between entries.
     pub fn checkpoint_slice(&mut self, budget: usize) -> CheckpointSlice {
         let (mut slice, mut spent) = (CheckpointSlice::default(), 0);
         let mut push = |item: Item| {
@@ -161,6 +170,7 @@ impl CheckpointLoader {
         }
     }
 
+    /// Loads the next block. Blocks must come in the order in which they were written.
     pub fn load(&mut self, mut block: &[u8]) -> postcard::Result<()> {
         while !block.is_empty() {
             let item;
@@ -187,12 +197,12 @@ impl CheckpointLoader {
         Ok(())
     }
 
-    /// The index of the log that the blocks so far come to, if they end at a seal.
+    /// The log index of the state loaded so far, or `None` in the middle of a checkpoint.
     pub fn index(&self) -> Option<u64> {
         self.is_complete.then_some(self.partition.index)
     }
 
-    /// `None` unless the blocks ended at a seal.
+    /// Returns the partition, or `None` if the blocks stopped in the middle of a checkpoint.
     pub fn finish(self) -> Option<Partition> {
         self.is_complete.then_some(self.partition)
     }

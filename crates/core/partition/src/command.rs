@@ -1,4 +1,6 @@
-//! What a partition's log holds. Each entry is one [`TimeBounds`] and any number of commands.
+//! The commands in a partition's log, and the identifiers that they carry.
+//!
+//! Each entry holds one [`TimeBounds`] and any number of commands.
 
 use std::fmt;
 
@@ -8,15 +10,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Collection, Participants, PartResults, SubBatch};
 
-/// The leader's bounds on the true time. Lifetimes start from `latest` and end by `earliest`, so
-/// doubt about the time only ever makes them longer.
+/// The leader's lower and upper bound on the true time. A lifetime starts from `latest`, and is
+/// over only when `earliest` has passed its end. So clock uncertainty can only make it longer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TimeBounds {
     pub earliest: Timestamp,
     pub latest: Timestamp,
 }
 
-/// One try at committing a batch. Only the leader that its home had in `term` can decide it.
+/// Identifies one try at committing a batch. Only the leader that `home` had in `term` can decide
+/// it.
 #[derive(
     Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -25,35 +28,39 @@ pub struct Attempt {
     pub home: PartitionId,
     pub term: u64,
     pub session: SessionId,
-    /// Counted by its coordinator.
+    /// The coordinator numbers its attempts from 1.
     pub sequence: u64,
 }
 
-/// Names a coordinator within one term of a home: either home's own leader, or one leader of
-/// another partition. That partition is in the low half, and the high half counts its sessions.
+/// Identifies a coordinator within one term of a home. It is either home's own leader, or one
+/// leader of another partition (a remote coordinator). The low 16 bits are that partition, and the
+/// high 16 count its sessions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(u32);
 
 impl Attempt {
-    /// Whether it is coordinated by the leader of some other partition than its home.
+    /// Whether its coordinator is the leader of a partition other than its home.
     pub fn is_remote(self) -> bool {
         self.session != SessionId::HOME
     }
 
+    /// The partition whose leader coordinates the attempt.
     pub fn coordinator(self) -> PartitionId {
         if self.is_remote() { PartitionId(self.session.0 % SessionId::STEP) } else { self.home }
     }
 }
 
 impl SessionId {
+    /// The session of home's own leader.
     pub const HOME: Self = Self(0);
     const STEP: u32 = 1 << 16;
 
+    /// The first session that a home gives to a leader of `coordinator`.
     pub fn first(coordinator: PartitionId) -> Self {
         Self(Self::STEP + coordinator.0 % Self::STEP)
     }
 
-    /// For the same partition's next leader. `None` after 65,535 of them.
+    /// The session for that partition's next leader, or `None` after 65,535 sessions.
     pub fn next(self) -> Option<Self> {
         self.0.checked_add(Self::STEP).map(Self)
     }
@@ -68,15 +75,18 @@ impl fmt::Display for SessionId {
     }
 }
 
-/// The lesser is the older, and wins conflicts. A batch keeps it through its attempts, so each
-/// becomes the oldest in the end. A wrong clock costs only fairness.
+/// A batch's age, for wait-die. The lesser priority is the older, and wins conflicts. A batch keeps
+/// its priority across attempts, so it becomes the oldest in the end. A wrong clock affects only
+/// fairness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Priority {
     pub arrived: Timestamp,
+    /// The batch's first attempt, which breaks ties.
     pub first: Attempt,
 }
 
-/// A place in a partition's log, finer than an entry. It tells an intent from one that a repeated
+/// A value of the counter that numbers a partition's intents and row versions as they are applied.
+/// It is finer than a log index. It distinguishes an intent from a second one that a duplicated
 /// Prepare of the same attempt makes later.
 #[derive(
     Clone,
@@ -94,46 +104,53 @@ pub struct Priority {
 )]
 pub struct ApplyPosition(pub u64);
 
-/// `S` is a share, or its bytes where they lie in an entry.
+/// One command in a partition's log. `S` is an owned [`SubBatch`] in a proposal, and a slice of the
+/// entry when the command is applied.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PartitionCommand<S = SubBatch> {
-    /// Away from home: lock a share, check it and vote.
+    /// At a participant: lock the sub-batch, evaluate it and vote.
     Prepare { attempt: Attempt, priority: Priority, sub_batch: S },
-    /// At home: the one command that decides a batch.
+    /// At home: decide the batch. This is its commit point.
     Decide(Decide<S>),
-    /// At home: the events away from home have these offsets, so the batch's keys may open.
+    /// At home: record the offsets of the batch's events on other partitions. After this, the
+    /// batch's locks may be released.
     Complete { attempt: Attempt, offsets: PartResults },
-    /// Away from home: settle the intent made at `position`. An attempt that can never commit is
-    /// aborted with none, wherever its intent was made.
+    /// At a participant: apply home's decision to the intent made at `position`. With no position,
+    /// it aborts any intent of an attempt that can never commit.
     Resolve { attempt: Attempt, position: Option<ApplyPosition>, decision: Decision },
-    /// At home: every participant has applied these records.
+    /// At home: delete these transaction records, which every participant has applied.
     Forget(Vec<Attempt>),
-    /// Delete rows and request IDs whose time has come.
+    /// Delete the rows and request IDs that have expired.
     Expire,
-    /// Close a table or a stream to new batches, and free it if no intent still needs it.
+    /// Refuse new batches on a table or stream, and free it unless an intent still needs it.
     Drop(Collection),
 }
 
+/// The command that decides a batch at its home.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Decide<S = SubBatch> {
     pub attempt: Attempt,
     pub priority: Priority,
     pub sub_batch: S,
-    /// What the votes came to.
+    /// The participants' votes combined: all their results, or the first reason to abort.
     pub votes: Result<PartResults, AbortReason>,
-    /// Those that hold an intent for the attempt.
+    /// The partitions that hold an intent for the attempt.
     pub participants: Participants,
 }
 
+/// What home tells a participant to do with its intent.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Decision {
-    /// Drop the intent, and leave no trace.
+    /// The attempt is aborted: drop the intent, and leave no trace. The batch may be tried again.
     Abort,
-    /// Committed: apply the share, but keep what it put or deleted closed, and its ID too, for
-    /// events on other partitions may not have their offsets yet.
+    /// The batch has committed: apply the sub-batch, and report its events' offsets. Keep the locks
+    /// on the request ID and on the keys that it put or deleted, because its events on other
+    /// partitions may have no offsets yet.
     AssignOffsets,
-    /// Committed: apply the share and release it. The ID's partition gets the receipt to keep.
+    /// The batch has committed: apply the sub-batch and release its locks. The partition of the
+    /// request ID also gets the receipt to store.
     Commit(Option<Receipt>),
-    /// To the ID's partition: keep this answer, and drop the rest.
+    /// The batch's final outcome is an abort: store the reason under the request ID, and drop the
+    /// intent. Only the partition of the request ID is sent this.
     RecordAbort(AbortReason),
 }

@@ -1,4 +1,4 @@
-//! An entry of a partition's log: a stamp, then commands back to back.
+//! Encoding and applying a log entry, which is a [`TimeBounds`] followed by commands.
 
 use bytes::Bytes;
 use kore_model::Timestamp;
@@ -7,12 +7,12 @@ use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::{PartitionCommand, Decide, ApplyOutput, Partition, TimeBounds, epoch};
 
-/// Fixed, so that it can be filled in last.
+/// The time bounds have a fixed size, so that they can be filled in last.
 const TIME_BOUNDS_BYTES: usize = 16;
-/// Enough for a common command, less its share.
+/// Enough for a typical command, not counting its sub-batch.
 const COMMAND_BYTES: usize = 64;
 
-/// An entry in the making.
+/// A log entry that is being filled with commands.
 #[derive(Debug)]
 pub struct EntryBuilder(Vec<u8>);
 
@@ -33,6 +33,7 @@ impl EntryBuilder {
         self.0.len()
     }
 
+    /// Fills in the time bounds, and returns the encoded entry.
     pub fn finish(mut self, TimeBounds { earliest, latest }: TimeBounds) -> Vec<u8> {
         let time_bounds = u128::from(latest.0) << 64 | u128::from(earliest.0);
         self.0[..TIME_BOUNDS_BYTES].copy_from_slice(&time_bounds.to_le_bytes());
@@ -41,17 +42,18 @@ impl EntryBuilder {
 }
 
 impl Partition {
-    /// Applies an entry that has nothing for the partition, such as the one that opens a term.
+    /// Applies an entry with no commands, such as the one that a new leader appends.
     pub fn apply_empty(&mut self, term: u64) {
         if epoch(term) > epoch(self.term) {
-            // Lost entries gave out versions that a client may still hold, and must not meet again.
+            // Entries may have been lost before a new epoch. Clients may still hold the versions
+            // that they gave out, so skip past any such version.
             self.position.0 = self.position.0.max(term);
         }
         (self.index, self.term) = (self.index + 1, term);
     }
 
-    /// Applies the next committed entry. `observe` gets what comes of each command, before the
-    /// next is applied. Intents and events keep slices of `entry`.
+    /// Applies the next committed entry. `observe` gets each command's outputs before the next
+    /// command is applied. Intents and events keep slices of `entry`, and copy nothing.
     pub fn apply(
         &mut self,
         term: u64,

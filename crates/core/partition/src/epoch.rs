@@ -1,14 +1,18 @@
-//! A term's high bits are its *epoch*. A log passes into a later one where an operator has let it go
-//! on from a disk that may have forgotten, so committed entries may be missing just before that.
+//! The high bits of a Raft term are its *epoch*.
+//!
+//! A log enters a new epoch when an operator lets it continue from a disk that may be out of date
+//! (`kore cluster trust-disk`). Committed entries may be missing just before that point. See
+//! `journal/trust-disk.md`.
 
-/// A group that holds a million elections passes into the next epoch too, and has lost nothing.
+/// A group that holds a million elections also enters the next epoch, though it has lost nothing.
 const EPOCH_SHIFT: u32 = 20;
 
-/// It is 0 in a group for which no disk was ever trusted.
+/// The epoch of a term. It is 0 in a group for which no disk was ever trusted.
 pub fn epoch(term: u64) -> u64 {
     term >> EPOCH_SHIFT
 }
 
+/// The lowest term of an epoch.
 pub fn first_term(epoch: u64) -> u64 {
     epoch << EPOCH_SHIFT
 }

@@ -1,7 +1,7 @@
-//! Judging a share that has its locks, and performing one that has committed.
+//! Evaluating a sub-batch that holds its locks, and applying one that has committed.
 //!
-//! Whatever could make a share fail is found by [`Partition::evaluate`]. While its locks are
-//! held, [`Partition::apply_sub_batch`] then has nothing left to refuse.
+//! [`Partition::evaluate`] finds everything that could make a sub-batch fail. As long as the locks
+//! are held, [`Partition::apply_sub_batch`] then cannot fail.
 
 use bytes::Bytes;
 use derive_more::From;
@@ -18,16 +18,20 @@ use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
 use crate::{Attempt, IdLifetime, KeyRef, BatchPart, Partition, Duplicate, PartResults, rare};
 
+/// Why a sub-batch cannot be applied.
 #[derive(Debug, From)]
 pub(crate) enum EvalError {
+    /// A condition, bound or limit failed, so the batch's final outcome is an abort.
     Abort(AbortReason),
+    /// The request ID stops the batch from running.
     Duplicate(Duplicate),
-    /// The answer depends on how undecided batches end.
+    /// The result depends on how undecided batches end, so the batch must be tried again.
     Conflict,
 }
 
 impl Partition {
-    /// Returns the results of the share's reads and writes, and changes no row that has not expired.
+    /// Checks the sub-batch's conditions, and returns the results of its reads and writes. The only
+    /// rows that it changes are expired ones, which it deletes.
     pub(crate) fn evaluate(
         &mut self,
         attempt: Attempt,
@@ -36,7 +40,8 @@ impl Partition {
         if let Some(duplicate) = sub_batch.id.and_then(|id| self.duplicate(&id)) {
             return Err(duplicate.into());
         }
-        // Only here, under the ID's lock, is it known that no earlier copy is about to commit.
+        // A lookup gets its answer only here, under the ID's lock, because only then is it known
+        // that no earlier copy of the batch is about to commit.
         if sub_batch.id.is_some_and(|id| matches!(id.lifetime, IdLifetime::Lookup { .. })) {
             return Err(Duplicate::FromFuture.into());
         }
@@ -133,7 +138,8 @@ impl Partition {
         Ok(WriteResult::Counter { version: self.next_version(), value })
     }
 
-    /// Whether other adds are pending on the key, and some of them with ours would overflow it.
+    /// Whether this add could overflow the counter if some of the adds that are pending on it
+    /// commit too.
     fn could_overflow(&self, attempt: Attempt, key: KeyRef, current: i64, delta: i64) -> bool {
         let queue = self.locks.queue(LockTarget::row(key)).iter();
         let mut pending = queue
@@ -148,12 +154,12 @@ impl Partition {
                 .is_none()
     }
 
-    /// `None` if the value is not a counter.
+    /// The counter's value, which is 0 for an absent row, or `None` if the value is not a number.
     fn counter(&self, key: KeyRef) -> Option<i64> {
         self.row(key).map_or(Some(0), |row| str::from_utf8(row.value).ok()?.parse().ok())
     }
 
-    /// A group that has saved no position is at the start.
+    /// The committed offset in a group's row. A group that has committed none is at offset 0.
     fn committed_offset(&self, key: KeyRef) -> Offset {
         self.row(key)
             .and_then(|row| CommittedOffset::decode(row.value).valid_offset())
@@ -164,7 +170,8 @@ impl Partition {
         Version(self.next_position().0)
     }
 
-    /// Writes the share as `evaluated`, publishes its events and returns their offsets.
+    /// Applies the sub-batch's writes with the versions in `evaluated`, publishes its events, and
+    /// returns their offsets.
     pub(crate) fn apply_sub_batch(
         &mut self,
         sub_batch: &SubBatchRef,

@@ -1,8 +1,9 @@
 //! Deleting rows whose TTL has passed.
 //!
-//! - A row stays while a vote rests on it, or its batch could commit after the row was seen gone.
-//! - No new vote rests on a row whose TTL has passed. Locks that overlap, or are handed on, would
-//!   otherwise keep a busy row for ever. So it outlives its TTL only by the batches that had voted.
+//! - A row stays while a vote depends on it. Otherwise that batch could commit after a reader had
+//!   seen the row gone.
+//! - No new vote depends on an expired row. Otherwise overlapping locks could keep a busy row for
+//!   ever. So a row outlives its TTL only until the batches that had already voted are resolved.
 
 use kore_model::Timestamp;
 
@@ -13,8 +14,8 @@ use crate::sub_batch::SubBatchRef;
 use crate::table::Table;
 use crate::{KeyRef, BatchPart, Partition, rare};
 
-/// Rows, and request IDs, that one command may expire: a few milliseconds of work. Part of what
-/// the log means, so replicas must agree on it.
+/// The most rows, and the most request IDs, that one command expires: a few milliseconds of work.
+/// This affects the replicated state, so all replicas must use the same value.
 const EXPIRED_MAX: usize = 8192;
 
 impl Partition {
@@ -26,7 +27,7 @@ impl Partition {
         self.request_ids.expired(now).is_some() || self.tables.iter().any(has_rows)
     }
 
-    /// A locked row stays, since a vote may rest on it.
+    /// Deletes expired rows and request IDs. A locked row stays, since a vote may depend on it.
     pub(crate) fn expire(&mut self) {
         let (now, mut limit) = (self.time_bounds.earliest, EXPIRED_MAX);
         self.request_ids.expire(now, limit);
@@ -35,8 +36,9 @@ impl Partition {
         }
     }
 
-    /// Deletes the expired rows that a share is about to be judged by. If another batch has voted
-    /// on one, the share must be tried again once that batch is resolved.
+    /// Deletes the expired rows that the sub-batch is about to be evaluated against. If another
+    /// batch has voted on one of them, this is a conflict, and the sub-batch must be tried again
+    /// later.
     pub(crate) fn expire_for(&mut self, sub_batch: &SubBatchRef) -> Result<(), EvalError> {
         let now = self.time_bounds.earliest;
         for (_, part) in sub_batch.parts() {
@@ -55,7 +57,7 @@ impl Partition {
     }
 }
 
-/// The row on whose present state the part depends. A put or a delete depends on none.
+/// The row whose current state the part depends on. A put or a delete depends on none.
 fn row_observed<'a>(part: &BatchPart<'a>) -> Option<KeyRef<'a>> {
     match *part {
         BatchPart::Expect(key, _)

@@ -1,7 +1,9 @@
-//! A batch at its home, where one command checks home's share, applies it and makes the record.
+//! Applying a Decide at a batch's home. One command evaluates home's sub-batch, applies it and
+//! creates the transaction record.
 //!
-//! Home's share is judged last and in log order, so it holds no lock across a round trip, and
-//! its events get their offsets only as they commit. A hot key runs at the speed of its log.
+//! Home votes last, in log order. So it holds no lock across a round trip, its events get their
+//! offsets only as they commit, and a hot key runs at the speed of one log. See
+//! `journal/commit-protocol.md`.
 
 use std::mem::take;
 
@@ -22,11 +24,13 @@ impl Partition {
         out: &mut Outputs,
     ) -> DecideResult {
         let Decide { attempt, priority, votes, participants, .. } = decide;
-        // Once a later term has begun, home may already have called this attempt aborted.
+        // Rule 1: once a later term has begun, home may already have reported this attempt as
+        // aborted.
         if attempt.term != self.term {
             return DecideResult::Conflict;
         }
-        // Ahead of the tally, for a retry of a committed batch fails its own conditions.
+        // Rule 4: check the request ID before the votes, because a retry of a committed batch fails
+        // its own conditions.
         if let Some(duplicate) = sub_batch.id.and_then(|id| self.duplicate(&id)) {
             self.release(attempt);
             return DecideResult::Duplicate(duplicate);
@@ -54,7 +58,8 @@ impl Partition {
                 let offsets = self.apply_sub_batch(sub_batch, &own, out);
                 if participants.iter().any(|participant| participant.has_events) {
                     let intent = match self.intents.take(attempt) {
-                        // A reservation has a position that a late abort could still name.
+                        // Take a new position, because a late abort could still name the
+                        // reservation's.
                         Some(reserved) => Intent { position: self.next_position(), ..reserved },
                         None => self.enqueue(attempt, priority, sub_batch),
                     };
@@ -79,14 +84,16 @@ impl Partition {
             }
         };
         self.release(attempt);
-        // A rejection is kept too, or a copy still on its way could commit after it.
+        // Rule 5: store an abort too. Otherwise a delayed copy of the batch could commit after the
+        // caller had been told that it aborted.
         if let Some(id) = &sub_batch.id {
             self.request_ids.remember(id, &outcome, self.time_bounds);
         }
         self.record_outcome(attempt, participants, outcome)
     }
 
-    /// Does nothing the second time.
+    /// Records the offsets of the batch's events on other partitions, and releases home's locks. A
+    /// duplicate of the command does nothing.
     pub(crate) fn complete(
         &mut self,
         attempt: Attempt,
@@ -101,6 +108,7 @@ impl Partition {
         Some(self.record_outcome(attempt, participants, outcome))
     }
 
+    /// Creates a transaction record if any participant must be told the outcome.
     fn record_outcome(
         &mut self,
         attempt: Attempt,

@@ -1,9 +1,12 @@
-//! Holds a batch's share on one partition until the batch is decided.
+//! Intents: sub-batches that hold locks on a partition, or wait for them, until their batch is
+//! decided.
 //!
-//! - Only a command in this partition's log settles an intent. A timeout cannot: home may have
-//!   committed just before it fell silent, and other partitions may already show that.
-//! - A batch waits only for younger ones, and gives up before older ones. So no waits form a
-//!   cycle, across all partitions, and the oldest batch always gets through.
+//! - Only a command in this partition's log resolves an intent. A timeout cannot, because home may
+//!   have committed just before it went down, and other partitions may already show that.
+//! - Conflicts are settled by wait-die: an older batch waits for a younger one, and a younger one
+//!   aborts its attempt and retries. So waits never form a cycle, even across partitions, and the
+//!   oldest batch always makes progress.
+//! - Every lock belongs to an intent.
 
 use std::collections::BTreeSet;
 
@@ -19,40 +22,49 @@ use crate::{
     Unordered, Vote, rare,
 };
 
-/// A command takes out the intent that it works on, and puts it back if it is to last.
+/// A partition's intents. A command takes out the one that it works on, and puts it back if it is
+/// to remain.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Intents {
     pub all: Unordered<HashMap<Attempt, Intent>>,
-    /// Those that are [`IntentState::Queued`]. Nearly always there are none, and nothing need be woken.
+    /// The intents that are [`IntentState::Queued`]. There are nearly always none, and then
+    /// releasing a lock has nobody to wake.
     queued: BTreeSet<Attempt>,
 }
 
+/// One attempt's sub-batch on this partition, from its Prepare until its Resolve.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct Intent {
     pub position: ApplyPosition,
+    /// When the intent was made, for reporting its age.
     pub since: Timestamp,
     pub priority: Priority,
     pub sub_batch: SubBatch,
     pub state: IntentState,
 }
 
+/// How far an intent has got.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum IntentState {
-    /// Behind younger batches, for at least one lock.
+    /// It waits behind younger batches for at least one lock.
     Queued,
-    /// At home: out of the queue, and waiting for its Decide to come again.
+    /// At home: it has got its locks, and waits for its Decide to be proposed again.
     Reserved,
-    /// Has voted so, and holds what the vote promises.
+    /// It has cast this vote, and holds the locks that the vote needs.
     Voted(Vote),
-    /// Applied, with these offsets. It holds only what must stay closed.
+    /// It has been applied, and its events have these offsets. It keeps only its
+    /// [`LockMode::Replace`] locks.
     Applied(PartResults),
 }
 
-/// What a share may do about the locks that it needs.
+/// What the wait-die rule tells a sub-batch to do about the locks that it needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WaitDie {
+    /// Nothing conflicts with it.
     Proceed,
+    /// Only younger batches conflict with it, so it queues behind them.
     Wait,
+    /// An older batch conflicts with it, so its attempt aborts.
     Die,
 }
 
@@ -85,7 +97,8 @@ impl Partition {
         let mut action = WaitDie::Proceed;
         for lock in sub_batch.locks() {
             for blocker in self.locks.blockers(attempt, lock) {
-                // An equal is an earlier attempt of the same batch, already given up.
+                // An equal priority is an earlier attempt of the same batch, which is being
+                // aborted.
                 if self.intents.all[&blocker].priority < priority {
                     return WaitDie::Die;
                 }
@@ -95,7 +108,7 @@ impl Partition {
         action
     }
 
-    /// Makes an intent, at the back of each of its queues.
+    /// Creates an intent, and adds it to the back of the queue of each lock that it needs.
     pub(crate) fn enqueue(
         &mut self,
         attempt: Attempt,
@@ -113,7 +126,8 @@ impl Partition {
         }
     }
 
-    /// Once the share is applied, opens all but what it put or deleted, and its ID.
+    /// Rule 6: after the sub-batch is applied, releases all its locks but those on the request ID
+    /// and on the keys that it put or deleted.
     pub(crate) fn hold_write_locks(
         &mut self,
         attempt: Attempt,
@@ -125,12 +139,14 @@ impl Partition {
         self.intents.put(attempt, Intent { state: IntentState::Applied(offsets), ..intent });
     }
 
+    /// Drops the attempt's intent, if it has one, and releases its locks.
     pub(crate) fn release(&mut self, attempt: Attempt) {
         if let Some(intent) = self.intents.take(attempt) {
             self.unlock(attempt, intent.sub_batch.open().locks());
         }
     }
 
+    /// Releases the locks, and notes the queued intents that may now be able to proceed.
     pub(crate) fn unlock(&mut self, attempt: Attempt, locks: impl IntoIterator<Item = Lock>) {
         for lock in locks {
             self.locks.release(attempt, lock);
@@ -142,7 +158,7 @@ impl Partition {
         }
     }
 
-    /// Lets the queued go on if the last command made way for them.
+    /// Lets queued intents proceed if the last command released the locks that they waited for.
     pub(crate) fn wake_queued(&mut self, out: &mut Outputs) {
         while let Some(attempt) = self.wake_candidates.pop_first() {
             let is_clear = |intent: &&Intent| {
@@ -166,12 +182,12 @@ impl Partition {
         }
     }
 
-    /// The intents made by `position` that wait for word from their home.
+    /// The intents made at or before `up_to` that wait for a Resolve from their home.
     pub fn unresolved_intents(
         &self,
         up_to: ApplyPosition,
     ) -> impl Iterator<Item = (Attempt, ApplyPosition)> {
-        // Home's own closed share is opened by its record's Complete, not by a Resolve.
+        // Home's own applied intent is released by a Complete, not by a Resolve.
         let is_completed_by_record = |attempt: &Attempt, intent: &Intent| {
             attempt.home == self.id && matches!(intent.state, IntentState::Applied(_))
         };

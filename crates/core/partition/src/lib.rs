@@ -1,8 +1,13 @@
-//! What a partition's log means: tables, stream offsets, intents, transaction records and
-//! request IDs.
+//! The replicated state machine of one partition: tables, stream offsets, intents, transaction
+//! records and request IDs.
 //!
-//! All of it is a function of the committed entries, time included, so every replica holds the
-//! same. This crate knows nothing of consensus, of messages or of who leads.
+//! The state is a function of the committed log entries alone, and even the time comes from them,
+//! so every replica holds the same state. This crate knows nothing of Raft, of messages or of who
+//! leads. `kore_commit` is the leader's half of the commit protocol, and `docs/commit.md` describes
+//! the whole.
+//!
+//! Start with [`PartitionCommand`], which is what the log holds, and [`Partition::apply`]. `home`
+//! applies a Decide, and `participant` applies a Prepare and a Resolve.
 
 mod checkpoint;
 mod command;
@@ -46,8 +51,8 @@ fn encode(value: &impl serde::Serialize, out: &mut Vec<u8>) {
     postcard::to_io(value, out).expect("memory has no limit");
 }
 
-/// Notes that a path was taken which few runs reach. The simulator counts these, so that one it
-/// never reaches shows.
+/// Marks a code path that few runs reach. The simulator counts these marks, and reports any that it
+/// never reached.
 #[macro_export]
 macro_rules! rare {
     ($path:literal) => {

@@ -1,27 +1,31 @@
-//! Reads that go through no log.
+//! Reads that are served from the applied state, without a log entry.
 //!
-//! An intent here may belong to a batch that has committed and shows elsewhere, so a read waits
-//! for the intents that were here when it began. It need not wait for later ones: they voted
-//! after it began, so it can be ordered before them.
+//! An intent here may belong to a batch that has committed and is already visible on another
+//! partition. So a read waits for the intents that existed when it began. It need not wait for
+//! later ones: they voted after it began, so it can be ordered before them.
 
 use kore_model::{Offset, Row, StreamId};
 
 use crate::locks::{LockMode, LockTarget};
 use crate::{Collection, KeyRef, Partition, ApplyPosition, RowKey};
 
+/// The result of trying to serve a read from the applied state.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LocalRead<T> {
     Found(T),
-    /// Ask again after the next entry.
+    /// An earlier intent is unresolved. Try again after the next entry.
     Wait,
-    /// Adds that share a lock resolve in any order, so the sum may have a later one and lack an
-    /// earlier. Only a batch that reads the key, and so locks it, sees a true sum.
+    /// The key has pending adds, and must be read by a batch that locks it. Adds that share a lock
+    /// are resolved in any order, so the stored sum may include a later add and lack an earlier
+    /// one.
     Lock,
+    /// The table or stream has been dropped.
     Dropped,
 }
 
 impl Partition {
-    /// `began` is a position reached after the read arrived, by a leader then still leading.
+    /// Reads a row. `began` is a position that the partition had after the read arrived, at a time
+    /// when this replica was confirmed as leader.
     pub fn get(&self, key: &RowKey, began: ApplyPosition) -> LocalRead<Option<Row>> {
         let key = KeyRef::from(key);
         if self.dropped.contains(&Collection::Table(key.table)) {
@@ -37,6 +41,7 @@ impl Partition {
         LocalRead::Found(self.read(key))
     }
 
+    /// Reads the offset that the stream's next event will get. `began` is as for [`Self::get`].
     pub fn end_offset(&self, stream: StreamId, began: ApplyPosition) -> LocalRead<Offset> {
         if self.dropped.contains(&Collection::Stream(stream)) {
             LocalRead::Dropped

@@ -1,7 +1,7 @@
-//! Who holds, and who waits for, each key, stream and request ID.
+//! The lock table: which attempts hold, or wait for, each key, stream and request ID.
 //!
-//! Holders and waiters share one queue, in order of arrival: a claim is granted when nothing
-//! ahead of it conflicts. A newcomer therefore counts waiters as holders, and cannot starve them.
+//! Holders and waiters share one queue, in order of arrival. A lock is granted when nothing ahead
+//! of it conflicts. A new request therefore treats waiters as holders, and cannot starve them.
 
 use std::cmp::Reverse;
 
@@ -15,32 +15,36 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::part::ChangeRef;
 use crate::{Attempt, RequestIdPart, KeyRef, BatchPart, Unordered};
 
-/// The hash of what is locked. A collision only makes two batches take turns.
+/// The hash of the key, stream or request ID that is locked. A collision only causes a needless
+/// conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct LockTarget(u64);
 
+/// How a lock is held. Reads share a lock with reads, and adds with adds. All other pairs conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum LockMode {
-    /// Conditions and reads.
+    /// For conditions and reads.
     Read,
-    /// Unbounded adds and appends, which cannot make each other fail.
+    /// For unbounded adds and appended events, which commute. The number is the add's delta.
     Add(i64),
-    /// Bounded adds.
+    /// For bounded adds, which must see the exact sum.
     Update,
-    /// Puts, deletes, positions and the request ID. These stay closed until the batch's events
-    /// are placed.
+    /// For puts, deletes, offset commits and the request ID. It is held until all the batch's
+    /// events have offsets.
     Replace,
 }
 
+/// One lock that a sub-batch needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Lock {
     pub target: LockTarget,
     pub mode: LockMode,
 }
 
-/// A target, a mode and the delta of an add.
+/// A [`Lock`] as it is encoded in a sub-batch: 8 bytes of target, 1 of mode and 8 of delta.
 pub(crate) type PackedLock = [u8; 17];
 
+/// The queue of holders and waiters for each target that is locked.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Locks {
     queues: Unordered<HashMap<LockTarget, Queue>>,
@@ -59,8 +63,8 @@ impl LockTarget {
 }
 
 impl Lock {
-    /// Those of a share: each once, and no other for what it replaces, since that lock excludes
-    /// all and is held the longest.
+    /// The locks that a sub-batch needs, without duplicates. A target with a [`LockMode::Replace`]
+    /// lock gets no other, since that one excludes everything and is held the longest.
     pub fn all<'a>(
         id: Option<RequestIdPart>,
         parts: impl Iterator<Item = &'a BatchPart<'a>>,
@@ -144,7 +148,8 @@ impl Locks {
         self.queues.get(&target).map_or(&[], |queue| queue)
     }
 
-    /// Those ahead of `attempt` that conflict with `lock`. All are ahead of one not yet queued.
+    /// The attempts ahead of `attempt` in the queue whose locks conflict with `lock`. If `attempt`
+    /// is not in the queue, all are ahead of it.
     pub fn blockers(&self, attempt: Attempt, lock: Lock) -> impl Iterator<Item = Attempt> {
         let ahead = self.queue(lock.target).iter().take_while(move |(other, _)| *other != attempt);
         ahead.filter(move |(_, mode)| mode.conflicts_with(lock.mode)).map(|(other, _)| *other)
@@ -154,7 +159,7 @@ impl Locks {
         self.queues.entry(lock.target).or_default().push((attempt, lock.mode));
     }
 
-    /// Every queue, each in its order.
+    /// The entries of all queues, each queue in its order.
     pub fn entries(&self) -> impl Iterator<Item = (LockTarget, Attempt, LockMode)> {
         let queues = self.queues.sorted();
         queues.flat_map(|(target, queue)| {

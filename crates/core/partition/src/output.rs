@@ -1,4 +1,5 @@
-//! What applying a command has to tell. Every replica publishes; only the leader acts on the rest.
+//! The outputs of applying a command. Every replica publishes the events, and only the leader acts
+//! on the rest.
 
 use kore_model::{Event, Offset, AbortReason, StreamId, Timestamp, FinalOutcome};
 use serde::{Deserialize, Serialize};
@@ -6,68 +7,64 @@ use smallvec::SmallVec;
 
 use crate::{Attempt, ApplyPosition, Duplicate, PartResults};
 
-/// Of one command.
+/// The outputs of one command.
 pub(crate) type Outputs = SmallVec<[ApplyOutput; 2]>;
 
+/// Something that happened as a command was applied.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ApplyOutput {
-    /// Of a Prepare. With no vote it is queued for locks, and votes when it gets them.
-    Prepared {
-        attempt: Attempt,
-        vote: Option<Vote>,
-    },
-    /// Of a Decide or a Complete.
-    Decided {
-        attempt: Attempt,
-        result: DecideResult,
-    },
-    /// Of a Resolve. Nobody waits to hear of an abort.
-    Resolved {
-        attempt: Attempt,
-        ack: Option<Ack>,
-    },
-    Published {
-        stream: StreamId,
-        offset: Offset,
-        time: Timestamp,
-        event: Event,
-    },
-    Unpublished {
-        stream: StreamId,
-    },
+    /// A Prepare was applied. If there is no vote, the intent is queued, and votes once it has its
+    /// locks.
+    Prepared { attempt: Attempt, vote: Option<Vote> },
+    /// A Decide or a Complete was applied, or a queued Decide got its locks.
+    Decided { attempt: Attempt, result: DecideResult },
+    /// A Resolve was applied. [`crate::Decision::Abort`] is not acknowledged.
+    Resolved { attempt: Attempt, ack: Option<Ack> },
+    /// An event got its offset, and is to be appended to the event store.
+    Published { stream: StreamId, offset: Offset, time: Timestamp, event: Event },
+    /// A dropped stream was freed, and its events are to be deleted.
+    Unpublished { stream: StreamId },
 }
 
+/// A participant's answer to a Prepare.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Vote {
-    /// The intent at `position` holds the share, and nothing can now stop it from applying.
+    /// The intent at `position` holds the sub-batch, and nothing can now stop it from being
+    /// applied.
     Yes { position: ApplyPosition, results: PartResults },
-    /// If the share has the request ID, the intent at `position` holds it for the rejection.
+    /// The batch must abort. If this partition has the request ID, the intent at `position` keeps
+    /// the ID locked until the abort is recorded.
     No { position: Option<ApplyPosition>, reason: AbortReason },
-    /// The request ID settles the matter, whatever the other votes say.
+    /// The request ID determines the response, whatever the other votes say.
     Duplicate(Duplicate),
-    /// An older batch is in the way. This says nothing of the conditions: that batch may abort.
+    /// An older batch holds a conflicting lock. This says nothing about the conditions, because
+    /// that batch may still abort.
     Conflict,
 }
 
+/// The result of applying a Decide or a Complete at home.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DecideResult {
-    /// Final. There is a record if any participant must be told.
+    /// The batch has its final outcome. There is a transaction record if any participant must be
+    /// told.
     Final(FinalOutcome),
-    /// Committed, with a record, but events away from home need offsets before the reply.
+    /// The batch has committed and has a record, but its events on other partitions need offsets
+    /// before the caller is answered.
     AwaitingOffsets,
-    /// The command did nothing, as the request ID settles the matter.
+    /// The command did nothing, because the request ID determines the response.
     Duplicate(Duplicate),
-    /// The command did nothing, as an older batch is in the way.
+    /// The command did nothing, because of a lock conflict or because the attempt's term is over.
     Conflict,
-    /// The command did nothing but take a place in the queue behind younger batches.
+    /// The command only queued for its locks, behind younger batches.
     Queued,
-    /// The queue has cleared, and the locks are reserved. Propose the command again.
+    /// The queued command has got its locks. The coordinator must propose it again.
     Reserved,
 }
 
+/// A participant's answer to a Resolve.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ack {
-    /// The share's events have these offsets.
+    /// The sub-batch has been applied, and its events have these offsets.
     OffsetsAssigned(PartResults),
     /// The intent is gone for good.
     Resolved,

@@ -1,5 +1,5 @@
-//! A batch's conditions, reads, writes, events and positions as a partition sees them: with
-//! numbers for names, and with every key and value borrowed.
+//! The parts of a batch as a partition sees them. Tables and streams have IDs instead of names, and
+//! every key and value is borrowed.
 
 use std::time::Duration;
 
@@ -10,26 +10,32 @@ use kore_model::{
 };
 use serde::{Deserialize, Serialize};
 
+/// One condition, read, write, event or offset commit of a batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(bound(deserialize = "'de: 'a"))]
 pub enum BatchPart<'a> {
     Expect(KeyRef<'a>, ExpectRef<'a>),
+    /// The stream's next event must get this offset.
     NextOffset(StreamId, Offset),
     Read(KeyRef<'a>),
     Write(KeyRef<'a>, ChangeRef<'a>),
     Event(StreamId, StreamPartition, EventRef<'a>),
-    /// The row must hold this claim of a group's member.
+    /// The row must name this member and generation as the owner of a stream partition. This fences
+    /// a replaced member of a consumer group.
     CheckOwner(KeyRef<'a>, #[serde(with = "serde_bytes")] &'a [u8]),
-    /// Moves the position in the row, from one offset or from any, to another.
+    /// Sets the committed offset in the row to the second offset. If the first is given, the row
+    /// must have that offset now.
     CommitOffset(KeyRef<'a>, Option<Offset>, Offset),
 }
 
+/// A row's table and key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RowKey {
     pub table: TableId,
     pub bytes: Bytes,
 }
 
+/// A borrowed [`RowKey`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct KeyRef<'a> {
     pub table: TableId,
@@ -37,6 +43,7 @@ pub struct KeyRef<'a> {
     pub bytes: &'a [u8],
 }
 
+/// A borrowed [`Expect`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ExpectRef<'a> {
     Absent,
@@ -45,6 +52,7 @@ pub enum ExpectRef<'a> {
     Value(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
+/// A borrowed [`Mutation`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum ChangeRef<'a> {
     Put {
@@ -56,6 +64,7 @@ pub enum ChangeRef<'a> {
     Add(Add),
 }
 
+/// A borrowed [`Event`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(bound(deserialize = "'de: 'a"))]
 pub struct EventRef<'a> {
@@ -90,7 +99,7 @@ impl BatchPart<'_> {
 }
 
 impl EventRef<'_> {
-    /// The event as slices of the bytes that it was read from.
+    /// The event as slices of `buffer`, from which it was decoded.
     pub(crate) fn to_shared(&self, buffer: &Bytes) -> Event {
         let keep = |field: Field| field.map(|field| buffer.slice_ref(field));
         let header = |&(name, value): &(&str, _)| Header { name: name.into(), value: keep(value) };

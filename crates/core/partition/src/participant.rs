@@ -1,4 +1,5 @@
-//! A batch away from its home: Prepare, then Resolve.
+//! Applying a Prepare and a Resolve at a participant, which is any partition of a batch other than
+//! its home.
 
 use kore_model::FinalOutcome;
 
@@ -13,7 +14,7 @@ use crate::{
 };
 
 impl Partition {
-    /// The vote that the attempt's intent stands for, if it has voted and is not yet applied.
+    /// The vote of the attempt's intent, if it has voted and is not yet applied.
     pub fn pending_vote(&self, attempt: Attempt) -> Option<&Vote> {
         match &self.intents.get(attempt)?.state {
             IntentState::Voted(vote) => Some(vote),
@@ -21,12 +22,13 @@ impl Partition {
         }
     }
 
-    /// The position of the attempt's intent, if its share is applied and its keys are still closed.
+    /// The position of the attempt's intent, if its sub-batch is applied and it still holds locks.
     pub fn applied_intent_position(&self, attempt: Attempt) -> Option<ApplyPosition> {
         let intent = self.intents.get(attempt)?;
         matches!(intent.state, IntentState::Applied(_)).then_some(intent.position)
     }
 
+    /// Locks and evaluates the sub-batch. Returns `None` if it has to wait for a lock.
     pub(crate) fn prepare(
         &mut self,
         attempt: Attempt,
@@ -51,7 +53,7 @@ impl Partition {
         Some(self.vote(attempt, intent, sub_batch))
     }
 
-    /// Judges an intent that has its locks, and keeps as much of it as the vote needs.
+    /// Evaluates an intent that holds its locks, and keeps only the locks that its vote needs.
     pub(crate) fn vote(
         &mut self,
         attempt: Attempt,
@@ -84,7 +86,8 @@ impl Partition {
         vote
     }
 
-    /// Cannot fail: all that could go wrong was ruled out at Prepare, and locked since.
+    /// Applies home's decision. Rule 11: this cannot fail, because the Prepare ruled out every
+    /// failure, and the locks have been held since.
     pub(crate) fn resolve(
         &mut self,
         attempt: Attempt,
@@ -97,8 +100,9 @@ impl Partition {
             rare!("a resolve found its intent gone");
             return match decision {
                 Decision::Commit(_) | Decision::RecordAbort(_) => Some(Ack::Resolved),
-                // This is a late copy, and home has logged the offsets and ignores the answer. Or
-                // else a trusted disk lost entries, and home would keep the batch's keys locked.
+                // Usually this is a late duplicate, and home has logged the offsets and ignores the
+                // answer. But a trusted disk may have lost the intent, and then without an answer
+                // home would hold the batch's locks for ever.
                 Decision::AssignOffsets => Some(Ack::OffsetsAssigned(PartResults::default())),
                 Decision::Abort => None,
             };
@@ -108,7 +112,8 @@ impl Partition {
         match decision {
             Decision::Abort => {
                 if matches!(intent.state, IntentState::Applied(_)) {
-                    // Only a trusted disk can do that. Nothing here can tell whether one was.
+                    // This happens only if home continued from a trusted disk that had lost
+                    // entries. A participant cannot check whether it did.
                     rare!("a home had lost the record of a committed batch");
                     tracing::error!(
                         "batch {attempt} is torn: partition {} applied its share, and its home has \
@@ -119,7 +124,7 @@ impl Partition {
                 self.unlock(attempt, sub_batch.locks());
                 None
             }
-            // The entry that gave the intent its locks was lost, and with it our vote.
+            // A trusted disk lost the entry that gave the intent its locks, and our vote with it.
             _ if matches!(intent.state, IntentState::Queued) && epoch(self.term) > 0 => {
                 self.unlock(attempt, sub_batch.locks());
                 self.resolve(attempt, position, decision, out)
@@ -141,7 +146,7 @@ impl Partition {
         }
     }
 
-    /// Applies an intent's share unless that has been done, and returns its offsets.
+    /// Applies an intent's sub-batch unless that has been done, and returns its events' offsets.
     fn apply_intent(
         &mut self,
         state: &IntentState,
@@ -157,7 +162,7 @@ impl Partition {
         }
     }
 
-    /// Unlocks the share, and keeps the verdict if it has the request ID.
+    /// Releases the sub-batch's locks, and stores the outcome if it has the request ID.
     pub(crate) fn finish_intent(
         &mut self,
         attempt: Attempt,

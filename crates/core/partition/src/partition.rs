@@ -1,4 +1,4 @@
-//! A partition's state.
+//! The state of a partition, and its accessors.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,15 +16,16 @@ use crate::{
     TimeBounds, Unordered, rare,
 };
 
+/// The replicated state of one partition. It changes only by applying committed entries.
 #[derive(Clone, Debug, Hash)]
 pub struct Partition {
     pub(crate) id: PartitionId,
-    /// Of the entry being applied.
+    /// The index and term of the entry being applied, or of the last one.
     pub(crate) index: u64,
     pub(crate) term: u64,
-    /// Of the entry being applied, but `earliest` never goes back.
+    /// That entry's time bounds, except that `earliest` never decreases.
     pub(crate) time_bounds: TimeBounds,
-    /// The last one given out, as a position or as a version.
+    /// The last position given out, to an intent or as a row's version.
     pub(crate) position: ApplyPosition,
     pub(crate) tables: BTreeMap<TableId, Table>,
     pub(crate) next_offsets: BTreeMap<StreamId, Offset>,
@@ -32,26 +33,28 @@ pub struct Partition {
     pub(crate) request_ids: RequestIds,
     pub(crate) intents: Intents,
     pub(crate) locks: Locks,
-    /// Queued intents that the current command may have made way for.
+    /// The queued intents that the current command may have unblocked.
     pub(crate) wake_candidates: BTreeSet<Attempt>,
     pub(crate) records: Unordered<HashMap<Attempt, TxnRecord>>,
     /// See [`Self::membership`].
     pub(crate) membership: Vec<u8>,
 }
 
-/// How much a partition holds.
+/// Counts of what a partition holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PartitionStats {
-    /// Of rows and request IDs: about what a whole checkpoint takes.
+    /// The size of the rows and request IDs, which is about that of a full checkpoint.
     pub bytes: usize,
     pub keys: usize,
     pub request_ids: usize,
     pub intents: usize,
+    /// When the oldest intent was made.
     pub oldest_intent: Option<Timestamp>,
     pub records: usize,
 }
 
 impl Partition {
+    /// An empty partition that remembers generated request IDs for `id_window`.
     pub fn new(id: PartitionId, id_window: Duration) -> Self {
         Self {
             id,
@@ -75,18 +78,18 @@ impl Partition {
         self.id
     }
 
-    /// Of the last entry applied.
+    /// The index of the last entry applied.
     pub fn index(&self) -> u64 {
         self.index
     }
 
-    /// Of the last entry applied.
+    /// The term of the last entry applied.
     pub fn term(&self) -> u64 {
         self.term
     }
 
-    /// The last entry that changed the group's members, or nothing. It means nothing here, and is
-    /// kept so that a log can go on from a checkpoint alone.
+    /// The last log entry that changed the Raft group's membership, or no bytes. The partition does
+    /// not interpret it. It is kept so that a replica can restart from a checkpoint alone.
     pub fn membership(&self) -> &[u8] {
         &self.membership
     }
@@ -95,6 +98,7 @@ impl Partition {
         self.membership = entry.into();
     }
 
+    /// The last position given out. Every later intent gets a higher one.
     pub fn position(&self) -> ApplyPosition {
         self.position
     }
@@ -103,12 +107,12 @@ impl Partition {
         self.records.get(&attempt)
     }
 
-    /// The attempts that have records.
+    /// The attempts that have transaction records, in order.
     pub fn recorded(&self) -> impl Iterator<Item = Attempt> {
         self.records.sorted().map(|(attempt, _)| attempt)
     }
 
-    /// The same, in no order.
+    /// Like [`Self::recorded`], but cheaper. The order differs between replicas.
     pub fn recorded_in_any_order(&self) -> impl Iterator<Item = Attempt> {
         self.records.keys().copied()
     }
@@ -117,7 +121,8 @@ impl Partition {
         &self.next_offsets
     }
 
-    /// Why a batch under this ID must not run. An answer stays true on any replica, however late.
+    /// Why a batch with this request ID must not run, if there is a reason. The answer stays true,
+    /// so even a stale replica may give it.
     pub fn duplicate(&self, id: &RequestIdPart) -> Option<Duplicate> {
         self.request_ids.duplicate(id, self.time_bounds.earliest)
     }
@@ -169,6 +174,8 @@ impl Partition {
         offset
     }
 
+    /// Refuses new batches on the table or stream. Frees it too, unless an intent still needs it:
+    /// the leader then proposes the drop again later.
     pub(crate) fn drop_collection(&mut self, collection: Collection, out: &mut Outputs) {
         self.dropped.insert(collection);
         let mut sub_batches = self.intents.all.values().map(|intent| intent.sub_batch.open());

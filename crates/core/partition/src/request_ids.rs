@@ -1,11 +1,11 @@
-//! The verdicts of recent request IDs.
+//! The final outcomes of recent request IDs, which make retries idempotent.
 //!
-//! A minted ID is forgotten only once the log's time has passed its creation by the window, and
-//! from then on it is too old to run. So it is never applied twice, whatever the clocks do.
+//! A generated ID is forgotten only when the log's time is a whole window past the ID's creation.
+//! From then on it is too old to run. So it is never applied twice, whatever the clocks do.
 //!
-//! A hot partition remembers millions. They are kept in cohorts that expire together, and a
-//! minted ID's own age says which cohort it is in. So there is no one great table to outgrow,
-//! and nearly every lookup is in the newest cohort, which is in the cache.
+//! A hot partition remembers millions of IDs. They are kept in time buckets that expire as a whole,
+//! and a generated ID's creation time determines its bucket. So there is no single large hash table
+//! to resize, and nearly every lookup is in the newest bucket, which is in the CPU's cache.
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash, Hasher};
@@ -19,55 +19,59 @@ use smallvec::SmallVec;
 use crate::{IdLifetime, RequestIdPart, TimeBounds, Unordered};
 
 const BUCKET_MILLIS: u64 = 250;
-/// Enough for the verdict of a batch of a few parts.
+/// Enough for the outcome of a batch of a few parts.
 const INLINE_BYTES: usize = 24;
 
-/// Why a batch is not run.
+/// Why a batch's request ID stops it from running.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Duplicate {
-    /// It was run before, with this result.
+    /// The batch ran before, with this outcome.
     Final(FinalOutcome),
-    /// Another batch was run under its ID.
+    /// A different batch ran under the same ID.
     Reused,
-    /// It may have been run, and forgotten.
+    /// The ID is so old that the batch may have run and been forgotten.
     TooOld,
-    /// It was only to be looked up, and has no verdict.
+    /// The ID's creation time is in the future, so it was only looked up, and it has no outcome.
     FromFuture,
 }
 
+/// The request IDs that a partition remembers, with their outcomes.
 #[derive(Clone, Debug)]
 pub(crate) struct RequestIds {
     window: Duration,
     buckets: Unordered<HashMap<BucketKey, TimeBucket>>,
-    /// Of all cohorts, in order.
+    /// The keys of all buckets, in order.
     keys: BTreeSet<BucketKey>,
-    /// A chosen ID has no age to find its cohort by.
+    /// The bucket of each chosen ID, which has no creation time to find it by.
     chosen: HashMap<Digest, BucketKey>,
     hasher: DefaultHashBuilder,
     len: usize,
     bytes: usize,
-    /// Cohorts with answers that no checkpoint has.
+    /// The buckets with outcomes that no checkpoint has yet.
     dirty: BTreeSet<BucketKey>,
-    /// Cohorts that a checkpoint has, and that have since expired.
+    /// The buckets that a checkpoint has, and that have since expired.
     tombstones: Vec<BucketKey>,
 }
 
 type Digest = [u8; 16];
 
-/// Names a cohort by the earliest time at which it may go.
+/// Identifies a bucket by the earliest time at which it may expire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct BucketKey(Timestamp);
 
+/// Request IDs that expire together.
 #[derive(Clone, Debug, Default)]
 struct TimeBucket {
-    /// Later than its name says if an ID was run late, for that too gets a whole window.
+    /// The bucket is also kept until this time. It is later than the bucket's key if a batch ran
+    /// late, because that batch too is remembered for a whole window.
     until: Timestamp,
     outcomes: Vec<StoredOutcome>,
     index: HashTable<u32>,
-    /// How many of the answers a checkpoint has.
+    /// How many of the outcomes a checkpoint has.
     saved: usize,
 }
 
+/// One request ID and its final outcome.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct StoredOutcome {
     #[serde(with = "serde_bytes")]
@@ -77,10 +81,10 @@ pub(crate) struct StoredOutcome {
     outcome: PackedOutcome,
 }
 
-/// A verdict, encoded.
+/// An encoded [`FinalOutcome`].
 type PackedOutcome = SmallVec<[u8; INLINE_BYTES]>;
 
-/// What a checkpoint lacks.
+/// A change to the request IDs that the next checkpoint must write.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RequestIdDelta {
     Tombstone(BucketKey),
@@ -100,7 +104,7 @@ impl BucketKey {
 }
 
 impl Hash for RequestIds {
-    /// The rest is for finding and saving them.
+    /// Hashes only the logical state, and not the indexes or what is dirty.
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.buckets.sorted().for_each(|(key, it)| (key, it.until, &it.outcomes).hash(state));
     }
@@ -159,12 +163,12 @@ impl RequestIds {
         }
     }
 
-    /// The first cohort whose time has come.
+    /// The first bucket that has expired.
     pub fn expired(&self, now: Timestamp) -> Option<BucketKey> {
         self.keys.range(..=BucketKey(now)).copied().find(|key| self.buckets[key].until < now)
     }
 
-    /// Forgets whole cohorts, until `budget` IDs are gone.
+    /// Removes whole expired buckets, until at least `budget` IDs are gone or none is left.
     pub fn expire(&mut self, now: Timestamp, budget: usize) {
         let enough = self.len.saturating_sub(budget);
         while self.len > enough
@@ -177,7 +181,7 @@ impl RequestIds {
         }
     }
 
-    /// The next checkpoint starts from nothing.
+    /// Makes the next checkpoint write every ID.
     pub fn mark_all_dirty(&mut self) {
         self.tombstones.clear();
         self.dirty = self.keys.clone();
@@ -189,7 +193,7 @@ impl RequestIds {
         self.tombstones.len() + dirty.map(|it| it.outcomes.len() - it.saved).sum::<usize>()
     }
 
-    /// Gives `save` one change after another, until it returns false or none is left.
+    /// Passes one change after another to `save`, until it returns false or none is left.
     pub fn save(&mut self, mut save: impl FnMut(RequestIdDelta) -> bool) {
         let mut has_room = true;
         while has_room && let Some(key) = self.tombstones.pop() {
@@ -257,7 +261,7 @@ impl RequestIds {
         bucket
     }
 
-    /// Expects about as many IDs as the cohort before had, so that it seldom has to grow.
+    /// Sizes the new bucket by the one before, so that it seldom has to grow.
     fn create_bucket(&mut self, key: BucketKey) {
         let before = BucketKey(Timestamp(key.0.0.saturating_sub(BUCKET_MILLIS)));
         let expected = self.buckets.get(&before).map_or(0, |it| it.outcomes.len() * 9 / 8);
@@ -279,7 +283,7 @@ impl RequestIds {
     }
 }
 
-/// With no room to spare, for it is kept as long as its ID.
+/// Encodes an outcome with no spare capacity, because it is kept as long as its ID.
 fn pack(outcome: &FinalOutcome) -> PackedOutcome {
     let mut inline = [0; INLINE_BYTES];
     match postcard::to_slice(outcome, &mut inline).map(|packed| packed.len()) {

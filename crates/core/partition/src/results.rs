@@ -1,13 +1,14 @@
-//! A receipt in the making.
+//! The results of a batch's parts, which are gathered from its partitions into a receipt.
 
 use kore_model::{EventOffset, Receipt, Row, WriteResult};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-/// The results of some of a batch's parts, each with its number.
+/// The results of some of a batch's parts, each with its number among the parts of its kind.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PartResults(SmallVec<[(u32, PartResult); 2]>);
 
+/// The result of one read, write or event.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum PartResult {
     Read(Option<Box<Row>>),
@@ -20,6 +21,7 @@ impl PartResults {
         other.0.iter().for_each(|result| self.0.push(result.clone()));
     }
 
+    /// The size of the values that were read.
     pub fn read_bytes(&self) -> usize {
         let bytes = self.0.iter().map(|(_, result)| match result {
             PartResult::Read(Some(row)) => row.value.len(),
@@ -38,7 +40,7 @@ impl PartResults {
             .filter_map(|(_, it)| if let PartResult::Write(it) = it { Some(*it) } else { None })
     }
 
-    /// `all` has the result of each of the batch's parts, once.
+    /// Builds the receipt. Between them, `all` must have each of the batch's results exactly once.
     pub(crate) fn receipt(all: &[&Self]) -> Receipt {
         let mut results = SmallVec::<[_; 8]>::new();
         all.iter().flat_map(|it| &it.0).for_each(|result| results.push(result));

@@ -1,14 +1,14 @@
-//! A share: the parts of one batch that fall on one partition.
+//! A sub-batch: the parts of one batch that fall on one partition.
 //!
-//! A share is encoded once, by the thread that plans its batch. Letters and entries carry the
-//! bytes as they are, and a replica reads them where they lie:
+//! A sub-batch is encoded once, by the thread that plans its batch. Messages and log entries carry
+//! those bytes unchanged, and a replica reads them in place:
 //!
 //! ```text
-//! head | number of locks | locks | parts
+//! header | number of locks | locks | parts
 //! ```
 //!
-//! Each [`BatchPart`] has its number among the batch's parts of that kind. Conditions come first, then
-//! reads, writes, events and positions.
+//! Each [`BatchPart`] has its number among the batch's parts of that kind. Conditions come first,
+//! then reads, writes, events and offset commits.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -20,55 +20,57 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 use crate::BatchPart;
 use crate::locks::{Lock, PackedLock};
 
-/// Its bytes are always sound: they were encoded here, or checked as they arrived.
+/// An encoded sub-batch. The bytes are always valid: they were either encoded in this process, or
+/// checked when they were deserialized.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
 pub struct SubBatch(Bytes);
 
+/// The fields of a sub-batch that come before its locks and parts.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SubBatchHeader {
+    /// The batch's request ID, if it falls on this partition.
     pub id: Option<RequestIdPart>,
-    /// For the whole batch, if its request ID will keep what it reads.
+    /// The most bytes that the whole batch may read, if that is not the default. It is lower when
+    /// the reads will be stored under the request ID.
     pub read_limit: Option<u32>,
 }
 
-/// The request ID, which the batch writes like any key.
+/// A batch's request ID, which the batch locks and writes like any key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RequestIdPart {
     #[serde(with = "serde_bytes")]
     pub digest: [u8; 16],
-    /// Of the batch's body, to tell a retry from a reuse.
+    /// A hash of the batch's contents, which distinguishes a retry from a reuse of the ID.
     #[serde(with = "serde_bytes")]
     pub fingerprint: [u8; 8],
     pub lifetime: IdLifetime,
 }
 
+/// How long a request ID is remembered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum IdLifetime {
-    Generated {
-        created: Timestamp,
-    },
-    Chosen {
-        keep: Duration,
-    },
-    /// A minted ID from the future. It gets the verdict that it has, and is never run.
-    Lookup {
-        created: Timestamp,
-    },
+    /// The client library generated the ID. It is remembered for the cluster's ID window.
+    Generated { created: Timestamp },
+    /// The caller chose the ID, and how long to keep it.
+    Chosen { keep: Duration },
+    /// A generated ID whose creation time is in the future. It gets its stored outcome if there is
+    /// one, and its batch never runs.
+    Lookup { created: Timestamp },
 }
 
-/// A share that has been opened, borrowed from wherever it is.
+/// A borrowed sub-batch whose header has been decoded.
 pub(crate) struct SubBatchRef<'a> {
     pub id: Option<RequestIdPart>,
     pub read_bytes_max: usize,
     locks: &'a [PackedLock],
     parts: &'a [u8],
     bytes: &'a [u8],
-    /// What `bytes` is a slice of.
+    /// The buffer that `bytes` is a slice of.
     pub buffer: &'a Bytes,
 }
 
 impl SubBatchHeader {
-    /// Appends a share to `out`, and says where it is.
+    /// Appends a sub-batch with this header to `out`, and returns its range there.
     pub fn encode<'a>(
         &self,
         parts: impl IntoIterator<Item = &'a (u32, BatchPart<'a>)> + Clone,
@@ -95,12 +97,12 @@ impl SubBatch {
         Self(bytes.into())
     }
 
-    /// The share that [`SubBatchHeader::encode`] put `at` a place in `bytes`.
+    /// The sub-batch that [`SubBatchHeader::encode`] wrote at this range of `bytes`.
     pub fn encoded(bytes: &Bytes, at: Range<usize>) -> Self {
         Self(bytes.slice(at))
     }
 
-    /// All that a rejected batch writes.
+    /// A sub-batch with only the request ID, which is all that an aborted batch writes.
     pub fn id_only(id: Option<RequestIdPart>) -> Self {
         Self::new(SubBatchHeader { id, read_limit: None }, &[])
     }
@@ -152,7 +154,7 @@ impl<'a> SubBatchRef<'a> {
         Ok(())
     }
 
-    /// Copies nothing, and so keeps all that the share lies within.
+    /// An owned sub-batch. This copies nothing, so it keeps the whole buffer alive.
     pub fn to_shared(&self) -> SubBatch {
         SubBatch(self.buffer.slice_ref(self.bytes))
     }

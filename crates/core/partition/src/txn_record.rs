@@ -1,7 +1,8 @@
-//! The transaction record: home's memory of a verdict, until every participant has applied it.
+//! The transaction record, in which home keeps an attempt's outcome until every participant has
+//! applied it.
 //!
-//! An attempt with no record has not committed, or has been applied everywhere and forgotten.
-//! Either way an intent that still asks about it is to be aborted.
+//! This is presumed abort. An attempt with no record either has not committed, or has been applied
+//! everywhere and forgotten. In both cases, an intent that still asks about it must be aborted.
 
 use kore_model::{PartitionId, FinalOutcome};
 use serde::{Deserialize, Serialize};
@@ -9,16 +10,22 @@ use smallvec::SmallVec;
 
 use crate::{Decision, ApplyPosition, PartResults};
 
+/// The participants of one attempt.
 pub type Participants = SmallVec<[Participant; 2]>;
 
+/// A partition other than home that holds an intent for an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Participant {
     pub partition: PartitionId,
+    /// The position of the intent that voted.
     pub position: ApplyPosition,
+    /// Whether its sub-batch has the request ID.
     pub has_id: bool,
     pub has_events: bool,
 }
 
+/// Home's record of an attempt that has been decided, and that some participant may not have
+/// applied yet.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TxnRecord {
     pub participants: Participants,
@@ -27,14 +34,16 @@ pub struct TxnRecord {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Phase {
-    /// Committed, with every result but the offsets of events away from home.
+    /// The batch has committed. These are all its results but the offsets of events on other
+    /// partitions.
     AwaitingOffsets(Box<PartResults>),
-    /// The verdict is kept only if a participant has the request ID to store it under.
+    /// The batch has its final outcome. The record keeps that only if a participant must store it
+    /// under the request ID.
     Resolving(Option<Box<FinalOutcome>>),
 }
 
 impl TxnRecord {
-    /// It has no participants if nobody need be told.
+    /// The record of a final outcome. It has no participants if none need be told.
     pub fn resolving(mut participants: Participants, outcome: &FinalOutcome) -> Self {
         participants.retain(|participant| outcome.is_ok() || participant.has_id);
         let kept = participants.iter().any(|participant| participant.has_id);
@@ -45,7 +54,8 @@ impl TxnRecord {
         matches!(self.phase, Phase::AwaitingOffsets(_))
     }
 
-    /// What to do with the intent at `position` of `partition`, or `None` to keep it for now.
+    /// The decision for the intent at `position` of `partition`, or `None` if it must wait. Rule 3:
+    /// any intent but the one that voted is aborted.
     pub fn decision(&self, partition: PartitionId, position: ApplyPosition) -> Option<Decision> {
         let voted = |p: &&Participant| p.partition == partition && p.position == position;
         let Some(participant) = self.participants.iter().find(voted) else {

@@ -1,13 +1,14 @@
-//! State that is kept in hash tables, whose order differs from one replica to the next.
+//! A wrapper for state that is kept in hash tables, whose order differs between replicas.
 //!
-//! It can be hashed itself, so that a model checker can tell a state that it has seen before.
+//! The wrapper's own hash ignores that order, so that a model checker can recognise a state that it
+//! has seen before.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
 use derive_more::{Deref, DerefMut};
 use hashbrown::HashMap;
 
-/// A collection whose order means nothing, and does not show in its hash.
+/// A collection whose order has no meaning, and does not affect its hash.
 #[derive(Clone, Debug, Default, Deref, DerefMut)]
 pub struct Unordered<T>(T);
 
@@ -17,14 +18,14 @@ impl<K: Copy + Ord + Hash, V> Unordered<HashMap<K, V>> {
         self.0.remove(key)
     }
 
-    /// Gives back the room that a burst took, once it is well over.
+    /// Shrinks the table once it is far larger than its contents, as after a burst.
     pub fn trim(&mut self) {
         if self.len() <= self.capacity() / 64 && self.capacity() >= 64 {
             self.0.shrink_to(8 * self.0.len());
         }
     }
 
-    /// For whatever the order would show in.
+    /// The entries in key order. Use this wherever the order would affect state or messages.
     pub fn sorted(&self) -> impl Iterator<Item = (K, &V)> {
         let mut entries: Vec<_> = self.iter().map(|(&key, value)| (key, value)).collect();
         entries.sort_unstable_by_key(|(key, _)| *key);

@@ -1,4 +1,4 @@
-//! Whatever happens between its slices, a checkpoint loads as the state at its seal.
+//! Whatever is applied between its slices, a checkpoint loads as the state at its end.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Finds the problems in the nodes' answers.
+//! Finds the problems in the nodes' status reports.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,9 +10,10 @@ use kore_wire::{NodeStatus, ReplicaStatus};
 
 use crate::{ProblemCause, ReplacementStatus, AffectedGroups, Problem, clocks};
 
-/// Recovery looks into an intent after about 100 ms, so one of this age is stuck.
+/// A participant asks home about an intent after about 100 ms, so one of this age is stuck.
 const INTENT_AGE_MAX: Duration = Duration::from_secs(2);
-/// Further behind its leader than a burst of writes would explain.
+/// A follower that lags by more entries than this is further behind than a burst of writes would
+/// explain.
 const LAG_ENTRIES_MAX: u64 = 10_000;
 /// The fewest voters of which a majority is left when one stops.
 const VOTERS_MIN: usize = 3;
@@ -20,10 +21,10 @@ const VOTERS_MIN: usize = 3;
 /// A member, and its status or the reason why it gave none.
 pub type StatusAnswer<'a> = (NodeId, Result<&'a NodeStatus, String>);
 
-/// The verdict on a cluster.
+/// The assessment of a cluster.
 #[derive(Clone, Debug)]
 pub struct Health {
-    /// Worst first.
+    /// Its problems, worst first.
     pub problems: Vec<Problem>,
     pub leaders: BTreeMap<GroupId, NodeId>,
 }
@@ -33,13 +34,13 @@ impl Health {
         !self.problems.iter().any(Problem::is_fault)
     }
 
-    /// Whether it is healthy, and is not excused by having been set up with too few replicas.
+    /// Whether it is healthy, and has enough replicas to lose a node.
     pub fn can_stop_any_node(&self) -> bool {
         self.is_healthy() && self.problems.iter().all(|it| it.cause != ProblemCause::NoRedundancy)
     }
 }
 
-/// Judges the whole cluster. `answers` has one entry for each member that is not retired.
+/// Assesses the whole cluster. `answers` has one entry for each member that is not retired.
 pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Health {
     let (mut findings, mut statuses) = (Findings::new(map), BTreeMap::new());
     for (node, answer) in answers {
@@ -73,7 +74,7 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Hea
 pub fn own_problems(map: &ClusterMap, status: &NodeStatus) -> Vec<Problem> {
     let (mut findings, node) = (Findings::new(map), status.node);
     findings.add(node_causes(status));
-    // One for each peer, so that each has its own beginning and end.
+    // Report each peer separately, so that the log shows when each problem begins and ends.
     findings.add(
         status.silent_peers.iter().map(|&peer| ProblemCause::CutOff { node, peers: vec![peer] }),
     );
@@ -198,13 +199,13 @@ impl Findings {
     }
 }
 
-/// The answers of the nodes that gave one, arranged by group.
+/// The status reports of the nodes that answered, indexed by node and by group.
 struct StatusIndex<'a> {
     map: &'a ClusterMap,
     statuses: BTreeMap<NodeId, &'a NodeStatus>,
     replicas: BTreeMap<(GroupId, NodeId), &'a ReplicaStatus>,
     leaders: BTreeMap<GroupId, NodeId>,
-    /// Whether every partition is meant to outlast a node.
+    /// Whether every partition has enough replicas to survive the loss of a node.
     is_redundant: bool,
 }
 
@@ -218,8 +219,8 @@ impl<'a> StatusIndex<'a> {
         Self { map, leaders: leaders(statuses.values().copied()), statuses, replicas, is_redundant }
     }
 
-    /// Links between running nodes that carry no heartbeats. Two followers need theirs as soon as
-    /// their leader stops. Each is put down to the end that has more of them.
+    /// The links between running nodes that carry no heartbeats. Even two followers need their
+    /// link, as soon as their leader stops. Each is blamed on the end that has more broken links.
     fn broken_links(&self) -> Vec<ProblemCause> {
         // A node sends heartbeats only as its disk syncs.
         let should_send = |peer| self.statuses.get(peer).is_some_and(|it| !it.disk_is_hung);
@@ -246,7 +247,7 @@ impl<'a> StatusIndex<'a> {
         let leader = self.leaders.get(&group).and_then(replica);
         let is_moving = !placement.leaving.is_empty();
         let voters = leader.map_or(&placement.replicas, |leader| &leader.voters);
-        // A newcomer is meant to be behind while it is a learner, and those who leave still vote.
+        // A new replica is expected to lag while it is a learner, and a leaving one still votes.
         let mut needed = BTreeSet::from_iter(voters);
         needed.extend(placement.replicas.iter().filter(|_| !is_moving));
         needed
@@ -299,7 +300,7 @@ impl<'a> StatusIndex<'a> {
         leader: Option<&ReplicaStatus>,
         is_moving: bool,
     ) -> Option<ProblemCause> {
-        // Those who leave keep the old events until the newcomers have them.
+        // During a move, the leaving replicas keep the old events until the new ones have them.
         let is_expected = |cause: &ProblemCause| {
             is_moving && matches!(cause, ProblemCause::MissingHistory { .. })
         };
@@ -308,7 +309,8 @@ impl<'a> StatusIndex<'a> {
             let leader = leader?;
             let lag = leader.applied_index.saturating_sub(replica.applied_index);
             let is_behind = lag > LAG_ENTRIES_MAX || !leader.voters.contains(&node);
-            // Its own word is newer than its leader's, which may be a second old.
+            // The replica's own report is newer than its leader's view of it, which may be a second
+            // old.
             let has_left = replica.leader != leader.leader;
             follower_cause(node, leader)
                 .or(is_behind.then_some(ProblemCause::CatchingUp { node }))

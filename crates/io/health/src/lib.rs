@@ -1,12 +1,12 @@
-//! Judges a cluster from its map and from what its nodes say of themselves.
+//! Assesses a cluster's health from its map and its nodes' status reports. See `journal/health.md`.
 //!
 //! **Healthy** means that every partition can commit, and that any one node can be stopped now.
-//! That takes positive and recent evidence for every voter of every group: it answers, it is out of
-//! probation, its leader hears from it, and it keeps up. The one exception is a cluster that is set
-//! up with fewer than three replicas. No wait would make it safe to stop a node there, so it is
-//! healthy when it can commit, and [`ProblemCause::NoRedundancy`] says what it lacks.
+//! That takes recent, positive evidence for every voter of every group: it answers, it is out of
+//! probation, its leader hears from it, and it keeps up. The one exception is a cluster with a
+//! replication factor below three. Stopping a node is never safe there, so it is healthy when it
+//! can commit, and [`ProblemCause::NoRedundancy`] says what it lacks.
 //!
-//! The caller asks the nodes, so the command line and the server reach the same verdict.
+//! The caller polls the nodes, so the command line and the server share this assessment.
 
 mod assess;
 mod clocks;

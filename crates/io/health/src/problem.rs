@@ -1,5 +1,5 @@
-//! What is wrong with a cluster or under way in it, worst first. Groups that share a cause share a
-//! line, so that the list stays short with thousands of partitions.
+//! The problems of a cluster, and the operations in progress, worst first. Groups with the same
+//! cause share one line, so that the list stays short with thousands of partitions.
 
 use std::fmt::{self, Display};
 
@@ -23,6 +23,7 @@ pub struct Problem {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum ProblemCause {
+    /// Too few nodes have joined for the partitions to be placed.
     Forming {
         nodes_needed: u32,
     },
@@ -30,6 +31,7 @@ pub enum ProblemCause {
         missing: Vec<NodeId>,
     },
     NoLeader,
+    /// The node's replicas are on probation after a restart, and wait to hear from these peers.
     Waiting {
         node: NodeId,
         address: String,
@@ -82,13 +84,16 @@ pub enum ProblemCause {
         #[serde(flatten)]
         slowness: Slowness,
     },
+    /// The groups have intents that have been unresolved for too long.
     Undecided,
+    /// The node's replicas are fetching a snapshot.
     Restoring {
         node: NodeId,
     },
     CatchingUp {
         node: NodeId,
     },
+    /// The node's replicas are backfilling old events.
     MissingHistory {
         node: NodeId,
     },
@@ -96,7 +101,7 @@ pub enum ProblemCause {
         node: NodeId,
     },
     Moving,
-    /// The cluster is set up with too few replicas to outlast any node.
+    /// The cluster is set up with too few replicas to survive the loss of a node.
     NoRedundancy,
 }
 
@@ -108,8 +113,8 @@ pub struct AffectedGroups {
 }
 
 impl Problem {
-    /// Whether it makes the cluster unhealthy. The others are things that it is meant to do, or
-    /// to live with.
+    /// Whether it makes the cluster unhealthy. The others are planned operations, or conditions
+    /// that the cluster tolerates.
     pub fn is_fault(&self) -> bool {
         use ProblemCause::{Draining, Moving, NoRedundancy, Slow, Unreachable, WrongClock};
         !matches!(

@@ -11,9 +11,12 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(tag = "fate", rename_all = "snake_case")]
 pub enum ReplacementStatus {
-    /// The control group has not found it silent: not yet, or it is down itself.
+    /// The control group has not recorded it as silent, either not yet or because the control group
+    /// is down.
     Unnoticed,
+    /// There are too few other nodes to take its replicas.
     NowhereToGo,
+    /// So many nodes are silent that none is replaced.
     MassSilence,
     ReplacedIn {
         seconds: u64,

@@ -4,7 +4,7 @@
 //! cargo run --release -p kore-commit --example cost
 //! ```
 //!
-//! One thread plays 512 partitions of three replicas, in simulated time. Letters and entries are
+//! One thread plays 512 partitions of three replicas, in simulated time. Messages and entries are
 //! encoded and decoded, rows and request IDs expire, and checkpoints are made. There is no
 //! consensus, network or disk. Hopping between so many partitions keeps the caches cold, as a
 //! shard's are.

@@ -1,4 +1,4 @@
-//! A home has room for only so many batches, and all its callers share it.
+//! A coordinator's capacity is shared by all its callers, so stuck batches must not use it up.
 
 use std::time::Duration;
 
@@ -64,7 +64,7 @@ fn remote_batches_that_wait_for_a_silent_partition_leave_room_for_the_rest() {
     }
 }
 
-/// 5,000 batches a second that cannot finish, and now and then one that can.
+/// Submits 5,000 batches a second that cannot finish, and checks that others still can.
 fn fill_with_stuck_batches(mut cluster: Cluster, stuck: &str) {
     let mut callers = 1..;
     for _ in 0..30 {

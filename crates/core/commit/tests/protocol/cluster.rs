@@ -1,7 +1,7 @@
-//! Partitions and their leaders, with a list in place of Raft and a bag in place of the network.
+//! A cluster of real partitions and leaders, with a queue in place of each Raft log.
 //!
-//! Nothing happens unless it is asked for. The list keeps only Raft's promises: commands commit
-//! in order, and a new leader starts with all that has committed.
+//! Nothing happens unless the test asks for it. The queue keeps only Raft's guarantees: commands
+//! commit in order, and a new leader starts with everything that has committed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use kore_partition::{
 pub const PARTITIONS: u32 = 4;
 const ID_WINDOW: Duration = Duration::from_secs(10);
 
-/// One copy of a request.
+/// Identifies one copy of a request.
 pub type Caller = usize;
 
 /// A partition's leader, or the one before, which has not heard that it was replaced.
@@ -26,6 +26,7 @@ pub enum LeaderId {
     Deposed(PartitionId),
 }
 
+/// A message in the network.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Envelope {
     pub from: PartitionId,
@@ -33,7 +34,7 @@ pub struct Envelope {
     pub message: Message,
 }
 
-/// All that leaves the leaders.
+/// A message, reply or event that a leader has produced.
 #[derive(Clone, Debug)]
 pub enum ClusterOutput {
     Sent(Envelope),
@@ -41,6 +42,7 @@ pub enum ClusterOutput {
     Published(PartitionId, Offset, Event),
 }
 
+/// One leader, with its partition's state.
 #[derive(Clone, Debug, Hash)]
 pub struct Replica {
     pub partition: Partition,
@@ -133,8 +135,9 @@ impl Cluster {
         self.leaders.remove(&LeaderId::Deposed(partition));
     }
 
-    /// A participant that has lost its intent answers a Place with no offsets, which another
-    /// participant's offsets would hide. That is harmless only once home has logged its Complete.
+    /// A participant that has lost its intent answers an AssignOffsets with no offsets, and another
+    /// participant's offsets would hide that. Check that it happens only after home has logged its
+    /// Complete, when it is harmless.
     fn check_offsets_assigned(&self, participant: &Partition, applied: &PartitionCommand) {
         if let PartitionCommand::Resolve { attempt, position, decision: Decision::AssignOffsets } =
             applied
@@ -219,7 +222,7 @@ fn apply(
     command: &PartitionCommand,
     time_bounds: TimeBounds,
 ) -> Vec<ApplyOutput> {
-    // A partition puts up with these for the sake of disks that forget. None does here.
+    // A partition tolerates these, because a trusted disk may have lost entries. No disk does here.
     match command {
         PartitionCommand::Resolve { attempt, position, decision: Decision::Abort } => {
             let offsets = partition.applied_intent_position(*attempt);

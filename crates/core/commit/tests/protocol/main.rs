@@ -1,6 +1,6 @@
-//! The commit protocol, with real partitions and leaders and nothing else.
+//! Tests of the commit protocol, with real partitions and leaders, and no Raft, disk or network.
 //!
-//! `UPDATE_GOLDENFILES=1 cargo test -p kore-commit` writes the stories' expected output afresh.
+//! `UPDATE_GOLDENFILES=1 cargo test -p kore-commit` rewrites the stories' expected output.
 
 mod cluster;
 mod capacity;

@@ -1,10 +1,11 @@
-//! Evens out the work of leading, so that a hot partition gets a node nearly to itself.
+//! Balances leaders by load, so that a hot partition gets a node nearly to itself.
 //!
-//! A handover delays the requests in flight. So loads are averaged over time, balancing starts
-//! only when a gap is wide and has lasted, and it then goes on until the gap is narrow.
+//! A leadership transfer delays the requests in flight, so the balancer has hysteresis. Loads are
+//! averaged over time. Balancing starts only when the gap between two nodes has stayed wide, and
+//! goes on until it is narrow.
 //!
-//! A slow node hands over by itself. The map then follows, so that loads are counted where they are
-//! and the node's leaders do not all return at once.
+//! A slow node transfers its leaders away by itself. The map then follows, so that loads are
+//! counted where they really are, and the node's leaders do not all return at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,27 +15,33 @@ use kore_model::{Instant, NodeId, PartitionId};
 use super::view::PlannerView;
 use crate::{GroupId, PlacementChange};
 
-/// How long a change of load takes to show for the most part.
+/// The time constant of the moving average of each partition's request rate.
 const RATE_TIME_CONSTANT: Duration = Duration::from_secs(4);
-/// Requests a second that a node's fair share of idle partitions counts for. So those are shared
-/// out too, and a load that no node would notice moves nothing.
+/// A node's fair share of idle partitions counts as this many requests a second. So idle partitions
+/// are balanced too, and a negligible load moves nothing.
 const IDLE_RATE: f64 = 5000.0;
-/// Gaps between two nodes, as parts of the mean load.
+/// Gaps between two nodes' loads, as fractions of the mean load. They start balancing at once,
+/// start it after [`IMBALANCE_DELAY`], and stop it.
 const GAP_URGENT: f64 = 0.8;
 const GAP_START: f64 = 0.3;
 const GAP_STOP: f64 = 0.1;
-/// What it costs to hold a replica of a partition, as a part of what leading it adds. It is an
-/// estimate, and matters only for a hot partition, whose followers apply it and serve its readers.
+/// The cost of holding a replica of a partition, as a fraction of the extra cost of leading it. It
+/// is an estimate. It matters only for a hot partition, whose followers apply its log and serve its
+/// readers.
 const REPLICA_COST: f64 = 0.5;
-/// How long a gap must stay wide. A glaring one need only show in two surveys in a row.
+/// How long a gap must stay above [`GAP_START`]. One above [`GAP_URGENT`] need only show in two
+/// polls in a row.
 const IMBALANCE_DELAY: Duration = Duration::from_secs(4);
 const TRANSFERS_MAX: usize = 32;
-/// The most that one node is given in one plan. Each handover holds up its partition's requests.
+/// The most leaders that one node is given in one plan. Each transfer delays its partition's
+/// requests.
 const TRANSFERS_TO_ONE_MAX: usize = 16;
 
+/// Measures each partition's load, and plans changes of preferred leader.
 #[derive(Debug, Default)]
 pub(super) struct LeaderBalancer {
     measured: Option<Instant>,
+    /// Each replica's count of requests at the last poll.
     counts: BTreeMap<(PartitionId, NodeId), u64>,
     /// Requests a second, by partition.
     rates: Vec<f64>,
@@ -45,6 +52,7 @@ pub(super) struct LeaderBalancer {
 }
 
 impl LeaderBalancer {
+    /// Updates the request rates from the latest reports.
     pub fn measure(&mut self, now: Instant, view: &PlannerView) {
         let span = self.measured.replace(now).map_or(0.0, |last| (now - last).as_secs_f64());
         let earlier = std::mem::take(&mut self.counts);
@@ -64,14 +72,15 @@ impl LeaderBalancer {
     pub fn plan(&mut self, now: Instant, view: &PlannerView) -> Vec<PlacementChange> {
         let moves = self.follow_takeovers(view);
         if !moves.is_empty() {
-            // They went wherever was quickest, so the gaps that this leaves are no passing noise.
+            // These leaders went wherever was quickest, so the imbalance is real, and not noise.
             self.is_urgent = true;
             return moves;
         }
         let has_urgent_gap = !self.transfers(GAP_URGENT, view).is_empty();
         self.is_urgent |=
             std::mem::replace(&mut self.had_urgent_gap, has_urgent_gap) && has_urgent_gap;
-        // The loads of a node's absence will end with it, so only the worst of them are evened out.
+        // The imbalance that an absent node causes will end when it returns, so correct only the
+        // worst of it.
         if !view.all_holders_answer() {
             let moves = if self.is_urgent { self.transfers(GAP_START, view) } else { Vec::new() };
             (self.is_urgent, self.uneven_since) = (!moves.is_empty(), None);
@@ -85,8 +94,9 @@ impl LeaderBalancer {
         if is_due { moves } else { Vec::new() }
     }
 
-    /// Prefers the replicas that have taken over from a demoted node. A node that is only absent
-    /// keeps its claim, except to a hot partition, which is better left where room is made for it.
+    /// Makes the replicas that took over from a demoted node the preferred leaders. A node that is
+    /// only absent stays preferred, except for a hot partition: that one stays with its new leader,
+    /// from which other leaders are then moved away.
     fn follow_takeovers(&self, view: &PlannerView) -> Vec<PlacementChange> {
         let mean = self.rates.iter().sum::<f64>() / view.available.len().max(1) as f64;
         let follow = |(partition, &rate): (u32, &f64)| {
@@ -102,7 +112,8 @@ impl LeaderBalancer {
         (0..).zip(&self.rates).filter_map(follow).collect()
     }
 
-    /// Those after which the giver is still busier than the taker was, by `gap`.
+    /// The transfers after which the source is still busier than the target was, by `gap` times the
+    /// mean load.
     fn transfers(&self, gap: f64, view: &PlannerView) -> Vec<PlacementChange> {
         if view.map.is_mass_silence() {
             return Vec::new();
@@ -126,7 +137,8 @@ impl LeaderBalancer {
         }
         let gap = gap * total / loads.len() as f64;
 
-        // The lightest first, so that a hot partition stays where it is and the others make way.
+        // Move the lightest first, so that a hot partition stays where it is and the others leave
+        // its node.
         weighed.sort_by(|a, b| a.2.total_cmp(&b.2));
         let mut given: BTreeMap<NodeId, usize> = BTreeMap::new();
         let transfer = |(group, source, weight): (GroupId, NodeId, f64)| {

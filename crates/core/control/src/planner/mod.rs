@@ -1,8 +1,9 @@
-//! Works out how the map should change, from what the nodes say of their replicas.
+//! Plans changes to the map from the nodes' reports on their replicas. See `journal/placement.md`.
 //!
-//! It runs beside the control group's leader, and is handed a [`ReplicaReports`] about once a second. All
-//! that it remembers is how long things have been so, so a new leader simply starts a new planner.
-//! It may be wrong, late or one of two: its amendments say what they were planned from.
+//! The planner runs on the control group's leader, and gets [`ReplicaReports`] about once a second.
+//! It remembers only timers and load averages, so a new leader simply starts a new planner. A stale
+//! planner, or a second one, is harmless, because each move names the placement that it was planned
+//! from.
 
 mod leaders;
 mod view;
@@ -18,37 +19,39 @@ use self::leaders::LeaderBalancer;
 use self::view::PlannerView;
 use crate::{MetadataChange, ClusterMap, GroupId, NodeState};
 
-/// Silence goes in the map after this long, so that a quick restart leaves the map alone.
+/// A silent node is recorded in the map after this long, so that a quick restart does not change
+/// the map.
 const SILENCE_THRESHOLD: Duration = Duration::from_secs(3);
 
-/// The replicas of each node that answered.
+/// The result of one poll: the replicas of each node that answered.
 pub type ReplicaReports = BTreeMap<NodeId, BTreeMap<GroupId, ReplicaReport>>;
 
-/// What a node says of one replica.
+/// What a node reports about one of its replicas.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReplicaReport {
     pub leads: bool,
-    /// [`crate::Placement::moves`] in the map that it goes by.
+    /// The group's [`crate::Placement::moves`] in the node's copy of the map.
     pub moves: u32,
     pub voters: Vec<NodeId>,
     pub has_learners: bool,
-    /// It takes part, and has all of the group's state and history on its own disk.
+    /// It takes part in Raft, and has all of the group's state and events on its own disk.
     pub is_complete: bool,
-    /// Its node is much slower than its peers, and hands over whatever it is given to lead.
+    /// Its node is much slower than its peers, and transfers away any leadership that it gets.
     pub is_demoted: bool,
-    /// The requests that it has served as leader. The count may start again.
+    /// The number of requests that it has served as leader. The count may restart from 0.
     pub requests: u64,
 }
 
+/// Plans replica moves, leader balancing and the control group's voters.
 #[derive(Debug, Default)]
 pub struct Planner {
-    /// Since when each node has missed every survey.
+    /// Since when each node has missed every poll.
     absent: BTreeMap<NodeId, Instant>,
     leaders: LeaderBalancer,
 }
 
 impl Planner {
-    /// `map` must be no newer than the survey.
+    /// Returns the changes to propose. `map` must be no newer than the reports.
     pub fn plan(
         &mut self,
         now: Instant,
@@ -80,8 +83,9 @@ impl Planner {
         changes
     }
 
-    /// The map's time lets a new leader go on where the last left off. Our own is for when that one's
-    /// clock was ahead.
+    /// Whether the node has been silent for long enough to be replaced. The time in the map lets a
+    /// new leader continue the count. Our own timer covers the case that the last leader's clock
+    /// was ahead.
     fn is_dead(&self, node: NodeId, now: Instant, wall: Timestamp, map: &ClusterMap) -> bool {
         let times = self.absent.get(&node).zip(map.members[&node].silent_since);
         times.is_some_and(|(&ours, theirs)| {

@@ -1,7 +1,8 @@
-//! Moves partitions between copysets: off nodes that are dead or draining first, then out of sets
-//! that the ring no longer has, and last to even out the nodes.
+//! Moves partitions between copysets. In order of priority, it moves them off nodes that are dead
+//! or draining, out of copysets that the ring no longer has, and from fuller nodes to emptier ones.
 //!
-//! Each move of the last kind lowers the sum of the squares of the nodes' counts, so they end.
+//! Each move of the last kind lowers the sum of the squares of the nodes' replica counts, so
+//! balancing terminates.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,21 +12,23 @@ use kore_model::NodeId;
 use super::view::PlannerView;
 use crate::{GroupId, PlacementChange, Placement};
 
-/// The replicas that a node may have on their way to it. It paces their bytes itself.
+/// The most replicas that may be moving to one node at once. The node throttles their bytes itself.
 const INCOMING_MAX: usize = 32;
-/// Nodes count as even when they differ by no more than this many replicas, or this part of the
-/// mean.
+/// Nodes count as balanced when they differ by no more than this many replicas, or by the mean
+/// divided by [`TOLERANCE_DIVISOR`].
 const TOLERANCE_MIN: usize = 2;
 const TOLERANCE_DIVISOR: usize = 12;
 
+/// Builds one plan of replica moves.
 struct ReplicaBalancer<'a> {
     view: &'a PlannerView<'a>,
     copysets: Vec<Vec<NodeId>>,
-    /// Of the available nodes, as it will be after the moves so far.
+    /// The load of each available node, as it will be after the moves planned so far.
     loads: BTreeMap<NodeId, NodeLoad>,
     moves: BTreeMap<GroupId, PlacementChange>,
 }
 
+/// A node's counts of replicas, of preferred leaderships, and of replicas that are moving to it.
 #[derive(Clone, Copy, Default)]
 struct NodeLoad {
     replicas: usize,
@@ -73,7 +76,7 @@ impl<'a> ReplicaBalancer<'a> {
         balancer
     }
 
-    /// To the copyset that needs the fewest new copies.
+    /// Moves the group to the copyset that needs the fewest new copies.
     fn move_to_nearest(&mut self, group: GroupId) {
         let from = &self.view.placement(group).replicas;
         let cost = |to: &&Vec<NodeId>| (difference(to, from).count(), self.weight(to, from));
@@ -81,7 +84,8 @@ impl<'a> ReplicaBalancer<'a> {
         nearest.into_iter().for_each(|to| _ = self.start(group, to));
     }
 
-    /// To the copyset that leaves the nodes most even, unless a nearer one does almost as well.
+    /// Moves the group to the copyset that balances the nodes best, unless one that needs fewer new
+    /// copies does almost as well.
     fn move_to_lightest(&mut self, group: GroupId) {
         let (from, tolerance) = (&self.view.placement(group).replicas, self.tolerance());
         let cost =
@@ -116,7 +120,8 @@ impl<'a> ReplicaBalancer<'a> {
         }
     }
 
-    /// Returns false if a newcomer has too much on its way already.
+    /// Plans the move. Returns false, and plans nothing, if a new replica's node already has too
+    /// many incoming.
     fn start(&mut self, group: GroupId, mut to: Vec<NodeId>) -> bool {
         let Placement { replicas: from, moves, .. } = self.view.placement(group);
         if difference(&to, from).any(|node| self.loads[&node].incoming >= INCOMING_MAX) {
@@ -132,7 +137,7 @@ impl<'a> ReplicaBalancer<'a> {
         true
     }
 
-    /// The replicas on those of `nodes` that are not among `others`.
+    /// The number of replicas on those of `nodes` that are not among `others`.
     fn weight(&self, nodes: &[NodeId], others: &[NodeId]) -> usize {
         difference(nodes, others).map(|node| self.loads[&node].replicas).sum()
     }

@@ -1,4 +1,4 @@
-//! What the map and a survey say, taken together.
+//! The planner's view of the cluster: the map together with the latest reports.
 
 use std::collections::BTreeSet;
 
@@ -7,14 +7,15 @@ use kore_model::NodeId;
 use super::{ReplicaReport, ReplicaReports};
 use crate::{ClusterMap, GroupId, Placement, NodeState};
 
+/// Answers the planner's questions about nodes and groups, for one poll.
 pub(super) struct PlannerView<'a> {
     pub map: &'a ClusterMap,
     reports: &'a ReplicaReports,
     /// The nodes that may be given replicas, in the ring's order.
     pub available: Vec<NodeId>,
-    /// The nodes that have any.
+    /// The nodes that have replicas.
     pub holders: BTreeSet<NodeId>,
-    /// The nodes that must give theirs up.
+    /// The nodes whose replicas must move away: they are draining, being removed or dead.
     to_vacate: BTreeSet<NodeId>,
 }
 
@@ -38,7 +39,7 @@ impl<'a> PlannerView<'a> {
         self.to_vacate.contains(&node)
     }
 
-    /// Whether all who hold anything answer. If not, moves that can wait do.
+    /// Whether every node with a replica answers. If not, moves that are not urgent wait.
     pub fn all_holders_answer(&self) -> bool {
         let is_back = |node| self.map.members[node].silent_since.is_none();
         self.holders.iter().all(|node| self.reports.contains_key(node) && is_back(node))
@@ -57,7 +58,8 @@ impl<'a> PlannerView<'a> {
         self.map.members[&node].silent_since.is_some() && !self.reports.contains_key(&node)
     }
 
-    /// Whether no replica is moving, and all but the silent ones are whole and here to stay.
+    /// Whether no replica is moving, the group has a leader, and every replica that is not silent
+    /// is complete and on an available node.
     pub fn may_change_leader(&self, group: GroupId) -> bool {
         let placement = self.placement(group);
         let is_ready = |node: NodeId| {
@@ -75,19 +77,21 @@ impl<'a> PlannerView<'a> {
         self.placement(group).holders().find(leads)
     }
 
-    /// A group with no leader can change nothing, and must not lose sight of any replica.
+    /// A group with no leader cannot change its membership, and may need every replica, so it must
+    /// not be moved.
     pub fn has_leader(&self, group: GroupId) -> bool {
         self.leader(group).is_some()
     }
 
-    /// How many of the group's holders have a whole copy, and answer.
+    /// The number of the group's voters that answer and have a complete copy.
     pub fn copies(&self, group: GroupId) -> usize {
         let votes = |node| self.report(node, group).filter(|it| it.voters.contains(&node));
         self.placement(group).holders().filter_map(votes).filter(|it| it.is_complete).count()
     }
 
-    /// Whether the replicas need nobody else. The leader's word is not enough: a replica with an
-    /// older roster or map could be elected, and look for those who have left.
+    /// Whether the leaving replicas can be dropped. Every remaining replica must agree, and not
+    /// only the leader: one with an older membership or map could be elected, and would need those
+    /// that have left.
     pub fn is_move_complete(&self, group: GroupId) -> bool {
         let placement = self.placement(group);
         let replica_reports = || placement.replicas.iter().map(|&node| self.report(node, group));
@@ -95,11 +99,12 @@ impl<'a> PlannerView<'a> {
             && replica_reports().flatten().any(|it| it.leads)
     }
 
+    /// Whether the group has no move in progress.
     pub fn is_stable(&self, group: GroupId) -> bool {
         self.placement(group).leaving.is_empty() && self.is_move_complete(group)
     }
 
-    /// The replicas that do not yet vote with a whole copy.
+    /// The replicas that do not yet vote with a complete copy.
     pub fn newcomers(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
         self.placement(group).replicas.iter().copied().filter(move |&node| {
             !self.report(node, group).is_some_and(|it| it.is_complete && it.voters.contains(&node))
@@ -111,7 +116,7 @@ impl<'a> PlannerView<'a> {
     }
 }
 
-/// Whether the replica is whole, and its voters are the placement's and no others.
+/// Whether the replica is complete, and its Raft membership is exactly the placement's.
 fn matches_placement(replica: &ReplicaReport, placement: &Placement) -> bool {
     replica.is_complete
         && replica.moves == placement.moves

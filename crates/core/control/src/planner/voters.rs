@@ -1,5 +1,5 @@
-//! Keeps the control group at five voters, or three in a small cluster, in as many racks as it can.
-//! Voters that an operator chose are changed only when one must go.
+//! Keeps the control group at five voters, or three in a small cluster, in as many racks as
+//! possible. Voters that an operator chose are changed only when one is dead or draining.
 
 use kore_model::NodeId;
 

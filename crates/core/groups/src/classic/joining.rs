@@ -1,4 +1,4 @@
-//! The first half of a rebalance: finding out who is in the next generation.
+//! The join phase of a classic rebalance, which finds the members of the next generation.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -15,14 +15,16 @@ use super::member::Member;
 use crate::context::GroupContext;
 use crate::{GroupCaller, limits};
 
-/// Consumers that are started together then need one rebalance, and not one each.
+/// Kafka's `group.initial.rebalance.delay.ms`. Consumers that start together then need one
+/// rebalance, and not one each.
 const INITIAL_REBALANCE_DELAY: Duration = Duration::from_millis(500);
-/// Of a client's name, in the ID that it is given.
+/// How much of a client's ID goes into its member ID.
 const PREFIX_BYTES: usize = 40;
-/// Of one member.
+/// The most protocols that one member may offer.
 const PROTOCOLS_MAX: usize = 32;
 
 impl ClassicMembers {
+    /// Handles a JoinGroup request.
     pub fn join(
         &mut self,
         caller: GroupCaller,
@@ -52,6 +54,7 @@ impl ClassicMembers {
         self.admit(caller, name, join, cx)
     }
 
+    /// Starts a rebalance, and fails any SyncGroup that is waiting.
     pub(super) fn begin_joining(&mut self, cx: &mut GroupContext) {
         cx.mark_changed();
         if self.state != GroupState::Joining {
@@ -88,7 +91,7 @@ impl ClassicMembers {
         }
     }
 
-    /// So that there is always a protocol that every member has.
+    /// Checks the limits, and that all members would still have a protocol in common.
     fn check(&self, join: &JoinGroup, instead_of: &Name) -> Result<(), GroupError> {
         limits::check_session(join.session_timeout)?;
         at_most("a member's number of protocols", join.protocols.len(), PROTOCOLS_MAX)?;
@@ -128,8 +131,9 @@ impl ClassicMembers {
         Ok(())
     }
 
-    /// One that says nothing new has lost our answer. But a leader rejoins a stable group because
-    /// the streams have changed.
+    /// Handles a join from a current member. If nothing has changed, it only missed our response,
+    /// which is sent again. But the leader of a stable group rejoins because the streams have
+    /// changed, so that starts a rebalance.
     fn rejoin(
         &mut self,
         caller: GroupCaller,
@@ -146,7 +150,7 @@ impl ClassicMembers {
         Ok(())
     }
 
-    /// A static member has restarted. A stable group need not notice.
+    /// Gives a restarted static member a new member ID. A stable group needs no rebalance for that.
     fn replace(
         &mut self,
         caller: GroupCaller,
@@ -171,7 +175,7 @@ impl ClassicMembers {
         if leads && join.can_skip_assignment {
             joined.skip_assignment = true;
         } else if leads {
-            // It would assign in vain if it knew that it leads.
+            // Hide that it leads, or it would compute an assignment that is never used.
             (joined.leader, joined.members) = (old.clone(), Vec::new());
         }
         cx.reply(caller, Ok(GroupResponse::Joined(joined)));
@@ -183,7 +187,8 @@ impl ClassicMembers {
         self.end_joining(cx);
     }
 
-    /// Each member votes for its favourite among those that all have.
+    /// Chooses the protocol. Each member votes for its first choice among those that all members
+    /// support.
     fn choose_protocol(&self) -> Name {
         let members = self.members.values();
         let all = members.clone().take(1).flat_map(|any| &any.protocols).map(|it| &it.name);

@@ -1,4 +1,4 @@
-//! One Kafka member.
+//! One member of a classic group.
 
 use std::time::Duration;
 
@@ -11,8 +11,10 @@ use crate::streams::StreamPartitionId;
 use crate::context::GroupContext;
 use crate::{GroupCaller, limits};
 
+/// A member that speaks Kafka's classic protocol.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Member {
+    /// Its `group.instance.id`, if it is a static member.
     pub instance: Option<Name>,
     pub client: ClientInfo,
     pub session_timeout: Duration,
@@ -20,16 +22,17 @@ pub struct Member {
     pub protocols: Vec<GroupProtocol>,
     pub assignment: Bytes,
     pub stream_partitions: Vec<StreamPartitionId>,
-    /// It does not grow while the member waits for us.
+    /// The time since its last request. It does not grow while a request is parked.
     #[serde(skip)]
     pub silence: Duration,
-    /// Its join while the group is joining, and its sync while the group is assigning.
+    /// The request that waits for the rebalance: a JoinGroup while the group is joining, and a
+    /// SyncGroup while it is assigning.
     #[serde(skip)]
     pub parked: Option<GroupCaller>,
 }
 
 impl Member {
-    /// Returns whether its protocols changed.
+    /// Takes the member's settings from a join. Returns whether its protocols changed.
     pub fn update(&mut self, join: &JoinGroup) -> bool {
         self.client = limits::truncate_client_info(&join.client);
         self.session_timeout = join.session_timeout;
@@ -42,7 +45,7 @@ impl Member {
         self.protocols.iter().find(|it| it.name == *protocol).map(|it| &it.metadata)
     }
 
-    /// An earlier call that still waits is one that the member has given up on.
+    /// Parks a request. The member has given up on any earlier one, so that fails.
     pub fn park(&mut self, caller: GroupCaller, cx: &mut GroupContext) {
         cx.reply(self.parked.replace(caller), Err(GroupError::Rebalancing));
     }

@@ -1,12 +1,14 @@
-//! Members that speak Kafka's classic protocol, in which one of them does the assigning.
+//! Kafka's classic group protocol, in which one member, the leader, computes the assignment.
 //!
 //! ```text
-//!            a member comes, goes          all have joined,            the leader
-//!            or changes its mind           or time is up               has synced
+//!            a member joins, leaves        all have joined,            the leader
+//!            or changes its protocols      or time is up               has synced
 //!  Stable ───────────────────────▶ Joining ───────────────▶ Assigning ───────────▶ Stable
 //! ```
 //!
-//! Whether members stop meanwhile is up to them: eager ones do, and cooperative ones go round twice.
+//! Kafka calls the middle states PreparingRebalance and CompletingRebalance. The members' assignor
+//! decides whether they stop consuming meanwhile: eager ones do, and cooperative ones rebalance
+//! twice.
 
 mod joining;
 mod member;
@@ -28,6 +30,7 @@ use crate::streams::TrackedStreams;
 use crate::context::GroupContext;
 use crate::{GroupCaller, TICK, footprint, limits};
 
+/// The members of a classic group, and the state of its rebalance.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ClassicMembers {
     pub state: GroupState,
@@ -35,15 +38,16 @@ pub struct ClassicMembers {
     pub protocol: Name,
     leader: Name,
     members: BTreeMap<Name, Member>,
-    /// Of the assignment that members' lanes come from.
+    /// The generation of the members' current assignment.
     assigned_in: Generation,
-    /// Since the state last changed.
+    /// The time since the state last changed.
     #[serde(skip)]
     waited: Duration,
     /// How much longer to wait for more members, though all have joined.
     #[serde(skip)]
     initial_delay: Duration,
-    /// IDs that have been given out, and for how much longer each can be joined with.
+    /// Member IDs that have been given out but not yet used to join, each with the time until it
+    /// expires.
     #[serde(skip)]
     pending: BTreeMap<Name, Duration>,
 }
@@ -65,13 +69,14 @@ impl ClassicMembers {
         self.members.values().map(|member| member.assignment.len()).sum()
     }
 
-    /// Those of the member that is joining again, if it is one.
+    /// The memory of the member that this join would replace, if there is one.
     pub fn bytes_replaced_by(&self, join: &JoinGroup) -> usize {
         let by_instance = join.instance.as_ref().and_then(|instance| self.with_instance(instance));
         let member = self.members.get(by_instance.as_ref().unwrap_or(&join.member));
         member.map_or(0, |it| footprint::MEMBER_BYTES + footprint::of_protocols(&it.protocols))
     }
 
+    /// Handles a SyncGroup request.
     pub fn sync(
         &mut self,
         caller: GroupCaller,
@@ -115,7 +120,8 @@ impl ClassicMembers {
         if self.state == GroupState::Joining { Err(GroupError::Rebalancing) } else { Ok(()) }
     }
 
-    /// A member may save while others join, to say how far it got before it gives partitions up.
+    /// Checks that a member may commit offsets. It may during the join phase, to record its
+    /// progress before it gives up partitions.
     pub fn check_offset_commit(
         &mut self,
         identity: &MemberIdentity,
@@ -208,7 +214,8 @@ impl ClassicMembers {
         }
         for MemberAssignment { member, assignment, partitions: stream_partitions } in assignments {
             let Some(member) = self.members.get_mut(&member) else { continue };
-            // A leader may assign what does not exist, and its followers will find that out.
+            // The leader may assign partitions that do not exist. The members will find that out
+            // when they fetch.
             member.stream_partitions = stream_partitions
                 .iter()
                 .filter_map(|stream_partition| cx.track_partition(stream_partition).ok())
@@ -220,7 +227,7 @@ impl ClassicMembers {
         Ok(())
     }
 
-    /// Checks that this is a member of this generation, and notes that it lives.
+    /// Checks that this is a member of the current generation, and renews its session.
     fn check_member(
         &mut self,
         identity: &MemberIdentity,

@@ -1,7 +1,7 @@
-//! The rows of a table that have a TTL, in the order in which they expire.
+//! An index of a table's rows that have a TTL, in order of expiry.
 //!
-//! Where rows get the same TTL that is the order in which they come, so most wait in a plain
-//! queue. One that a later row overtakes is moved, once, to a tree.
+//! Rows with the same TTL expire in the order in which they were written, so most stay in a plain
+//! queue. A row that expires later than one written after it is moved, once, to a tree.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,12 +10,13 @@ use kore_model::{Timestamp, Version};
 
 use super::KeyHash;
 
-/// No two rows of a partition share a version.
+/// A row's expiry time and its version. No two rows of a partition share a version, so it is
+/// unique.
 pub(crate) type Expiry = (Timestamp, Version);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Expiries {
-    /// With a gap for each row that went early, but never at the front.
+    /// A row that is removed early leaves a gap (`None`). The front is never a gap.
     queue: VecDeque<(Expiry, Option<KeyHash>)>,
     gaps: usize,
     out_of_order: BTreeMap<Expiry, KeyHash>,
@@ -62,7 +63,7 @@ impl Expiries {
         queued.into_iter().chain(self.out_of_order.keys().next()).min().copied()
     }
 
-    /// Those whose time has come by `now`, oldest first.
+    /// The rows that have expired by `now`, oldest first.
     pub fn due(&self, now: Timestamp) -> impl Iterator<Item = (Expiry, KeyHash)> {
         let queued = self.queue.iter().take_while(move |((time, _), _)| *time <= now);
         let queued = queued.filter_map(|&(expiry, hash)| Some((expiry, hash?)));

@@ -1,5 +1,5 @@
-//! One table's rows on one partition: where they are, when they expire, and which of them the
-//! next checkpoint needs.
+//! One table's rows on one partition, with a hash index, an expiry index and dirty tracking for
+//! checkpoints. See `journal/memory-layout.md`.
 
 mod expiries;
 mod page;
@@ -19,17 +19,19 @@ pub(crate) use self::expiries::Expiry;
 pub(crate) use self::row::RowRef;
 use self::store::{SlotId, RowStore};
 
+/// The rows of one table on one partition.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Table {
     index: HashTable<IndexEntry>,
-    /// Seeded at random against crafted keys, so the order of `index` must never show.
+    /// It is seeded at random to resist crafted keys, so the order of `index` must never affect
+    /// state or output.
     hasher: DefaultHashBuilder,
     store: RowStore,
     expiries: Expiries,
     tombstones: Tombstones,
 }
 
-/// Kept in the index, so that it can grow without visiting a single row.
+/// A key's hash. The index stores it, so that the index can grow without reading any row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct KeyHash(u32);
 
@@ -40,11 +42,11 @@ type IndexEntry = (KeyHash, SlotId);
 struct Tombstones {
     keys: Vec<u8>,
     starts: Vec<usize>,
-    /// Stands for all that it has with this expiry or an earlier one.
+    /// One tombstone for every checkpointed row with this expiry or an earlier one.
     expired: Option<Expiry>,
 }
 
-/// What a checkpoint lacks.
+/// A change to a table that the next checkpoint must write.
 pub(crate) enum TableDelta<'a> {
     Expired(Expiry),
     Tombstone(&'a [u8]),
@@ -62,7 +64,7 @@ impl KeyHash {
 }
 
 impl Hash for Table {
-    /// The rest is for finding and saving the rows.
+    /// Hashes only the rows, and not the indexes or what is dirty.
     fn hash<H: Hasher>(&self, state: &mut H) {
         let mut rows: Vec<_> = self.index.iter().map(|it| self.store.get(it.1)).collect();
         rows.sort_unstable_by_key(|row| row.version);
@@ -75,7 +77,7 @@ impl Table {
         self.index.len()
     }
 
-    /// Of the rows alone, which is about what a whole checkpoint of them takes.
+    /// The size of the rows alone, which is about that of a full checkpoint of them.
     pub fn bytes(&self) -> usize {
         self.store.bytes()
     }
@@ -111,14 +113,15 @@ impl Table {
         self.compact();
     }
 
-    /// Likewise, all rows with this expiry or an earlier one.
+    /// Deletes all rows with this expiry or an earlier one, as a checkpoint says. It leaves no
+    /// tombstones.
     pub fn load_expired(&mut self, last: Expiry) {
         let expired = self.expired(last.0, |_| true).take_while(|&(expiry, _)| expiry <= last);
         expired.collect::<Vec<_>>().into_iter().for_each(|(_, entry)| self.remove(entry));
         self.compact();
     }
 
-    /// Whether the key has a row whose time has come. It costs no lookup unless some row's has.
+    /// Whether the key's row has expired. This needs no lookup unless some row has expired.
     pub fn is_expired(&self, key: &[u8], now: Timestamp) -> bool {
         self.expiries.first().is_some_and(|(first, _)| first <= now)
             && self.get(key).and_then(|row| row.expires).is_some_and(|expires| expires <= now)
@@ -129,7 +132,8 @@ impl Table {
         self.expired(now, may_expire).next().is_some()
     }
 
-    /// Deletes rows whose time has come and that `may_expire`, oldest first. Returns how many.
+    /// Deletes up to `limit` expired rows for which `may_expire` is true, oldest first. Returns how
+    /// many.
     pub fn expire(
         &mut self,
         now: Timestamp,
@@ -138,7 +142,8 @@ impl Table {
     ) -> usize {
         let expired: Vec<_> = self.expired(now, may_expire).take(limit).collect();
         for &(expiry, entry @ (_, slot_id)) in &expired {
-            // As a rule a checkpoint has the very row, and no older one is left.
+            // Usually the checkpoint has this version of the row, and no row with an earlier expiry
+            // remains. The shared tombstone then covers it.
             if !self.store.is_dirty(slot_id) && self.expiries.first() == Some(expiry) {
                 self.tombstones.expired = Some(expiry);
                 self.remove(entry);
@@ -150,7 +155,7 @@ impl Table {
         expired.len()
     }
 
-    /// The next checkpoint starts from nothing.
+    /// Makes the next checkpoint write every row.
     pub fn mark_all_dirty(&mut self) {
         self.tombstones = Tombstones::default();
         self.store.mark_all_dirty();
@@ -161,8 +166,8 @@ impl Table {
         starts.len() + usize::from(expired.is_some()) + self.store.dirty()
     }
 
-    /// Gives `save` one change after another, until it returns false or none is left. Tombstones
-    /// go first, as a key may have been put again since.
+    /// Passes one change after another to `save`, until it returns false or none is left.
+    /// Tombstones go first, because a deleted key may have been put again.
     pub fn save(&mut self, mut save: impl FnMut(TableDelta) -> bool) {
         let Tombstones { keys, starts, expired } = &mut self.tombstones;
         let mut has_room = expired.take().is_none_or(|last| save(TableDelta::Expired(last)));

@@ -1,7 +1,7 @@
-//! Up to 64 rows of nearly one size, with what a checkpoint needs to know of each.
+//! A page of up to 64 rows of nearly the same size, with their dirty bits.
 //!
-//! Small rows lie side by side, and a reader gets a copy. A large one is an allocation of its own
-//! that never changes, so that a thousand answers with its value cost no more than one.
+//! Small rows are stored side by side, and a reader gets a copy. A large row is an immutable
+//! allocation of its own, so any number of responses can share its value.
 
 use bytes::Bytes;
 use kore_model::Row;
@@ -15,7 +15,7 @@ const SMALL_BYTES: usize = 4 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct SlotSize(Option<u16>);
 
-/// Its masks have a bit for each slot.
+/// A page of rows. Each mask has one bit for each slot.
 #[derive(Clone, Debug)]
 pub(super) struct Page {
     slots: Slots,
@@ -39,7 +39,8 @@ impl SlotSize {
         Self((packed_len <= SMALL_BYTES).then(|| packed_len.next_multiple_of(step) as u16))
     }
 
-    /// As many as fit in a power of two of bytes, which an allocator does not round up.
+    /// The number of slots in a page. They fill a power of two of bytes, which an allocator does
+    /// not round up.
     pub fn slots(self) -> u32 {
         let Some(slot_bytes) = self.0.map(u32::from) else { return SLOTS_MAX };
         (1 << (SLOTS_MAX * slot_bytes).ilog2()) / slot_bytes
@@ -47,7 +48,7 @@ impl SlotSize {
 }
 
 impl Page {
-    /// Most classes stay small, so the first page of each grows with its rows.
+    /// Most size classes hold few rows, so the first page of each grows only as rows are added.
     pub fn new(slot_size: SlotSize, is_first: bool) -> Self {
         let room = if is_first { 0 } else { slot_size.slots() as usize };
         let slots = slot_size.0.map_or(Slots::Large(Vec::new()), |slot_bytes| {
@@ -68,7 +69,7 @@ impl Page {
         self.used.count_ones() == self.slot_size().slots()
     }
 
-    /// The row, and whatever pads it.
+    /// The slot's bytes: the row and its padding.
     pub fn slot(&self, slot: usize) -> &[u8] {
         match &self.slots {
             Slots::Small { slot_bytes, bytes } => {
@@ -78,7 +79,7 @@ impl Page {
         }
     }
 
-    /// The row, which stays as it is whatever becomes of the slot.
+    /// An owned row, which later writes to the slot do not affect.
     pub fn read(&self, slot: usize) -> Row {
         let RowRef { value, version, expires, .. } = RowRef::unpack(self.slot(slot));
         let value = match &self.slots {
@@ -110,7 +111,7 @@ impl Page {
         self.used |= 1 << slot;
     }
 
-    /// Takes over a row of another page of its class, with its marks.
+    /// Moves a row here from another page with the same slot size, with its dirty and saved bits.
     pub fn move_from(&mut self, slot: usize, other: &Self, from: usize) {
         match (&mut self.slots, &other.slots) {
             (Slots::Large(ours), Slots::Large(rows)) => *grown_to(ours, slot) = rows[from].clone(),

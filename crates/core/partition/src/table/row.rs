@@ -1,6 +1,6 @@
-//! A row as bytes, the same in memory and in a checkpoint.
+//! The encoding of a row, which is the same in memory and in a checkpoint.
 //!
-//! Its numbers take only the bytes that they need: about 7 in all, or 13 with an expiry.
+//! Numbers are varints, so the overhead is about 7 bytes a row, or 13 with an expiry.
 
 use kore_model::{Timestamp, Version};
 use postcard::ser_flavors::Size;
@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::expiries::Expiry;
 
-/// A row's parts, borrowed from wherever it is. The value is last, so that finding a row and
-/// checking its version touch only its start.
+/// A borrowed row. The value is encoded last, so that finding a row and checking its version touch
+/// only its first bytes.
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct RowRef<'a> {
     #[serde(with = "serde_bytes")]
@@ -21,7 +21,7 @@ pub(crate) struct RowRef<'a> {
 }
 
 impl<'a> RowRef<'a> {
-    /// Ignores what follows the row.
+    /// Decodes the row at the start of `bytes`, and ignores any padding.
     pub(super) fn unpack(bytes: &'a [u8]) -> Self {
         postcard::from_bytes(bytes).expect("a row was packed here")
     }

@@ -1,9 +1,10 @@
-//! Where a table's rows lie: on a shelf of pages for each class of size.
+//! A slab allocator for a table's rows, with a list of pages for each size class.
 //!
-//! A general allocator rounds a row up by as much as a quarter, and keeps the holes that deletes
-//! leave. A shelf rounds by a few bytes. Its next rows fill its holes, so while rows come as fast
-//! as they go none is ever moved. If holes pile up, a page is emptied into them and freed. So its
-//! memory follows the number of rows, down as well as up.
+//! A general allocator rounds a row up by as much as a quarter, and keeps the gaps that deletes
+//! leave. A size class here rounds up by a few bytes. New rows fill free slots first, so no row
+//! moves while rows are added as fast as they are deleted. If free slots pile up, compaction moves
+//! one page's rows into them and frees the page. So memory follows the number of rows, down as well
+//! as up.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,7 +14,8 @@ use slab::Slab;
 use super::RowRef;
 use super::page::{SlotSize, Page, SLOTS_MAX};
 
-/// A shelf may have a page's worth of holes, and one for so many rows, up to a limit.
+/// A size class may have a page's worth of free slots, plus one for this many rows, up to
+/// [`FREE_SLOTS_MAX`].
 const ROWS_PER_FREE_SLOT: usize = 64;
 const FREE_SLOTS_MAX: usize = 4096;
 
@@ -21,11 +23,12 @@ const FREE_SLOTS_MAX: usize = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct SlotId(u32);
 
+/// The pages that hold a table's rows.
 #[derive(Clone, Debug, Default)]
 pub(super) struct RowStore {
     pages: Slab<Page>,
     classes: BTreeMap<SlotSize, SizeClass>,
-    /// Shelves that may have too many holes.
+    /// The size classes that may need compaction.
     fragmented: Vec<SlotSize>,
     bytes: usize,
     dirty: usize,
@@ -33,9 +36,11 @@ pub(super) struct RowStore {
     save_cursor: usize,
 }
 
+/// The pages of one slot size.
 #[derive(Clone, Debug, Default)]
 struct SizeClass {
-    /// The pages that have holes. Rows go to the front, and it is the back that is emptied.
+    /// The pages that have free slots. New rows go to the front one, and compaction empties the
+    /// back one.
     partial_pages: VecDeque<u32>,
     rows: usize,
     free_slots: usize,
@@ -57,7 +62,7 @@ impl SizeClass {
             > slot_size.slots() as usize + (self.rows / ROWS_PER_FREE_SLOT).min(FREE_SLOTS_MAX)
     }
 
-    /// Uses up the first hole, and returns its page and slot.
+    /// Takes the first free slot, and returns its page and its number there.
     fn take_free_slot(&mut self, pages: &Slab<Page>, slot_size: SlotSize) -> (usize, usize) {
         let number = self.partial_pages[0] as usize;
         let used = pages[number].used;
@@ -109,7 +114,7 @@ impl RowStore {
         SlotId::new(page, slot)
     }
 
-    /// Puts a row in place of one with its key, or elsewhere if it does not fit there.
+    /// Overwrites the row that has the same key. The row moves if its size class changes.
     pub fn replace(&mut self, old: SlotId, row: RowRef) -> SlotId {
         let (page, slot) = old.split();
         if self.pages[page].slot_size() == SlotSize::of(row.packed_len()) {
@@ -125,7 +130,7 @@ impl RowStore {
         slot_id
     }
 
-    /// No other row moves until [`Self::compact`].
+    /// Frees the slot. No other row moves until [`Self::compact`].
     pub fn remove(&mut self, slot_id: SlotId) {
         let (number, slot) = slot_id.split();
         let page = &mut self.pages[number];
@@ -150,8 +155,8 @@ impl RowStore {
         }
     }
 
-    /// Empties pages until no shelf has too many holes. `moved` is told of each row: its key,
-    /// where it was and where it is.
+    /// Empties pages until no size class has too many free slots. `moved` is called for each row
+    /// that moves, with its key, its old slot and its new one.
     pub fn compact(&mut self, mut moved: impl FnMut(&[u8], SlotId, SlotId)) {
         while let Some(slot_size) = self.fragmented.pop() {
             let Some(class) = self.classes.get_mut(&slot_size) else { continue };
@@ -181,7 +186,7 @@ impl RowStore {
         self.pages[page].dirty >> slot & 1 == 1
     }
 
-    /// Notes that a checkpoint has the row as it is.
+    /// Notes that a checkpoint has the row's current value.
     pub fn mark_saved(&mut self, slot_id: SlotId) {
         let (page, slot) = slot_id.split();
         let page = &mut self.pages[page];

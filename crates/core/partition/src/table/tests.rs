@@ -1,4 +1,4 @@
-//! A table against a plain map, through enough growing and shrinking to move its rows about.
+//! Checks a table against a plain map, with enough inserts and deletes to cause compaction.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +16,7 @@ enum Step {
         ttl: Option<u64>,
     },
     Delete,
-    /// The keys are locked.
+    /// Expires rows, except for the step's keys, which count as locked.
     Expire {
         limit: usize,
     },
@@ -26,7 +26,7 @@ enum Step {
     MarkAllDirty,
 }
 
-/// Each is for every `n`th key of a range.
+/// Each step applies to every `n`th key of a range.
 fn steps() -> impl Strategy<Value = Vec<(Step, u16, u16, usize)>> {
     let len = prop::sample::select(vec![0, 30, 700, 5000]);
     let step = prop_oneof![

@@ -1,7 +1,7 @@
 //! What must hold in every state of the model, and at the end of every run.
 //!
-//! Every path comes to rest, as faults are few and only a timer wakes a batch that has given way.
-//! From each state of rest, [`heal`] plays out one fair future and judges it.
+//! Every path reaches a quiescent state, because faults are few and only a timer wakes a batch that
+//! is backing off. From each such state, [`heal`] plays out one fair future and checks it.
 
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
@@ -16,7 +16,7 @@ use crate::cluster::{LeaderId, partitions};
 use crate::notation::{CATALOG, STREAM, TABLE};
 
 const TICK: Duration = Duration::from_millis(50);
-/// A coordinator's patience. Batches that waited for each other would take this long to notice.
+/// A coordinator's vote timeout. A deadlock would last this long.
 const WITHOUT_TIMEOUTS: Duration = Duration::from_millis(500);
 const HEALING_MAX: Duration = Duration::from_secs(4);
 
@@ -24,17 +24,18 @@ const HEALING_MAX: Duration = Duration::from_secs(4);
 pub enum Promise {
     /// Once any part of a batch shows, no reader finds another part missing.
     AllOrNone,
-    /// And at the next offset.
+    /// Each event is published once, and at the next offset.
     EachEventOnce,
     RetriesAgree,
     NotAttemptedMeansNotRun,
-    /// Every caller is answered, every retry gets a verdict, and no intent or record remains.
+    /// Every caller is answered, every retry gets a final outcome, and no intent or record remains.
     NothingIsLeftStuck,
-    /// Verdicts, values and the order of events are those of running the batches one at a time.
+    /// Outcomes, values and the order of events are those of running the batches one at a time.
     Serializable,
-    /// Where there is no fault. The oldest batch is the first that is sent to partition 0.
+    /// With no faults, the oldest batch needs only one attempt. It is the first that is sent to
+    /// partition 0.
     TheOldestNeverAborts,
-    /// Where there is no fault, all batches finish before any could time out.
+    /// With no faults, all batches finish before any could time out.
     NoWaitsInACycle,
 }
 
@@ -114,7 +115,7 @@ fn run_to_completion(scenario: &Scenario, world: &mut World) -> Duration {
     elapsed
 }
 
-/// `None` if a batch has no verdict.
+/// `None` if a batch has no final outcome.
 fn outcome(scenario: &Scenario, world: &World) -> Option<Outcome> {
     let summarize = |outcome: &FinalOutcome| {
         let receipt = outcome.clone().ok()?;

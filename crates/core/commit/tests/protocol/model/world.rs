@@ -13,7 +13,7 @@ use super::Scenario;
 use super::promises::{self, Promise};
 use crate::cluster::{Cluster, Envelope, ClusterOutput, LeaderId, partitions};
 
-/// Twice the first brings reminders and inquiries. Twice the second ends a coordinator's patience.
+/// Two of the first cause resends and Inquires. Two of the second exceed the vote timeout.
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(300)];
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -21,7 +21,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 pub enum Step {
     Deliver(Envelope),
     Commit(PartitionId),
-    /// From a state of rest: no more faults, and run to the end.
+    /// From a quiescent state: allow no more faults, and run to the end.
     Heal,
 
     Lose(Envelope),
@@ -42,7 +42,7 @@ pub struct World {
     /// What each batch's callers know.
     pub callers: Vec<CallerState>,
     pub streams: BTreeMap<PartitionId, Vec<Event>>,
-    /// The log that commits only by a step. The others commit as soon as they are asked.
+    /// The log that commits only by a step. The others commit each proposal at once.
     pub slow: Option<PartitionId>,
     pub faults: u8,
     pub is_healed: bool,

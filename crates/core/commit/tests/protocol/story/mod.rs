@@ -1,7 +1,7 @@
-//! Tells the stories in `tests/stories`, each on a fresh cluster of four partitions.
+//! Runs the stories in `tests/stories`, each on a fresh cluster of four partitions.
 //!
-//! Every step prints what the world sees: replies and events. `deliver`, `drop` and `commit`
-//! also print what they moved.
+//! Every step prints what clients see: replies and events. `deliver`, `drop` and `commit` also
+//! print the messages or commands that they handled.
 
 mod format;
 mod reads;
@@ -206,7 +206,7 @@ impl Story {
         }
     }
 
-    /// Posts what the leaders have sent, and prints what the world has seen.
+    /// Puts the leaders' messages in the network, and prints replies and events.
     fn drain_outputs(&mut self) {
         for output in take(&mut self.cluster.outputs) {
             match output {

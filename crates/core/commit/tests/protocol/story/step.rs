@@ -1,6 +1,6 @@
-//! What a story can say.
+//! The steps of a story.
 //!
-//! A pattern picks the messages that contain it, as they are printed: `vote`, or `"p0 → p1"`.
+//! A pattern selects the messages whose printed form contains it, such as `vote` or `"p0 → p1"`.
 
 use std::error::Error;
 use std::fmt;
@@ -19,7 +19,7 @@ pub enum Step {
         name: String,
         to: LeaderName,
         parts: String,
-        /// Where the minted ID is remembered, if not at home.
+        /// Where the generated ID is remembered, if not at home.
         #[arg(key)]
         id: Option<LeaderName>,
         /// An ID of the caller's choosing instead, such as `invoice@2`, and how long to `keep` it.
@@ -70,9 +70,9 @@ pub enum Step {
     },
     /// Tells a deposed leader of the new term.
     Resign(LeaderName),
-    /// Ends a deposed leader without a word.
+    /// Stops a deposed leader without answering its callers.
     Kill(LeaderName),
-    /// Hands a deposed leader's proposals to its successor, as a Raft library likes to.
+    /// Hands a deposed leader's proposals to its successor, as Raft's proposal forwarding would.
     Forward(LeaderName),
     DropTable(LeaderName),
     DropStream(LeaderName),
