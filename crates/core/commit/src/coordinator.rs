@@ -198,7 +198,9 @@ impl<C> Coordinator<C> {
             let batches = self.batches.values_mut().filter(|batch| batch.attempt.home == home);
             let ended: Vec<_> =
                 batches.map(|batch| (batch.attempt.sequence, batch.end_session(cx))).collect();
-            ended.into_iter().for_each(|(sequence, next)| self.take_step(sequence, next, cx));
+            for (sequence, next) in ended {
+                self.take_step(sequence, next, cx);
+            }
         }
         self.admit(home, cx);
     }
@@ -276,7 +278,10 @@ impl<C> Coordinator<C> {
         for (&sequence, batch) in &mut self.batches {
             self.overdue_partitions.extend(batch.overdue(now));
             if batch.leave_window(now) {
-                self.sessions.get_mut(&batch.attempt.home).expect("it runs in one").running -= 1;
+                self.sessions
+                    .get_mut(&batch.attempt.home)
+                    .expect("a batch in a window has a session")
+                    .running -= 1;
             }
             if !batch.is_irrevocable() && batch.callers.iter().all(|(_, deadline)| *deadline <= now)
             {
@@ -367,7 +372,7 @@ impl<C> Coordinator<C> {
     }
 
     fn take(&mut self, sequence: u64) -> Box<InflightBatch<C>> {
-        let batch = self.batches.remove(&sequence).expect("the run has just moved");
+        let batch = self.batches.remove(&sequence).expect("the batch is in flight");
         self.backing_off.remove(&batch.priority);
         batch
     }
@@ -402,7 +407,7 @@ impl<C> Coordinator<C> {
         match next {
             NextStep::Continue => {}
             NextStep::BackOff => {
-                _ = self.backing_off.insert(self.batches[&sequence].priority, sequence)
+                self.backing_off.insert(self.batches[&sequence].priority, sequence);
             }
             NextStep::Retry => {
                 let mut batch = self.take(sequence);
@@ -411,7 +416,7 @@ impl<C> Coordinator<C> {
                 self.begin(batch, attempt, cx);
             }
             NextStep::Send(decide) => {
-                let (&floor, _) = self.batches.first_key_value().expect("there is this run");
+                let (&floor, _) = self.batches.first_key_value().expect("this batch is in flight");
                 self.session(decide.attempt.home).send(decide, floor, cx);
             }
             NextStep::Answer(response) => {

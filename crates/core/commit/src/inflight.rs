@@ -228,7 +228,7 @@ impl<C> InflightBatch<C> {
                 return NextStep::Retry;
             }
             Stage::Queued { until, .. } if cx.now >= *until && !self.plan.away.is_empty() => {
-                rare!("a home entry queued for too long");
+                rare!("a queued Decide timed out");
                 self.timeouts += 1;
                 self.abort_attempt(cx);
                 self.stage = Stage::Backoff { until: cx.now + BACKOFF_MAX };

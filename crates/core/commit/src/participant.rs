@@ -38,10 +38,9 @@ pub(crate) struct ParticipantRole {
 
 impl ParticipantRole {
     pub fn new<C>(cx: &TxnContext<C>) -> Self {
-        let (preparing, resolving) = Default::default();
         Self {
-            preparing,
-            resolving,
+            preparing: Unordered::default(),
+            resolving: Unordered::default(),
             next_inquiry: cx.now,
             past_positions: [cx.partition.position(); REMOTE_INQUIRY_PERIODS],
         }

@@ -80,9 +80,9 @@ impl BatchPlan {
             batch.keys().filter_map(|key| Some((key, key.qualified()?))).collect();
         let (home, mut parts) = (catalog.home(batch)?, Parts::new());
         locate_parts(catalog, batch, &qualified, &mut parts)?;
-        (0..)
-            .zip(&offset_commits)
-            .for_each(|(number, parts_of_commit)| parts_of_commit.add(number, &mut parts));
+        for (number, commit) in (0..).zip(&offset_commits) {
+            commit.add(number, &mut parts);
+        }
         let id_at = batch.id.as_ref().map(|id| catalog.partition_of_id(id)).transpose()?;
         let mut sub_batches = Vec::with_capacity(size + (batch.parts() + 1) * FRAMING_BYTES);
         let id = batch.id.as_ref().map(|id| request_id_part(id, batch, &mut sub_batches));
@@ -110,8 +110,14 @@ impl BatchPlan {
             )
         });
         let (mut own, mut away) = (None, SmallVec::new());
-        metas.for_each(|it| if it.partition == home { own = Some(it) } else { away.push(it) });
-        let (own, read_bytes_max) = (own.expect("home has a share"), header.read_bytes_max());
+        for meta in metas {
+            if meta.partition == home {
+                own = Some(meta);
+            } else {
+                away.push(meta);
+            }
+        }
+        let (own, read_bytes_max) = (own.expect("home has a sub-batch"), header.read_bytes_max());
         Ok(Self {
             sub_batches: sub_batches.into(),
             own,
@@ -148,7 +154,7 @@ impl BatchPlan {
     pub fn lookup(&self) -> Self {
         let Some(id @ RequestIdPart { lifetime: IdLifetime::Generated { created }, .. }) = self.id
         else {
-            panic!("only a minted ID is looked up");
+            panic!("only a generated ID is looked up");
         };
         let id = Some(RequestIdPart { lifetime: IdLifetime::Lookup { created }, ..id });
         let mut sub_batches = Vec::new();

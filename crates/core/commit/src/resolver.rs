@@ -160,7 +160,7 @@ impl Resolver {
             if let Some(record) = round.copy.as_ref().or(cx.partition.record(attempt)) {
                 round.send(attempt, record, is_resend, cx);
             } else {
-                assert!(attempt.is_remote(), "only a second deliverer can end a record early");
+                assert!(attempt.is_remote(), "only another resolver can delete a record early");
                 self.rounds.remove(&attempt);
             }
         }

@@ -162,10 +162,14 @@ impl ClusterMap {
                 }
             }
             MetadataChange::StartMoves(moves) => {
-                moves.into_iter().for_each(|it| self.start_move(it))
+                for change in moves {
+                    self.start_move(change);
+                }
             }
             MetadataChange::FinishMoves(groups) => {
-                groups.into_iter().for_each(|(group, moves)| self.finish_move(group, moves))
+                for (group, moves) in groups {
+                    self.finish_move(group, moves);
+                }
             }
         }
         self.version += 1;

@@ -36,8 +36,17 @@ impl Fleet {
             ..ClusterSettings::default()
         };
         let map = ClusterMap::bootstrap(ClusterId(1), settings, (0..nodes).map(member).collect());
-        let (planner, seconds, down, slow, served, copied) = Default::default();
-        Self { map, planner, seconds, down, slow, demoted: None, rate: |_, _| 0, served, copied }
+        Self {
+            map,
+            planner: Planner::default(),
+            seconds: 0,
+            down: BTreeSet::new(),
+            slow: BTreeSet::new(),
+            demoted: None,
+            rate: |_, _| 0,
+            served: BTreeMap::new(),
+            copied: 0,
+        }
     }
 
     fn apply(&mut self, change: MetadataChange) -> Result<(), NotAttempted> {
@@ -249,7 +258,7 @@ fn a_hot_partition_gets_its_node_to_itself_and_noise_moves_nothing() {
         usual * (70 + noise) / 100
     };
     let leader = fleet.map.partitions[0].replicas[0];
-    println!("{} amendments", fleet.run(120));
+    println!("{} changes", fleet.run(120));
     assert_eq!((fleet.map.partitions[0].replicas[0], fleet.led(leader)), (leader, 1));
     assert_eq!((fleet.run(600), fleet.copied), (0, 0));
 }

@@ -47,10 +47,8 @@ impl GroupCoordinator {
 
     /// Handles one input, and appends what is to be done to `effects`.
     pub fn step(&mut self, view: &CoordinatorView, input: Input, effects: &mut Vec<Effect>) {
-        let (partitions, cx) = (
-            &mut self.partitions,
-            &mut CoordinatorContext { map: view.map, rng: &mut self.rng, effects },
-        );
+        let partitions = &mut self.partitions;
+        let cx = &mut CoordinatorContext { map: view.map, rng: &mut self.rng, effects };
         match input {
             Input::Request { caller, group, request } => match limits::check_group(&group) {
                 Ok(()) => {
@@ -142,6 +140,6 @@ impl LoadedPartitions {
     }
 
     fn unload(&mut self, partition: PartitionId, reason: Unloaded, cx: &mut CoordinatorContext) {
-        self.loaded.remove(&partition).expect("it is open").unload(reason, cx.effects);
+        self.loaded.remove(&partition).expect("it is loaded").unload(reason, cx.effects);
     }
 }

@@ -136,10 +136,10 @@ impl Members {
             None => self.require_empty()?,
         }
         let bytes = offsets.iter().map(|(_, offset)| offset.metadata.len()).sum();
-        at_most("the size in bytes of the notes saved at once", bytes, limits::OPAQUE_BYTES)?;
+        at_most("the size in bytes of one commit's offset metadata", bytes, limits::OPAQUE_BYTES)?;
         let locate = |(stream_partition, offset): (StreamPartitionRef, CommittedOffset)| {
             at_most(
-                "a note's size in bytes",
+                "the size in bytes of an offset's metadata",
                 offset.metadata.len(),
                 limits::OFFSET_METADATA_BYTES,
             )?;

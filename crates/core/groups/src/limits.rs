@@ -45,7 +45,7 @@ pub fn truncate(text: &str, bytes: usize) -> Name {
     text.char_indices().take_while(|(at, c)| at + c.len_utf8() <= bytes).map(|(_, c)| c).collect()
 }
 
-/// `client`, with its names cut to the sizes that a group keeps.
+/// The client's ID and host, cut to the sizes that a group stores.
 pub fn truncate_client_info(client: &ClientInfo) -> ClientInfo {
     ClientInfo { id: truncate(&client.id, NAME_BYTES), host: truncate(&client.host, MEMBER_BYTES) }
 }

@@ -74,16 +74,15 @@ impl PartitionCoordinator {
         incarnation: u64,
         cx: &mut CoordinatorContext,
     ) -> Self {
-        let (waiting, stores, unanswered) = Default::default();
         let coordinator = Self {
             term,
             incarnation,
             partition,
             epoch: None,
-            waiting,
+            waiting: Vec::new(),
             waiting_bytes: 0,
-            stores,
-            unanswered,
+            stores: BTreeMap::new(),
+            unanswered: BTreeSet::new(),
         };
         let batch = slots(cx.map).map(GroupStore::key).fold(Batch::new(), Batch::read);
         coordinator.run(BatchPurpose::Load, batch.put(epoch_key(), ""), cx);
@@ -161,12 +160,12 @@ impl PartitionCoordinator {
 
     pub fn on_batch_done(
         &mut self,
-        reason: BatchPurpose,
+        purpose: BatchPurpose,
         response: Response,
         cx: &mut CoordinatorContext,
     ) -> Result<(), Unloaded> {
         let unavailable = Unloaded(NotAttempted::Unavailable { partition: Some(self.partition) });
-        match (reason, response) {
+        match (purpose, response) {
             (BatchPurpose::Load, Response::Final(Ok(receipt))) => self.on_loaded(receipt, cx),
             (BatchPurpose::Load, Response::NotAttempted(reason))
             | (_, Response::NotAttempted(reason @ NotAttempted::NotLeader { .. })) => {
@@ -207,7 +206,8 @@ impl PartitionCoordinator {
 
     pub fn tick(&mut self, cx: &mut CoordinatorContext) {
         for group in self.stores.keys().cloned().collect::<Vec<_>>() {
-            let store = self.stores.get_mut(&group).expect("only its own business removes it");
+            let store =
+                self.stores.get_mut(&group).expect("only draining its own store removes it");
             store.tick(cx.map, cx.rng);
             if store.is_idle_check_due() {
                 let reads = store.offset_keys(None, cx.map).1;
@@ -223,7 +223,7 @@ impl PartitionCoordinator {
 
     fn on_loaded(&mut self, receipt: Receipt, cx: &mut CoordinatorContext) {
         let [WriteResult::Version(epoch)] = receipt.writes[..] else {
-            panic!("it wrote only the seal")
+            panic!("it wrote only the epoch row")
         };
         (self.epoch, self.waiting_bytes) = (Some(epoch), 0);
         let rows = (0..).zip(receipt.reads);
@@ -255,7 +255,7 @@ impl PartitionCoordinator {
         update: fn(&mut GroupStore),
         cx: &mut CoordinatorContext,
     ) {
-        update(self.stores.get_mut(group).expect("a desk stays while it saves"));
+        update(self.stores.get_mut(group).expect("a store stays while it saves"));
         self.drain_store(group, cx);
     }
 
@@ -269,7 +269,9 @@ impl PartitionCoordinator {
         if let Some(batch) = batch {
             self.run(BatchPurpose::Save(group.clone()), batch, cx);
         }
-        replies.into_iter().for_each(|(caller, reply)| self.reply(caller, reply, cx));
+        for (caller, reply) in replies {
+            self.reply(caller, reply, cx);
+        }
     }
 
     fn run(&self, purpose: BatchPurpose, mut batch: Batch, cx: &mut CoordinatorContext) {

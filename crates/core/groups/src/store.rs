@@ -80,9 +80,19 @@ enum SaveStage {
 
 impl GroupStore {
     pub fn new(slot: u32, name: Name) -> Self {
-        let (owners, streams, idle, unsaved, saving, ready) = Default::default();
         let group = Group { name, ..Group::default() };
-        Self { slot, group, bytes: 0, exists: false, owners, streams, idle, unsaved, saving, ready }
+        Self {
+            slot,
+            group,
+            bytes: 0,
+            exists: false,
+            owners: BTreeMap::new(),
+            streams: TrackedStreams::default(),
+            idle: Duration::ZERO,
+            unsaved: Unsaved::default(),
+            saving: None,
+            ready: Vec::new(),
+        }
     }
 
     /// Loads a group from its row. Every member's session starts afresh.
@@ -148,7 +158,10 @@ impl GroupStore {
         let changes = self.with_context(map, rng, Members::tick);
         self.queue_changes(changes);
         let Some(saving) = &mut self.saving else {
-            return self.idle += if self.group.members.is_empty() { TICK } else { Duration::ZERO };
+            if self.group.members.is_empty() {
+                self.idle += TICK;
+            }
+            return;
         };
         if saving.stage == SaveStage::RetryAtNextTick {
             saving.stage = SaveStage::Due;
@@ -170,7 +183,8 @@ impl GroupStore {
     /// could have given it one, and that would have reset `idle`.
     pub fn delete_if_idle(&mut self) {
         if self.idle >= IDLE_GROUP_TIMEOUT {
-            (self.group.metadata.streams, self.exists) = Default::default();
+            self.group.metadata.streams = TrackedStreams::default();
+            self.exists = false;
             self.queue_changes(Changes { is_changed: true, ..Changes::default() });
         }
     }
@@ -212,7 +226,9 @@ impl GroupStore {
     }
 
     pub fn on_not_attempted(&mut self) {
-        self.saving.iter_mut().for_each(|saving| saving.stage = SaveStage::RetryAtNextTick);
+        if let Some(saving) = &mut self.saving {
+            saving.stage = SaveStage::RetryAtNextTick;
+        }
     }
 
     fn with_context(

@@ -3,7 +3,7 @@
 /// The message of every rare path in the core. The simulator counts the seeds that reach each one,
 /// and reports those that none did.
 pub const RARE_PATHS: &[&str] = &[
-    "a batch gave way to an expiry",
+    "a batch conflicted with an expiry",
     "a batch met a dropped table or stream",
     "a checkpoint had to outrun its partition",
     "a checkpoint was found damaged",
@@ -17,7 +17,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a get met pending adds, and locked",
     "a get was left to its client to confirm",
     "a group changed its membership",
-    "a home entry queued for too long",
+    "a queued Decide timed out",
     "a home had lost the record of a committed batch",
     "a job waited in the admission queue",
     "a job was shed from the admission queue",
@@ -32,8 +32,8 @@ pub const RARE_PATHS: &[&str] = &[
     "a partition was restored from a peer",
     "a partition migrated to another shard",
     "a peer's checkpoint was of another history",
-    "a position had moved",
-    "a queued home entry got its locks",
+    "a committed offset had moved",
+    "a queued Decide got its locks",
     "a queued prepare got its locks",
     "a read waited for an intent",
     "a remote Decide came after its attempt was aborted",

@@ -153,19 +153,20 @@ impl Partition {
         if !self.membership.is_empty() {
             slice.push(&Item::Membership(&self.membership));
         }
-        intents.chain(locks).chain(records).chain([end]).for_each(|item| _ = slice.push(&item));
+        for item in intents.chain(locks).chain(records).chain([end]) {
+            slice.push(&item);
+        }
         slice.is_complete = true;
     }
 }
 
 impl CheckpointLoader {
     pub fn new(id: PartitionId, id_window: Duration) -> Self {
-        let (intents, locks, records) = Default::default();
         Self {
             partition: Partition::new(id, id_window),
-            intents,
-            locks,
-            records,
+            intents: Intents::default(),
+            locks: Locks::default(),
+            records: Unordered::default(),
             is_complete: true,
         }
     }

@@ -102,7 +102,9 @@ impl Partition {
                 out.push(ApplyOutput::Resolved { attempt, ack });
             }
             PartitionCommand::Forget(attempts) => {
-                attempts.iter().for_each(|attempt| drop(self.records.remove(attempt)));
+                for attempt in &attempts {
+                    self.records.remove(attempt);
+                }
             }
             PartitionCommand::Expire => self.expire(),
             PartitionCommand::Drop(collection) => self.drop_collection(collection, out),

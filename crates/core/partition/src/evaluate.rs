@@ -84,7 +84,7 @@ impl Partition {
                 BatchPart::CommitOffset(key, Some(from), _)
                     if self.committed_offset(key) != from =>
                 {
-                    rare!("a position had moved");
+                    rare!("a committed offset had moved");
                     return Err(AbortReason::OffsetMoved {
                         index: number,
                         found: self.committed_offset(key),

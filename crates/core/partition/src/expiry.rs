@@ -48,7 +48,7 @@ impl Partition {
             }
             let mut holders = self.locks.queue(LockTarget::row(key)).iter();
             if holders.any(|(holder, _)| self.pending_vote(*holder).is_some()) {
-                rare!("a batch gave way to an expiry");
+                rare!("a batch conflicted with an expiry");
                 return Err(EvalError::Conflict);
             }
             self.tables.get_mut(&key.table).expect("it has the row").delete(key.bytes);

@@ -103,7 +103,7 @@ impl Partition {
         let Phase::AwaitingOffsets(results) = &mut record.phase else { return None };
         let outcome = Ok(PartResults::receipt(&[results, &offsets]));
         let participants = take(&mut record.participants);
-        let intent = self.intents.take(attempt).expect("home's share was kept closed");
+        let intent = self.intents.take(attempt).expect("home's intent still holds its write locks");
         self.finish_intent(attempt, &intent.sub_batch.open(), Some(&outcome));
         Some(self.record_outcome(attempt, participants, outcome))
     }

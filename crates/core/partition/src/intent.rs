@@ -171,7 +171,7 @@ impl Partition {
             }
             let intent = self.intents.take(attempt).expect("it is there");
             if attempt.home == self.id {
-                rare!("a queued home entry got its locks");
+                rare!("a queued Decide got its locks");
                 self.intents.put(attempt, Intent { state: IntentState::Reserved, ..intent });
                 out.push(ApplyOutput::Decided { attempt, result: DecideResult::Reserved });
             } else {

@@ -116,7 +116,7 @@ impl Partition {
                     // entries. A participant cannot check whether it did.
                     rare!("a home had lost the record of a committed batch");
                     tracing::error!(
-                        "batch {attempt} is torn: partition {} applied its share, and its home has \
+                        "batch {attempt} is torn: partition {} applied its part, and its home has \
                          since lost the record. Only a disk that forgot can do that",
                         self.id
                     );
@@ -171,7 +171,7 @@ impl Partition {
     ) {
         self.unlock(attempt, sub_batch.locks());
         if let Some(id) = &sub_batch.id {
-            let outcome = outcome.expect("the ID's partition is told the verdict");
+            let outcome = outcome.expect("the ID's partition is told the outcome");
             self.request_ids.remember(id, outcome, self.time_bounds);
         }
     }

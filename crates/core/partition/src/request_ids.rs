@@ -112,8 +112,17 @@ impl Hash for RequestIds {
 
 impl RequestIds {
     pub fn new(window: Duration) -> Self {
-        let (buckets, keys, chosen, hasher, dirty, tombstones) = Default::default();
-        Self { window, buckets, keys, chosen, hasher, len: 0, bytes: 0, dirty, tombstones }
+        Self {
+            window,
+            buckets: Unordered::default(),
+            keys: BTreeSet::new(),
+            chosen: HashMap::new(),
+            hasher: DefaultHashBuilder::default(),
+            len: 0,
+            bytes: 0,
+            dirty: BTreeSet::new(),
+            tombstones: Vec::new(),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -146,7 +155,7 @@ impl RequestIds {
         outcome: &FinalOutcome,
         time_bounds: TimeBounds,
     ) {
-        assert!(self.find(id).is_none(), "a request ID gets one verdict");
+        assert!(self.find(id).is_none(), "a request ID gets one outcome");
         let (key, until, is_chosen) = match id.lifetime {
             IdLifetime::Generated { created } | IdLifetime::Lookup { created } => {
                 (BucketKey::after(created + self.window), time_bounds.latest + self.window, false)
@@ -200,7 +209,7 @@ impl RequestIds {
             has_room = save(RequestIdDelta::Tombstone(key));
         }
         while has_room && let Some(&key) = self.dirty.first() {
-            let bucket = self.buckets.get_mut(&key).expect("a grown cohort exists");
+            let bucket = self.buckets.get_mut(&key).expect("a dirty bucket exists");
             while has_room && let Some(stored) = bucket.outcomes.get(bucket.saved).cloned() {
                 let is_chosen = self.chosen.contains_key(&stored.digest);
                 has_room =
@@ -247,7 +256,7 @@ impl RequestIds {
         if !self.buckets.contains_key(&key) {
             self.create_bucket(key);
         }
-        let bucket = self.buckets.get_mut(&key).expect("it has been founded");
+        let bucket = self.buckets.get_mut(&key).expect("the bucket has been created");
         let TimeBucket { outcomes, index, .. } = bucket;
         // Doubling would leave a quarter of all this memory unused.
         if outcomes.len() == outcomes.capacity() {
@@ -276,7 +285,9 @@ impl RequestIds {
         self.len -= bucket.outcomes.len();
         self.bytes -= bucket.outcomes.iter().map(StoredOutcome::bytes).sum::<usize>();
         if !self.chosen.is_empty() {
-            bucket.outcomes.iter().for_each(|stored| _ = self.chosen.remove(&stored.digest));
+            for stored in &bucket.outcomes {
+                self.chosen.remove(&stored.digest);
+            }
             self.chosen.shrink_to(4 * self.chosen.len());
         }
         Some(bucket)

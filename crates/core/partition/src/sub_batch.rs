@@ -80,7 +80,9 @@ impl SubBatchHeader {
         let locks = Lock::all(self.id, parts.clone().into_iter().map(|(_, part)| part));
         crate::encode(&(self, locks.len()), out);
         locks.iter().for_each(|lock| out.extend_from_slice(&lock.pack()));
-        parts.into_iter().for_each(|part| crate::encode(part, out));
+        for part in parts {
+            crate::encode(part, out);
+        }
         start..out.len()
     }
 
@@ -112,7 +114,7 @@ impl SubBatch {
     }
 
     pub(crate) fn open(&self) -> SubBatchRef<'_> {
-        SubBatchRef::open(&self.0, &self.0).expect("a share is sound")
+        SubBatchRef::open(&self.0, &self.0).expect("a sub-batch is valid")
     }
 }
 

@@ -183,7 +183,9 @@ impl Findings {
     }
 
     fn add(&mut self, causes: impl IntoIterator<Item = ProblemCause>) {
-        causes.into_iter().for_each(|cause| _ = self.0.entry(cause).or_default());
+        for cause in causes {
+            self.0.entry(cause).or_default();
+        }
     }
 
     fn add_for(&mut self, group: GroupId, causes: impl IntoIterator<Item = ProblemCause>) {

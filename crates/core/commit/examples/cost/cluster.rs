@@ -70,7 +70,8 @@ impl Cluster {
         let hot = self.hot;
         let side = |id| usize::from(id != hot);
         accounts.charge(Account::Planning, || {
-            for plan in batches.iter().map(|it| BatchPlan::new(&CATALOG, it).expect("it is sound"))
+            for plan in
+                batches.iter().map(|it| BatchPlan::new(&CATALOG, it).expect("the batch is valid"))
             {
                 work[side(plan.home())].plans.push(plan);
             }

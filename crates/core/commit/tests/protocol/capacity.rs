@@ -41,7 +41,9 @@ fn remote_batches_that_wait_for_a_silent_partition_leave_room_for_the_rest() {
         caller
     };
     for _ in 0..40 {
-        (0..100).for_each(|_| _ = send(&mut cluster, "put a#@1 x, put b#@2 x, emit paid@0"));
+        for _ in 0..100 {
+            send(&mut cluster, "put a#@1 x, put b#@2 x, emit paid@0");
+        }
         cluster.now += Duration::from_millis(100);
         cluster.tick(LeaderId::Leader(coordinator));
 

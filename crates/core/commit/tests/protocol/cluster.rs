@@ -146,7 +146,7 @@ impl Cluster {
             let offsets = participant.applied_intent_position(*attempt);
             let is_applied = offsets.is_some_and(|at| position.is_none_or(|named| named == at));
             let is_awaited = record.is_some_and(|record| record.is_awaiting_offsets());
-            assert!(is_applied || !is_awaited, "{attempt} was placed with no intent");
+            assert!(is_applied || !is_awaited, "{attempt} was assigned offsets with no intent");
         }
     }
 
@@ -201,7 +201,7 @@ impl Cluster {
     }
 
     fn replica(&mut self, leader_id: LeaderId) -> &mut Replica {
-        Arc::make_mut(self.leaders.get_mut(&leader_id).expect("somebody has the seat"))
+        Arc::make_mut(self.leaders.get_mut(&leader_id).expect("the leader exists"))
     }
 
     fn time_bounds(&self) -> TimeBounds {

@@ -81,7 +81,9 @@ impl<'a> ReplicaBalancer<'a> {
         let from = &self.view.placement(group).replicas;
         let cost = |to: &&Vec<NodeId>| (difference(to, from).count(), self.weight(to, from));
         let nearest = self.copysets.iter().min_by_key(cost).cloned();
-        nearest.into_iter().for_each(|to| _ = self.start(group, to));
+        if let Some(to) = nearest {
+            self.start(group, to);
+        }
     }
 
     /// Moves the group to the copyset that balances the nodes best, unless one that needs fewer new
@@ -91,7 +93,9 @@ impl<'a> ReplicaBalancer<'a> {
         let cost =
             |to: &&Vec<NodeId>| self.weight(to, &[]) + tolerance * difference(to, from).count();
         let lightest = self.copysets.iter().min_by_key(cost).cloned();
-        lightest.into_iter().for_each(|to| _ = self.start(group, to));
+        if let Some(to) = lightest {
+            self.start(group, to);
+        }
     }
 
     /// Takes one partition at a time from the heaviest copyset that has any to give.

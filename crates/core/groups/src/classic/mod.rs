@@ -16,6 +16,7 @@ mod member;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kore_model::group::{
     MemberAssignment, GroupResponse, MemberIdentity, GroupError, JoinGroup, MemberDescription,
     GroupState, SyncGroup, SyncGroupResult,
@@ -96,7 +97,7 @@ impl ClassicMembers {
         if self.state == GroupState::Assigning && sync.identity.member == self.leader {
             self.assign(sync.assignments, cx)?;
         }
-        self.members.get_mut(&sync.identity.member).expect("it was heard").park(caller, cx);
+        self.members.get_mut(&sync.identity.member).expect("it is a member").park(caller, cx);
         if self.state == GroupState::Stable {
             for member in self.members.values_mut().filter(|member| member.parked.is_some()) {
                 let (protocol_type, protocol) = (self.protocol_type.clone(), self.protocol.clone());
@@ -210,7 +211,8 @@ impl ClassicMembers {
             limits::STREAM_PARTITIONS,
         )?;
         for member in self.members.values_mut() {
-            (member.assignment, member.stream_partitions) = Default::default();
+            member.assignment = Bytes::new();
+            member.stream_partitions = Vec::new();
         }
         for MemberAssignment { member, assignment, partitions: stream_partitions } in assignments {
             let Some(member) = self.members.get_mut(&member) else { continue };

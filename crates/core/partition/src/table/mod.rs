@@ -103,13 +103,17 @@ impl Table {
     }
 
     pub fn delete(&mut self, key: &[u8]) {
-        self.find(key).into_iter().for_each(|entry| self.remove_with_tombstone(entry));
+        if let Some(entry) = self.find(key) {
+            self.remove_with_tombstone(entry);
+        }
         self.compact();
     }
 
     /// Deletes a row that a checkpoint says is gone, and so leaves no tombstone.
     pub fn load_tombstone(&mut self, key: &[u8]) {
-        self.find(key).into_iter().for_each(|entry| self.remove(entry));
+        if let Some(entry) = self.find(key) {
+            self.remove(entry);
+        }
         self.compact();
     }
 
@@ -117,7 +121,9 @@ impl Table {
     /// tombstones.
     pub fn load_expired(&mut self, last: Expiry) {
         let expired = self.expired(last.0, |_| true).take_while(|&(expiry, _)| expiry <= last);
-        expired.collect::<Vec<_>>().into_iter().for_each(|(_, entry)| self.remove(entry));
+        for (_, entry) in expired.collect::<Vec<_>>() {
+            self.remove(entry);
+        }
         self.compact();
     }
 

@@ -135,7 +135,7 @@ impl RowStore {
         let (number, slot) = slot_id.split();
         let page = &mut self.pages[number];
         let slot_size = page.slot_size();
-        let class = self.classes.get_mut(&slot_size).expect("a page is on a shelf");
+        let class = self.classes.get_mut(&slot_size).expect("a page has a size class");
         if page.is_full() {
             class.partial_pages.push_front(number as u32);
         }
@@ -162,7 +162,7 @@ impl RowStore {
             let Some(class) = self.classes.get_mut(&slot_size) else { continue };
             while class.is_fragmented(slot_size) {
                 let number =
-                    class.partial_pages.pop_back().expect("the holes are somewhere") as usize;
+                    class.partial_pages.pop_back().expect("some page has the free slots") as usize;
                 let old = self.pages.remove(number);
                 class.free_slots -= (slot_size.slots() - old.used.count_ones()) as usize;
                 for from in set_bits(old.used) {
@@ -196,7 +196,9 @@ impl RowStore {
     }
 
     pub fn mark_all_dirty(&mut self) {
-        self.pages.iter_mut().for_each(|(_, page)| (page.dirty, page.saved) = (page.used, 0));
+        for (_, page) in &mut self.pages {
+            (page.dirty, page.saved) = (page.used, 0);
+        }
         self.dirty = self.classes.values().map(|class| class.rows).sum();
     }
 

@@ -71,7 +71,7 @@ proptest! {
                     due.sort();
                     prop_assert_eq!(table.has_expired(now, may_expire), !due.is_empty());
                     prop_assert_eq!(table.expire(now, limit, may_expire), due.len().min(limit));
-                    due.iter().take(limit).for_each(|(.., key)| drop(map.remove(key)));
+                    for (.., key) in due.iter().take(limit) { map.remove(key); }
                 }
                 Step::Save { mut limit } => table.save(|change| {
                     match change {

@@ -54,10 +54,17 @@ impl goldenscript::Runner for Story {
 
 impl Story {
     fn new() -> Self {
-        let (in_flight, ever_sent, held, stalled, batches, callers, reads, lines) =
-            Default::default();
-        let cluster = Cluster::new();
-        Self { cluster, in_flight, ever_sent, held, stalled, batches, callers, reads, lines }
+        Self {
+            cluster: Cluster::new(),
+            in_flight: Vec::new(),
+            ever_sent: Vec::new(),
+            held: Vec::new(),
+            stalled: BTreeSet::new(),
+            batches: BTreeMap::new(),
+            callers: Vec::new(),
+            reads: Vec::new(),
+            lines: Vec::new(),
+        }
     }
 
     fn step(&mut self, step: &Step) -> Result<()> {
@@ -96,7 +103,10 @@ impl Story {
             }
             Step::Hold(patterns) => self.held.extend_from_slice(patterns),
             Step::Stall(leader) => drop(self.stalled.insert(leader.partition())),
-            Step::Heal => (self.held, self.stalled) = Default::default(),
+            Step::Heal => {
+                self.held.clear();
+                self.stalled.clear();
+            }
             Step::Commit(leader) => {
                 while let Some(command) = self.cluster.commit(leader.partition()) {
                     self.lines.push(format!("{leader} logs {}", format::command(&command)));
@@ -171,7 +181,7 @@ impl Story {
             }
             self.drain_outputs();
         }
-        panic!("the cluster never comes to rest");
+        panic!("the cluster never becomes quiescent");
     }
 
     fn commit_one(&mut self) -> bool {
