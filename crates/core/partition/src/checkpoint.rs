@@ -137,8 +137,10 @@ impl Partition {
     fn push_end(&self, slice: &mut CheckpointSlice) {
         let intents =
             self.intents.all.sorted().map(|(attempt, it)| Item::Intent(attempt, it.clone()));
-        let locks =
-            self.locks.entries().map(|(target, attempt, mode)| Item::Lock(target, attempt, mode));
+        let locks = self.locks.entries().map(|(target, attempt, mode)| {
+            assert!(self.has_intent(attempt), "{attempt} has a lock, so it has an intent");
+            Item::Lock(target, attempt, mode)
+        });
         let records =
             self.records.sorted().map(|(attempt, it)| Item::TxnRecord(attempt, it.clone()));
         let end = Item::End(CheckpointEnd {

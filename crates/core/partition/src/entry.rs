@@ -73,6 +73,8 @@ impl Partition {
             rest = self.apply_next(rest, entry, &mut out)?;
             out.drain(..).for_each(|output| observe(output, self));
         }
+        // This is the cheap case of the invariant. A checkpoint checks every lock.
+        assert!(self.locks.is_empty() || !self.intents.all.is_empty(), "every lock has an intent");
         Ok(())
     }
 

@@ -68,7 +68,7 @@ impl Partition {
                     own.merge(&away);
                     let record =
                         TxnRecord { participants, phase: Phase::AwaitingOffsets(own.into()) };
-                    self.records.insert(attempt, record);
+                    self.insert_record(attempt, record);
                     return DecideResult::AwaitingOffsets;
                 }
                 Ok(PartResults::receipt(&[&own, &offsets, &away]))
@@ -103,6 +103,7 @@ impl Partition {
         let Phase::AwaitingOffsets(results) = &mut record.phase else { return None };
         let outcome = Ok(PartResults::receipt(&[results, &offsets]));
         let participants = take(&mut record.participants);
+        self.records.remove(&attempt);
         let intent = self.intents.take(attempt).expect("home's intent still holds its write locks");
         self.finish_intent(attempt, &intent.sub_batch.open(), Some(&outcome));
         Some(self.record_outcome(attempt, participants, outcome))
@@ -117,8 +118,15 @@ impl Partition {
     ) -> DecideResult {
         let record = TxnRecord::resolving(participants, &outcome);
         if !record.participants.is_empty() {
-            self.records.insert(attempt, record);
+            self.insert_record(attempt, record);
         }
         DecideResult::Final(outcome)
+    }
+
+    fn insert_record(&mut self, attempt: Attempt, record: TxnRecord) {
+        let old = self.records.insert(attempt, record);
+        // A remote coordinator's Decide is another node's input, so it must not be able to stop us.
+        // The gate at home's leader admits only one for each attempt (rule 13).
+        assert!(old.is_none() || attempt.is_remote(), "{attempt} is decided once");
     }
 }
