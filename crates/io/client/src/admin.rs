@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use kore_control::{MetadataChange, ClusterMap, GroupId, MetadataProposal, NodeState};
-use kore_health::Health;
+use kore_health::ClusterHealth;
 use kore_model::{Name, NodeId, Response, Retention, StreamInfo, StreamPartition, Timestamp};
 use kore_wire::{Leadership, NodeStatus};
 
@@ -38,7 +38,7 @@ impl ClusterStatus {
     }
 
     /// Whether the cluster is healthy, and if not, why.
-    pub fn health(&self) -> Health {
+    pub fn health(&self) -> ClusterHealth {
         let statuses = self.members.iter();
         let statuses = statuses.map(|it| (it.node, it.status.as_ref().map_err(Error::to_string)));
         let now = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

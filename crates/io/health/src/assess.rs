@@ -23,13 +23,13 @@ pub type StatusAnswer<'a> = (NodeId, Result<&'a NodeStatus, String>);
 
 /// The assessment of a cluster.
 #[derive(Clone, Debug)]
-pub struct Health {
+pub struct ClusterHealth {
     /// Its problems, worst first.
     pub problems: Vec<Problem>,
     pub leaders: BTreeMap<GroupId, NodeId>,
 }
 
-impl Health {
+impl ClusterHealth {
     pub fn is_healthy(&self) -> bool {
         !self.problems.iter().any(Problem::is_fault)
     }
@@ -41,7 +41,7 @@ impl Health {
 }
 
 /// Assesses the whole cluster. `answers` has one entry for each member that is not retired.
-pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Health {
+pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> ClusterHealth {
     let (mut findings, mut statuses) = (Findings::new(map), BTreeMap::new());
     for (node, answer) in answers {
         let why = match answer {
@@ -67,7 +67,7 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Hea
             placement.holders().filter(is_draining).map(|node| ProblemCause::Draining { node });
         findings.add_for(group, index.causes(group, placement).into_iter().chain(draining));
     }
-    Health { problems: findings.into_problems(), leaders: index.leaders }
+    ClusterHealth { problems: findings.into_problems(), leaders: index.leaders }
 }
 
 /// The problems that one node can see without asking any other.

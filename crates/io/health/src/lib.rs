@@ -14,7 +14,7 @@ mod replacement;
 mod problem;
 mod tracker;
 
-pub use assess::{Health, StatusAnswer, assess, leaders, own_problems};
+pub use assess::{ClusterHealth, StatusAnswer, assess, leaders, own_problems};
 pub use clocks::ClockOffset;
 pub use replacement::ReplacementStatus;
 pub use problem::{ProblemCause, AffectedGroups, Problem, nodes};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_control::{MetadataChange, GroupId, NodeState};
-use kore_health::{ProblemCause, Health, assess, own_problems};
+use kore_health::{ProblemCause, ClusterHealth, assess, own_problems};
 use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::WorkerStatus;
 use kore_sim::{FOR_EVER, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World, wall_clock};
@@ -168,7 +168,7 @@ fn causes(world: &mut World) -> Vec<ProblemCause> {
     health(world).problems.into_iter().map(|problem| problem.cause).collect()
 }
 
-fn health(world: &mut World) -> Health {
+fn health(world: &mut World) -> ClusterHealth {
     let statuses: Vec<_> = world.cluster.hosts().map(|host| status(world, host)).collect();
     let answers: Vec<_> = statuses.iter().map(|status| (status.node, Ok(status))).collect();
     assess(world.cluster.map(), &answers, wall_clock(world.now()))

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kore_control::{ClusterMap, NodeState};
-use kore_health::{ProblemCause, Health};
+use kore_health::{ProblemCause, ClusterHealth};
 use kore_model::{Key, Name, NodeId, PartitionId};
 use kore_wire::json::data::JsonBytes;
 use kore_wire::{ResourceUsage, NodeStatus, ReplicaStatus};
@@ -111,7 +111,7 @@ struct Findings<'a> {
     sample: &'a ClusterSample,
     map: &'a ClusterMap,
     rates: &'a ClusterRates,
-    health: Health,
+    health: ClusterHealth,
     /// The replica of each partition that has applied the most.
     freshest: BTreeMap<PartitionId, &'a ReplicaStatus>,
     answered: BTreeSet<NodeId>,
