@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use kore_control::ClusterId;
 use kore_model::{Invalid, PartitionId};
 
+/// A reason for which the process exits. Its message tells the operator what to do.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot use the config file {}: {why}", path.display())]
@@ -80,13 +81,15 @@ pub enum IdentityMismatch {
     OtherAddress(String),
 }
 
-/// Ends the process from any thread. Nothing is tidied, as a node must survive `kill -9` anyway.
+/// Ends the process from any thread. It cleans nothing up, because a node must survive `kill -9`
+/// anyway.
 pub fn halt(error: impl Into<Error>) -> ! {
     tracing::error!("stopping: {}", error.into());
     std::process::exit(1)
 }
 
-/// A broken invariant on one thread must not leave the others acknowledging writes.
+/// Makes any panic end the process. A broken invariant on one thread must not leave the others
+/// acknowledging writes.
 pub fn halt_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -51,7 +51,7 @@ pub use error::{Error, IdentityMismatch};
 use error::halt;
 pub use startup::run;
 
-/// What the server decodes by itself, for the fuzzers.
+/// The formats that the server itself decodes, exported for the fuzzers.
 pub mod formats {
     pub use crate::startup::identity::Identity;
     pub use crate::shared::peer_frames::{FrameReader, put as put_frame};

@@ -1,5 +1,7 @@
-//! The hot partitions that this node leads. Each framed connection hears of them ahead of an answer,
-//! at most once for each time that a worker announces one.
+//! The hot partitions that this node leads. See `journal/hot-home.md`.
+//!
+//! Each framed connection sends the list to its client ahead of a response, at most once for each
+//! time that a worker announces a hot partition.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -11,10 +13,11 @@ use parking_lot::RwLock;
 
 use crate::os::clock;
 
-/// A partition that stays hot is announced every second.
+/// How long an announcement lasts. A partition that stays hot is announced again every second.
 const HOT_FOR: Duration = Duration::from_secs(2);
 
-/// Aligned, for its count is read with every answer and seldom changes.
+/// The partitions that the workers have announced as hot, and until when. It has a cache line to
+/// itself, because its count is read with every response and seldom changes.
 #[derive(Default)]
 #[repr(align(128))]
 pub struct HotPartitions {
@@ -34,7 +37,8 @@ impl HotPartitions {
         self.hot_until.read().get(&partition).is_some_and(|hot_until| *hot_until > clock::instant())
     }
 
-    /// Those that are hot, if there have been more announcements than `seen`, which it updates.
+    /// Returns the hot partitions if there have been more announcements than `seen`, and updates
+    /// `seen`. Otherwise returns none.
     pub fn announced_since(&self, seen: &mut u64) -> Vec<PartitionId> {
         let announcements = self.announcements.load(Acquire);
         if std::mem::replace(seen, announcements) == announcements {

@@ -1,4 +1,4 @@
-//! What this node knows of the cluster.
+//! What this node knows of the cluster. The workers write it, and every other layer reads it.
 
 pub mod hot_partitions;
 pub mod node_info;

@@ -3,14 +3,14 @@
 use kore_control::{ClusterMap, ClusterMember, DiskId};
 use serde::{Deserialize, Serialize};
 
-/// What a node says when asked who it is.
+/// A node's identity, address and cluster map, with which it answers other nodes during bootstrap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
     pub disk: DiskId,
     pub address: String,
     pub rack: String,
     pub seeds: Vec<String>,
-    /// `None` while the node is blank.
+    /// `None` while the node is empty: it has joined no cluster yet.
     pub map: Option<ClusterMap>,
 }
 

@@ -1,5 +1,7 @@
-//! What the workers have told the rest of the node: the newest map, who leads what, and the
-//! time.
+//! What the workers have reported to the rest of the node: the newest cluster map, the leader of
+//! each Raft group, and cluster time.
+//!
+//! The map's version never falls. The leaders are only hints for routing, and may be stale.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -15,14 +17,16 @@ use tokio::sync::Notify;
 
 use crate::os::clock;
 
-/// A client that has missed more elections than this finds out the rest by being refused.
+/// How many leader updates are kept. A client that has missed more learns the rest from `NotLeader`
+/// responses.
 const LEADER_UPDATES_MAX: usize = 1024;
 
+/// This node's cache of the cluster's metadata, which any thread may read.
 pub struct LocalView {
     map: ArcSwap<ClusterMap>,
     map_changed: Notify,
     leaders: RwLock<BTreeMap<GroupId, Leadership>>,
-    /// The latest elections, and how many there have been in all.
+    /// The latest elections, oldest first. `elections` counts all that there have been.
     leader_updates: RwLock<VecDeque<Leadership>>,
     elections: ElectionCount,
     changes: AtomicU64,
@@ -33,7 +37,8 @@ pub struct LocalView {
     slow_nodes: RwLock<Vec<NodeId>>,
 }
 
-/// Aligned, for it is read with every answer and seldom changes.
+/// The number of leader updates so far. It has a cache line to itself, because it is read with
+/// every response and seldom changes.
 #[derive(Default)]
 #[repr(align(128))]
 struct ElectionCount(AtomicU64);
@@ -61,7 +66,8 @@ impl LocalView {
         self.map.load_full()
     }
 
-    /// For the hot path, where threads must not fight over a reference count.
+    /// Borrows the map without touching its reference count, which threads would contend for on the
+    /// hot path. Hold the guard only briefly.
     pub fn borrow_map(&self) -> Guard<Arc<ClusterMap>> {
         self.map.load()
     }
@@ -72,6 +78,7 @@ impl LocalView {
         self.map_changed.notify_waiters();
     }
 
+    /// Waits for a map that is newer than `version`.
     pub async fn map_after(&self, version: u64) -> Arc<ClusterMap> {
         loop {
             let changed = self.map_changed.notified();
@@ -83,12 +90,14 @@ impl LocalView {
         }
     }
 
-    /// A time that has surely come, whatever the wall clocks say, and the leaps on the way to it.
+    /// Returns a time that has certainly passed, whatever the wall clocks say, and the forward
+    /// jumps that cluster time made on the way. Retention goes by this.
     pub fn time(&self) -> (Timestamp, SkippedTime) {
         *self.time.read()
     }
 
-    /// Cluster time, or our own wall clock until that is known. Nothing may be deleted by it.
+    /// Returns cluster time, or our own wall clock until that is known. It may be ahead of the true
+    /// time, so nothing may be deleted because of it.
     pub fn now(&self) -> Timestamp {
         self.cluster_time().unwrap_or_else(clock::wall)
     }
@@ -111,7 +120,8 @@ impl LocalView {
         *self.clocks.write() = status;
     }
 
-    /// Whether the node is demoted for being slow. Only this node and its neighbours are known of.
+    /// Whether the node is demoted for being slow. We know that only of ourselves and our
+    /// neighbours.
     pub fn is_slow(&self, node: NodeId) -> bool {
         self.slow_nodes.read().contains(&node)
     }
@@ -140,7 +150,7 @@ impl LocalView {
         }
     }
 
-    /// Each client hears of the election ahead of its next answer.
+    /// Queues a leader update, which each framed client gets ahead of its next response.
     pub fn add_leader_update(&self, leadership: Leadership) {
         let mut leader_updates = self.leader_updates.write();
         if leader_updates.len() == LEADER_UPDATES_MAX {
@@ -154,7 +164,8 @@ impl LocalView {
         self.elections.0.load(Relaxed)
     }
 
-    /// The elections after the first `seen`, if there are any. It moves `seen` past them.
+    /// Returns the leader updates after the first `seen`, if there are any, and moves `seen` past
+    /// them.
     pub fn leader_updates_since(&self, seen: &mut u64) -> Option<Vec<Leadership>> {
         (self.elections() != *seen).then(|| {
             let (leader_updates, elections) = (self.leader_updates.read(), self.elections());
@@ -167,7 +178,7 @@ impl LocalView {
         })
     }
 
-    /// It rises after each change to the map or to a leader.
+    /// A counter that rises after each change to the map or to a leader.
     pub fn changes(&self) -> u64 {
         self.changes.load(Acquire)
     }

@@ -1,7 +1,9 @@
-//! Writes and reads checkpoint files for the shards, and checks them in the background.
+//! Writes and reads checkpoint files for the shards, and scrubs them in the background. See
+//! `journal/checkpoints.md`.
 //!
-//! A partition's tasks all go to one thread, so they are done in order. The queues need no bound
-//! of their own: a shard has few saves under way, and each peer asks for few pieces at a time.
+//! All the tasks of a partition go to one thread, so they run in order. The queues need no bound of
+//! their own: a shard has few checkpoints in progress, and each peer asks for few snapshot chunks
+//! at a time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,19 +23,21 @@ use crate::halt;
 use crate::os::threads::spawn_background;
 use crate::shared::node::Node;
 
-/// So that one partition's sync does not hold up all the rest.
+/// There are several, so that one partition's sync does not delay all the others.
 const THREADS: usize = 4;
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
-/// 2.5 MB/s, which gets through 40 GB in under five hours.
+/// The scrub reads this much in each step: 2.5 MB/s, which covers 40 GB in under five hours.
 const SCRUB_BYTES: usize = 256 << 10;
 const SCRUB_PAUSE: Duration = Duration::from_millis(100);
 
+/// One operation on a partition's checkpoint file, as a worker's effect asked for it.
 pub enum CheckpointTask {
     Write { fresh: bool, blocks: Vec<Bytes>, seal: Option<BTreeMap<StreamId, Offset>> },
     Read { to: NodeId, from: Option<CheckpointCursor>, max_bytes: usize },
     Remove,
 }
 
+/// The queues of the threads that run [`CheckpointTask`]s.
 pub struct Checkpointer {
     queues: Vec<Sender<(PartitionId, CheckpointTask)>>,
 }
@@ -54,13 +58,14 @@ impl Checkpointer {
     }
 
     pub fn queue(&self, partition: PartitionId, task: CheckpointTask) {
-        // Not by the plain remainder, which would give each shard a single thread.
+        // The plain remainder would map all of a shard's partitions to one thread.
         let thread = (partition.0 + partition.0 / 7) as usize % THREADS;
         self.queues[thread].send((partition, task)).expect("the threads run until the end");
     }
 }
 
-/// Reads every file through, over and over, so that damage is found while memory can mend it.
+/// Reads every checkpoint file over and over, so that damage is found while the file can still be
+/// rewritten from memory.
 pub fn scrub(node: &Node) {
     loop {
         for partition in node.checkpoints.partitions() {
@@ -80,6 +85,8 @@ fn run_task(partition: PartitionId, task: CheckpointTask, node: &Node, space: &D
     let input = match task {
         CheckpointTask::Write { fresh, blocks, seal } => {
             loop {
+                // A complete checkpoint lets the log be trimmed, so its events must be on disk
+                // first.
                 let mut streams = seal.iter().flat_map(BTreeMap::keys);
                 let synced = streams.try_for_each(|&stream| node.events.sync(stream, partition));
                 let saved = if is_disk_full_or_halt(synced) {
@@ -120,7 +127,7 @@ fn read(
     Some(SnapshotChunk { blocks, next: CheckpointCursor { file, offset } })
 }
 
-/// Any other error stops the node.
+/// Tells the partition's worker that its checkpoint is damaged. Any other error stops the node.
 fn report_damage(partition: PartitionId, error: Error, node: &Node) {
     if !error.is_damage() {
         halt(error);

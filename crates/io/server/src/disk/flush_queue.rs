@@ -1,4 +1,5 @@
-//! What waits for the flusher: the workers' chunks, and flushes that its syncers are done with.
+//! The flusher's input queue. It holds the chunks that the workers have written, and the flushes
+//! that the syncer threads have finished.
 
 use std::time::Instant;
 
@@ -8,9 +9,11 @@ use parking_lot::{Condvar, Mutex};
 
 use super::flusher::FlushTask;
 
-/// Most of a second at full load. Beyond it the disk has hung, and workers wait for it.
+/// The bound on queued chunks: most of a second at full load. If it is reached the disk has hung,
+/// and the workers block.
 const BYTES_MAX: usize = 128 << 20;
 
+/// The queue through which all workers and syncers reach the one flusher thread.
 #[derive(Default)]
 pub struct FlushQueue {
     waiting: Mutex<Waiting>,
@@ -21,19 +24,22 @@ pub struct FlushQueue {
 #[derive(Default)]
 struct Waiting {
     chunks: Vec<Bytes>,
+    /// The worker that wrote each of `chunks`.
     writers: Vec<WorkerId>,
     bytes: usize,
     repaired: bool,
     synced: Vec<FlushTask>,
 }
 
+/// What the flusher must do next: finish a flush that is synced, or begin one with these chunks.
 pub enum FlusherWork {
     Synced(Box<FlushTask>),
     Chunks { chunks: Vec<Bytes>, writers: Vec<WorkerId>, repaired: bool },
 }
 
 impl FlushQueue {
-    /// Takes the chunk's place in the log. It may wait there until [`Self::submit`] is called.
+    /// Appends a chunk, which fixes its order in the log. The flusher may not notice it until
+    /// [`Self::submit`] is called.
     pub fn write(&self, writer: WorkerId, chunk: Bytes) {
         let mut waiting = self.waiting.lock();
         while waiting.bytes > BYTES_MAX {
@@ -45,12 +51,12 @@ impl FlushQueue {
         waiting.writers.push(writer);
     }
 
-    /// Wakes the flusher. A thread calls it once for all that its workers wrote in a round.
+    /// Wakes the flusher. A thread calls this once for all that its workers wrote in an iteration.
     pub fn submit(&self) {
         self.arrived.notify_one();
     }
 
-    /// Takes effect after all that has been written so far.
+    /// Has the log's damage marker cleared, once all that has been written so far is synced.
     pub fn forget_damage(&self) {
         self.waiting.lock().repaired = true;
         self.arrived.notify_one();
@@ -61,7 +67,8 @@ impl FlushQueue {
         self.arrived.notify_one();
     }
 
-    /// Waits for a flush to be given back, or for chunks, which it takes only once they are `due`.
+    /// Waits for a synced flush or for chunks. It takes chunks only from the time `due`, and not at
+    /// all if that is `None`.
     pub fn take(&self, due: Option<Instant>) -> FlusherWork {
         let mut waiting = self.waiting.lock();
         loop {

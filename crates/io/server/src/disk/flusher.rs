@@ -1,11 +1,12 @@
-//! Group commit: whatever the workers write during one sync goes to disk with the next.
+//! Group commit: whatever the workers write during one sync goes to disk with the next. See
+//! `journal/flushes.md`.
 //!
-//! On a slow disk, waiting for that sync to end would add half again to each. So there several
-//! flushes are under way at once, evenly spaced, each on a thread of its own.
+//! On a slow disk, waiting for the current sync to end would add half a sync to every write. So
+//! there several flushes run at once, evenly spaced, each on a *syncer* thread.
 //!
-//! - A worker hears `Written` in the order of its writes, and only once that sync and all before
-//!   it are done and the attestors have been told of it.
-//! - A full disk is waited out. Any other failure stops the node.
+//! - A worker gets `Written` in the order of its writes. It gets it only after that flush and all
+//!   earlier ones are synced, and the attestors have been told.
+//! - On a full disk the flusher waits and retries. Any other failure stops the node.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -28,7 +29,8 @@ use crate::{halt, metrics};
 
 /// How many flushes may be under way at once.
 const SYNCERS: u64 = 4;
-/// A disk that is faster gains less from overlap than the hand-overs cost.
+/// Flushes overlap only if a sync takes this long. On a faster disk, passing a flush to a syncer
+/// costs more than the overlap gains.
 const SLOW_SYNC: Duration = Duration::from_millis(1);
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
 
@@ -40,6 +42,7 @@ pub struct FlusherSettings {
     pub fsync_delay_file: Option<PathBuf>,
 }
 
+/// The thread that owns the write-ahead log, and turns the workers' chunks into flushes.
 pub struct Flusher {
     wal: Wal,
     queue: Arc<FlushQueue>,
@@ -47,19 +50,19 @@ pub struct Flusher {
     attestors: Arc<Attestors>,
     device: Device,
     syncers: Vec<SyncSender<FlushTask>>,
-    /// How many flushes have begun and finished, and those that are synced ahead of their turn.
+    /// How many flushes have begun and finished. `synced` holds those that wait for an earlier one.
     begun: u64,
     finished: u64,
     synced: BTreeMap<u64, FlushTask>,
     last_began: Instant,
     mean_sync_time: Duration,
-    /// How much growth the workers have been told of, and the size that the log is kept to.
+    /// The log's growth when the workers were last told of it.
     reported_growth: Option<u64>,
     log_bytes: u64,
     by_worker: Vec<Vec<Input>>,
 }
 
-/// One flush, on its way through a syncer and back.
+/// One flush, as it goes to a syncer and comes back.
 pub struct FlushTask {
     number: u64,
     flush: Flush,
@@ -68,6 +71,7 @@ pub struct FlushTask {
     took: Duration,
 }
 
+/// Syncs flushes, with any delay that the flags add to imitate a slower disk.
 #[derive(Clone)]
 struct Device {
     space: Arc<DiskSpace>,
@@ -124,7 +128,7 @@ impl Flusher {
         }
     }
 
-    /// `None` if another flush must finish first.
+    /// When the next flush may begin. `None` if another must finish first.
     fn next_start(&self) -> Option<Instant> {
         match self.begun - self.finished {
             0 => Some(self.last_began + flush_gap()),
@@ -171,6 +175,7 @@ impl Flusher {
                 .is_none_or(|reported_growth| grown - reported_growth >= self.log_bytes / 256)
         {
             let bytes = grown - self.reported_growth.replace(grown).unwrap_or(0);
+            // Reporting a whole log's worth makes every checkpoint due, so the damage is trimmed.
             let bytes = if has_read_failure { self.log_bytes } else { bytes };
             self.by_worker.iter_mut().for_each(|it| it.push(Input::LogGrew { bytes, end }));
         }
@@ -198,7 +203,7 @@ impl Device {
         humantime::parse_duration(text.trim()).ok()
     }
 
-    /// Tries until the disk has room.
+    /// Repeats `attempt` until the disk has room for it.
     fn retry_while_full<T>(&self, mut attempt: impl FnMut() -> Result<T, Error>) -> T {
         loop {
             match attempt() {

@@ -1,7 +1,8 @@
-//! Measures memory and disk against their limits, and tells the system worker when either is near.
+//! Measures memory and disk use against their limits, and tells the system worker when either is
+//! near. See `journal/limits.md`.
 //!
-//! The last part of each limit is kept for what must go on regardless: batches under way, deletes,
-//! and the checkpoints without which the log could never be trimmed.
+//! The last part of each limit is reserved for work that must go on regardless: batches in
+//! progress, deletes, and the checkpoints without which the log could never be trimmed.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -16,23 +17,28 @@ use crate::os::machine::thread_cpu;
 use crate::shared::batching_delay;
 use crate::shared::node::Node;
 
-/// Percentages of a limit. The gap keeps the node from changing its mind at every reading.
+/// The percentages of a limit at which a node becomes near it, and stops being near it. The gap
+/// keeps the state from flapping.
 const NEAR_LIMIT_ENTER: u64 = 85;
 const NEAR_LIMIT_LEAVE: u64 = 80;
-/// The same for being *at* the disk's limit. What is left is for checkpoints of what the log holds.
+/// The same two percentages for being *at* the disk limit. The rest is reserved for checkpoints of
+/// what the log holds.
 const AT_LIMIT_ENTER: u64 = 95;
 const AT_LIMIT_LEAVE: u64 = 90;
-/// Over about this many readings, memory that clients have let go of comes to count again.
+/// Memory that clients have released stays exempt for about this many readings.
 const EXEMPTION_DECAY_READINGS: u64 = 50;
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(400);
-/// Counting a large directory takes a while, and may have no more than a hundredth of a core.
-/// It is not paced by the clock, or one stall would blind the gauge for a hundred times as long.
+/// The pause after a reading, as a multiple of its CPU time. Measuring a large directory is slow,
+/// and this keeps it to a hundredth of a core. With wall time, one stall would stop the readings
+/// for a hundred times as long.
 const PAUSE_PER_READING: u32 = 100;
 
+/// The latest [`GaugeReadings`], for any thread to read.
 #[derive(Debug, Default)]
 pub struct ResourceGauges(Mutex<GaugeReadings>);
 
+/// The node's use of memory and disk, with their limits.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct GaugeReadings {
     pub memory: ResourceUsage,
@@ -64,8 +70,10 @@ impl GaugeReadings {
     }
 }
 
-/// `transient` gives the part of what is measured that clients hold under a budget of its own. It
-/// does not bring the node near its limit, or one client could have everybody's writes refused.
+/// Measures one resource for ever.
+///
+/// `transient` gives the part that clients hold under their own memory budget. That part is exempt
+/// from the limit. Otherwise one client could cause everybody's writes to be refused.
 pub fn monitor(
     node: &Node,
     gauges: &ResourceGauges,
@@ -94,7 +102,7 @@ fn record(
     exempt: u64,
     limit: u64,
 ) {
-    // Held while posting, so that the system worker hears the changes in order.
+    // The lock is held while posting, so that the system worker gets the changes in order.
     let mut readings = gauges.0.lock();
     if resource == Resource::Disk {
         readings.update_disk_limit(node, used, limit);

@@ -1,4 +1,5 @@
-//! Disk work that is done ahead of need, so that no flush or append has to wait for it.
+//! Background work that keeps the disk ahead of the writers: trimming the write-ahead log,
+//! preallocating its segments, and flushing events from memory. No flush or append waits for it.
 
 use std::path::Path;
 use std::thread::sleep;
@@ -13,20 +14,23 @@ use super::space::{SpaceShortage, DiskSpace};
 use crate::halt;
 use crate::shared::batching_delay;
 
-/// A segment, or a sweep's worth of events, lasts several times this at full load.
+/// The pause between passes. At full load, filling a segment or an event flush takes several times
+/// as long.
 const PAUSE: Duration = Duration::from_millis(20);
-/// On an idle node. The spare segment outlasts it even if full load starts at once.
+/// The pause on an idle node. The spare segment outlasts it even if full load starts at once.
 const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(100);
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(250);
-/// A log is busy while its segments last less than this. At full load one lasts a fifth of a second,
-/// and making one takes four syncs of a disk that has its hands full.
+/// The log counts as busy while a segment fills in less than this, and then more spares are kept.
+/// At full load a segment lasts a fifth of a second, and making one takes four syncs of a busy
+/// disk.
 const BUSY_SEGMENT_LIFETIME: Duration = Duration::from_secs(1);
 const SPARES_WHEN_BUSY: u32 = 4;
-/// Or a twentieth of the disk, if that is less.
+/// Writes are refused once the disk has less free space than this, or than a twentieth of its size
+/// if that is less.
 const RESERVE_BYTES: u64 = 256 << 20;
 
-/// For each worker, the position before which it needs nothing of the log. They are read at one
-/// instant, since a need may pass from one worker to another.
+/// For each worker, the log position before which it needs nothing. One lock covers them all,
+/// because a migrating partition takes its need from one worker to another.
 pub struct TrimPoints(Mutex<Vec<u64>>);
 
 impl TrimPoints {
@@ -43,6 +47,7 @@ impl TrimPoints {
     }
 }
 
+/// Trims the log and preallocates its next segments, for ever.
 pub fn maintain_wal(
     preallocator: &WalPreallocator,
     trim_points: &TrimPoints,
@@ -70,6 +75,7 @@ pub fn maintain_wal(
     }
 }
 
+/// Writes events from memory to their segment files when they are due, for ever.
 pub fn flush_events(events: &EventStore, space: &DiskSpace) {
     loop {
         let is_full = is_disk_full_or_halt(events.flush_if_due());
@@ -82,7 +88,7 @@ fn pause() -> Duration {
     if batching_delay::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE }
 }
 
-/// Any other error stops the node.
+/// Returns whether the operation failed for lack of space. Any other error stops the node.
 pub fn is_disk_full_or_halt<T>(result: Result<T, Error>) -> bool {
     match result {
         Ok(_) => false,
@@ -91,7 +97,8 @@ pub fn is_disk_full_or_halt<T>(result: Result<T, Error>) -> bool {
     }
 }
 
-/// A file system that gives no figures shows that it is full when a write fails.
+/// Whether free space has fallen into the reserve. If the file system gives no figures, we learn
+/// that it is full only when a write fails.
 fn is_in_reserve(dir: &Path) -> bool {
     statvfs(dir).is_ok_and(|disk| {
         let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);

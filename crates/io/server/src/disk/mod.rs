@@ -1,4 +1,5 @@
-//! The threads that write, trim and check the files.
+//! The threads that write, trim and scrub the node's files, and that watch its limits. Workers give
+//! them work through queues, and get the results as inputs in their inboxes.
 
 pub mod checkpointer;
 pub mod flush_queue;

@@ -1,4 +1,4 @@
-//! Looks after stored events: drops those that need not be kept, and checks the rest.
+//! Applies retention to stored events, and scrubs those that remain. See `journal/history.md`.
 
 use std::collections::BTreeMap;
 use std::thread::sleep;
@@ -11,10 +11,10 @@ use super::maintenance::is_disk_full_or_halt;
 use crate::shared::node::Node;
 
 const PAUSE: Duration = Duration::from_millis(500);
-/// 10 MB/s, which gets through a terabyte in 28 hours.
+/// The scrub reads this much in each step: 10 MB/s, which covers a terabyte in 28 hours.
 const SCRUB_BYTES: usize = 1 << 20;
 const SCRUB_PAUSE: Duration = Duration::from_millis(100);
-/// A step that reads little still opens a file.
+/// The shortest pause, because a step that reads little still opens a file.
 const SCRUB_PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(10);
 
@@ -25,7 +25,7 @@ pub fn apply_retention(node: &Node) {
         let (now, skipped) = node.view.time();
         let stretch = |it: Retention| Retention { age: skipped.stretch(it.age, now), ..it };
         let retentions: BTreeMap<_, _> = streams.map(|it| (it.id, stretch(it.retention))).collect();
-        // A stream that is newer than our map has not been dropped.
+        // A stream that is missing from our map was dropped, unless it is newer than the map.
         node.events.remove(|id, _| id.0 <= map.last_name_id && !retentions.contains_key(&id));
         is_disk_full_or_halt(node.events.apply_retention(now, |id| retentions.get(&id).copied()));
         for damage in node.events.take_damage() {

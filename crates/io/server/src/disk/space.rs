@@ -1,4 +1,5 @@
-//! Tells the workers when the disk is full: that is, while anyone who writes to it says so.
+//! Tells the workers when the disk is full, and when it has room again. It counts as full while any
+//! of its writers reports a shortage.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,15 +11,18 @@ use tracing::{info, warn};
 
 use crate::shared::node::Node;
 
+/// What has run out of disk space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SpaceShortage {
     Log,
     Events,
     Checkpoints,
-    /// Writes still succeed. Refusing now leaves room for elections and for batches under way.
+    /// Free space has fallen into the reserve, though writes still succeed. Refusing batches now
+    /// leaves room for elections and for batches in progress.
     Reserve,
 }
 
+/// The shortages that hold now.
 pub struct DiskSpace {
     node: Arc<Node>,
     shortages: Mutex<BTreeSet<SpaceShortage>>,
@@ -30,7 +34,7 @@ impl DiskSpace {
     }
 
     pub fn report(&self, shortage: SpaceShortage, holds: bool) {
-        // Held while posting, so that every worker hears the changes in one order.
+        // The lock is held while posting, so that every worker gets the changes in the same order.
         let mut shortages = self.shortages.lock();
         let was_full = !shortages.is_empty();
         _ = if holds { shortages.insert(shortage) } else { shortages.remove(&shortage) };

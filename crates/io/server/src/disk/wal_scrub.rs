@@ -1,5 +1,5 @@
-//! Finds damage in the write-ahead log while memory can still mend it. A restart would have to give
-//! up all that follows the damage.
+//! Scrubs the write-ahead log, to find damage while its contents can still be checkpointed from
+//! memory. A restart would lose everything after the damage. See `journal/read-errors.md`.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -7,10 +7,11 @@ use std::time::Duration;
 use kore_storage::{Error, WalReader};
 use tracing::warn;
 
-/// 10 MB/s. A log that grows faster than that is trimmed before it has had time to decay.
+/// The scrub reads this much between pauses: 10 MB/s. A log that grows faster is trimmed before its
+/// sectors have had time to go bad.
 const STEP_BYTES: usize = 256 << 10;
 const PAUSE: Duration = Duration::from_millis(25);
-/// What a chunk counts for besides, as an idle node's are tiny and take a sector each.
+/// Added to each chunk's size, because an idle node's chunks are tiny and still take a sector each.
 const CHUNK_OVERHEAD_BYTES: usize = 512;
 const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(60);
 
@@ -26,7 +27,7 @@ pub fn run(log: &WalReader) {
     }
 }
 
-/// The flusher learns of it from the log, and tells the workers.
+/// Only logs the error. The flusher learns of it from the log itself, and tells the workers.
 pub fn report(error: &Error) {
     warn!(%error, "cannot read the write-ahead log, so all that it holds will be saved anew");
 }

@@ -1,4 +1,4 @@
-//! The node's second port, for Kafka's clients. They are served on threads of their own.
+//! The Kafka port. Its connections are served on a runtime of their own.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -19,15 +19,17 @@ use crate::shared::node::Node;
 
 const USUAL_PORT: u16 = 9092;
 
+/// The bound Kafka port.
 pub struct KafkaListener {
     tcp_listener: TcpListener,
-    /// Where clients are told to connect.
+    /// The advertised address, at which clients are told to connect.
     pub address: String,
 }
 
 impl KafkaListener {
-    /// The node's first port is `bound`, and others reach that at `address`. `None` if the port is
-    /// turned off.
+    /// Binds the port as `--kafka-listen` and `--kafka-advertise` say. Returns `None` if it is
+    /// turned off. The defaults follow the native port, which listens at `bound` and is advertised
+    /// as `address`.
     pub async fn bind(
         listen: Option<&str>,
         advertise: Option<&str>,
@@ -41,7 +43,7 @@ impl KafkaListener {
         let beside = |port| SocketAddr::new(bound.ip(), port).to_string();
         let wanted = listen.map_or_else(|| beside(USUAL_PORT), String::from);
         let listening = match sockets::listen(&wanted).await {
-            // So that several nodes can share a machine with no word about Kafka.
+            // Fall back to a free port, so that several nodes can share a machine with no flags.
             Err(error) if error.kind() == ErrorKind::AddrInUse && listen.is_none() => {
                 warn!("{wanted} is taken, so Kafka's clients are served on a free port");
                 sockets::listen(&beside(0)).await
@@ -83,7 +85,7 @@ impl KafkaListener {
     }
 }
 
-/// Ends when the connection does, or when its token is revoked.
+/// Logs the client in and serves it, until the connection ends or its token is revoked.
 async fn serve_secured(
     broker: Arc<Broker<KafkaHost>>,
     node: Arc<Node>,

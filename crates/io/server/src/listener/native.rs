@@ -1,5 +1,8 @@
-//! The node's port for peers and native clients. It opens before anything else, so that a node which is blank or still
-//! replaying can say so.
+//! The native port, which peers and native clients share. The first byte after TLS tells their
+//! protocols apart.
+//!
+//! The port opens before anything else, so that a node which is empty or still replaying its log
+//! can tell its peers so.
 
 use std::io;
 use std::net::SocketAddr;
@@ -22,12 +25,14 @@ use crate::peer::{self, LocalNode, Peers, handshake};
 use crate::security::{Protocol, Security};
 use crate::shared::node::Node;
 
-/// For a connection's first byte.
+/// How long a new connection may take to send its first byte.
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Serves the native port, from before the node has an identity until the process ends.
 pub struct NativeListener {
     pub incarnation: Incarnation,
     pub security: Arc<Security>,
     pub descriptors: DescriptorLimit,
+    /// What the node says of itself, but for its map.
     info: NodeInfo,
     saved_map: OnceLock<ClusterMap>,
     running: OnceLock<(Arc<Peers>, ClientAcceptor)>,
@@ -53,12 +58,13 @@ impl NativeListener {
         }
     }
 
-    /// The map must be on disk already: others will adopt it.
+    /// Records the map with which this node joined. It must be on disk already, because other nodes
+    /// will adopt it.
     pub fn set_saved_map(&self, map: ClusterMap) {
         self.saved_map.set(map).expect("a node has one identity");
     }
 
-    /// From now on peers' envelopes go to `node`, and clients' connections to `clients`.
+    /// From now on, peers' connections go to `peers` and clients' connections to `clients`.
     pub fn open(&self, peers: Arc<Peers>, clients: ClientAcceptor) {
         assert!(self.running.set((peers, clients)).is_ok(), "a node starts once");
     }
@@ -103,7 +109,8 @@ impl NativeListener {
         }
     }
 
-    /// A client that comes too early is turned away, so that it tries another node.
+    /// Serves a peer, or hands a client over. A client that comes before the workers run is
+    /// disconnected, so that it tries another node.
     async fn serve_connection(&self, socket: TcpStream, from: SocketAddr) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let mut pending = self.security.begin_login(from);
@@ -130,7 +137,8 @@ impl NativeListener {
         }
     }
 
-    /// Gets past TLS and the destination, to the first byte of the caller's protocol.
+    /// Completes TLS and checks any [`Destination`]. Returns the stream and the first byte of the
+    /// caller's protocol, which is still unread.
     async fn open_stream(&self, socket: TcpStream) -> io::Result<Option<(MaybeTlsStream, u8)>> {
         let mut socket = self.security.accept_native(socket).await?;
         let mut first = socket.peek_byte().await?;
@@ -143,6 +151,7 @@ impl NativeListener {
     }
 }
 
+/// Fails if the client means to reach another node or cluster, which once had this address.
 async fn check_destination(socket: &mut MaybeTlsStream, node: &Node) -> io::Result<()> {
     let mut bytes = [0; Destination::BYTES];
     socket.read_exact(&mut bytes).await?;

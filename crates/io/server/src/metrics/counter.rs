@@ -26,7 +26,7 @@ pub struct Histogram {
 /// The sum of some [`Histogram`]s at one moment.
 #[derive(Clone, Default)]
 pub struct Distribution {
-    /// Not cumulative.
+    /// The count in each bucket. They are not cumulative.
     pub buckets: [u64; BUCKETS],
     pub sum_micros: u64,
 }

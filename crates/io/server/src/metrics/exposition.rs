@@ -10,7 +10,7 @@ pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 #[derive(Default)]
 pub struct Exposition {
     text: String,
-    /// That of the metric being written.
+    /// The name of the metric that is being written.
     name: &'static str,
 }
 
@@ -38,7 +38,7 @@ impl Exposition {
         self
     }
 
-    /// In seconds.
+    /// Writes a histogram's buckets, sum and count, in seconds.
     pub fn distribution(&mut self, labels: Labels, distribution: &Distribution) {
         let seconds = |micros: u64| micros as f64 / 1e6;
         let bounds = BUCKET_BOUNDS_MICROS.iter().map(|&bound| seconds(bound).to_string());
@@ -64,7 +64,7 @@ impl Exposition {
     fn line(&mut self, suffix: &str, labels: Labels, value: impl Display) {
         _ = write!(self.text, "{}{suffix}", self.name);
         for (nth, (label, text)) in labels.iter().enumerate() {
-            // A group's name is a client's choice.
+            // Labels must be escaped, because clients choose some of them, such as a group's name.
             let text = text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
             _ = write!(self.text, "{}{label}=\"{text}\"", if nth == 0 { '{' } else { ',' });
         }

@@ -16,12 +16,12 @@ const SAMPLE_EVERY: Duration = Duration::from_millis(5);
 /// Bounds how long a thread takes to notice that its traffic has fallen.
 const MEAN_GAP_MAX: u64 = 256;
 const SAMPLES_MAX: usize = 512;
-/// Of one batch. A wider one is judged by its first keys.
+/// How many of a batch's keys are sampled. A wider batch is judged by its first keys.
 const KEYS_PER_SAMPLE_MAX: usize = 8;
-/// Longer keys are told apart by their beginnings.
+/// Longer keys are truncated to this.
 const KEY_BYTES_MAX: usize = 128;
 const WINDOW: Duration = Duration::from_secs(5);
-/// A key that was sampled less often may just have been lucky.
+/// A key is reported only if it is in this many samples. Fewer could be chance.
 const OCCURRENCES_MIN: u64 = 3;
 
 /// One thread's recent samples.
@@ -92,7 +92,7 @@ impl KeySampler {
 
     #[cold]
     fn sample(&self, request: &Request, now: Instant) {
-        // A worker never waits for whoever is reading the samples. It tries with the next request.
+        // A worker never waits for a reader of the samples. It samples the next request instead.
         let Some(mut samples) = self.samples.try_lock() else { return };
         let weight = self.since_sample.get();
         self.since_sample.set(0);
@@ -103,7 +103,8 @@ impl KeySampler {
             (requests, since, later) = (requests + later, earlier.at, earlier.weight);
         }
         let per_period = requests as f64 / (now - since).div_duration_f64(SAMPLE_EVERY);
-        // At random, or a workload with a pattern could always show the same part of it.
+        // The gap is random. Otherwise a periodic workload could always be sampled at the same
+        // point.
         self.gap.set(rand::random_range(1..2 * (per_period as u64).clamp(1, MEAN_GAP_MAX)));
         if samples.len() == SAMPLES_MAX {
             samples.pop_front();

@@ -1,8 +1,8 @@
-//! What a node counts about itself, for Prometheus and the console.
+//! What a node counts about itself, for Prometheus and the console. See `journal/metrics.md`.
 //!
 //! - Each thread counts in memory of its own, with plain loads and stores. A request takes no lock
 //!   and writes no cache line that another thread writes.
-//! - No thread or timer runs for the sake of metrics. Whoever asks adds the threads' counts up.
+//! - No thread or timer runs for the sake of metrics. A reader adds up the threads' counts.
 
 mod counter;
 pub mod exposition;
@@ -18,6 +18,7 @@ use kore_node::JobKind;
 pub use self::counter::{BUCKET_BOUNDS_MICROS, Counter, Distribution, Histogram};
 pub use self::threads::{all_threads, local, total, total_distribution};
 
+/// The values of metric labels. This one is indexed by [`JobKind`].
 pub const KINDS: [&str; 6] = ["batch", "get", "end_offset", "admin", "coordinator", "term"];
 pub const OUTCOMES: [&str; 4] = ["ok", "rejected", "refused", "unknown"];
 pub const REASONS: [&str; 8] = [
@@ -84,7 +85,7 @@ fn reason_index(why: &NotAttempted) -> usize {
     }
 }
 
-/// A worker has answered a request that was queued for it `took` ago.
+/// Records that a worker has answered a request, which was queued for it `took` ago.
 pub fn answered(kind: JobKind, response: &Response, took: Duration) {
     let outcome = match response {
         Response::Final(Err(_)) => RequestOutcome::Aborted,
@@ -95,14 +96,15 @@ pub fn answered(kind: JobKind, response: &Response, took: Duration) {
     local(|it| {
         it.requests[kind as usize][outcome as usize].add(1);
         match response {
-            // Refusals are mostly instant, and would make an overloaded node look fast.
+            // These get no latency: they are mostly instant, and would make an overloaded node look
+            // fast.
             Response::NotAttempted(why) => it.refusals[reason_index(why)].add(1),
             _ => it.latency[kind as usize].record(took),
         }
     });
 }
 
-/// A request was refused before it reached a worker.
+/// Records a request that was refused before it reached a worker.
 pub fn refused(why: &NotAttempted) {
     local(|it| it.refusals[reason_index(why)].add(1));
 }
@@ -115,7 +117,7 @@ pub fn sent(kind: SocketKind, bytes: usize) {
     local(|it| it.sent[kind as usize].add(bytes));
 }
 
-/// A worker's event loop has been round once, beginning at about `now`.
+/// Records one iteration of a worker thread's event loop, which ended at about `now`.
 pub fn record_iteration(now: Instant, inputs: usize, took: Duration) {
     local(|it| {
         it.last_loop.set(now.0);

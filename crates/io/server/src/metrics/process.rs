@@ -10,7 +10,7 @@ const TICKS_PER_SECOND: f64 = 100.0;
 
 static CPU: Mutex<Option<CpuTotals>> = Mutex::new(None);
 
-/// Keeps the time of threads that have ended, so that no name's total falls.
+/// CPU time by thread name. It keeps the time of threads that have ended, so that no total falls.
 #[derive(Default)]
 struct CpuTotals {
     by_thread_id: HashMap<u64, [u64; 2]>,

@@ -1,7 +1,7 @@
-//! Gives each thread its own metrics, and finds them all again.
+//! Gives each thread its own metrics, and keeps a list of them all.
 //!
 //! A thread that ends leaves its metrics to the next thread of the same name. So no total ever
-//! falls, and a pool that comes and goes leaks nothing.
+//! falls, and a pool whose threads come and go leaks nothing.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -33,9 +33,10 @@ pub struct ThreadMetrics {
     pub elections_won: Counter,
     pub loops: Histogram,
     pub loop_inputs: Counter,
-    /// How many workers it runs now.
+    /// How many workers the thread runs now.
     pub workers: Counter,
-    /// As a [`kore_model::Instant`]. It stays 0 on a thread that runs no worker.
+    /// When its last iteration was, as a [`kore_model::Instant`]. It stays 0 on a thread that runs
+    /// no worker.
     pub last_loop: Counter,
     pub wal_bytes: Counter,
     pub syncs_started: Counter,
@@ -43,6 +44,7 @@ pub struct ThreadMetrics {
     pub keys: KeySampler,
 }
 
+/// One thread's exclusive use of a [`ThreadMetrics`], which ends with the thread.
 struct ThreadSlot(&'static ThreadMetrics);
 
 impl ThreadSlot {

@@ -15,6 +15,7 @@ pub const TIMER_SLACK: Duration = Duration::from_micros(50);
 
 static ORIGIN: LazyLock<time::Instant> = LazyLock::new(time::Instant::now);
 
+/// The monotonic time since this clock was first read.
 pub fn instant() -> Instant {
     Instant(0) + ORIGIN.elapsed()
 }
@@ -31,15 +32,18 @@ pub fn now() -> Now {
     Now { instant: instant(), wall: wall() }
 }
 
+/// Identifies this boot of the machine and says how long ago it was. `None` if the kernel does not
+/// say.
 pub fn boot() -> Option<Boot> {
     let id = read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    // A time namespace shifts the uptime, so one with other offsets counts as another boot.
+    // A time namespace shifts the uptime, so a namespace with other offsets counts as another boot.
     let offsets = read_to_string("/proc/self/timens_offsets").unwrap_or_default();
     let (at, uptime) = (instant(), clock_gettime(ClockId::Boottime).try_into().ok()?);
     Some(Boot { id: xxh3_64((id + &offsets).as_bytes()), uptime, at })
 }
 
-/// Ticks keep to a grid, so that lateness does not add up. Those already past are dropped.
+/// The next multiple of `period`. Ticks keep to this grid, so lateness does not add up and missed
+/// ticks are dropped.
 pub fn next_tick(period: Duration) -> time::Instant {
     let ticks = ORIGIN.elapsed().as_micros() / period.as_micros() + 1;
     *ORIGIN + Duration::from_micros((ticks * period.as_micros()) as u64)

@@ -1,4 +1,5 @@
-//! What the operating system says that the node has, and uses. Of memory, Linux alone tells.
+//! The cores, memory and disk that the node has and uses, as the operating system reports them. The
+//! figures for memory exist only on Linux.
 
 use std::fs::{File, metadata, read_dir, read_to_string};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -11,15 +12,15 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use tracing::warn;
 
-/// How long one thread has been ready to run with no core to run on. It reads zero if the kernel
-/// does not say.
+/// Measures how long one thread has been runnable with no core to run on. It reads zero if the
+/// kernel does not say.
 pub struct RunQueueClock {
     schedstat: Option<File>,
     nanos: u64,
 }
 
 impl RunQueueClock {
-    /// For the calling thread.
+    /// Opens the clock of the calling thread.
     pub fn open() -> Self {
         let mut clock =
             Self { schedstat: File::open("/proc/thread-self/schedstat").ok(), nanos: 0 };
@@ -27,7 +28,7 @@ impl RunQueueClock {
         clock
     }
 
-    /// The wait since the last call.
+    /// Returns the time waited since the last call.
     pub fn lap(&mut self) -> Duration {
         let nanos = self.read().unwrap_or(self.nanos);
         Duration::from_nanos(nanos.saturating_sub(std::mem::replace(&mut self.nanos, nanos)))
@@ -40,7 +41,7 @@ impl RunQueueClock {
     }
 }
 
-/// How idle each core is.
+/// Measures how idle each core is.
 #[derive(Default)]
 pub struct IdleClock {
     /// The last reading, in the kernel's ticks, by the core's number.
@@ -48,7 +49,7 @@ pub struct IdleClock {
 }
 
 impl IdleClock {
-    /// The share of the time since the last call that each core has been idle, by its number.
+    /// Returns the share of the time since the last call that each core was idle, indexed by core.
     /// `None` at the first call, and if the kernel does not say.
     pub fn lap(&mut self) -> Option<Vec<f64>> {
         let (now, ticks) = (Instant::now(), idle_ticks(&read_to_string("/proc/stat").ok()?));
@@ -59,7 +60,8 @@ impl IdleClock {
     }
 }
 
-/// With the time spent waiting for a disk, in which the core is free too.
+/// Parses each core's idle time from `/proc/stat`. It includes iowait, in which the core is free
+/// too.
 fn idle_ticks(stat: &str) -> Vec<u64> {
     let mut ticks = Vec::new();
     for (core, fields) in stat.lines().filter_map(|it| it.strip_prefix("cpu")?.split_once(' ')) {
@@ -81,7 +83,8 @@ pub fn allowed_cores() -> Vec<usize> {
     (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
 }
 
-/// Keeps this thread to these cores, if there are any, and so the threads that it starts.
+/// Restricts this thread, and the threads that it starts, to these cores. An empty list changes
+/// nothing.
 pub fn pin_to_cores(cores: &[usize]) {
     let mut set = CpuSet::new();
     cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| set.set(core));
@@ -117,7 +120,7 @@ pub fn disk_bytes(dir: &Path) -> Option<u64> {
     Some(disk.f_blocks.saturating_mul(disk.f_frsize)).filter(|&bytes| bytes > 0)
 }
 
-/// Files that go while it counts are left out.
+/// The disk space that the files under `path` take. Files that are deleted meanwhile are left out.
 pub fn bytes_under(path: &Path) -> u64 {
     match read_dir(path) {
         Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),

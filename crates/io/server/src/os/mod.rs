@@ -1,4 +1,4 @@
-//! What the server asks of the operating system.
+//! Thin wrappers of the operating system: clocks, threads, sockets, epoll and `/proc`.
 
 pub mod clock;
 pub mod machine;

@@ -1,7 +1,7 @@
-//! How a thread waits for the sockets and the mail of all the workers that it runs.
+//! How a thread waits for the sockets and the inboxes of all the workers that it runs.
 //!
 //! Each worker has an epoll instance of its own, which the thread's instance watches. So a worker
-//! takes thousands of connections to another thread in two system calls.
+//! can take thousands of connections to another thread in two system calls.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -51,11 +51,13 @@ impl Poller {
         self.poll.registry().deregister(&mut epoll).expect("it was watched");
     }
 
-    /// Returns the workers whose sockets have news. With none, it waits until `until` or a wake-up,
-    /// unless the thread `has_work`. If `due` is sooner, it ends within [`clock::TIMER_SLACK`] of that.
+    /// Returns the workers whose sockets have events. If there are none and the thread does not
+    /// `has_work`, it sleeps until a wake-up or the earlier of two deadlines: `until`, to the
+    /// millisecond, and `due`, to within [`clock::TIMER_SLACK`].
     ///
-    /// Whoever brings work sets a flag and then calls [`Wakeup::wake`]. Here the order is the
-    /// reverse, so with `SeqCst` on both sides one of the two sees the other.
+    /// No wake-up is lost. A producer sets its flag and then reads `is_asleep`, while this sets
+    /// `is_asleep` and then reads the flags. With `SeqCst` on both sides, one of the two sees the
+    /// other.
     pub fn wait(
         &mut self,
         until: Option<Instant>,

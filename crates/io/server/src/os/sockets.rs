@@ -11,14 +11,15 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::sleep;
 use tracing::warn;
 
-/// After this, TCP asks whether a client's host is still there.
+/// TCP keepalive probes a client's host once its connection has been idle this long.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
-/// Accepting fails when file descriptors run out, and trying at once would not help.
+/// The pause after a failed accept. That happens when file descriptors run out, so retrying at once
+/// would not help.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-/// Room for every client to reconnect at once.
+/// The backlog has room for every client to reconnect at once.
 const ACCEPT_BACKLOG: u32 = 4096;
-/// The percentages of file descriptors that clients cannot take. A node that could not open its
-/// next log segment would have to stop.
+/// The percentages of file descriptors that are reserved for files and for peers. A node that could
+/// not open its next log segment would have to stop.
 const PERCENT_FOR_FILES: u64 = 6;
 const PERCENT_FOR_PEERS: u64 = 6;
 
@@ -36,7 +37,7 @@ impl DescriptorLimit {
         !self.is_in_reserve(socket, PERCENT_FOR_FILES)
     }
 
-    /// Whether there is room for one more client, whose host is then watched.
+    /// Whether there is room for one more client. It also turns on TCP keepalive for the socket.
     pub fn admits_client(self, socket: &TcpStream) -> io::Result<bool> {
         SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
         Ok(!self.is_in_reserve(socket, PERCENT_FOR_FILES + PERCENT_FOR_PEERS))

@@ -4,10 +4,11 @@ use tokio::runtime::Handle;
 
 use crate::Error;
 
-/// A third of the weight of other threads, so that a busy machine still gets its chores done.
+/// Background threads get a third of the scheduler weight of others. That is still enough to finish
+/// their work on a busy machine.
 const BACKGROUND_NICENESS: i32 = 5;
 
-/// Clients and peers have a runtime each, so that a flood of requests delays no heartbeat.
+/// The node's Tokio runtimes. They are separate, so that a flood of requests delays no heartbeat.
 #[derive(Clone)]
 pub struct Runtimes {
     pub clients: Handle,
@@ -16,7 +17,7 @@ pub struct Runtimes {
     pub peers: Handle,
 }
 
-/// Where it shares a core with the flusher, it makes way.
+/// Starts a thread of low priority, which yields to the flusher where they share a core.
 pub fn spawn_background(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
     spawn(name, || {
         _ = rustix::process::nice(BACKGROUND_NICENESS);

@@ -1,4 +1,5 @@
-//! Answers a connection that another node has dialled, and hears it out if it is a system worker's.
+//! The accepting side of a connection between nodes. It answers the handshake. It then gives a
+//! shards' connection to its channel, or reads a system worker's connection to its end.
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,13 +18,14 @@ use crate::os::clock;
 use crate::shared::inbox::RequestCost;
 use crate::shared::peer_frames::{FrameReader, malformed};
 
-/// Well inside the caller's patience. It will ask again.
+/// How long an admission may take. It is well within the caller's timeout, and the caller retries.
 const ADMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// How far this node has got with starting, and so what it can tell a caller.
+/// How far this node has got with starting, and so what it can tell a caller. The listener supplies
+/// it.
 pub struct LocalNode<'a> {
     pub incarnation: Incarnation,
-    /// Its `map` is always `None`.
+    /// The node's disk, address, rack and seeds. Its `map` is always `None`.
     pub info: &'a NodeInfo,
     /// The map in the identity file. `None` until the node has joined a cluster.
     pub saved_map: Option<&'a ClusterMap>,
@@ -37,8 +39,9 @@ impl LocalNode<'_> {
         NodeInfo { map: newest.or_else(|| self.saved_map.cloned()), ..self.info.clone() }
     }
 
-    /// Whether the node is blank, or has been replaced and wants its place back. Either way the
-    /// member at its address is not here, and peers that restart must not wait to hear from it.
+    /// Whether the node is empty, or has been replaced and wants its place back. Either way the
+    /// member that peers expect at this address is not here, so a peer that restarts must not wait
+    /// for it.
     fn awaits_admission(&self) -> bool {
         let is_replaced = |peers: &Peers| peers.node.is_replaced.load(Relaxed);
         self.saved_map.is_none() || self.peers.is_some_and(is_replaced)
@@ -91,10 +94,10 @@ pub async fn serve(
     handshake::respond(&mut socket, &response).await
 }
 
-/// `None` if the sender is the process of its node that we talk with from now on.
+/// Returns `None` if we accept this process of the peer, or else the response that turns it away.
 ///
-/// A newer process is accepted only if it is the one at the node's address. A clone that was
-/// started somewhere else could be sent nothing, so it must not fence the original.
+/// A newer process is accepted only if it is the one at the node's address. We could send nothing
+/// to a clone that was started elsewhere, so it must not fence the original.
 async fn check_dialer(dialer: &DialerInfo, peers: &Peers) -> io::Result<Option<HelloResponse>> {
     let map = peers.node.view.map();
     if map.is_retired(dialer.node) {
@@ -103,7 +106,8 @@ async fn check_dialer(dialer: &DialerInfo, peers: &Peers) -> io::Result<Option<H
     match (peers.fence.compare(dialer.node, dialer.epoch), map.members.get(&dialer.node)) {
         (EpochOrder::Fenced(later), _) => return Ok(Some(HelloResponse::Fenced(later))),
         (EpochOrder::Newer, Some(member)) => {
-            // Whether or not we can reach it, we must not vouch later as if it had never run.
+            // Report the new process even if the check below fails. We must not attest later as if
+            // it had never run.
             let link = LinkEvent::Reached(dialer.epoch.incarnation);
             peers.node.inbox(WorkerId::SYSTEM).post([Input::Link { peer: dialer.node, link }]);
             match handshake::dial(
@@ -122,13 +126,14 @@ async fn check_dialer(dialer: &DialerInfo, peers: &Peers) -> io::Result<Option<H
                 _ => return Err(io::Error::other("the caller is not at its node's address")),
             }
         }
-        // A member that our map does not have yet has no address to try.
+        // If our map does not have the member yet, there is no address to check.
         (EpochOrder::Newer, None) | (EpochOrder::Current, _) => {}
     }
     peers.fence.accept(dialer.node, dialer.epoch).await.map(|()| None)
 }
 
-/// Only the control group's leader can. The newcomer asks all its voters.
+/// Proposes to admit a new node. Only the control group's leader can, so the new node asks every
+/// voter.
 async fn admit(peers: &Peers, proposal: MetadataProposal) {
     let deadline = clock::instant() + ADMIT_TIMEOUT;
     peers.node.run(Job::alter_cluster(proposal), RequestCost::of(0), deadline).await;
@@ -144,7 +149,8 @@ async fn serve_envelopes(
     let (epoch, accepted_before) = (peers.fence.epoch, peers.fence.previous(dialer.node));
     handshake::respond(&mut socket, &HelloResponse::Accepted { epoch, accepted_before }).await?;
     if let ConnectionPurpose::Shards(lane) = dialer.purpose {
-        // We may now send without ever dialling, so this is what a welcome would have told us.
+        // We may send on this connection without ever dialling. So take from the hello what
+        // `HelloResponse::Accepted` would have told us.
         let accepted = [dialer.accepted, dialer.accepted_before].into_iter().flatten();
         accepted.filter(|&it| it != epoch).take(1).for_each(|it| post_accepted_before(peers, it));
         return peers.channels.get(dialer.node, lane).open(
@@ -163,8 +169,11 @@ async fn serve_envelopes(
     outcome.map(drop)
 }
 
-/// Loses nothing: while a worker is behind, nothing is read, and TCP holds the sender back.
-/// If there was a heartbeat, returns the sender's last flush.
+/// Posts a system worker's envelopes to our workers. It drops none: while an inbox is full it stops
+/// reading, and TCP holds the sender back.
+///
+/// At an orderly end it returns the position of the sender's last flush, provided that a heartbeat
+/// came.
 async fn read_system_connection(
     socket: &mut MaybeTlsStream,
     DialerInfo { node: from, epoch, .. }: DialerInfo,
@@ -174,7 +183,7 @@ async fn read_system_connection(
     let mut frames = FrameReader::new(Envelope::BYTES_MAX);
     while frames.fill(socket).await? {
         peers.node.network_delay.one_way().await;
-        // It is sent no more maps, so it must dial again to be told.
+        // A retired node is sent no more maps. Disconnect it, so that its next handshake tells it.
         if peers.node.view.borrow_map().is_retired(from) {
             return Ok(None);
         }

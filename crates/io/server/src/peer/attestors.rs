@@ -1,8 +1,10 @@
-//! Tells the peers of every flush, before any worker acts on it.
+//! Announces every flush to the peers, before any worker acts on it. After a restart they can then
+//! attest how far the log had got, which exposes an old copy of the disk. See
+//! `journal/old-disks.md`.
 //!
-//! They need only the last, and only once this process has ended. So the kernel is asked to hold
-//! each note back until the system worker next sends or the socket closes. That costs a system call for
-//! each peer, and neither a packet nor a wake-up.
+//! The peers need only the last announcement, and only once this process has ended. So the sockets
+//! are corked: the kernel holds each announcement until the system worker next sends or the socket
+//! closes. That costs a system call for each peer, but no packet and no wake-up.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
@@ -13,16 +15,17 @@ use parking_lot::Mutex;
 use super::system::SystemConnection;
 use crate::shared::peer_frames;
 
+/// The peers that can attest to this process's last flush, and that flush's position.
 #[derive(Default)]
 pub struct Attestors {
     /// The position of the last chunk that is synced.
     flushed: AtomicU64,
-    /// The system worker's.
+    /// The system worker's connections.
     connections: Mutex<Vec<Weak<SystemConnection>>>,
 }
 
 impl Attestors {
-    /// Never blocks.
+    /// Announces that the log is synced up to the chunk at `flushed`. It never blocks.
     pub fn announce_flush(&self, flushed: u64) {
         self.flushed.store(flushed, SeqCst);
         let frame = self.flush_frame();
@@ -42,7 +45,7 @@ impl Attestors {
         self.connections.lock().push(Arc::downgrade(connection));
     }
 
-    /// The frame that tells of the last flush. A system worker's connection opens with it.
+    /// The frame that announces the last flush. It is also the first frame on each new connection.
     pub(super) fn flush_frame(&self) -> Vec<u8> {
         let mut frame = Vec::new();
         peer_frames::put(&mut frame, |out| {

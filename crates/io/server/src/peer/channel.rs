@@ -1,11 +1,12 @@
 //! A two-way connection that the shards of two nodes share, so that their envelopes share packets
-//! and TCP's acknowledgements ride on data.
+//! and TCP's acknowledgements travel with data. See `journal/packets.md`.
 //!
-//! - Either node dials when it has something to send. If both do, both settle on the socket that
-//!   the node with the lower ID dialled.
-//! - Any shard writes, on its own thread. One that finds another writing leaves its bytes to that
-//!   one, so none waits for a system call of another.
-//! - One shard reads ([`super::PeerInbound`]), and goes on writing when a full socket has room again.
+//! - Either node dials when it has something to send. If both do, both keep the socket that the
+//!   node with the lower ID dialled.
+//! - Any shard writes, on its own thread. If another is writing, it leaves its bytes to that one,
+//!   so no shard waits for another's system call.
+//! - One shard reads ([`super::PeerInbound`]). It also resumes writing when a full socket has room
+//!   again.
 //! - Envelopes keep their order on one socket. They may be lost when it is full or fails.
 
 use std::collections::HashMap;
@@ -36,9 +37,9 @@ use crate::shared::peer_frames;
 
 /// How long after a failed dial the next may begin.
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
-/// So much nearly fills the largest packet, so it waits for nothing.
+/// This many pending bytes nearly fill the largest packet, so they are sent without lingering.
 const PACKET_BYTES: usize = 48 << 10;
-/// A write carries a probe of the round trip if none has for this long.
+/// A write carries a probe of the round-trip time if none has for this long.
 const PROBE_PERIOD: Duration = Duration::from_millis(20);
 
 /// All of a node's channels.
@@ -48,16 +49,18 @@ pub struct Channels {
     pub(super) load: Mutex<SendLoad>,
 }
 
-/// The way to one peer in one lane. It outlives its sockets.
+/// The connection to one peer in one lane. It outlives its sockets, and dials again when needed.
 pub(super) struct Channel {
     pub peer: NodeId,
     pub lane: PeerLane,
-    /// Rises whenever the pending bytes go, so that a shard can tell that its own have.
+    /// Rises whenever the pending bytes are written or dropped. A shard can so tell, without the
+    /// lock, that its own are gone.
     generation: AtomicU64,
     state: Mutex<State>,
 }
 
-/// When a shard must come back for the envelopes that it has left with a channel.
+/// A shard's reminder that it has left envelopes with a channel, which it must send when they are
+/// `due`.
 #[derive(Clone, Copy)]
 pub(super) struct Linger {
     pub due: Instant,
@@ -72,20 +75,21 @@ struct State {
     is_full: bool,
     /// Whole frames that have yet to be offered to a socket.
     pending: Vec<u8>,
-    /// What is being written to `socket`, and how much of it has been.
+    /// The bytes that are being written to `socket`. `written` says how many it has taken.
     outgoing: Vec<u8>,
     written: usize,
     coalescer: Coalescer,
-    /// Whether anything has been read since the last write.
+    /// Whether anything has been read since the last write, which TCP has yet to acknowledge.
     owes_ack: bool,
     next_probe: Instant,
     /// When the peer sent its last probe by its clock, and when that arrived by ours.
     to_echo: Option<(Instant, Instant)>,
 }
 
+/// The sending side of a channel's current socket.
 struct WriteHalf {
     stream: Arc<MaybeTlsStream<TcpStream>>,
-    /// Of the process at the other end.
+    /// The epoch of the process at the other end.
     epoch: Epoch,
     dialer: NodeId,
 }
@@ -99,8 +103,8 @@ impl Channels {
 }
 
 impl Channel {
-    /// Empties `frames`, and writes all that is due. Never blocks. If the frames are left to wait,
-    /// the caller must call [`Self::send_due`] in time.
+    /// Queues `frames`, leaving it empty, and writes all that is due. It never blocks. If it
+    /// returns a [`Linger`], the caller must call [`Self::send_due`] by that time.
     pub fn send(
         self: &Arc<Self>,
         frames: &mut Vec<u8>,
@@ -143,7 +147,7 @@ impl Channel {
     /// The reader calls this after each event of the socket, before it reads.
     ///
     /// Linux sends a bare acknowledgement when a second segment is read with no reply in between.
-    /// So whatever is waiting goes first, and carries the acknowledgement for nothing.
+    /// So any pending frames are sent first, and carry the acknowledgement for free.
     pub fn before_read(&self, is_writable: bool, peers: &Peers) {
         let mut state = self.state.lock();
         state.is_full &= !is_writable;
@@ -163,7 +167,7 @@ impl Channel {
         }
     }
 
-    /// Takes on a socket whose handshake is done, and gives it to a shard to read.
+    /// Starts to use a socket whose handshake is done, and gives it to a shard to read.
     pub fn open(
         self: &Arc<Self>,
         socket: MaybeTlsStream,
@@ -175,7 +179,8 @@ impl Channel {
         let stream = Arc::new(socket.into_mio()?);
         let new = Arc::new(WriteHalf { stream: stream.clone(), epoch, dialer });
         let mut state = self.state.lock();
-        // A node that dials again has given up its earlier socket.
+        // Prefer the newer process, and then the lower dialer. A node that dials again has given up
+        // its earlier socket, so a tie goes to the new one.
         let is_better = |old: &Arc<WriteHalf>| {
             old.epoch < epoch || (old.epoch == epoch && dialer <= old.dialer)
         };
@@ -221,7 +226,8 @@ impl Channel {
         self.generation.fetch_add(1, Relaxed);
     }
 
-    /// If it cannot write now, then whoever ends the dial, the write or the wait for room will.
+    /// Writes all that is due. If it cannot write now, the thread that finishes the dial, the
+    /// current write or the wait for room calls it again.
     fn write_due(&self, mut state: MutexGuard<'_, State>, peers: &Peers) {
         while !state.is_writing && !state.is_full && state.socket.is_some() {
             if state.outgoing.is_empty() {
@@ -234,7 +240,8 @@ impl Channel {
             }
             let socket = state.socket.clone().expect("it was there above");
             let (mut bytes, from) = (take(&mut state.outgoing), take(&mut state.written));
-            // It is taken for full beforehand, so that an event during the write is not lost.
+            // Assume that the socket will be full. A writable event during the write then clears
+            // the flag, and is not lost.
             (state.is_writing, state.is_full) = (true, true);
             let write = || socket.write(&bytes[from..], self.peer, peers);
             let written = MutexGuard::unlocked(&mut state, write);
@@ -260,7 +267,7 @@ impl Channel {
 }
 
 impl State {
-    /// A frame that the old socket has taken part of is lost.
+    /// Replaces the socket. A frame that was partly written to the old one is lost.
     fn set_socket(&mut self, socket: Option<Arc<WriteHalf>>) {
         (self.socket, self.is_full, self.to_echo) = (socket, false, None);
         (self.outgoing, self.written) = (Vec::new(), 0);
@@ -300,7 +307,7 @@ impl WriteHalf {
 }
 
 impl Drop for WriteHalf {
-    /// The peer reads all that was written, and then closes its side.
+    /// Shuts down our side only. The peer reads all that was written, and then closes its side.
     fn drop(&mut self) {
         _ = self.stream.tcp().shutdown(Shutdown::Write);
     }

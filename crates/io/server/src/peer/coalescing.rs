@@ -1,12 +1,13 @@
-//! Decides how long envelopes wait for others, so that they share a packet.
+//! Decides how long envelopes wait for others, so that they share a packet. See
+//! `journal/packets.md`.
 //!
-//! A packet costs both hosts, and on a busy network it delays every other packet. That cost is
-//! put as a time, the *hold*. Envelopes leave once their waits add up to the hold, so a connection
-//! with a lot of traffic waits far less than one with little. They also leave once the hold has
+//! A packet costs CPU on both hosts, and on a busy network it delays every other packet. That cost
+//! is expressed as a time, the *linger*. Envelopes leave once their waits add up to the linger, so
+//! they wait far less on a busy connection than on a quiet one. They also leave once the linger has
 //! passed since the last write, so the first envelope after a pause does not wait at all.
 //!
-//! The hold is the measured round trip, scaled by how busy the node is. So it is next to nothing
-//! on an idle node or a fast network, and grows when packets begin to queue.
+//! The linger is the measured round trip, scaled by how busy the node is. So it is nearly zero on
+//! an idle node or a fast network, and grows when packets begin to queue.
 
 use std::time::Duration;
 
@@ -15,33 +16,33 @@ use kore_node::Urgency;
 
 /// The most that an urgent envelope waits, however slow the network.
 const LINGER_MAX: Duration = Duration::from_millis(10);
-/// How long any other waits on a busy node, unless the hold is longer.
+/// How long an envelope that is not urgent waits on a busy node, unless the linger is longer.
 const LAZY_WAIT: Duration = Duration::from_millis(5);
 /// The urgent envelopes a second at which a node is fully busy: about 4,000 order updates.
 const BUSY_RATE: f64 = 50_000.0;
-/// Below this nothing waits: waking up to send would cost more than the packet that it saves.
+/// Below this rate nothing waits: waking up to send would cost more than the packet that it saves.
 const LIGHT_RATE: f64 = 10_000.0;
-/// Short, so that the end of a burst is soon felt.
+/// The window of the load's measurement is short, so that the end of a burst is soon noticed.
 pub const LOAD_WINDOW: Duration = Duration::from_millis(10);
 
-/// How busy a node is, by the urgent envelopes that it sends. Unlike its packets, those do not
-/// depend on the hold.
+/// How busy a node is, by the rate of urgent envelopes that it sends. Unlike the rate of packets,
+/// that does not depend on the linger.
 #[derive(Debug, Default)]
 pub struct SendLoad {
     window_began: Instant,
     envelopes: u64,
-    /// From 0 to 1.
+    /// The load in the last window, from 0 to 1.
     share: f64,
 }
 
-/// What one worker has for one connection, by urgency.
+/// How urgent the envelopes are that one thread has for one connection.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct UrgencyCounts {
     pub urgent: u32,
     has_soon: bool,
 }
 
-/// When the envelopes that wait for one connection are due.
+/// Decides when the pending envelopes of one connection are due.
 #[derive(Debug, Default)]
 pub struct Coalescer {
     last_write: Instant,
@@ -49,12 +50,12 @@ pub struct Coalescer {
     /// The sum of the urgent envelopes' arrival times, counted from `last_write`.
     arrivals: Duration,
     due: Option<Instant>,
-    /// Smoothed. It includes the time that the peer takes to get round to reading.
+    /// A moving average, which includes the time that the peer takes to start reading.
     round_trip: Duration,
 }
 
 impl SendLoad {
-    /// Returns the load, from 0 to 1.
+    /// Counts some urgent envelopes, and returns the load, from 0 to 1.
     pub fn count(&mut self, envelopes: u64, now: Instant) -> f64 {
         self.envelopes += envelopes;
         let window = now - self.window_began;
@@ -78,8 +79,8 @@ impl UrgencyCounts {
 }
 
 impl Coalescer {
-    /// Takes note of some envelopes, and returns when all that wait are due. That time only ever
-    /// gets earlier, until they are written.
+    /// Adds some envelopes, and returns when all the pending ones are due. Until they are written,
+    /// that time can only move earlier.
     pub fn add(&mut self, urgencies: UrgencyCounts, load: f64, now: Instant) -> Instant {
         let linger = self.round_trip.min(LINGER_MAX).mul_f64(load);
         let lazy = LAZY_WAIT.mul_f64(load).max(linger);
@@ -92,7 +93,7 @@ impl Coalescer {
         *self.due.insert(self.due.map_or(due, |earlier| earlier.min(due)))
     }
 
-    /// There is no more to be gained by waiting.
+    /// Makes the pending envelopes due now, when waiting would gain nothing more.
     pub fn make_due(&mut self, now: Instant) -> Instant {
         *self.due.insert(self.due.map_or(now, |earlier| earlier.min(now)))
     }
@@ -106,7 +107,7 @@ impl Coalescer {
     }
 
     pub fn measure(&mut self, round_trip: Duration) {
-        // One pause of the peer must not be remembered for long.
+        // The sample is capped, so that one pause of the peer does not raise the average for long.
         self.round_trip = (7 * self.round_trip + round_trip.min(2 * LINGER_MAX)) / 8;
     }
 }

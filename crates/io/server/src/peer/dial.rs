@@ -1,4 +1,4 @@
-//! Opens a connection to a peer, and acts on what the peer answers.
+//! The dialling side of a connection between nodes. It sends the hello, and acts on the response.
 
 use std::io::{self, ErrorKind};
 
@@ -11,8 +11,8 @@ use super::{Peers, enable_keepalive};
 use crate::os::clock;
 use crate::{Error, halt};
 
-/// Returns the connection and the process at its other end, if that process has accepted it.
-/// `report` is given whatever is learnt of the peer on the way.
+/// Returns the connection and the epoch of the process at its other end, if that process accepts
+/// it. Whatever the attempt shows about the peer is passed to `report`.
 pub async fn dial(
     peers: &Peers,
     peer: NodeId,
@@ -49,7 +49,8 @@ pub async fn dial(
             return Ok(Some((socket, epoch)));
         }
         HelloResponse::Starting(incarnation) => report(LinkEvent::Reached(incarnation)),
-        // One that was given another address says nothing of this peer's disk: DNS is late.
+        // Stale DNS can lead us to an empty node with another address, which says nothing about
+        // this peer's disk.
         HelloResponse::Empty { address } if address == member.address => {
             report(LinkEvent::EmptyDisk)
         }
@@ -66,8 +67,8 @@ pub async fn dial(
     Ok(None)
 }
 
-/// A peer had accepted this `earlier` process of our node. The workers must hear of it before
-/// anything is sent to that peer.
+/// Tells the workers that a peer had accepted this `earlier` process of our node. They must know
+/// before anything is sent to that peer.
 pub fn post_accepted_before(peers: &Peers, earlier: Epoch) {
     peers.node.inboxes.iter().for_each(|inbox| inbox.post([Input::AcceptedBefore(earlier)]));
 }

@@ -1,6 +1,8 @@
-//! Keeps this node's [`Epochs`] on disk, and says which process of each peer it may talk with.
+//! Fences stale processes: it keeps this node's [`Epochs`] on disk, and says which process of each
+//! peer we may talk with. See `journal/identity.md`.
 //!
-//! An epoch is saved before it counts, so a restart cannot let a fenced process back in.
+//! A peer's epoch is saved before it takes effect, so a restart cannot let a fenced process back
+//! in.
 
 use std::io;
 use std::sync::Arc;
@@ -74,7 +76,7 @@ impl Fence {
     /// Fences every earlier process of the peer. Fails if this one has been fenced itself.
     pub async fn accept(&self, peer: NodeId, epoch: Epoch) -> io::Result<()> {
         if self.compare(peer, epoch) == EpochOrder::Newer {
-            // Callers must not pile up behind a disk that hangs.
+            // The timeout keeps callers from piling up behind a disk that hangs.
             let disk = timeout(HANDSHAKE_TIMEOUT, self.disk.lock()).await?;
             let mut raised = Epochs::clone(&self.saved.load());
             raised.raise(peer, epoch);
@@ -90,8 +92,8 @@ impl Fence {
         self.check(peer, epoch)
     }
 
-    /// Stops the process, as a peer has accepted a `later` one of this node. That epoch is saved
-    /// first, so that the next start gets past it whatever the clock says.
+    /// Stops the process, because a peer has accepted a `later` one of this node. That epoch is
+    /// saved first, so that the next start takes a higher one whatever the clock says.
     pub async fn stop(&self, later: Epoch) -> ! {
         _ = self.accept(self.node, later).await;
         halt(Error::Fenced)

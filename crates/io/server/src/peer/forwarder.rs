@@ -1,7 +1,8 @@
-//! Names that this node's map may be too old to have.
+//! Forwards requests to other nodes, and looks up names that this node's map may be too old to
+//! have. See `journal/names.md`.
 //!
-//! A name is denied only by a map that is known to be as new as the request. A `direct` caller has
-//! a map of its own, and sees to that itself.
+//! A name is reported as unknown only by a map that is known to be as new as the request. A
+//! `direct` caller has a map of its own, and makes sure of that itself.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,15 +17,17 @@ use crate::shared::node::Node;
 
 /// How long a name that was just created may take to reach this node.
 pub const NEW_NAME_TIMEOUT: Duration = Duration::from_millis(500);
-/// For a request with no deadline of its own. It allows for an election in the control group.
+/// The timeout of a look-up whose request has no deadline. It allows for an election in the control
+/// group.
 pub const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(5);
-/// Many heartbeats.
+/// One attempt to catch up with the map takes this long, which is many heartbeats.
 const CATCH_UP_PERIOD: Duration = Duration::from_secs(1);
 
 /// This node's client of the other nodes.
 pub struct Forwarder {
     node: Arc<Node>,
-    /// Made when first needed, and again for each new version of the map.
+    /// The client and the version of its map. It is built when first needed, and again for each new
+    /// map.
     client: Mutex<Option<(u64, Client)>>,
 }
 
@@ -33,7 +36,8 @@ impl Forwarder {
         Arc::new(Self { node, client: Mutex::default() })
     }
 
-    /// It sends only `direct` requests, so nothing is forwarded twice.
+    /// Returns a client with this node's map and rights. It sends only `direct` requests, so
+    /// nothing is forwarded twice.
     pub fn client(&self) -> Client {
         let map = self.node.view.map();
         match &mut *self.client.lock() {
@@ -44,7 +48,7 @@ impl Forwarder {
         }
     }
 
-    /// Looks names up in the map, and in a newer one if they are not in it.
+    /// Runs `find` on the map, and again on a newer map if it meets an unknown name.
     pub async fn look_up<T>(
         &self,
         timeout: Duration,
@@ -70,9 +74,12 @@ impl Forwarder {
         }
     }
 
-    /// Returns once this node's map is no older than it was before the node last stopped, though
-    /// its disk may be an old copy. Logins must not depend on the control group. So if that is
-    /// down, it is enough to have heard from a leader a while ago: heartbeats spread the newest map.
+    /// Returns once this node's map is no older than it was when the node last stopped, even if its
+    /// disk is an old copy.
+    ///
+    /// Logins wait for this, and must not depend on the control group. So if that group is down, it
+    /// is enough to have known a leader for a whole period, because heartbeats spread the newest
+    /// map.
     pub async fn catch_up_with_map(self: Arc<Self>) {
         loop {
             let has_heard = self.node.view.leaders().iter().any(|it| it.leader.is_some());
@@ -87,6 +94,7 @@ impl Forwarder {
         }
     }
 
+    /// Asks the control group for its map's version, and waits until this node has that map.
     pub async fn latest_map(&self, timeout: Duration) -> Option<Arc<ClusterMap>> {
         let question = MetadataProposal { token: rand::random(), change: MetadataChange::Barrier };
         let response = self.client().alter_cluster(question, timeout).await;

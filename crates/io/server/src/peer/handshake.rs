@@ -1,8 +1,9 @@
-//! How a connection between nodes opens: one [`Hello`] and one [`HelloResponse`], each after [`MAGIC`].
+//! The handshake of a connection between nodes: one [`Hello`] and one [`HelloResponse`], each after
+//! [`MAGIC`].
 //!
-//! On the system worker's connection nothing follows the answer in that direction, so the dialler
-//! never has unread bytes. A process that died with some would reset the connection, and its peer
-//! could be no attestor.
+//! On a system worker's connection the accepting side sends nothing after its response, so the
+//! dialer never has unread bytes. A process that died with some would reset the connection, and its
+//! peer could not attest to it.
 
 use std::io;
 use std::time::Duration;
@@ -22,28 +23,31 @@ use crate::security::Security;
 use crate::shared::peer_connection::PeerLane;
 use crate::shared::peer_frames::{self, FrameReader, malformed};
 
-/// The version of all that nodes say to each other. Raise it whenever any of those bytes change.
+/// The version of the peer protocol. Raise it whenever any bytes between nodes change.
 const VERSION: u8 = 2;
-/// No HTTP request starts with this letter. Every version opens with these five bytes and a frame.
+/// Every version opens with these five bytes and a frame. No HTTP request starts with a `K`.
 pub const MAGIC: [u8; 5] = [b'K', b'O', b'R', b'E', VERSION];
-/// For a whole handshake, connecting included.
+/// The time allowed for a whole handshake, connecting included.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A replacement lists the cluster's members.
+/// The largest hello is a proposal to replace a node, which lists the cluster's members.
 const HELLO_BYTES_MAX: usize = 16 << 10;
-/// An answer may hold the cluster's map.
+/// A response may hold the cluster's map.
 const ANSWER_BYTES_MAX: usize = 32 << 20;
 
+/// The dialer's first message, which says what the connection is for.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Hello {
     GetNodeInfo,
-    /// Answered like `GetNodeInfo`, once the node has tried to admit the caller.
+    /// Asks the node to admit the caller to the cluster. Once it has tried, it answers as to
+    /// `GetNodeInfo`.
     Admit(ClusterId, MetadataProposal),
-    /// Envelopes will follow.
+    /// Opens a connection on which envelopes will follow.
     Envelopes(DialerInfo),
     /// Asks which process of the node with this disk is at the address.
     GetEpoch(DiskId),
 }
 
+/// Which process is dialling, and what it knows of the node that it means to reach.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DialerInfo {
     pub cluster: ClusterId,
@@ -52,9 +56,9 @@ pub struct DialerInfo {
     pub purpose: ConnectionPurpose,
     /// The disk of the node that the envelopes are for.
     pub expected_disk: DiskId,
-    /// The latest epoch of that node that the sender has accepted.
+    /// The latest epoch of that node that the dialer has accepted.
     pub accepted: Option<Epoch>,
-    /// The one before that.
+    /// The epoch that it accepted before that one.
     pub accepted_before: Option<Epoch>,
 }
 
@@ -67,33 +71,35 @@ pub enum ConnectionPurpose {
     Shards(PeerLane),
 }
 
+/// The accepting node's response to a [`Hello`]. Envelopes follow only after `Accepted`.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum HelloResponse {
     NodeInfo(Box<NodeInfo>),
     Accepted {
         epoch: Epoch,
-        /// The last process of the sender's node that was accepted before the sender.
+        /// The last process of the dialer's node that was accepted before this one.
         accepted_before: Option<Epoch>,
     },
-    /// The right node, but its workers do not run yet.
+    /// This is the expected node, but its workers do not run yet.
     Starting(Incarnation),
-    /// Another disk, which is waiting to be admitted at this address.
+    /// This node has another disk than expected, and is waiting to be admitted at `address`.
     Empty {
         address: String,
     },
-    /// Another disk, which is a member of some cluster.
+    /// This node has another disk than expected, and is a member of some cluster.
     OtherNode,
-    /// The sender is no member any more.
+    /// The dialer is no longer a member.
     Retired,
-    /// To `GetEpoch`.
+    /// The response to `GetEpoch`.
     Epoch(Epoch),
-    /// A later process of the sender's node has been accepted.
+    /// A later process of the dialer's node has been accepted.
     Fenced(Epoch),
-    /// Another process of the sender's node answers at its address.
+    /// Another process of the dialer's node answers at its address.
     Duplicate,
 }
 
-/// Fails with `ConnectionRefused` only if nothing listens at any address that the name has.
+/// Connects, sends `hello` and reads the response. It fails with `ConnectionRefused` only if
+/// nothing listens at any address that the name resolves to.
 pub async fn dial(
     security: &Security,
     address: &str,
@@ -103,7 +109,7 @@ pub async fn dial(
         let socket = connect(address).await?;
         socket.set_nodelay(true)?;
         let mut socket = security.connector().handshake(socket, address).await?;
-        // Until its owner says otherwise, closing it resets it.
+        // Closing the socket resets it, until the caller decides otherwise.
         super::reset_on_close(&socket, true)?;
         send(&mut socket, hello).await?;
         let response = receive(&mut socket, ANSWER_BYTES_MAX).await?;
@@ -116,7 +122,7 @@ pub async fn read_hello(socket: &mut MaybeTlsStream) -> io::Result<Hello> {
     let handshake = async {
         let hello = receive(socket, HELLO_BYTES_MAX).await;
         if hello.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
-            // So that a caller of another version can name ours.
+            // Send our magic anyway, so that a caller of another version can report ours.
             _ = send(socket, &()).await;
         }
         hello

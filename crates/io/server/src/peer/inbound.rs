@@ -1,5 +1,5 @@
-//! Reads some of the connections that our shards share with peers, on the thread of one of them.
-//! Envelopes for other shards are passed on, still encoded.
+//! Reads connections from peers, on the thread of the shard that each is assigned to. Envelopes for
+//! other shards are passed on, still encoded.
 
 use std::io::{self, ErrorKind};
 use std::mem::take;
@@ -24,16 +24,18 @@ use crate::shared::network_delay::DelayQueue;
 use crate::shared::peer_connection::PeerConnection;
 use crate::shared::peer_frames::malformed;
 
-/// From one connection in one round. Beyond this, TCP holds the sender back.
+/// The most that is read from one connection in one iteration. Beyond this, TCP holds the sender
+/// back.
 const ITERATION_BYTES_MAX: usize = 256 << 10;
 
+/// The connections from peers that one shard reads.
 pub struct PeerInbound {
     peers: Arc<Peers>,
     inbox: &'static Inbox,
-    /// By token. No client's is as low.
+    /// Indexed by epoll token. Clients' tokens are all higher, so the two never collide.
     connections: Slab<ChannelReader>,
     readable: Vec<usize>,
-    /// Envelopes, by worker.
+    /// The encoded envelopes of one read, by worker.
     by_worker: Vec<Vec<u8>>,
     delayed: DelayQueue<(NodeId, WorkerId, Vec<u8>)>,
 }
@@ -54,10 +56,10 @@ impl ChannelReader {
         self.channel.close(&self.connection.socket);
     }
 
-    /// Returns whether there may be more.
+    /// Reads envelopes into the buffers of their workers. Returns whether the socket may have more.
     pub(super) fn read(&mut self, peers: &Peers, by_worker: &mut [Vec<u8>]) -> io::Result<bool> {
         let Self { channel, connection } = self;
-        // It is sent no more maps, so it must dial again to be told.
+        // A retired node is sent no more maps. Disconnect it, so that its next handshake tells it.
         if peers.node.view.borrow_map().is_retired(connection.peer) {
             return Err(io::Error::other("the peer has been retired"));
         }
@@ -81,7 +83,7 @@ impl ChannelReader {
                     by_worker[peers.node.worker_of(group).0].extend_from_slice(body);
                 }
             }
-            // A short read has emptied the socket, and asking again would only prove it.
+            // A short read has emptied the socket, so another read would be a wasted system call.
             if is_short && !connection.is_closing {
                 return Ok(false);
             }
@@ -104,7 +106,7 @@ impl PeerInbound {
         let reader = ChannelReader::new(&self.peers, connection);
         let both_ways = Interest::READABLE | Interest::WRITABLE;
         match self.inbox.registry.register(&mut SourceFd(&descriptor), Token(key), both_ways) {
-            // TLS may hold bytes for which no event will come.
+            // Read it at once, because TLS may hold bytes for which no event will come.
             Ok(()) => self.readable.push(self.connections.insert(reader)),
             Err(error) => {
                 debug!(peer = %reader.channel.peer, %error, "cannot listen");
@@ -113,9 +115,9 @@ impl PeerInbound {
         }
     }
 
-    /// Gives one connection to a thread that has more time for it. A lane that is this shard's
-    /// alone stays, as most of what it brings is for this shard. So does any under a network delay,
-    /// where the envelopes that this thread holds could be overtaken.
+    /// Gives one connection to a shard that is less busy. It does nothing if each shard has a lane
+    /// to itself, because most of that lane's envelopes are for this shard. Nor does it under
+    /// `--network-delay`, where later envelopes could overtake those that this thread holds.
     pub fn shed_to(&mut self, target: &Inbox) {
         if !lane::is_lane_per_shard(&self.peers.node)
             && self.peers.node.network_delay.round_trip.is_zero()
@@ -190,14 +192,16 @@ impl Drop for PeerInbound {
     }
 }
 
-/// A writer may keep the descriptor open for a while, so closing it would not end its events.
+/// Removes a connection and deregisters its socket. Dropping it would not end its events, because a
+/// writer may keep the descriptor open.
 fn release(connections: &mut Slab<ChannelReader>, key: usize, inbox: &Inbox) -> ChannelReader {
     let reader = connections.remove(key);
     _ = inbox.registry.deregister(&mut SourceFd(&reader.connection.socket.tcp().as_raw_fd()));
     reader
 }
 
-/// The reader's own inbox needs no bound, as the reader empties it before it reads again.
+/// Posts envelopes to a worker, or drops them if its inbox is full. The reader's own inbox needs no
+/// bound, because the reader empties it before it reads again.
 fn deliver(reader: &Inbox, to: &Inbox, from: NodeId, envelopes: &mut Vec<u8>) {
     if to.worker == reader.worker {
         drop(to.post_envelopes(from, envelopes));

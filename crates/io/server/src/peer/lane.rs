@@ -1,9 +1,10 @@
-//! Says which of the connections between two nodes an envelope takes, and which shard reads it.
+//! Chooses which of the parallel connections (*lanes*) between two nodes an envelope takes, and
+//! which shard reads each. See `journal/packets.md`.
 //!
-//! On a wide cluster all shards share one connection to each peer, and the peers are dealt out
-//! among the shards to read. With few peers and many shards, that would leave a couple of threads
-//! to read everything. So there are enough lanes for each shard to read about two connections. On
-//! three nodes each shard has its own, and what replicas say arrives at the thread that it is for.
+//! On a wide cluster all shards share one lane to each peer, and the peers are divided among the
+//! shards to read. With few peers and many shards, that would leave a couple of threads to read
+//! everything. So there are enough lanes for each shard to read about two connections. On three
+//! nodes each shard has its own lane, and Raft messages arrive at the thread that they are for.
 
 use kore_model::NodeId;
 use kore_node::WorkerId;
@@ -17,7 +18,7 @@ impl PeerLane {
         Self::Shared(((shard.0 - 1) % count(node)) as u8)
     }
 
-    /// One of the shards that write to the lane.
+    /// The shard that reads this lane from `peer`. It is one of those that write to the lane.
     pub(super) fn reader(self, peer: NodeId, node: &Node) -> &'static Inbox {
         let (shards, peer) = (node.shards(), peer.0 as usize);
         let Self::Shared(lane) = self else { return &shards[peer % shards.len()] };

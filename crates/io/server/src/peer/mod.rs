@@ -1,9 +1,10 @@
-//! Connections between nodes. The shards of two nodes share two-way ones (`channel`), and each
+//! Connections between nodes. The shards of two nodes share two-way connections (`channel`). Each
 //! system worker has a one-way connection of its own to each of its peers (`system`).
 //!
-//! The end of a system worker's connection is evidence, so it must mean what [`kore_node::LinkEvent`] says.
-//! The kernel sends an orderly end only when the sending process has died with nothing left to
-//! send: at every other moment the socket is set to reset when it closes.
+//! How a system worker's connection ends is evidence about its process, so it must mean exactly
+//! what [`kore_node::LinkEvent`] says. The kernel sends an orderly end (FIN) only when the sending
+//! process has died with nothing left to send. At every other moment the socket is set to reset
+//! when it closes.
 
 mod accept;
 mod attestors;
@@ -42,10 +43,10 @@ use crate::shared::node::Node;
 /// waiting for TCP's own ever rarer retries.
 const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
-/// Beyond this much that is unsent, shards' envelopes are dropped, and a system worker's connection
-/// is reset.
+/// The bound on a connection's unsent bytes. Beyond it, shards' envelopes are dropped, and a system
+/// worker's connection is reset.
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
-/// A buffer that has grown beyond this for one burst is given back.
+/// A buffer that has grown for one burst is shrunk back to this.
 const BUFFER_BYTES_KEPT: usize = 1 << 20;
 
 /// A running node's connections to its peers, and the fence that says which process of each it may
@@ -67,8 +68,9 @@ fn reset_on_close(socket: &MaybeTlsStream, reset: bool) -> io::Result<()> {
     SockRef::from(socket.tcp()).set_linger(reset.then_some(Duration::ZERO))
 }
 
-/// Makes the socket fail if the other host vanishes. A system worker's is never idle for long, but a
-/// node may have thousands of others that are.
+/// Makes the socket fail if the other host vanishes. A system worker's connection is probed after a
+/// second, as it is never idle for long. Others wait a minute, as a node may have thousands that
+/// are idle.
 fn enable_keepalive(socket: &MaybeTlsStream, is_system: bool) -> io::Result<()> {
     let idle = Duration::from_secs(if is_system { 1 } else { 60 });
     let socket = SockRef::from(socket.tcp());

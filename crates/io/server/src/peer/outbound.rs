@@ -1,4 +1,4 @@
-//! Gathers one thread's envelopes during a round, and then hands them to their connections.
+//! Gathers one thread's envelopes during an iteration, and then hands them to their connections.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,29 +16,32 @@ use crate::os::clock::{self, TIMER_SLACK};
 use crate::shared::peer_connection::PeerLane;
 use crate::shared::peer_frames;
 
-/// A shard's envelopes beyond this in one round are dropped: small reads can ask for gigabytes.
+/// Shards' envelopes for one connection are dropped beyond this many bytes in one iteration,
+/// because small reads can ask for gigabytes.
 const ITERATION_BYTES_MAX: usize = 4 * BACKLOG_BYTES_MAX;
 
+/// One thread's buffers of envelopes for other nodes.
 pub struct PeerOutbox {
     peers: Arc<Peers>,
     runtime: Handle,
     /// The worker that the thread started with.
     worker: WorkerId,
-    /// `None` for the system worker.
+    /// The lane that this thread writes to. `None` for the system worker.
     lane: Option<PeerLane>,
     /// Indexes of `routes`, by peer and lane.
     route_index: HashMap<(NodeId, Option<PeerLane>), usize>,
     routes: Vec<Route>,
-    /// The routes for which this round has envelopes.
+    /// The routes for which this iteration has envelopes.
     filled: Vec<usize>,
-    /// The channels where envelopes of ours are waiting for company.
+    /// The channels in which this thread's envelopes are lingering.
     lingering: Vec<(Arc<Channel>, Linger)>,
-    /// The node's load, when it was last looked at, and our urgent envelopes since.
+    /// The node's [`SendLoad`](super::coalescing::SendLoad) as of `load_updated`.
     load: f64,
     load_updated: Instant,
     urgent_since_update: u64,
 }
 
+/// This iteration's frames for one connection.
 struct Route {
     frames: Vec<u8>,
     urgencies: UrgencyCounts,
@@ -96,7 +99,7 @@ impl PeerOutbox {
         }
     }
 
-    /// Sends what is due, of this round and of earlier ones. Never blocks.
+    /// Sends what is due, from this iteration and from earlier ones. It never blocks.
     pub fn send(&mut self) {
         if self.filled.is_empty() && self.lingering.is_empty() {
             return;

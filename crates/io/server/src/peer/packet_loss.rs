@@ -1,7 +1,8 @@
-//! Tells the system worker what share of this machine's TCP segments are retransmissions.
+//! Tells the system worker what share of this machine's TCP segments are retransmissions. See
+//! `journal/slow-nodes.md`.
 //!
-//! Heartbeats are too few to show a loss of some percent within a second. The kernel counts every
-//! segment, those to clients included. Only Linux tells.
+//! Heartbeats are too few to show a loss of a few percent within a second. The kernel counts every
+//! segment, including those to clients. It works only on Linux.
 
 use std::fs::read_to_string;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use tokio::time::sleep;
 use crate::shared::node::Node;
 
 const PERIOD: Duration = Duration::from_millis(200);
-/// A single retransmission may be a probe of a peer that was only late.
+/// Fewer retransmissions count as none, because one may be a probe of a peer that was only late.
 const RETRANSMISSIONS_MIN: u64 = 2;
 
 pub async fn run(node: Arc<Node>) {
@@ -35,7 +36,7 @@ pub async fn run(node: Arc<Node>) {
     }
 }
 
-/// How many have been sent for the first time, and how many again.
+/// Parses how many segments were sent for the first time, and how many were retransmitted.
 fn segments(snmp: &str) -> Option<[u64; 2]> {
     let mut lines = snmp.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
     let counters = lines.next()?.zip(lines.next()?);

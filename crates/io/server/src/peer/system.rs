@@ -1,8 +1,8 @@
-//! The system worker's connection to one peer. It carries envelopes one way, and loses none
-//! without being reset.
+//! The system worker's connection to one peer. It carries envelopes one way. If it loses any, it is
+//! reset, so the peer knows.
 //!
-//! The worker's own thread writes to the socket, so no other thread is woken. Only what the socket
-//! will not take at once is left to the connection's task.
+//! The worker's own thread writes to the socket, so no other thread is woken. Whatever the socket
+//! does not take at once goes to a backlog, which the connection's task writes.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -20,6 +20,7 @@ use super::dial::dial;
 use super::handshake::ConnectionPurpose;
 use super::{BACKLOG_BYTES_MAX, Peers, reset_on_close};
 
+/// The system worker's connection to one peer. It dials again when it next has something to send.
 pub(super) struct SystemConnection {
     peers: Arc<Peers>,
     peer: NodeId,
@@ -31,9 +32,10 @@ pub(super) struct SystemConnection {
 #[derive(Default)]
 struct State {
     has_task: bool,
-    /// Of the process at the other end, once it has answered.
+    /// The epoch of the process at the other end, once it has answered.
     epoch: Option<Epoch>,
-    /// Set while there is no backlog. Only then does closing the socket not reset it.
+    /// The socket, while there is no backlog and callers may write to it directly. Only then does
+    /// closing it send an orderly end rather than a reset.
     direct_socket: Option<Arc<MaybeTlsStream>>,
     backlog: BytesMut,
     overflowed: bool,
@@ -57,7 +59,7 @@ impl SystemConnection {
         state.direct_socket.iter().for_each(|socket| flush_cork(socket));
     }
 
-    /// Adds to a connection that is open or opening, with no hurry to have it delivered.
+    /// Writes to a connection that is open or opening, and leaves the bytes corked in the kernel.
     pub fn send_corked(&self, frames: &[u8]) {
         let mut state = self.state.lock();
         if state.has_task {
@@ -67,7 +69,7 @@ impl SystemConnection {
 
     fn write(&self, state: &mut State, mut frames: &[u8]) {
         if let Some(socket) = state.direct_socket.take() {
-            // The task will meet an error too, and deal with it.
+            // An error is ignored here, because the task will meet it too and handle it.
             let written = self.check_fence(state).and_then(|()| socket.try_write(frames));
             frames.advance(written.unwrap_or(0));
             if frames.is_empty() {
@@ -141,14 +143,15 @@ impl SystemConnection {
     }
 }
 
-/// Makes the kernel hold what is written until [`flush_cork`], or until the socket closes. With
-/// `MSG_MORE` each acknowledgement would release the next note, and so cause another.
+/// Makes the kernel hold what is written until [`flush_cork`], or until the socket closes.
+/// `MSG_MORE` would not do: each acknowledgement would release the next frame, and so cause
+/// another.
 fn cork(socket: &MaybeTlsStream) {
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(socket.tcp()).set_tcp_cork(true);
 }
 
-/// Setting this option sends what is waiting, even on a corked socket.
+/// Sends what the cork holds. Setting `TCP_NODELAY` does that, and leaves the socket corked.
 fn flush_cork(socket: &MaybeTlsStream) {
     _ = socket.tcp().set_nodelay(true);
 }

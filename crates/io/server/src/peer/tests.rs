@@ -68,7 +68,7 @@ fn config(id: u32) -> NodeConfig {
     }
 }
 
-/// Its workers do not run, so their mail can be read.
+/// A node whose workers do not run, so that a test can read their inboxes.
 pub fn node(id: u32, address: &str) -> Arc<Peers> {
     node_with(id, map(address), &MemoryDisk::new())
 }

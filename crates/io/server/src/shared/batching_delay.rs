@@ -1,12 +1,13 @@
-//! Makes a busy node work in rounds, rather than wake a thread for each thing that arrives.
+//! Makes a busy node batch its work, rather than wake a thread for each thing that arrives. See
+//! `journal/rounds.md`.
 //!
-//! Waking a thread costs more than most of what it wakes to do, and a round's packets and flushes
-//! cost the same however little they carry. A thread that takes everything at once therefore burns
-//! its whole core at a fraction of its capacity. So after each round it naps, deaf to wake-ups, until
-//! the node's *round period* is over.
+//! Waking a thread costs more than most of the work that it wakes for, and an iteration's packets
+//! and flushes cost the same however little they carry. A thread that handles everything at once
+//! therefore uses its whole core at a fraction of its capacity. So after each iteration it sleeps,
+//! ignoring wake-ups, until the node's *period* has passed since the iteration began.
 //!
-//! The period follows the CPU time that the shards are measured to use, so it suits any machine. It
-//! is zero while that is small. A longer period lowers the use, so the two settle.
+//! The period follows the measured CPU use of the shards, so it suits any machine. It is zero while
+//! that use is small. A longer period lowers the use, so the two reach a balance.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::sleep;
@@ -14,52 +15,58 @@ use std::time::{Duration, Instant};
 
 use crate::os::clock;
 
-/// An update passes through a dozen rounds, one after another.
+/// The period at full load. It must be short, because an update passes through a dozen iterations
+/// in sequence.
 const PERIOD_MAX: Duration = Duration::from_micros(300);
-/// Where threads wait for cores, those waits cost more than longer naps do.
+/// The period grows by this factor when threads wait for cores, because those waits cost more than
+/// longer sleeps.
 const STRETCH_WHEN_SHORT_OF_CPU: f64 = 1.7;
-/// On a slow network the period is longer still. A wait is half a period on average, so a dozen
-/// cost an update one and a half round trips. Flushes are no closer together than that either.
+/// On a slow network the period is this fraction of the round trip, if that is longer. The mean
+/// wait is half a period, so a dozen cost an update one and a half round trips. Flushes are spaced
+/// as far apart.
 const PERIODS_PER_ROUND_TRIP: u32 = 4;
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(8);
-/// The cores that the shards use when the period begins to grow, and when it is at its longest.
+/// The period begins to grow when the shards use this many cores, and is longest from `LOAD_HEAVY`.
 const LOAD_LIGHT: f64 = 0.35;
 const LOAD_HEAVY: f64 = 0.75;
-/// The longest naps of the clients' threads and of the flusher, as shares of the period.
+/// How long the clients' threads and the flusher sleep, as shares of the period.
 const CLIENTS_DELAY_SHARE: f64 = 0.5;
 const FLUSHER_DELAY_SHARE: f64 = 0.2;
-/// A shorter nap costs as much as the wake-up that it saves.
+/// A shorter sleep is skipped, because it costs as much as the wake-up that it saves.
 const DELAY_MIN: Duration = Duration::from_micros(40);
 const IDLE_AFTER: Duration = Duration::from_secs(2);
 const WINDOW: Duration = Duration::from_millis(10);
-/// An update passes through a dozen rounds. If they are this long, it misses a goal of 20 ms.
+/// An iteration counts as long beyond this. A dozen such would make an update miss its goal of 20
+/// ms.
 const LONG_ITERATION: Duration = Duration::from_micros(1500);
-/// A round that is longer than this met an accident, and says little of the next.
+/// A longer iteration is an outlier, and counts only as this long in the estimate of the delay.
 const OUTLIER_ITERATION: Duration = Duration::from_millis(5);
 
 static ROUND_TRIP_NANOS: AtomicU64 = AtomicU64::new(0);
-/// As a [`kore_model::Instant`].
+/// When the node becomes idle unless there is more activity, as a [`kore_model::Instant`].
 static IDLE_FROM: AtomicU64 = AtomicU64::new(0);
-/// The bits of three `f64`s: the factor for a crowded machine, the cores that the shards use, and [`load_level`].
+/// These three hold the bits of `f64`s: the factor for a machine that is short of CPU, the cores
+/// that the shards use, and [`load_level`].
 static STRETCH: AtomicU64 = AtomicU64::new(0);
 static LOAD: AtomicU64 = AtomicU64::new(0);
 static LOAD_LEVEL: AtomicU64 = AtomicU64::new(0);
 
-/// The time that a thread has spent in rounds, and in those of them that were long.
+/// The time that a thread has spent in iterations, and in those of them that were long.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct IterationTime {
     pub all: Duration,
     pub long: Duration,
 }
 
-/// Measures one thread's rounds.
+/// Measures the iterations of one thread's event loop.
 #[derive(Debug)]
 pub struct IterationStats {
     delay: Duration,
     busy: f64,
     unreported: IterationTime,
     window_began: Instant,
-    /// Of the lengths of the window's rounds, in seconds.
+    /// The sum of the lengths of this window's iterations, in seconds, and the sum of their
+    /// squares.
     sum: f64,
     sum_of_squares: f64,
 }
@@ -70,22 +77,22 @@ impl IterationStats {
         Self { delay, busy, unreported, window_began: Instant::now(), sum, sum_of_squares }
     }
 
-    /// How long something that arrives at random waits for a round to end, on average.
+    /// The mean time that a message which arrives at random waits for the current iteration to end.
     pub fn delay(&self) -> Duration {
         self.delay
     }
 
-    /// The share of its time that the thread spends in rounds.
+    /// The share of its time that the thread spends in iterations.
     pub fn busy(&self) -> f64 {
         self.busy
     }
 
-    /// The time spent in rounds since the last call.
+    /// Returns the time spent in iterations since the last call.
     pub fn take_iteration_time(&mut self) -> IterationTime {
         std::mem::take(&mut self.unreported)
     }
 
-    /// Takes note of a round that has just ended.
+    /// Records an iteration that has just ended.
     pub fn record(&mut self, began: Instant) {
         let now = Instant::now();
         self.unreported.all += now - began;
@@ -104,12 +111,12 @@ impl IterationStats {
     }
 }
 
-/// Sleeps until the iteration after the one that `began` may begin.
+/// Sleeps for the rest of the period of the iteration that `began` then.
 pub fn sleep_after_iteration(began: Instant) {
     sleep_if_worthwhile(period().saturating_sub(began.elapsed()));
 }
 
-/// The shards have used so many cores since the last call.
+/// Records how many cores the shards have used since the last call.
 pub fn record_load(latest: f64, is_short_of_cpu: bool) {
     let stretch = f64::from_bits(STRETCH.load(Relaxed)).max(1.0);
     let wanted = if is_short_of_cpu { STRETCH_WHEN_SHORT_OF_CPU } else { 1.0 };
@@ -120,7 +127,7 @@ pub fn record_load(latest: f64, is_short_of_cpu: bool) {
     LOAD_LEVEL.store(load_level.to_bits(), Relaxed);
 }
 
-/// A peer has answered after this long.
+/// Records a measured round trip to a peer.
 pub fn record_round_trip(latest: Duration) {
     let (usual, latest) = (ROUND_TRIP_NANOS.load(Relaxed), latest.min(ROUND_TRIP_MAX));
     ROUND_TRIP_NANOS.store((63 * usual + latest.as_nanos() as u64) / 64, Relaxed);
@@ -140,8 +147,8 @@ fn period() -> Duration {
     usual.max(network_period()).mul_f64(load_level())
 }
 
-/// The threads around the shards, which nap whenever they run out of work. By the time that they
-/// look again several things are ready, and nobody has had to wake them.
+/// The threads that feed or serve the shards. They sleep briefly whenever they run out of work.
+/// When they look again several things are ready, and nobody has had to wake them.
 #[derive(Clone, Copy, Debug)]
 pub enum HelperThread {
     Clients,
@@ -149,7 +156,8 @@ pub enum HelperThread {
 }
 
 impl HelperThread {
-    /// The more often an update passes through a thread, the less it may nap.
+    /// Sleeps for this thread's share of the period. The more often an update passes through a
+    /// thread, the smaller its share.
     pub fn sleep_when_idle(self) {
         let share = match self {
             Self::Clients => CLIENTS_DELAY_SHARE,
@@ -159,17 +167,17 @@ impl HelperThread {
     }
 }
 
-/// Whether no shard has had anything to do of late.
+/// Whether no shard has had anything to do for [`IDLE_AFTER`].
 pub fn is_idle() -> bool {
     clock::instant().0 >= IDLE_FROM.load(Relaxed)
 }
 
-/// A shard has had a request, a write or news.
+/// Records that a shard has had a request, a write or a message that an idle node would not.
 pub fn record_activity() {
     IDLE_FROM.store((clock::instant() + IDLE_AFTER).0, Relaxed);
 }
 
-/// From 0 on a node that has little to do, to 1.
+/// How busy the node is, from 0 (little to do) to 1.
 pub fn load_level() -> f64 {
     f64::from_bits(LOAD_LEVEL.load(Relaxed))
 }

@@ -11,29 +11,32 @@ use super::response_queue::ResponseQueue;
 use crate::security::Principal;
 
 slotmap::new_key_type! {
-    /// Among one front's connections. An answer that comes too late finds no other in its place.
+    /// Identifies a connection among those of one worker. IDs are not reused, so a late response
+    /// cannot reach another client.
     pub struct ConnectionId;
 }
 
+/// A client's framed connection: its socket, its user, and what it has yet to read and write.
 pub struct ClientConnection {
     pub socket: MaybeTlsStream<TcpStream>,
     pub principal: Principal,
     pub phase: ConnectionPhase,
     pub is_readable: bool,
-    /// The socket says only once that its end is coming, however much lies before that.
+    /// The peer has closed its side. Epoll reports that only once, however much is still unread.
     pub is_closing: bool,
     pub is_writable: bool,
     pub unanswered: usize,
-    /// When the first call was read that nothing has been written since.
+    /// When the first call was read after the last write. TCP has yet to acknowledge it.
     pub unacked_since: Option<Instant>,
-    /// How many of the node's elections it need not be told of.
+    /// How many of the node's leader updates the client has been sent, or does not need.
     pub elections_sent: u64,
-    /// The same for announcements of hot partitions.
+    /// The same count for announcements of hot partitions.
     pub hot_announcements_sent: u64,
-    /// What it was last told of the node's spare capacity.
+    /// What the client was last told of the node's spare capacity.
     pub spare_capacity_sent: Option<bool>,
-    /// The start of a message.
+    /// The bytes of a message that has only partly arrived.
     pub partial: Vec<u8>,
+    /// Encoded responses that the socket has not taken yet.
     pub unsent: Bytes,
     pub responses: ResponseQueue,
     pub partial_claim: MemoryClaim,
@@ -41,11 +44,13 @@ pub struct ClientConnection {
     pub evictor: Evictor,
 }
 
+/// How far the client has got in the framed protocol.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ConnectionPhase {
+    /// The protocol's magic bytes have yet to arrive.
     Greeting,
     Calling,
-    /// The client has sent its last call, and may still want the answers.
+    /// The client has sent its last call, and may still want the responses.
     Draining,
 }
 

@@ -1,7 +1,8 @@
-//! What waits for a worker. Its thread takes all of it at once, and is woken only if it sleeps.
+//! A worker's input queue. Its thread takes everything at once, and is woken only if it is asleep.
 //!
-//! Clients are refused when their part is full, and peers lose envelopes or are made to wait. The
-//! node's own threads post freely: each of their inputs answers something that was admitted before.
+//! Jobs from clients and envelopes from peers each have a quota of bytes. Beyond it, clients are
+//! refused as busy, and peers' envelopes are dropped or their sender waits. The node's own threads
+//! have no quota, because each of their inputs answers something that was admitted before.
 
 use std::io;
 use std::os::fd::AsRawFd;
@@ -24,14 +25,16 @@ use crate::metrics;
 use crate::os::clock;
 use crate::os::poller::{Poller, Wakeup};
 
-/// About 4,000 small jobs, which is tens of milliseconds of a worker's time.
+/// The quota for jobs: about 4,000 small ones, which is tens of milliseconds of a worker's time.
 const JOB_BYTES_MAX: usize = 4 << 20;
 const PEER_BYTES_MAX: usize = 8 << 20;
-/// A buffer that has grown beyond this for one burst is given back.
+/// A buffer that has grown for one burst is shrunk back to this.
 const BUFFER_BYTES_KEPT: usize = 256 << 10;
+/// The response to a request for which a queue has no room.
 pub const BUSY: NotAttempted = NotAttempted::Busy { retry_after: Duration::from_millis(20) };
 
-/// What a request counts for against a bound: its size, and what it takes to keep track of it.
+/// The bytes that a request counts for against a queue's bound: its size, and the overhead of
+/// tracking it.
 #[derive(Clone, Copy)]
 pub struct RequestCost(pub usize);
 
@@ -55,9 +58,10 @@ pub struct Submission {
     pub reply_to: ReplyTo,
 }
 
+/// Something that another thread has for a worker.
 pub enum InboxMessage {
     Input(Input),
-    /// One that an idle node has too.
+    /// An input that an idle node has too, and so does not count as activity.
     Routine(Input),
     Job {
         job: Job,
@@ -65,33 +69,36 @@ pub enum InboxMessage {
         deadline: Instant,
         reply_to: ReplyTo,
     },
-    /// To a job that this thread named.
+    /// The response to a job that this worker registered, and that finished on another shard.
     Reply(Caller, Response),
     Status(oneshot::Sender<WorkerStatus>),
-    /// The next `len` bytes of [`InboxBatch::envelopes`].
+    /// Envelopes from one node: the next `len` bytes of [`InboxBatch::envelopes`].
     Envelopes {
         from: NodeId,
         len: usize,
     },
-    /// For this thread to serve from now on.
+    /// A connection for this worker to serve from now on, as is the next.
     Client(ClientConnection),
     Peer(PeerConnection),
 }
 
+/// All the messages that a worker takes from its inbox at once.
 #[derive(Default)]
 pub struct InboxBatch {
     pub messages: Vec<InboxMessage>,
-    /// Still encoded: memory that one thread allocates and another frees is dear to both.
+    /// The envelopes stay encoded, because memory that one thread allocates and another frees is
+    /// slow for both.
     pub envelopes: Vec<u8>,
 }
 
-/// Aligned, so that posting to one does not take another's lock out of the cache.
+/// One worker's queue, and the epoll instance of its sockets. It has cache lines to itself, so that
+/// posting to one inbox does not evict another's lock.
 #[repr(align(128))]
 pub struct Inbox {
     pub worker: WorkerId,
-    /// For the worker's sockets, which go with it from thread to thread.
+    /// Registers the worker's sockets, which move with it from thread to thread.
     pub registry: Registry,
-    /// How long, of late, new mail has had to wait for a round to end. In microseconds.
+    /// How long a new message has lately had to wait for an iteration to end, in microseconds.
     pub delay: AtomicU32,
     queue: Mutex<Queued>,
     poll: Mutex<Poll>,
@@ -103,10 +110,10 @@ pub struct Inbox {
 #[derive(Default)]
 struct Queued {
     batch: InboxBatch,
-    /// For the clients that this thread serves.
+    /// Responses for the client connections that this worker serves.
     responses: Vec<(ConnectionId, PendingResponse)>,
     job_bytes: usize,
-    /// Of the thread that runs the worker.
+    /// Wakes the thread that runs the worker. `None` while it moves between threads.
     wakeup: Option<&'static Wakeup>,
 }
 
@@ -122,7 +129,8 @@ impl Inbox {
         self.add(|queue| queue.batch.messages.extend(inputs.into_iter().map(InboxMessage::Input)));
     }
 
-    /// Wakes nobody. The worker gets it in order, with its next mail or tick.
+    /// Posts an input without waking the thread. The worker gets it in order, with its next message
+    /// or tick.
     pub fn post_routine(&self, input: Input) {
         self.queue.lock().batch.messages.push(InboxMessage::Routine(input));
     }
@@ -138,7 +146,8 @@ impl Inbox {
         self.add(|queue| queue.responses.extend(responses));
     }
 
-    /// Empties `envelopes` at once. Whoever can wait for room should then await the result.
+    /// Posts `envelopes` even beyond the quota, and leaves it empty. A caller that can apply
+    /// backpressure should await the result, which is ready once there is room.
     pub fn post_envelopes(
         &self,
         from: NodeId,
@@ -152,7 +161,8 @@ impl Inbox {
         emptied.into()
     }
 
-    /// Empties `envelopes`, which are lost if there is no room.
+    /// Posts `envelopes`, or drops them if the quota is full. Either way it leaves the buffer
+    /// empty.
     pub fn try_post_envelopes(&self, from: NodeId, envelopes: &mut Vec<u8>) {
         self.add(|queue| {
             if !queue.is_peer_quota_full() {
@@ -162,7 +172,7 @@ impl Inbox {
         reuse(envelopes);
     }
 
-    /// Those for which there is no room are refused at once.
+    /// Queues clients' jobs. Those beyond the quota are refused at once as busy.
     pub fn submit(&self, submissions: impl IntoIterator<Item = Submission>) {
         let (mut submissions, queued) = (submissions.into_iter(), clock::instant());
         self.add(|queue| {
@@ -185,7 +195,7 @@ impl Inbox {
         status.await.expect("a worker answers")
     }
 
-    /// From now on, mail and the worker's sockets wake the thread that has this poller.
+    /// From now on, messages and the worker's sockets wake the thread that owns this poller.
     pub fn attach(&self, poller: &Poller) -> io::Result<()> {
         self.queue.lock().wakeup = Some(poller.wakeup());
         poller.watch(SourceFd(&self.poll.lock().as_raw_fd()), self.worker)
@@ -196,7 +206,7 @@ impl Inbox {
         poller.unwatch(SourceFd(&self.poll.lock().as_raw_fd()));
     }
 
-    /// Gathers what the worker's sockets have to tell, without waiting.
+    /// Collects the events of the worker's sockets, without waiting.
     pub fn poll(&self, events: &mut Events) {
         while let Err(error) = self.poll.lock().poll(events, Some(Duration::ZERO)) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
@@ -217,7 +227,7 @@ impl Inbox {
         self.has_responses.store(false, Ordering::Relaxed);
     }
 
-    /// Swaps all the mail into `empty`.
+    /// Takes all the messages, by swapping them into `empty`.
     pub fn take(&self, empty: &mut InboxBatch) {
         reuse(&mut empty.envelopes);
         let mut queue = self.queue.lock();

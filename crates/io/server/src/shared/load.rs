@@ -1,6 +1,7 @@
-//! How hard this node is working, for the choices that trade packets against latency.
+//! Measures how hard this node is working, for the choices that trade packets against latency. See
+//! `journal/one-round-trip-reads.md`.
 //!
-//! It is worked out from the metrics' counters, so no request pays for it.
+//! The figures come from the metrics' counters, so no request pays for them.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -12,15 +13,18 @@ use serde::Deserialize;
 
 use crate::metrics::{self, SOCKET_KINDS};
 
-/// Commits count as slow only once they have been for this many samples, which outlasts a failover.
+/// The commit time is the least of this many samples, so that a failover does not make commits look
+/// slow.
 const SAMPLES: usize = 10;
 
-/// A node has capacity to spare below this many packets a second for each core, and this share of
-/// its cores' time. Cores beyond the eighth do not count, as its network may be no faster for them.
+/// A node has spare capacity below this many packets a second for each core, and `SPARE_CPU` of its
+/// cores' time. Cores beyond the eighth do not count, because its network may be no faster for
+/// them.
 const SPARE_PACKETS_PER_CORE: f64 = 3_000.0;
 const SPARE_CPU: f64 = 0.4;
 const CORES_MAX: usize = 8;
-/// It has none above this many times either. The gap is wider than what using it adds.
+/// A node becomes busy only at this many times either threshold. The gap is wider than the load
+/// that fast gets add, so the state does not flap.
 const HYSTERESIS: f64 = 1.5;
 
 /// Whether a node invites its clients to confirm their gets themselves.
@@ -34,7 +38,8 @@ pub enum FastGets {
     Off,
 }
 
-/// The latest figures, for any thread to read. Aligned, for it is read with every answer.
+/// The latest figures of load, for any thread to read. It has a cache line to itself, because it is
+/// read with every response.
 #[derive(Default)]
 #[repr(align(128))]
 pub struct NodeLoad {
@@ -48,12 +53,13 @@ pub struct NodeLoad {
 pub struct LoadSampler {
     last: Totals,
     cores: f64,
-    /// In cores, smoothed.
+    /// A moving average of the cores that the process uses.
     cpu: f64,
-    /// The mean in each of the latest samples.
+    /// The mean time to answer a batch, in each of the latest samples.
     commit_micros: VecDeque<u64>,
 }
 
+/// The counters from which a sample is worked out, at one moment.
 struct Totals {
     at: Instant,
     cpu: Duration,
@@ -76,7 +82,8 @@ impl NodeLoad {
         }
     }
 
-    /// Reads and writes of sockets that moved any bytes. TCP's acknowledgements come on top.
+    /// The rate of socket reads and writes that moved any bytes. It leaves out TCP's
+    /// acknowledgements.
     pub fn packets_per_second(&self) -> u64 {
         self.packets_per_second.load(Relaxed)
     }

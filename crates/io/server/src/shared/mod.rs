@@ -1,4 +1,5 @@
-//! What the threads of a running node share.
+//! What the threads of a running node share: the [`node::Node`], the workers' inboxes, and the
+//! types that those carry.
 
 pub mod batching_delay;
 pub mod client_connection;

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 
 use crate::os::clock::TIMER_SLACK;
 
-/// How many of one stream's pushes or answers may be on their way at once.
+/// How many of one stream's pushes, or of its responses, may be delayed at once.
 const PUSHES_MAX: usize = 32;
 const ANSWERS_MAX: usize = 1024;
 
@@ -26,7 +26,8 @@ type Items<T> = BoxStream<'static, T>;
 #[derive(Clone, Default)]
 pub struct NetworkDelay {
     pub round_trip: Duration,
-    /// To a thread that wakes each task at its time. Tokio's timer rounds up to a millisecond.
+    /// The queue of a thread that wakes each task at its time. Tokio's timer would round up to a
+    /// millisecond.
     timer: Option<mpsc::Sender<(Instant, oneshot::Sender<()>)>>,
 }
 
@@ -42,7 +43,7 @@ impl NetworkDelay {
             return Ok(Self::default());
         }
         let (timer, waiters) = mpsc::channel::<(Instant, oneshot::Sender<()>)>();
-        // All wait for the same time, so they are due in the order in which they came.
+        // Every wait is equally long, so they are due in the order in which they came.
         thread::Builder::new().name("kore-delay".into()).spawn(move || {
             for (due, waiter) in waiters {
                 sleep(due.saturating_duration_since(Instant::now() + TIMER_SLACK));
@@ -52,7 +53,7 @@ impl NetworkDelay {
         Ok(Self { round_trip, timer: Some(timer) })
     }
 
-    /// Ends half of the delay after this call.
+    /// Returns a future that is ready half of the delay after this call.
     pub fn one_way(&self) -> impl Future<Output = ()> + use<> {
         let alarm = self.timer.as_ref().map(|timer| {
             let (waiter, alarm) = oneshot::channel();
@@ -104,7 +105,7 @@ impl<T> DelayQueue<T> {
         Self { delay, held: VecDeque::new() }
     }
 
-    /// Takes `items` in, and leaves in their place those whose time has come.
+    /// Takes `items` in, and replaces them with those whose delay is over.
     pub fn exchange(&mut self, items: &mut Vec<T>) {
         if self.delay.is_zero() {
             return;

@@ -1,4 +1,4 @@
-//! What the threads of a running node share.
+//! The state that all threads of a running node share.
 
 use std::io;
 use std::sync::Arc;
@@ -19,17 +19,20 @@ use crate::cluster::hot_partitions::HotPartitions;
 use crate::cluster::view::LocalView;
 use crate::security::{Authorizer, Security};
 
+/// A running node, as the threads around its workers see it: their inboxes, its stores, and its
+/// view of the cluster.
 pub struct Node {
     pub id: NodeId,
     /// The address of the last peer to say that this node is retired.
     pub retired_by: watch::Sender<Option<String>>,
-    /// Another directory has taken this node's place, and no map has yet come that gives it back.
+    /// Another data directory has taken this node's place, and no map has yet given it back.
     pub is_replaced: AtomicBool,
-    /// It has printed `ready`.
+    /// The node has printed `ready`.
     pub was_ready: AtomicBool,
-    /// By [`WorkerId`].
+    /// Indexed by [`WorkerId`].
     pub inboxes: &'static [Inbox],
-    /// By partition: its worker, or one that will pass on what is for it.
+    /// The worker of each partition. After a migration it may be one that forwards to the right
+    /// worker.
     workers: Box<[AtomicU16]>,
     pub view: Arc<LocalView>,
     pub hot_partitions: HotPartitions,
@@ -39,7 +42,7 @@ pub struct Node {
     pub events: EventStore,
     pub checkpoints: Checkpoints,
     pub is_disk_full: AtomicBool,
-    /// It has been asked to stop, and is transferring its leaderships.
+    /// The node has been asked to stop, and is transferring its leaderships.
     pub is_stopping: AtomicBool,
     pub network_delay: NetworkDelay,
 }
@@ -62,7 +65,8 @@ impl Node {
             retired_by: watch::Sender::new(None),
             is_replaced: false.into(),
             was_ready: false.into(),
-            // Each call in flight names one, and they last as long as the process.
+            // They are leaked, so that each call in flight can refer to one without a reference
+            // count.
             inboxes: inboxes.collect::<io::Result<Vec<_>>>()?.leak(),
             auth: Authorizer::new(security.clone(), view.clone()),
             view,
@@ -92,6 +96,7 @@ impl Node {
         &self.inboxes[worker.0]
     }
 
+    /// The inboxes of all workers but the system worker.
     pub fn shards(&self) -> &'static [Inbox] {
         &self.inboxes[1..]
     }
@@ -100,7 +105,7 @@ impl Node {
         self.inbox(self.worker_of(job.group()))
     }
 
-    /// Runs the job on this node alone.
+    /// Runs the job on this node's worker. It is never forwarded to another node.
     pub async fn run(&self, job: Job, cost: RequestCost, deadline: Instant) -> Response {
         let (sender, response) = oneshot::channel();
         let reply_to = ReplyTo::Task(sender);
@@ -119,8 +124,11 @@ impl Node {
         }
     }
 
+    /// Describes the cluster to a client. The map is included only if it is newer than
+    /// `known_version`.
     pub fn describe(&self, known_version: u64) -> ClusterDescription {
-        // In this order, so that a claim to lead the control group comes with that leader's map.
+        // Read the leaders first, so that a claim to lead the control group comes with that
+        // leader's map.
         let (leaders, map) = (self.view.leaders(), self.view.map());
         ClusterDescription {
             cluster: map.cluster,

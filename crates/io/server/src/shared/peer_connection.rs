@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 
 use super::peer_frames::FrameReader;
 
-/// One of the connections between the shards of two nodes. The two need not agree on how many
-/// there are: a lane that only one of them uses carries envelopes one way.
+/// One of the parallel connections between the shards of two nodes. The nodes need not agree on how
+/// many there are: a lane that only one of them uses carries envelopes one way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PeerLane {
     Shared(u8),
-    /// For pieces of checkpoints, so that nothing else queues behind them.
+    /// The lane for snapshot chunks, so that nothing else queues behind them.
     Bulk,
 }
 
@@ -27,9 +27,9 @@ pub struct PeerConnection {
     pub epoch: Epoch,
     pub socket: Arc<MaybeTlsStream<TcpStream>>,
     pub frames: FrameReader,
-    /// The socket has said that it has room, and the channel has yet to be told.
+    /// Epoll has reported that the socket has room, and the channel has yet to be told.
     pub is_writable: bool,
-    /// The socket says only once that its end is coming, however much lies before that.
+    /// The peer has closed its side. Epoll reports that only once, however much is still unread.
     pub is_closing: bool,
 }
 

@@ -1,4 +1,4 @@
-//! Frames: a length, a checksum of what follows, and that many bytes.
+//! The framing of all that nodes send each other: a length, a CRC-32C of the body, and the body.
 
 use std::io;
 
@@ -7,12 +7,12 @@ use kore_tls::MaybeTlsStream;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 const HEADER_BYTES: usize = 8;
-/// Room is made for this much at a time, so a length that lies allocates nothing.
+/// The buffer grows by this much at a time, so a false length allocates nothing.
 const READ_BYTES: usize = 32 << 10;
-/// A buffer that has grown beyond this for one frame is given back.
+/// A buffer that has grown for one frame is shrunk back to this.
 const BUFFER_BYTES_KEPT: usize = 1 << 20;
 
-/// Appends one frame, of whatever `fill` appends.
+/// Appends one frame, whose body is whatever `fill` appends.
 pub fn put(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
     out.extend([0; HEADER_BYTES]);
@@ -23,10 +23,10 @@ pub fn put(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
     header[4..].copy_from_slice(&crc_fast::crc32_iscsi(body).to_le_bytes());
 }
 
-/// Bytes that have been read, and not yet taken as frames.
+/// Buffers the bytes of a socket, and splits them into frames.
 pub struct FrameReader {
     buffer: Vec<u8>,
-    /// How much of it has been taken.
+    /// How many of the buffer's bytes have been taken as frames.
     taken: usize,
     limit: usize,
 }
@@ -36,7 +36,7 @@ impl FrameReader {
         Self { buffer: Vec::new(), taken: 0, limit }
     }
 
-    /// Reads more. `false` at an orderly end, which is one between frames.
+    /// Reads more bytes. Returns `false` at an orderly end, which is one between two frames.
     pub async fn fill(&mut self, source: &mut (impl AsyncRead + Unpin)) -> io::Result<bool> {
         self.make_room();
         match source.read_buf(&mut self.buffer).await? {
@@ -46,7 +46,8 @@ impl FrameReader {
         }
     }
 
-    /// Reads what is there. Returns how much, and whether there was room for more.
+    /// Reads without waiting. Returns how many bytes it read, and whether the buffer had room for
+    /// more.
     pub fn fill_now(
         &mut self,
         source: &MaybeTlsStream<mio::net::TcpStream>,
@@ -64,7 +65,7 @@ impl FrameReader {
         }
     }
 
-    /// The body of the next frame, if all of it is here.
+    /// Takes the body of the next frame, if all of it has arrived.
     pub fn take(&mut self) -> io::Result<Option<&[u8]>> {
         let Some((mut header, rest)) = self.buffer[self.taken..].split_at_checked(HEADER_BYTES)
         else {

@@ -1,4 +1,5 @@
-//! The answers that one pipeline's client has yet to take, counted against the node's budget.
+//! The responses that one pipeline's client has yet to take. They count against the node's memory
+//! budget. See `journal/client-memory.md`.
 
 use std::collections::VecDeque;
 use std::task::Waker;
@@ -11,20 +12,21 @@ use parking_lot::Mutex;
 use super::inbox::BUSY;
 use super::responses::PendingResponse;
 
-/// Beyond this much waiting, a large value that is a copy is replaced by a refusal. The client can
-/// ask again, and keeps its connection.
+/// Beyond this many queued bytes, a response with a large copied value is replaced by `BUSY`. The
+/// client can ask again, and keeps its connection.
 const COPIES_BYTES_MAX: usize = 8 << 20;
-/// With its lists of nodes, for a group of five.
+/// About the size of a term report with its lists of nodes, for a group of five.
 const TERM_REPORT_BYTES: usize = 192;
 
-/// Answers in the order in which they are to be sent.
+/// Responses in the order in which they are to be sent.
 pub struct ResponseQueue {
-    /// Each with what it counts for.
+    /// Each response, with the bytes that it counts for.
     responses: VecDeque<(PendingResponse, usize)>,
     bytes: usize,
     claim: MemoryClaim,
 }
 
+/// The [`ResponseQueue`] of a gRPC pipeline. Any thread pushes to it, and the stream's task pops.
 pub struct GrpcResponseQueue {
     queue: Mutex<ResponseQueue>,
     evictor: Evictor,
@@ -69,7 +71,7 @@ impl ResponseQueue {
                 (answer.response, copied) = (Response::NotAttempted(BUSY), 0);
             }
         }
-        // Twice, since the queue grows by doubling.
+        // The entry counts twice, because the queue grows by doubling.
         let bytes = 2 * size_of::<PendingResponse>() + copied;
         self.responses.push_back((pending, bytes));
         self.bytes += bytes;
@@ -89,14 +91,16 @@ impl ResponseQueue {
         Some(pending)
     }
 
-    /// In steps, so that a client that keeps up never takes the budget's lock.
+    /// Updates the claim in coarse steps, so that a client that keeps up never takes the budget's
+    /// lock.
     fn update_claim(&mut self) -> Result<(), BudgetExceeded> {
         let bytes = self.bytes / PROGRESS_BYTES * PROGRESS_BYTES;
         if bytes == self.claim.bytes() { Ok(()) } else { self.claim.set(bytes) }
     }
 }
 
-/// The memory that would be freed with the response. A row that is shared with the table has none.
+/// The memory that dropping the response would free. A row that is shared with the table counts for
+/// none.
 pub fn copied_bytes(response: &Response) -> usize {
     match response {
         Response::Row(Some(row)) if row.value.is_unique() => row.value.len(),

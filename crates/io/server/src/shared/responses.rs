@@ -1,4 +1,4 @@
-//! The way back from a worker to whoever waits for its response.
+//! Routes a worker's response back to the connection or task that waits for it.
 
 use std::sync::Arc;
 
@@ -11,21 +11,25 @@ use super::inbox::Inbox;
 use super::node::Node;
 use super::response_queue::GrpcResponseQueue;
 
+/// Who waits for a job's response: one call of a pipeline, or a task.
 pub enum ReplyTo {
     Pipeline { sink: ResponseSink, number: u64 },
     Task(oneshot::Sender<Response>),
 }
 
-/// Where a pipeline's answers go.
+/// Where a pipeline's responses go: to a framed connection through its worker's inbox, or to a gRPC
+/// stream.
 pub enum ResponseSink {
     Framed(&'static Inbox, ConnectionId),
     Grpc(Arc<GrpcResponseQueue>),
 }
 
-/// An answer that has yet to be encoded. Until then it is small, or shares its values.
+/// A response that has yet to be encoded. Until then it is small, or shares its values with the
+/// table.
 pub enum PendingResponse {
     Call(CallResponse),
-    /// One with values of its own, which count against the node until its connection has it.
+    /// A response whose values are copies. The permit counts them until its connection has taken
+    /// it.
     Copied(Box<(CallResponse, OwnedSemaphorePermit)>),
     Description {
         number: u64,
@@ -33,10 +37,10 @@ pub enum PendingResponse {
     },
 }
 
-/// The replies of one worker's round.
+/// The responses of one thread's iteration, gathered so that each destination is woken once.
 #[derive(Default)]
 pub struct ResponseBatch {
-    /// By the worker whose thread has the connection.
+    /// Indexed by the worker that serves the connection.
     for_workers: Vec<Option<ForWorker>>,
     for_tasks: Vec<(ReplyTo, Response)>,
 }
@@ -105,7 +109,7 @@ impl ResponseBatch {
             }
         }
         if !self.for_tasks.is_empty() {
-            // One task wakes all the others, which is far cheaper from inside their runtime.
+            // One task wakes all the others, because that is far cheaper from inside their runtime.
             let replies = std::mem::take(&mut self.for_tasks).into_iter();
             clients.spawn(async { replies.for_each(|(to, response)| to.deliver(response)) });
         }

@@ -1,8 +1,9 @@
-//! Decides, from what the seeds say, which cluster a node belongs to.
+//! Bootstrap: decides from the seeds' responses which cluster a node belongs to. It does no IO. See
+//! `journal/identity.md`.
 //!
-//! - A cluster is founded only when *every* seed has said that it has none. A silent seed may
-//!   hold all the data, so an empty disk waits for it rather than found a second cluster.
-//! - Only the first seed founds, and only if all seeds agree on who that is.
+//! - A cluster is founded only when *every* seed has said that it has none. A silent seed may hold
+//!   all the data, so an empty node waits for it rather than found a second cluster.
+//! - Only the first seed founds the cluster, and only if all seeds agree on which seed is first.
 
 use std::collections::HashSet;
 
@@ -12,16 +13,19 @@ use thiserror::Error;
 use crate::cluster::node_info::NodeInfo;
 use crate::error::IdentityMismatch;
 
-/// What a blank node should do next.
+/// What an empty node should do next.
 #[derive(Debug, PartialEq, Eq)]
 pub enum BootstrapStep<'a> {
+    /// Found a new cluster with these members.
     Found(Vec<ClusterMember>),
-    /// This disk is in the map.
+    /// Take this map, which already has this node's disk.
     Adopt(&'a ClusterMap),
+    /// Ask this cluster to admit the node.
     Join(&'a ClusterMap),
     Wait(WaitReason),
 }
 
+/// Why an empty node can neither found a cluster nor join one yet.
 #[derive(Debug, PartialEq, Eq, Error)]
 pub enum WaitReason {
     #[error("no seed that answers has a cluster, and {0} is silent")]
@@ -34,7 +38,7 @@ pub enum WaitReason {
     Founder(String),
 }
 
-/// `responses` has one entry for each of `me.seeds`.
+/// Decides an empty node's next step. `responses` has one entry for each of `me.seeds`.
 pub fn decide<'a>(me: &NodeInfo, responses: &'a [Option<NodeInfo>]) -> BootstrapStep<'a> {
     if let Some(newest) = maps(responses).max_by_key(|map| map.version) {
         return if maps(responses).any(|map| map.cluster != newest.cluster) {
@@ -66,8 +70,8 @@ pub fn decide<'a>(me: &NodeInfo, responses: &'a [Option<NodeInfo>]) -> Bootstrap
     }
 }
 
-/// Silent seeds are no obstacle here, and nor is a minority of strangers: one misplaced disk must
-/// not keep its neighbours down.
+/// Checks that a node which has an identity may start. Silent seeds do not stop it, and nor does a
+/// minority of seeds from another cluster: one misplaced disk must not keep its neighbours down.
 pub fn check(
     me: &NodeInfo,
     ours: &ClusterMap,
@@ -111,7 +115,7 @@ mod tests {
 
     use super::*;
 
-    /// The blank node with this disk, at seed `a`, `b` or `c`.
+    /// The empty node with this disk, at seed `a`, `b` or `c`.
     fn empty(disk: u64, address: &str) -> NodeInfo {
         let seeds = ["a", "b", "c"].map(String::from).into();
         NodeInfo { disk: DiskId(disk), address: address.into(), rack: "".into(), seeds, map: None }

@@ -1,4 +1,4 @@
-//! What `kore serve` is told, by flags or by a file.
+//! The flags and the config file of `kore serve`.
 
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -22,7 +22,7 @@ const LISTEN: &str = "127.0.0.1:7420";
 const DATA_DIR: &str = "kore-data";
 const LOG_SIZE: ByteSize = ByteSize::gib(2);
 const CATCH_UP_RATE: ByteSize = ByteSize::mib(256);
-/// About what a whole node coordinates on a busy cluster.
+/// The default is about as many batches a second as a whole node coordinates on a busy cluster.
 const HOT_PARTITION_RATE: u32 = 4000;
 const SIZE_MIN: ByteSize = ByteSize::mib(1);
 const SECURITY: &str = "Security";
@@ -190,7 +190,7 @@ pub struct ServerConfig {
     pub log_bytes: u64,
     pub memory_limit: u64,
     pub disk_limit: u64,
-    /// Whether that is just the size of the file system, and so rises if it is made larger.
+    /// Whether `disk_limit` is just the size of the file system, and so rises if that is enlarged.
     pub disk_limit_grows: bool,
     pub catch_up_bytes_per_second: u64,
     pub hot_partition_rate: u32,
@@ -239,7 +239,8 @@ impl ServeArgs {
         let memory_limit = limit(self.memory_limit.or(file.memory_limit), machine::memory_bytes());
         let given_disk_limit = self.disk_limit.or(file.disk_limit);
         let disk_limit = limit(given_disk_limit, machine::disk_bytes(&data_dir));
-        // Then checkpoints of all that the log holds fit in what the limit keeps back.
+        // With the log this small, checkpoints of all that it holds fit in the disk limit's
+        // reserve.
         let log_size = LOG_SIZE.min(ByteSize(disk_limit / 8));
         Ok(ServerConfig {
             listen: self.listen.or(file.listen).unwrap_or_else(|| LISTEN.into()),
@@ -277,7 +278,8 @@ impl ServeArgs {
         })
     }
 
-    /// Wanted before anything is logged. [`Self::resolve`] reports a file that cannot be read.
+    /// The log format, which is needed before anything is logged. If the config file cannot be
+    /// read, [`Self::resolve`] reports that later.
     pub fn log_format(&self) -> LogFormat {
         let in_file = || Self::read(self.config.as_deref()?).ok()?.log_format;
         self.log_format.or_else(in_file).unwrap_or_default()
@@ -291,7 +293,8 @@ impl ServeArgs {
 }
 
 impl ServerConfig {
-    /// A full disk is mended by making it larger, which must take no restart.
+    /// The disk limit as of now. An operator fixes a full disk by enlarging it, which must need no
+    /// restart.
     pub fn disk_limit_now(&self) -> u64 {
         let size = self.disk_limit_grows.then(|| machine::disk_bytes(&self.data_dir)).flatten();
         self.disk_limit.max(size.unwrap_or(0))
@@ -330,7 +333,7 @@ impl ServerConfig {
         }
     }
 
-    /// The address that goes in the cluster's map.
+    /// The advertised address, which goes in the cluster's map.
     pub fn address(&self, bound: SocketAddr) -> Result<String, Error> {
         let address = self.advertise.clone().unwrap_or_else(|| bound.to_string());
         match address.parse::<SocketAddr>() {

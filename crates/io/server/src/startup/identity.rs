@@ -1,7 +1,8 @@
-//! Whose data directory this is.
+//! The identity file, which says which node and cluster a data directory belongs to. See
+//! `journal/identity.md`.
 //!
-//! The disk's ID is saved before any other node hears it, and the membership before any worker
-//! runs or any other node can adopt its map.
+//! The disk's ID is saved before any other node learns it. The membership is saved before any
+//! worker runs, and before any other node can adopt its map.
 
 use kore_control::{ClusterMap, DiskId};
 use kore_model::NodeId;
@@ -10,17 +11,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
+/// The contents of the identity file.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Identity {
     pub disk: DiskId,
-    /// `None` while the node is blank.
+    /// `None` while the node is empty.
     pub membership: Option<ClusterMembership>,
 }
 
+/// The node's ID, and the cluster that gave it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterMembership {
     pub node: NodeId,
-    /// As it was when the node founded or joined. Newer ones are in the write-ahead log.
+    /// The map as it was when the node founded or joined the cluster. Newer ones are in the
+    /// write-ahead log.
     pub map: ClusterMap,
 }
 
@@ -51,7 +55,8 @@ mod tests {
         assert!(message.contains("Do not delete") && !message.contains("empty"), "{message}");
     }
 
-    /// The map is in the identity, in the log and in what peers say, and once changed unnoticed.
+    /// The map's encoding is part of the identity file, the log and the peer protocol. It once
+    /// changed unnoticed.
     #[test]
     fn the_maps_layout_changes_only_with_the_format() {
         let founders = vec![ClusterMember::new(DiskId(1), "a:1", "rack")];

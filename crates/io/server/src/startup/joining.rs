@@ -1,4 +1,5 @@
-//! Asks the seeds, and does what [`super::bootstrap`] makes of their answers.
+//! The IO of bootstrap: it asks the seeds, and does what [`super::bootstrap`] decides. It also
+//! keeps the node's entry in the cluster map right afterwards.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,11 +23,11 @@ const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 const REPORTS_TIMEOUT: Duration = Duration::from_secs(2);
 const LOG_PERIOD: Duration = Duration::from_secs(3);
-/// What one frozen seed may add to a restart.
+/// The most that one frozen seed can add to a restart.
 const VERIFY_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Returns, however long it takes, a map that has this blank node's disk. With no `settings`, it
-/// never founds a cluster.
+/// Founds or joins a cluster, however long that takes, and returns a map that has this node's disk.
+/// Without `settings` it never founds one.
 pub async fn find_cluster(
     security: &Security,
     me: &NodeInfo,
@@ -59,13 +60,13 @@ pub async fn find_cluster(
     }
 }
 
-/// Acts whenever a peer says that this node is retired. If it was removed, the process stops. If
-/// another directory was admitted at its address, as when its volume was mounted late, it asks for
-/// its place back.
+/// Acts whenever a peer says that this node is retired. If the node was removed, the process stops.
+/// If another directory was admitted at its address, as when its volume was mounted late, the node
+/// asks for its place back.
 pub async fn handle_retirement(node: Arc<Node>, me: NodeInfo) {
     let mut informants = node.retired_by.subscribe();
     informants.mark_changed();
-    // The newest map that we have been shown. Peers send none to a node that they hold retired.
+    // We keep the newest map that we have been shown, because peers send none to a retired node.
     let (mut map, mut last_logged) = (ClusterMap::clone(&node.view.map()), Instant::now());
     while node.is_replaced.load(Relaxed) || informants.changed().await.is_ok() {
         let Some(informant) = informants.borrow_and_update().clone() else { continue };
@@ -98,7 +99,8 @@ pub async fn handle_retirement(node: Arc<Node>, me: NodeInfo) {
     }
 }
 
-/// Tries once. Returns a map in which this node is a member, or why there is none yet.
+/// Asks once to be admitted. Returns a map in which this node is a member, or why there is none
+/// yet.
 async fn request_admission(
     me: &NodeInfo,
     map: &ClusterMap,
@@ -115,8 +117,8 @@ async fn request_admission(
     is_member.then(|| newest.clone()).ok_or_else(refused)
 }
 
-/// Sees to it for ever that the map has the node's Kafka address. One that has it at the start may
-/// be too old to show that a later run gave another.
+/// Keeps the node's Kafka address in the map, for ever. Checking once would not do: the first map
+/// may be too old to show that a later incarnation advertised another address.
 pub async fn advertise(node: Arc<Node>, kafka: String) {
     let security = &node.security;
     let mut backoff = BACKOFF_MIN;
@@ -133,6 +135,7 @@ pub async fn advertise(node: Arc<Node>, kafka: String) {
     }
 }
 
+/// Checks this node's saved identity against what the seeds say.
 pub async fn verify_identity(
     security: &Security,
     me: &NodeInfo,
@@ -145,7 +148,7 @@ pub async fn verify_identity(
     )
 }
 
-/// To each of the control group, since one of them leads.
+/// Sends the proposal to every replica of the control group, since one of them leads.
 async fn propose(
     security: &Security,
     map: &ClusterMap,

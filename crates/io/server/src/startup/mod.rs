@@ -1,4 +1,7 @@
-//! From a command line to a running node.
+//! Takes a node from its command line to serving, and later stops it.
+//!
+//! The order is: open the ports, find the cluster, replay the log, and only then serve peers and
+//! clients. This layer builds the parts of all the others, and gives each what it needs.
 
 pub mod bootstrap;
 pub mod flags;
@@ -43,23 +46,28 @@ use crate::shared::load::NodeLoad;
 use crate::shared::network_delay::NetworkDelay;
 use crate::shared::node::Node;
 
-/// For all shards together: a second or so at full load. Less under a small memory limit.
+/// The cache of recent Raft entries, for all shards together: about a second at full load. It is
+/// smaller under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;
 const SLICE_BYTES: usize = 256 << 10;
-/// More than arrive in a turn below capacity. With what they ask of peers, a few milliseconds.
+/// The jobs that a shard admits in one iteration. Fewer arrive unless it is overloaded. With the
+/// work that they cause on peers, they take a few milliseconds.
 const JOBS_PER_ITERATION: usize = 128;
-/// For each shard. A larger batch is still taken when the shard holds less than this.
+/// The bounds of each shard's admission queue. A larger batch is still admitted while the queue
+/// holds less than its bound.
 const QUEUED_BYTES_MIN: usize = 2 << 20;
 /// A little over a second of the hottest partition that we expect.
 const QUEUED_BYTES_MAX: usize = 128 << 20;
-/// For each runtime's reads of the disk. Further reads wait their turn.
+/// The blocking threads of each runtime, which read the disk. Further reads queue.
 const READERS_MAX: usize = 16;
-/// For gRPC, which consumers use, and again for Kafka. Fewer threads have fuller rounds, and so cost less.
+/// The runtimes for gRPC, Kafka, HTTP and TLS each get one thread for this many shards. Fewer
+/// threads batch more, and so cost less.
 const SHARDS_PER_CLIENTS_THREAD: usize = 4;
-/// A smaller node would rather have the memory than the speed.
+/// The heap is prefaulted only with this many shards. A smaller node needs the memory more than the
+/// speed.
 const PREFAULT_SHARDS_MIN: usize = 3;
 const READY_POLL: Duration = Duration::from_millis(10);
-/// Asking every worker for its status costs more.
+/// This poll is slower than `READY_POLL`, because it asks every worker for its status.
 const TAKE_OVER_POLL: Duration = Duration::from_millis(100);
 
 /// Runs a node until it is sent SIGTERM, or returns why it cannot start. The caller must then end
@@ -90,12 +98,13 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     };
     let starting = peers.spawn_blocking(move || start(&options, &runtimes));
     let stopped = peers.block_on(shutdown::on_signal(signal, starting));
-    // Peers take an orderly end of our connections for proof that the process has ended.
+    // Leak the runtimes, so that no socket closes before the process ends. Peers take an orderly
+    // end of our connections as proof that it has.
     std::mem::forget((clients, kafka, http, peers));
     stopped
 }
 
-/// It may wait for ever to join a cluster.
+/// Starts the node, and returns once it serves. It may wait for ever to join a cluster.
 fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
     let security = Security::start(options.security(), || {
@@ -188,7 +197,8 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let began = Instant::now();
     threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, options)?;
     info!(took = ?began.elapsed(), "replayed the log");
-    // Only now, or its clients would wait for a replay when other nodes could serve them.
+    // Bind the Kafka port only now. Otherwise its clients would wait for the replay, when other
+    // nodes could serve them.
     let kafka = runtimes.kafka.block_on(KafkaListener::bind(
         options.kafka_listen.as_deref(),
         options.kafka_advertise.as_deref(),
@@ -204,7 +214,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     if let Some(http) = http {
         http.open(api.clone());
     }
-    // History is the less urgent part of catching up.
+    // Backfill gets half of the rate, because old events are the less urgent part of catching up.
     runtimes.clients.spawn(fanout.clone().mend(options.catch_up_bytes_per_second / 2));
     listener.open(peers, api.clone().open());
 
@@ -233,7 +243,8 @@ async fn announce_when_ready(node: Arc<Node>, api: Arc<Api>, address: String, ka
     _ = writeln!(std::io::stdout(), "ready: node {id} is serving on {address}{kafka}");
 }
 
-/// Whether the node has replaced another, and the cluster cannot yet spare a second.
+/// Whether the node has replaced another and has yet to catch up. Until then the cluster cannot
+/// afford to lose a second node.
 async fn is_taking_over(node: &Node, api: &Api) -> bool {
     if !node.view.map().is_replacement(node.id) {
         return false;
@@ -249,13 +260,14 @@ fn runtime(name: &str, threads: usize, on_park: fn()) -> Result<Runtime, Error> 
     builder.on_thread_park(on_park).enable_all().build().map_err(Error::Thread)
 }
 
-/// The log is trimmed by whole segments, so they must be a small part of it.
+/// The log is trimmed by whole segments, so a segment must be a small part of it.
 fn wal_config(options: &ServerConfig) -> WalConfig {
     WalConfig { segment_bytes: WalConfig::default().segment_bytes.min(options.log_bytes / 32) }
 }
 
-/// A log with no member to own it holds another node's votes, which must not become this one's.
-/// Nor must that node's rows and events, which may be of another cluster altogether.
+/// Opens the log of a node that has no membership, and fails if the directory holds any data. Such
+/// a log holds another node's votes, which must not become this one's. Its rows and events may even
+/// be of another cluster.
 fn open_empty_log(disk: &Arc<dyn Disk>, options: &ServerConfig) -> Result<Wal, Error> {
     if let Some(found) = kore_storage::identity::find_data(&**disk)? {
         return Err(Error::NoIdentity { found });

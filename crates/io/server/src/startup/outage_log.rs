@@ -1,4 +1,5 @@
-//! Logs each problem that this node can see, once when it begins and once when it ends.
+//! Logs each problem that this node can see, once when it begins and once when it ends. See
+//! `journal/health.md`.
 //!
 //! It asks no other node, so a node that has lost its quorum still says why.
 
@@ -36,7 +37,7 @@ pub async fn run(node: Arc<Node>, api: Arc<Api>) {
     }
 }
 
-/// A worker that is stuck cannot report that itself.
+/// Gets the node's status, and logs if that takes too long: a stuck worker cannot report itself.
 async fn status(api: &Api) -> NodeStatus {
     const STUCK: &str = "A worker thread does not respond, so its partitions are not served here.";
     let (asked, mut status) = (clock::instant(), pin!(api.status()));

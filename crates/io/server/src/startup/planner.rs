@@ -1,4 +1,5 @@
-//! Runs the [`Planner`] for as long as this node leads the control group.
+//! Runs the [`Planner`] for as long as this node leads the control group. See
+//! `journal/placement.md`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,9 +17,10 @@ use crate::shared::inbox::RequestCost;
 use crate::shared::node::Node;
 
 const PERIOD: Duration = Duration::from_secs(1);
-/// A large fleet is asked less often, so that the cost to this node stays the same.
+/// A large cluster is polled less often, so that the cost to this node stays the same.
 const PERIOD_PER_NODE: Duration = Duration::from_millis(10);
-/// For a node to answer, and for an amendment. What fails is planned again.
+/// The time allowed for a node's report, and for a metadata change. A change that fails is planned
+/// again.
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn run(node: Arc<Node>) {

@@ -1,5 +1,5 @@
-//! A planned stop. It only spares callers a wait for elections: a node must survive `kill -9`
-//! anyway, so nothing is saved or closed.
+//! A planned stop, which transfers this node's leaderships so that callers need not wait for
+//! elections. Nothing is saved or closed, because a node must survive `kill -9` anyway.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,15 +14,17 @@ use tracing::{info, warn};
 use crate::Error;
 use crate::shared::node::Node;
 
-/// For groups whose other replicas are down, behind or stopping too.
+/// The transfers are given up after this, as some groups' other replicas may be down, behind or
+/// stopping too.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(10);
-/// For clients to get the news. A call that comes after it waits until the kernel has freed our
-/// memory, for only then does it close our sockets.
+/// The node serves on for this long, so that clients learn of the new leaders. A call that comes
+/// after the exit hangs until the kernel has freed our memory, because only then does it close our
+/// sockets.
 const GRACE_PERIOD: Duration = Duration::from_millis(500);
 
-/// Waits for SIGTERM, and returns once other nodes lead in this one's place. One that is still
-/// starting leads nothing.
+/// Waits for SIGTERM, and returns once other nodes lead in this one's place. A node that is still
+/// starting leads nothing, and returns at once.
 pub async fn on_signal(
     mut signal: Signal,
     starting: JoinHandle<Result<Arc<Node>, Error>>,

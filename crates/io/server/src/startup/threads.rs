@@ -1,5 +1,5 @@
-//! The threads that may compute or wait for the disk at length: those that run workers, the flusher,
-//! a few for checkpoints and for upkeep. They run until the process ends.
+//! Starts the threads that may compute or block at length: the workers' threads, the flusher, and
+//! those for checkpoints and maintenance. They run until the process ends.
 
 use std::io;
 use std::sync::{Arc, Barrier};
@@ -29,7 +29,7 @@ use crate::worker::pool::ThreadPool;
 use crate::worker::replay::ReplayFanout;
 use crate::worker::task::WorkerTask;
 
-/// Returns once every worker has replayed the log.
+/// Starts the threads, and returns once every worker has replayed the log.
 pub fn start(
     peers: &Arc<Peers>,
     api: &Arc<Api>,
@@ -67,7 +67,8 @@ pub fn start(
     let pollers: io::Result<Vec<_>> = workers.iter().map(|_| Poller::new()).collect();
     let pollers = pollers.map_err(Error::Thread)?;
     let pool = Arc::new(ThreadPool::new(pollers.iter().map(Poller::wakeup), options.pool()));
-    // Each worker replays on a thread of its own. The pool then gathers them on as few as will do.
+    // Each worker replays on a thread of its own. The pool later merges them onto as few threads as
+    // the load needs.
     for ((id, worker), poller) in (0..).map(WorkerId).zip(workers).zip(pollers) {
         let name = if id == WorkerId::SYSTEM { "system".into() } else { format!("shard-{}", id.0) };
         let mut driver = WorkerDriver::new(id, worker, peers, disks.clone(), runtimes);

@@ -1,9 +1,9 @@
-//! Evens out the shards' threads more finely than moving whole shards can, by how long new mail
-//! waits for each.
+//! Balances the shards' threads more finely than moving whole shards can. It goes by how long a new
+//! message waits for each. See `journal/ceding.md`.
 //!
-//! A shard on a busy thread that is behind first gives away clients' connections, which costs
-//! nothing. If that is not enough, it cedes partitions too. So a hot
-//! partition ends up alone. They are given back once there is time to spare.
+//! A shard whose thread is busy and behind first gives connections away, which costs nothing. If
+//! that is not enough, it migrates partitions too, so a hot partition ends up alone. The partitions
+//! return once the thread has time to spare.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -12,28 +12,34 @@ use kore_node::{Input, WorkerId};
 use crate::shared::batching_delay::IterationStats;
 use crate::shared::inbox::Inbox;
 
-/// A thread whose mail waits less than this, in microseconds, has time enough.
+/// A thread whose messages wait less than this is never considered behind.
 const LOW_DELAY_MICROS: u32 = 30;
-/// A thread that works for less of its time than this needs no relief, and may take partitions back.
+/// A thread that works for a smaller share of its time reports no delay. It sheds nothing, and may
+/// take partitions back.
 const BUSY: f64 = 0.6;
-/// Connections given away at one tick. Enough to be rid of them all in a fraction of a second.
+/// The most connections that are given away at one tick. That is enough to shed them all in a
+/// fraction of a second.
 const SHED_MAX: u32 = 16;
-/// How many ticks a thread must have been far behind before it cedes a partition, and between one
-/// and the next.
+/// A thread must have been far behind for this many ticks before it migrates a partition. It then
+/// waits `MIGRATION_GAP_TICKS` before the next.
 const MIGRATE_AFTER_TICKS: u32 = 20;
 const MIGRATION_GAP_TICKS: u32 = 4;
 
+/// Decides when one shard should give work to the others.
 pub struct Balancer {
     ours: &'static Inbox,
     shards: &'static [Inbox],
-    /// Ticks spent far behind, less those spent otherwise.
+    /// The ticks spent far behind, less those spent otherwise.
     pressure: u32,
     ticks: usize,
 }
 
+/// What a shard should give away at this tick.
 #[derive(Default)]
 pub struct Rebalance {
+    /// The shard that should get client connections, and how many.
     pub connections: Option<(&'static Inbox, u32)>,
+    /// An input that lets the shard migrate a partition.
     pub partition: Option<Input>,
 }
 
@@ -42,7 +48,8 @@ impl Balancer {
         Self { ours, shards, pressure: 0, ticks: 0 }
     }
 
-    /// Due at each tick. `stats` is that of the shard's thread, which runs `tasks` shards in all.
+    /// Publishes this shard's delay and decides what it should give away. Call it at each tick.
+    /// `stats` are those of its thread, which runs `tasks` shards.
     pub fn evaluate(&mut self, stats: &IterationStats, tasks: usize) -> Rebalance {
         let is_busy = stats.busy() > BUSY;
         let ours = if is_busy { stats.delay().as_micros() as u32 } else { 0 };
@@ -57,7 +64,7 @@ impl Balancer {
         let count = (2 * ours / theirs).min(SHED_MAX).div_ceil(tasks as u32);
         let connections = is_behind.then_some((idlest, count));
 
-        // Against the usual thread, since among many one is always idle by chance.
+        // Compare with the mean, because among many threads one is always idle by chance.
         let mean = self.shards.iter().map(delay).sum::<u32>() / self.shards.len() as u32;
         let is_far_behind = ours > mean.max(LOW_DELAY_MICROS) * 5 / 4;
         self.pressure = self.pressure.saturating_add_signed(if is_far_behind { 1 } else { -1 });

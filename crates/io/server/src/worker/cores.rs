@@ -1,12 +1,13 @@
-//! Gives each busy thread a core of its own, for as long as it is busy and the machine has one.
+//! Pins each busy thread to a core of its own, for as long as it is busy and the machine has one.
+//! See `journal/elastic-threads.md`.
 //!
 //! Linux often leaves two busy threads on one core while others are idle, above all in a virtual
 //! machine or on one that is two thirds busy. Each then waits about as long as it runs.
 //!
-//! A node cannot know who else is on its machine, so it goes by what it sees. It takes the idlest
-//! core, and leaves if its thread still has to wait there. Nodes that share a network namespace also
-//! keep off each other's cores, by holding a socket that is named after each. Only speed depends on
-//! any of this.
+//! A node cannot know what else runs on its machine, so it goes by what it measures. It claims the
+//! idlest core, and leaves it if its thread still has to wait there. Nodes that share a network
+//! namespace also avoid each other's cores, by binding an abstract socket that is named after each.
+//! Only speed depends on any of this.
 
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
@@ -14,36 +15,38 @@ use std::time::{Duration, Instant};
 
 use crate::os::machine::{self, IdleClock};
 
-/// The kernel counts idle time in hundredths of a second, so a shorter period would say little.
+/// How often claims are reviewed. The kernel counts idle time in hundredths of a second, so a
+/// shorter period would say little.
 const PERIOD: Duration = Duration::from_millis(75);
-/// A thread takes a core above the first load, and gives it up below the second.
+/// A thread claims a core above the load `BUSY`, and gives it up below `QUIET`.
 const BUSY: f64 = 0.35;
 const QUIET: f64 = 0.25;
 /// One core in this many is left to flushes, consumers and the kernel.
 const UNCLAIMED_RATIO: usize = 8;
-/// Until the machine has been looked at, one core in this many is taken to be spare.
+/// Until the machine has been measured, one core in this many is assumed to be spare.
 const ASSUMED_SPARE_RATIO: usize = 6;
-/// A thread that waits for this share of its time, so many periods in a row, leaves its core.
+/// A thread leaves its core if it waits for this share of its time, for `CONTENDED_PERIODS` in a
+/// row.
 const CONTENDED: f64 = 0.2;
 const CONTENDED_PERIODS: u32 = 2;
-/// Periods for which it then goes without, if no core is clearly better.
+/// If no core is clearly idler, the thread then stays unpinned for this many periods.
 const BACKOFF_PERIODS: u32 = 12;
-/// How much idler than its own such a core is.
+/// A core is clearly idler than another if it is idle for this much more of its time.
 const CLEARLY_IDLER: f64 = 0.3;
 
-/// What a thread has done of late, as shares of its time.
+/// The shares of its time that a thread has lately spent running, and waiting for a core.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ThreadUsage {
     pub running: f64,
     pub waiting: f64,
 }
 
-/// The cores that a node's threads have taken.
+/// The cores that a node's threads have claimed.
 pub struct CoreClaims {
-    /// Those that the process may use. Only the first `claimable` may be taken.
+    /// The cores that the process may use. Only the first `claimable` may be claimed.
     cores: Vec<usize>,
     claimable: usize,
-    /// By thread.
+    /// Indexed by thread.
     threads: Vec<ThreadState>,
     clock: IdleClock,
     reviewed: Instant,
@@ -60,13 +63,14 @@ struct ThreadState {
 
 struct Claim {
     core: usize,
-    /// The kernel frees the name when the process ends, however it does.
+    /// The socket that marks the core as claimed. The kernel frees its name however the process
+    /// ends.
     _name: Option<UnixDatagram>,
 }
 
 impl Claim {
-    /// `None` if some thread of some node has the core. Any other failure hides nothing that the
-    /// thread's waiting will not show.
+    /// Claims the core, or returns `None` if a thread of any node has it. Other failures are
+    /// ignored: if the core is in use, the thread's waits will show that.
     fn take(core: usize) -> Option<Self> {
         let name = SocketAddr::from_abstract_name(format!("kore-core-{core}"));
         match name.and_then(|name| UnixDatagram::bind_addr(&name)) {
@@ -104,12 +108,13 @@ impl CoreClaims {
         self.is_short
     }
 
-    /// Threads have been added, and will soon be busy.
+    /// Deducts the cores of threads that were just added, and will soon be busy.
     pub fn use_spare(&mut self, threads: usize) {
         self.spare = self.spare.saturating_sub(threads);
     }
 
-    /// Call it often. It reads nothing of the machine while all threads are quiet.
+    /// Reviews the claims if a period has passed, so call it often. It reads nothing from the
+    /// kernel while all threads are quiet.
     pub fn review(&mut self, usage: &[ThreadUsage]) {
         if self.reviewed.elapsed() < PERIOD {
             return;
@@ -127,13 +132,15 @@ impl CoreClaims {
         (self.spare, self.is_short) = (self.cores.len().div_ceil(ASSUMED_SPARE_RATIO), false);
     }
 
-    /// `idle` is the share of its time that each core has been idle, by the core's number.
+    /// Makes and releases claims. `idle` is the share of its time that each core was idle, indexed
+    /// by core.
     fn assign(&mut self, usage: &[ThreadUsage], idle: &[f64]) {
         let idle = |core: usize| idle.get(core).copied().unwrap_or(0.0);
         let total_idle: f64 = self.cores.iter().map(|&core| idle(core)).sum();
         let is_ours = |&core: &usize| (0..usage.len()).any(|it| self.core_of(it) == Some(core));
         let mut free: Vec<_> = self.cores[..self.claimable].to_vec();
-        // Each name is held only for a moment, so that another node's look does not find all taken.
+        // Each probe holds its claim only for a moment, so that another node does not find all
+        // cores taken.
         free.retain(|core| !is_ours(core) && Claim::take(*core).is_some());
         free.sort_by(|&a, &b| idle(a).total_cmp(&idle(b)));
         let mut unplaced = 0;
@@ -160,7 +167,8 @@ impl CoreClaims {
             }
             unplaced += usize::from(state.claim.is_none() && wanted > BUSY);
         }
-        // Half, since other nodes see the same cores, and a load often reaches all nodes at once.
+        // Count only half, because other nodes see the same cores and load often reaches all nodes
+        // at once.
         let spare = free.len().saturating_sub(unplaced).min((total_idle - 0.5) as usize);
         self.spare = spare.div_ceil(2);
         self.is_short = unplaced > 0 && self.threads.iter().any(|it| it.claim.is_some());

@@ -1,6 +1,6 @@
-//! Gives one worker its inputs, and carries out its effects.
+//! Drives one worker: gives it its inputs, and carries out its effects.
 //!
-//! What is for other threads and for peers is left in the thread's [`OutputBuffers`].
+//! Output for peers, clients and the flusher is gathered in the thread's [`OutputBuffers`].
 
 use std::sync::Arc;
 
@@ -30,7 +30,7 @@ use crate::shared::node::Node;
 use crate::shared::responses::ReplyTo;
 use crate::{Error, halt, metrics};
 
-/// The ways to the disk, which all workers share.
+/// The handles through which all workers reach the disk.
 #[derive(Clone)]
 pub struct DiskHandles {
     pub flush_queue: Arc<FlushQueue>,
@@ -39,6 +39,7 @@ pub struct DiskHandles {
     pub checkpointer: Arc<Checkpointer>,
 }
 
+/// One [`Worker`], and the callers that wait for it.
 pub struct WorkerDriver {
     id: WorkerId,
     worker: Worker,
@@ -47,7 +48,8 @@ pub struct WorkerDriver {
     peers: Arc<Peers>,
     disks: DiskHandles,
     runtimes: Runtimes,
-    /// By [`Caller`].
+    /// The jobs in progress, indexed by the low half of their [`Caller`]: who waits for each, its
+    /// kind, and when it was queued.
     jobs: Slab<(ReplyTo, JobKind, Instant)>,
     statuses: Slab<oneshot::Sender<WorkerStatus>>,
 }
@@ -73,6 +75,7 @@ impl WorkerDriver {
         }
     }
 
+    /// Loads the checkpoints of this worker's partitions.
     pub fn load(&mut self, out: &mut OutputBuffers) {
         let (node, id) = (self.node.clone(), self.id);
         let ours = |&partition: &PartitionId| node.worker_of(partition.into()) == id;
@@ -101,12 +104,14 @@ impl WorkerDriver {
         self.worker.step(now, input, &mut self.effects);
     }
 
-    /// For a job's input. The worker's reply will go to `reply_to`.
+    /// Returns the [`Caller`] for a new job, whose response will go to `reply_to`. The high half is
+    /// this worker's ID.
     pub fn register_job(&mut self, reply_to: ReplyTo, kind: JobKind, queued: Instant) -> Caller {
         Caller((self.id.0 as u64) << u32::BITS | self.jobs.insert((reply_to, kind, queued)) as u64)
     }
 
-    /// A job that we named may have ended on another shard, along with its partition.
+    /// Routes a job's response. If its partition has migrated here, the response goes back to the
+    /// worker that registered the job.
     pub fn reply(&mut self, caller: Caller, response: Response, out: &mut OutputBuffers) {
         match WorkerId((caller.0 >> u32::BITS) as usize) {
             ours if ours == self.id => {
@@ -123,7 +128,7 @@ impl WorkerDriver {
         self.step(now, Input::Status { caller });
     }
 
-    /// Returns how many envelopes there were.
+    /// Decodes a peer's envelopes and gives them to the worker. Returns how many there were.
     pub fn step_envelopes(&mut self, now: Now, from: NodeId, mut bytes: &[u8]) -> usize {
         let (is_system, mut count) = (self.id == WorkerId::SYSTEM, 0);
         while !bytes.is_empty() {
@@ -208,7 +213,8 @@ impl WorkerDriver {
             }
             Effect::Publish { stream, partition, first, time, events } => {
                 metrics::local(|it| it.events_appended.add(events.len() as u64));
-                // On a full disk they stay in memory, and the sweeper stops the flow.
+                // On a full disk the events stay in memory, and the `event-flush` thread has writes
+                // refused.
                 is_disk_full_or_halt(node.events.append(stream, partition, first, time, &events));
                 out.publish(stream, partition);
             }
@@ -234,6 +240,7 @@ impl WorkerDriver {
         }
     }
 
+    /// Reads old Raft entries from the log on another thread, and posts them to the worker.
     fn read(&self, group: GroupId, ticket: u64, spans: Vec<WalSpan>) {
         let (id, node, log) = (self.id, self.node.clone(), self.disks.log.clone());
         self.runtimes.peers.spawn_blocking(move || {

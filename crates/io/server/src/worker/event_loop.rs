@@ -1,8 +1,8 @@
-//! The event loop of a thread that runs workers. It works in rounds: read the sockets of all its
-//! workers, drive each worker, write to peers, and answer clients.
+//! The event loop of a thread that runs workers. Each iteration reads the sockets of all its
+//! workers, drives each worker, writes to peers, and responds to clients. See `journal/cores.md`.
 //!
-//! Workers on one thread share a round's wake-up, its packet to each peer and its flush. The system worker
-//! always has a thread of its own, so that no shard's work delays a heartbeat.
+//! The workers of one thread share an iteration's wake-up, its packet to each peer and its flush.
+//! The system worker always has a thread of its own, so that no shard's work delays a heartbeat.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,10 +19,11 @@ use crate::os::poller::Poller;
 use crate::shared::batching_delay::{self, IterationStats};
 use crate::{Error, halt, metrics};
 
-/// Long enough for clients to notice, and well on the way to an election.
+/// A longer iteration is logged. Clients notice such a delay, and it is well on the way to an
+/// election.
 const SLOW_ITERATION: Duration = Duration::from_millis(200);
-/// Raft's timers count ticks of at least 50 ms, so on an idle node they run at half speed. Its
-/// heartbeats still come three times within a busy follower's election timeout.
+/// The tick of an idle node. Raft's timers count ticks of at least 50 ms, so they then run at half
+/// speed. Heartbeats still come three times within a busy follower's election timeout.
 const IDLE_TICK: Duration = Duration::from_millis(100);
 
 /// One thread's workers, and all that they share.
@@ -36,7 +37,7 @@ pub struct EventLoop {
     tasks: Vec<Box<WorkerTask>>,
     stats: IterationStats,
     run_queue: RunQueueClock,
-    /// The CPU time that it has reported, and the core that it keeps to.
+    /// The thread's CPU time at its last report. `core` is the core that it is pinned to.
     cpu: Duration,
     core: Option<usize>,
     next_tick: Instant,
@@ -45,7 +46,7 @@ pub struct EventLoop {
 }
 
 impl EventLoop {
-    /// Call it on the thread itself.
+    /// Call this on the thread that will run the loop.
     pub fn new(thread: usize, poller: Poller, pool: Arc<ThreadPool>, out: OutputBuffers) -> Self {
         let (stats, run_queue, next_tick) =
             (IterationStats::start(), RunQueueClock::open(), Instant::now());
@@ -129,7 +130,7 @@ impl EventLoop {
         self.pool.take_arrivals(self.thread).into_iter().for_each(|task| self.attach_task(task));
     }
 
-    /// Returns how many inputs there were.
+    /// Runs one iteration, and returns how many inputs it had.
     fn iterate(&mut self, began: Instant, is_tick: bool) -> usize {
         let Self { tasks, out, stats, .. } = self;
         let (mut inputs, mut lap, count) = (0, began, tasks.len());
@@ -145,8 +146,8 @@ impl EventLoop {
         for task in tasks.iter_mut().filter(|task| is_tick || task.inbox.has_messages()) {
             let (now, taken) = task.process_inbox(out);
             inputs += taken + usize::from(is_tick);
-            // After the mail, so that a thread that was held up hears its peers before it judges
-            // their silence.
+            // The tick comes after the inbox, so that a stalled thread sees its peers' messages
+            // before it times them out.
             if is_tick {
                 task.tick(now, stats, count);
             }
@@ -162,7 +163,8 @@ impl EventLoop {
         inputs
     }
 
-    /// Reports what the thread has done, and gives up the workers that are wanted elsewhere.
+    /// Reports the thread's load to the pool, and gives up the workers that the pool has assigned
+    /// elsewhere.
     fn sync_with_pool(&mut self) {
         if self.is_system_thread() {
             return self.pool.rescale();
@@ -186,7 +188,7 @@ impl EventLoop {
 
     fn attach_task(&mut self, mut task: Box<WorkerTask>) {
         task.inbox.attach(&self.poller).unwrap_or_else(|error| halt(Error::Thread(error)));
-        // The thread that had it may have taken the notice of events that are still there.
+        // The previous thread may have consumed the notification for events that are still pending.
         task.is_readable = true;
         self.tasks.push(task);
     }

@@ -1,7 +1,7 @@
-//! What the workers of one thread have for others, gathered over a round.
+//! The output of one thread's workers, gathered over an iteration.
 //!
-//! A round hands over once to each peer, each worker and the flusher, however many workers ran in it
-//! and however much they have. So the longer the rounds, the less a request pays.
+//! An iteration dispatches once to each peer, each worker and the flusher, however many workers ran
+//! and however much they produced. So the longer the iterations, the less each request costs.
 
 use std::sync::Arc;
 
@@ -18,8 +18,8 @@ use crate::peer::{PeerOutbox, Peers};
 use crate::shared::node::Node;
 use crate::shared::responses::{ResponseBatch, ReplyTo};
 
-/// For one of our own workers in one round. Further envelopes go as they are, and so share their
-/// values: small reads can ask for gigabytes.
+/// The most bytes of envelopes that are encoded for one local worker in an iteration. Further ones
+/// are posted unencoded and so share their values, because small reads can ask for gigabytes.
 const ENCODED_BYTES_MAX: usize = 256 << 10;
 
 /// One thread's buffers for peers, other workers, clients and consumers.
@@ -30,7 +30,7 @@ pub struct OutputBuffers {
     flush_queue: Arc<FlushQueue>,
     has_written: bool,
     outbox: PeerOutbox,
-    /// Envelopes for this node, by worker.
+    /// Encoded envelopes for this node, by worker.
     local: Vec<Vec<u8>>,
     replies: ResponseBatch,
     statuses: Vec<(oneshot::Sender<WorkerStatus>, WorkerStatus)>,
@@ -38,7 +38,7 @@ pub struct OutputBuffers {
 }
 
 impl OutputBuffers {
-    /// For the thread that starts with this worker.
+    /// Makes the buffers of the thread that starts with worker `id`.
     pub fn new(
         id: WorkerId,
         peers: &Arc<Peers>,
@@ -72,7 +72,7 @@ impl OutputBuffers {
         }
     }
 
-    /// The chunk takes its place in the log at once, ahead of whatever the worker causes later.
+    /// Queues a chunk at once, so that it precedes in the log whatever the worker causes later.
     pub fn write(&mut self, writer: WorkerId, chunk: Bytes) {
         self.flush_queue.write(writer, chunk);
         self.has_written = true;
@@ -94,7 +94,7 @@ impl OutputBuffers {
         self.published.clear();
     }
 
-    /// When it must next hand over, for envelopes that are waiting to share a packet.
+    /// When [`Self::dispatch`] must next be called, for envelopes that are lingering.
     pub fn next_due(&self) -> Option<std::time::Instant> {
         self.outbox.next_due()
     }

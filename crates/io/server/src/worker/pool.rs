@@ -1,8 +1,10 @@
-//! The threads that run shards: what each has done, and which shard belongs on which.
+//! The threads that run shards: how loaded each is, and which shard is assigned to which. See
+//! `journal/elastic-threads.md`.
 //!
 //! - Thread `n` starts with worker `n`. The system worker and its thread, number 0, take no part.
-//! - A shard has one owner at a time. Only that thread gives it away, between two rounds, with nothing
-//!   of the shard's left in its own buffers. So a move changes no input, and only speed depends on it.
+//! - A shard has one owner at a time. Only that thread gives it away, between two iterations, with
+//!   none of the shard's output left in its buffers. So a move changes no input, and only speed
+//!   depends on it.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
@@ -19,7 +21,8 @@ use crate::os::poller::Wakeup;
 use crate::shared::batching_delay::{self, IterationTime};
 
 const NO_CORE: usize = usize::MAX;
-/// The machine is crowded if the threads wait for a core this long for each second that they run.
+/// The machine is short of CPU if the threads wait for a core this long for each second that they
+/// run.
 const CORE_WAIT_RATIO: f64 = 0.2;
 
 /// The flags that concern the pool.
@@ -30,9 +33,9 @@ pub struct PoolSettings {
     pub claims_cores: bool,
 }
 
-/// Shares shards out among as few threads as can keep up with them.
+/// Assigns the shards to as few threads as can keep up with them.
 pub struct ThreadPool {
-    /// By thread and by worker alike.
+    /// Slot `n` describes both thread `n` and worker `n`.
     slots: Vec<Slot>,
     /// The cores that the process may use.
     cores: Vec<usize>,
@@ -42,7 +45,7 @@ pub struct ThreadPool {
 /// What [`ThreadPool::rescale`] keeps between calls. Threads are numbered from 0 here, without the system worker's.
 struct ScalingState {
     scaler: Scaler,
-    /// `None` if the operator has chosen the cores.
+    /// `None` if the operator has chosen the cores, or turned pinning off.
     claims: Option<CoreClaims>,
     usage: Vec<ThreadUsage>,
     rescaled: Instant,
@@ -52,24 +55,24 @@ struct ScalingState {
 pub struct ThreadReport {
     pub iterations: IterationTime,
     pub cpu: Duration,
-    /// For a core, in a round or before one.
+    /// The time spent waiting for a core, in an iteration or before one.
     pub waited: Duration,
 }
 
 #[repr(align(128))]
 struct Slot {
     wakeup: &'static Wakeup,
-    /// Shards on their way to this thread.
+    /// The shards that are on their way to this thread.
     #[expect(clippy::vec_box, reason = "they are large, and move between threads")]
     arrivals: Mutex<Vec<Box<WorkerTask>>>,
     has_arrivals: AtomicBool,
-    /// In nanoseconds since the last rescaling: how long the thread has run, waited for a core and
-    /// been in long rounds, and the time spent on this worker.
+    /// These four count nanoseconds since the last rescaling: how long the thread has run, waited
+    /// for a core and been in long iterations, and the time spent on this worker.
     running: AtomicU64,
     waiting: AtomicU64,
     behind: AtomicU64,
     spent: AtomicU64,
-    /// The core that the thread should keep to, or [`NO_CORE`].
+    /// The core to which the thread should be pinned, or [`NO_CORE`].
     core: AtomicUsize,
     /// The thread that should run this worker.
     assigned_thread: AtomicUsize,
@@ -109,7 +112,8 @@ impl ThreadPool {
         ThreadReport { iterations, cpu, waited }: ThreadReport,
     ) {
         let slot = &self.slots[thread];
-        // The CPU clock stops while a hypervisor has the core, and a round does not.
+        // Take the larger, because the CPU clock stops while a hypervisor has the core, and an
+        // iteration does not.
         add(&slot.running, cpu.max(iterations.all.saturating_sub(waited)));
         add(&slot.waiting, waited);
         add(&slot.behind, iterations.long);
@@ -119,7 +123,7 @@ impl ThreadPool {
         add(&self.slots[worker.0].spent, spent);
     }
 
-    /// Due at each tick, on any one thread.
+    /// Reassigns shards and cores from the threads' reports. Any one thread calls it at each tick.
     pub fn rescale(&self) {
         let ScalingState { scaler, claims, usage, rescaled } = &mut *self.scaling.lock();
         let elapsed = rescaled.elapsed();
@@ -162,7 +166,8 @@ impl ThreadPool {
         }
     }
 
-    /// Moves the calling thread to the core that it now has, or frees it. It has `held` one so far.
+    /// Pins the calling thread to the core that it has claimed, or unpins it. `held` is the core
+    /// that it is pinned to so far.
     pub fn apply_core_claim(&self, thread: usize, held: &mut Option<usize>) {
         let core = Some(self.slots[thread].core.load(Relaxed)).filter(|&core| core != NO_CORE);
         if std::mem::replace(held, core) != core {

@@ -1,4 +1,4 @@
-//! Reads the write-ahead log once at a start, for all the workers to replay side by side.
+//! Reads the write-ahead log once at startup, for all the workers to replay in parallel.
 
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
@@ -8,13 +8,15 @@ use kore_storage::WalReplay;
 
 use crate::halt;
 
-/// Chunks go round this many bytes at a time, and the reader keeps so many lots ahead.
+/// Chunks are sent to the workers in batches of this size. The reader stays at most `BATCHES_AHEAD`
+/// ahead of the slowest.
 const BATCH_BYTES: usize = 1 << 20;
 const BATCHES_AHEAD: usize = 32;
 
-/// Chunks and their positions.
+/// Chunks and their positions in the log.
 type ReplayBatch = Arc<[(u64, Bytes)]>;
 
+/// Sends every chunk of the log to every worker.
 #[derive(Default)]
 pub struct ReplayFanout(Vec<SyncSender<ReplayBatch>>);
 

@@ -1,8 +1,8 @@
 //! Decides how many threads run the shards, and which shard goes on which. It is a pure function of
-//! the loads that it is shown.
+//! the loads that it is given. See `journal/elastic-threads.md`.
 //!
 //! Each thread pays for its own wake-ups, packets and flushes, so the fewest that keep up are the
-//! cheapest. Threads are added within tens of milliseconds, and taken away only after a second.
+//! cheapest. Threads are added within tens of milliseconds, and removed only after a second.
 //!
 //! A *load* is a share of one core's time.
 
@@ -10,40 +10,42 @@ use std::time::Duration;
 
 /// How often [`Scaler::step`] is due.
 pub const PERIOD: Duration = Duration::from_millis(20);
-/// The weight of the latest period in a load.
+/// The weight of the latest period in a load's moving average.
 pub const SMOOTHING: f64 = 0.3;
-/// A thread with a higher load gets help, and one with a lower load than `LOW_LOAD` may be given more.
+/// A thread above this load is split. One below `LOW_LOAD` may be given more shards.
 const HIGH_LOAD: f64 = 0.85;
 const LOW_LOAD: f64 = 0.65;
 /// A load as high as this hides how much more is needed, so every busy thread is then split in two.
 const SATURATED: f64 = 0.95;
 /// A shard is moved only if that takes this much off the busier thread of the two.
 const GAIN_MIN: f64 = 0.05;
-/// Periods for which fewer threads must have sufficed, and between taking one away and the next.
+/// A thread is removed once fewer would have sufficed for this many periods. The next may go
+/// `SHRINK_GAP` periods later.
 const SHRINK_AFTER_PERIODS: u32 = 50;
 const SHRINK_GAP: u32 = 5;
-/// If a thread is needed again within this many periods, the next wait is twice as long. So neither
-/// bursts nor a core that is shared with others make the number swing.
+/// If a thread is needed again within this many periods, the wait before the next removal doubles.
+/// So neither bursts nor a core that other programs use make the number oscillate.
 const REGROWTH_PERIODS: u32 = 250;
 const SHRINK_AFTER_PERIODS_MAX: u32 = 1500;
-/// Periods that the loads need to show what a move has done.
+/// After a move, nothing else moves for this many periods, until the loads show its effect.
 const COOLDOWN_PERIODS: u32 = 3;
 
-/// A thread is falling behind once it has spent this much of its time in long rounds, over about a
-/// dozen periods. It then gets help even if no core is spare, since threads are also a claim to a
-/// fair share of a machine that others keep full.
+/// A thread is falling behind once it has spent this share of its time in long iterations, over
+/// about a dozen periods. It is then split even if no core is spare, because more threads also get
+/// a larger share of a machine that other programs keep full.
 const BEHIND: f64 = 0.9;
 const BEHIND_SMOOTHING: f64 = 0.12;
-/// What a shard costs once its thread is taken away, as a share of its load before. The rest went on
-/// that thread's own rounds. Merging two threads into one has given 0.3 to 0.65.
+/// What a shard costs once its thread is removed, as a share of its load before. The rest was that
+/// thread's own overhead. Merging two threads into one has measured 0.3 to 0.65.
 const MERGED_COST: f64 = 0.6;
 /// With no core to spare, threads are merged up to these loads.
 const MEAN_LOAD_WITHOUT_SPARE: f64 = 0.78;
 const PEAK_LOAD_WITHOUT_SPARE: f64 = 1.0;
 
-/// What has happened in one period.
+/// The measurements of one period.
 pub struct LoadSample {
-    /// By thread: its load, without its waits for a core, and the share of its time in long rounds.
+    /// Each thread's load, without its waits for a core. `behind` is its share of time in long
+    /// iterations.
     pub threads: Vec<f64>,
     pub behind: Vec<f64>,
     /// The share of a thread's time that went on each shard.
@@ -56,15 +58,16 @@ pub struct LoadSample {
 /// The assignment of shards to threads, both numbered from 0. There are as many of each.
 pub struct Scaler {
     min_threads: usize,
-    /// By shard: its thread, and the time spent on it.
+    /// Each shard's thread. `weights` is the moving average of the time spent on each shard.
     assignment: Vec<usize>,
     weights: Vec<f64>,
-    /// By thread.
+    /// The moving averages of each thread's load, and of its share of time in long iterations.
     loads: Vec<f64>,
     behind: Vec<f64>,
     spare_cores: usize,
     is_short_of_cores: bool,
-    /// Periods in a row in which one thread fewer would have done, and how many it takes.
+    /// The periods in a row in which one thread fewer would have sufficed. A thread is removed at
+    /// `shrink_after`.
     surplus_periods: u32,
     shrink_after: u32,
     since_shrinking: u32,
@@ -90,7 +93,7 @@ impl Scaler {
         }
     }
 
-    /// Returns each shard's thread.
+    /// Takes one period's sample, and returns each shard's thread.
     pub fn step(&mut self, sample: &LoadSample) -> &[usize] {
         let LoadSample { threads, behind, shards, .. } = sample;
         (self.spare_cores, self.is_short_of_cores) = (sample.spare_cores, sample.is_short_of_cores);
@@ -98,7 +101,7 @@ impl Scaler {
             *smoothed += BEHIND_SMOOTHING * (latest.min(2.0) - *smoothed);
         }
         let pairs = self.loads.iter_mut().zip(threads).chain(self.weights.iter_mut().zip(shards));
-        // A thread reports a long round all at once.
+        // Samples are capped, because a thread reports a long iteration all at once.
         pairs.for_each(|(smoothed, latest)| *smoothed += SMOOTHING * (latest.min(1.5) - *smoothed));
         self.cooldown = self.cooldown.saturating_sub(1);
         self.since_shrinking = self.since_shrinking.saturating_add(1);
@@ -113,7 +116,7 @@ impl Scaler {
         self.surplus_periods = if fewer.is_some() { self.surplus_periods + 1 } else { 0 };
         if let Some(fewer) = fewer.filter(|_| self.surplus_periods >= shrink_after) {
             (self.assignment, self.loads) = fewer;
-            // With little load there is no need to see how that went.
+            // With little load, the next thread can go without waiting to see the effect.
             let is_light = self.active_threads().all(|thread| self.loads[thread] < LOW_LOAD / 2.0);
             self.surplus_periods = shrink_after - if is_light { 1 } else { SHRINK_GAP };
             self.since_shrinking = 0;
@@ -148,7 +151,7 @@ impl Scaler {
             let to = (0..self.loads.len()).find(|&thread| self.shards_on(thread).next().is_none());
             let to = to.expect("there is a thread for each shard");
             self.loads[to] = 0.0;
-            // The lightest, so that a hot shard stays where its memory is cached.
+            // Move the lightest shard, so that a hot one stays where its memory is cached.
             let shard =
                 self.shards_on(from).min_by(|&a, &b| self.weights[a].total_cmp(&self.weights[b]));
             self.assign(shard.expect("it has several"), to);
@@ -173,7 +176,7 @@ impl Scaler {
                 (self.loads[from] - load).max(self.loads[to] + load)
             };
             let shard = min_by_key(self.shards_on(from), peak).expect("it has several");
-            // Small shards gain little each, so for them it is enough that the two are far apart.
+            // Small shards gain little each, so they move whenever the two loads are far apart.
             let is_uneven = self.loads[from] - self.loads[to] > 2.0 * GAIN_MIN;
             let gain = self.loads[from] - peak(shard);
             if !is_uneven || gain < GAIN_MIN.min(self.load_of(shard) / 2.0) || gain < 0.005 {
@@ -185,9 +188,10 @@ impl Scaler {
         has_moved
     }
 
-    /// The homes and loads if the idlest thread's shards were dealt to the others, if they have room.
+    /// The assignment and loads that would result from dividing the idlest thread's shards among
+    /// the others. `None` if they have no room.
     fn with_one_fewer(&self) -> Option<(Vec<usize>, Vec<f64>)> {
-        // Of threads that are about as idle, the last goes, so that the same few do the work.
+        // Among threads that are about as idle, remove the last, so that the same few do the work.
         let key = |thread: usize| self.loads[thread] - thread as f64 * 1e-3;
         let retired =
             min_by_key(self.active_threads(), key).filter(|_| self.threads() > self.min_threads)?;
@@ -229,7 +233,7 @@ impl Scaler {
         self.loads[thread] * weight(shard) / self.shards_on(thread).map(weight).sum::<f64>()
     }
 
-    /// Among the threads that have more than one shard.
+    /// The busiest of the threads that have more than one shard.
     fn busiest_shared(&self) -> Option<usize> {
         let shared =
             self.active_threads().filter(|&thread| self.shards_on(thread).nth(1).is_some());
@@ -253,7 +257,7 @@ fn min_by_key(items: impl Iterator<Item = usize>, key: impl Fn(usize) -> f64) ->
 mod tests {
     use super::*;
 
-    /// What a thread pays for its rounds, whatever they carry.
+    /// What a thread pays for its iterations, whatever they carry.
     const OVERHEAD: f64 = 0.05;
     const SECOND: u32 = 50;
 
@@ -284,7 +288,7 @@ mod tests {
         moves
     }
 
-    /// By thread.
+    /// The load that is offered to each thread.
     fn wanted(scaler: &Scaler, offered: &[f64]) -> Vec<f64> {
         let of = |thread| scaler.shards_on(thread).map(|it| offered[it]).reduce(|a, b| a + b);
         (0..offered.len()).map(|thread| of(thread).map_or(0.0, |it| it + OVERHEAD)).collect()

@@ -1,4 +1,5 @@
-//! A worker with its sockets, as a task that any thread can run, and give to another between rounds.
+//! A worker with its sockets, as a task that any thread can run, and pass to another between
+//! iterations.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,7 +23,7 @@ const EVENTS_PER_ITERATION: usize = 256;
 /// One worker, and the connections of clients and peers that it serves.
 pub struct WorkerTask {
     pub inbox: &'static Inbox,
-    /// Its thread's time that it has used and that is not yet reported to the pool.
+    /// The thread time that it has used since the last report to the pool.
     pub time_spent: Duration,
     /// Whether its epoll instance may have events.
     pub is_readable: bool,
@@ -64,13 +65,13 @@ impl WorkerTask {
         self.is_readable || self.framed.has_more() || self.inbound.has_more()
     }
 
-    /// When it must next read or answer, whatever its sockets and its inbox say.
+    /// When it must next run for a delayed message or response, even with no other event.
     pub fn next_due(&self) -> Option<Instant> {
         self.framed.next_due().into_iter().chain(self.inbound.next_due()).min()
     }
 
-    /// Reads the sockets, and posts what came to whichever workers it is for. Returns how many
-    /// clients it visited.
+    /// Reads the sockets, and posts each request or envelope to its worker. Returns how many client
+    /// connections it visited.
     pub fn read(&mut self) -> usize {
         if self.is_readable {
             self.inbox.poll(&mut self.events);
@@ -83,15 +84,18 @@ impl WorkerTask {
         self.framed.take_calls()
     }
 
-    /// Gives the worker all its mail. Returns the time at which it did, and how many inputs there were.
+    /// Gives the worker everything in its inbox. Returns the time at which it did, and how many
+    /// inputs there were.
     pub fn process_inbox(&mut self, out: &mut OutputBuffers) -> (Now, usize) {
         let Self { driver, batch, .. } = self;
         self.inbox.take(batch);
-        // After the mail is taken, so that no input seems to arrive before it was sent.
+        // Read the clock after taking the messages, so that no input seems to arrive before it was
+        // sent.
         let now = clock::now();
         let (mut inputs, mut envelopes) = (batch.messages.len(), &batch.envelopes[..]);
         for messages in batch.messages.drain(..) {
-            // Envelopes are mostly heartbeats. The others lead to a write, and `Written` counts.
+            // Envelopes do not count as activity, as most are heartbeats. The rest lead to a write,
+            // whose `Written` counts.
             self.was_active |=
                 matches!(messages, InboxMessage::Input(_) | InboxMessage::Job { .. });
             match messages {
@@ -115,7 +119,8 @@ impl WorkerTask {
         (now, inputs)
     }
 
-    /// `stats` is that of the thread, which runs `tasks` workers in all.
+    /// Ticks the worker and rebalances. `stats` are those of the thread, which runs `tasks`
+    /// workers.
     pub fn tick(&mut self, now: Now, stats: &IterationStats, tasks: usize) {
         self.driver.step(now, Input::Tick);
         let rebalance = self.balancer.evaluate(stats, tasks);
@@ -128,7 +133,7 @@ impl WorkerTask {
         self.driver.finish(now, out);
     }
 
-    /// Writes the answers that wait for its clients.
+    /// Writes the responses that wait for this worker's clients.
     pub fn send_responses(&mut self) {
         self.inbox.take_responses(&mut self.responses);
         self.framed.answer(&mut self.responses);
