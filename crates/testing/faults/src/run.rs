@@ -167,7 +167,7 @@ async fn conclude(lab: &mut Lab) -> Result<()> {
     ended?;
     lab.load.drain().await?;
     lab.expect_rest().await?;
-    say!(lab, "shards ceded partitions {} times", lab.count_logged("ceded a partition")?);
+    say!(lab, "shards migrated partitions {} times", lab.count_logged("migrated a partition")?);
     lab.expect_no_panic()
 }
 

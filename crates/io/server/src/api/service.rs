@@ -92,7 +92,7 @@ impl Kore for Service {
 
     async fn pipeline(&self, calls: Request<Streaming<pb::Call>>) -> Reply<Self::PipelineStream> {
         let answers = PipelineStream::new(self.0.clone(), self.principal(&calls)?, calls);
-        reply(self.0.node.network_delay.answers(answers.boxed()))
+        reply(self.0.node.network_delay.responses(answers.boxed()))
     }
 
     async fn fetch(&self, request: Request<pb::FetchRequest>) -> Reply<pb::FetchResponse> {

@@ -45,20 +45,18 @@ struct ElectionCount(AtomicU64);
 
 impl LocalView {
     pub fn new(map: ClusterMap) -> Self {
-        let (map_changed, leaders, leader_updates, elections, changes, time) = Default::default();
-        let (time_origin, clocks, slow_nodes) = Default::default();
         let map = ArcSwap::from_pointee(map);
         Self {
             map,
-            map_changed,
-            leaders,
-            leader_updates,
-            elections,
-            changes,
-            time_origin,
-            time,
-            clocks,
-            slow_nodes,
+            map_changed: Notify::new(),
+            leaders: RwLock::default(),
+            leader_updates: RwLock::default(),
+            elections: ElectionCount::default(),
+            changes: AtomicU64::new(0),
+            time_origin: AtomicU64::new(0),
+            time: RwLock::default(),
+            clocks: RwLock::default(),
+            slow_nodes: RwLock::default(),
         }
     }
 

@@ -32,7 +32,7 @@ const SCRUB_PAUSE: Duration = Duration::from_millis(100);
 
 /// One operation on a partition's checkpoint file, as a worker's effect asked for it.
 pub enum CheckpointTask {
-    Write { fresh: bool, blocks: Vec<Bytes>, seal: Option<BTreeMap<StreamId, Offset>> },
+    Write { fresh: bool, blocks: Vec<Bytes>, end_offsets: Option<BTreeMap<StreamId, Offset>> },
     Read { to: NodeId, from: Option<CheckpointCursor>, max_bytes: usize },
     Remove,
 }
@@ -48,9 +48,9 @@ impl Checkpointer {
         for _ in 0..THREADS {
             let ((queue, tasks), node, space) = (channel(), node.clone(), space.clone());
             spawn_background("checkpointer", move || {
-                tasks
-                    .into_iter()
-                    .for_each(|(partition, task)| run_task(partition, task, &node, &space));
+                for (partition, task) in tasks {
+                    run_task(partition, task, &node, &space);
+                }
             })?;
             queues.push(queue);
         }
@@ -70,10 +70,10 @@ pub fn scrub(node: &Node) {
     loop {
         for partition in node.checkpoints.partitions() {
             let mut from = None;
-            while let Some(piece) = read(partition, from, SCRUB_BYTES, node)
-                && !piece.blocks.is_empty()
+            while let Some(chunk) = read(partition, from, SCRUB_BYTES, node)
+                && !chunk.blocks.is_empty()
             {
-                from = Some(piece.next);
+                from = Some(chunk.next);
                 sleep(SCRUB_PAUSE);
             }
         }
@@ -83,19 +83,19 @@ pub fn scrub(node: &Node) {
 
 fn run_task(partition: PartitionId, task: CheckpointTask, node: &Node, space: &DiskSpace) {
     let input = match task {
-        CheckpointTask::Write { fresh, blocks, seal } => {
+        CheckpointTask::Write { fresh, blocks, end_offsets } => {
             loop {
                 // A complete checkpoint lets the log be trimmed, so its events must be on disk
                 // first.
-                let mut streams = seal.iter().flat_map(BTreeMap::keys);
+                let mut streams = end_offsets.iter().flat_map(BTreeMap::keys);
                 let synced = streams.try_for_each(|&stream| node.events.sync(stream, partition));
-                let saved = if is_disk_full_or_halt(synced) {
+                let written = if is_disk_full_or_halt(synced) {
                     Err(Error::Full)
                 } else {
-                    node.checkpoints.save(partition, fresh, &blocks, seal.is_some())
+                    node.checkpoints.save(partition, fresh, &blocks, end_offsets.is_some())
                 };
-                space.report(SpaceShortage::Checkpoints, matches!(saved, Err(Error::Full)));
-                match saved {
+                space.report(SpaceShortage::Checkpoints, matches!(written, Err(Error::Full)));
+                match written {
                     Ok(()) => break,
                     Err(Error::Full) => sleep(PAUSE_WHEN_FULL),
                     Err(error) => break report_damage(partition, error, node),
@@ -104,8 +104,8 @@ fn run_task(partition: PartitionId, task: CheckpointTask, node: &Node, space: &D
             Input::CheckpointWritten { partition }
         }
         CheckpointTask::Read { to, from, max_bytes } => {
-            let piece = read(partition, from, max_bytes, node);
-            Input::CheckpointRead { partition, to, from, chunk: piece }
+            let chunk = read(partition, from, max_bytes, node);
+            Input::CheckpointRead { partition, to, from, chunk }
         }
         CheckpointTask::Remove => {
             return node.checkpoints.remove(partition).unwrap_or_else(|it| halt(it));

@@ -163,21 +163,23 @@ impl Flusher {
     }
 
     fn notify_workers(&mut self, writers: Vec<WorkerId>, positions: Vec<u64>) {
-        positions.last().into_iter().for_each(|&last| self.attestors.announce_flush(last));
+        if let Some(&last) = positions.last() {
+            self.attestors.announce_flush(last);
+        }
         for (writer, position) in writers.into_iter().zip(positions) {
             self.by_worker[writer.0].push(Input::Written { position });
         }
         let (grown, end, has_read_failure) =
             (self.wal.bytes_written(), self.wal.end(), self.wal.take_read_failure());
         if has_read_failure
-            || self
-                .reported_growth
-                .is_none_or(|reported_growth| grown - reported_growth >= self.log_bytes / 256)
+            || self.reported_growth.is_none_or(|reported| grown - reported >= self.log_bytes / 256)
         {
             let bytes = grown - self.reported_growth.replace(grown).unwrap_or(0);
             // Reporting a whole log's worth makes every checkpoint due, so the damage is trimmed.
             let bytes = if has_read_failure { self.log_bytes } else { bytes };
-            self.by_worker.iter_mut().for_each(|it| it.push(Input::LogGrew { bytes, end }));
+            for inputs in &mut self.by_worker {
+                inputs.push(Input::LogGrew { bytes, end });
+            }
         }
         for (inbox, inputs) in self.node.inboxes.iter().zip(&mut self.by_worker) {
             if !inputs.is_empty() {

@@ -29,5 +29,5 @@ pub fn run(log: &WalReader) {
 
 /// Only logs the error. The flusher learns of it from the log itself, and tells the workers.
 pub fn report(error: &Error) {
-    warn!(%error, "cannot read the write-ahead log, so all that it holds will be saved anew");
+    warn!(%error, "cannot read the write-ahead log, so all that it holds will be checkpointed again");
 }

@@ -86,7 +86,7 @@ pub async fn serve(
                 peers.fence.stop(later).await
             }
             match check_dialer(&dialer, peers).await? {
-                Some(refusal) => refusal,
+                Some(response) => response,
                 None => return serve_envelopes(socket, dialer, peers).await,
             }
         }
@@ -151,8 +151,10 @@ async fn serve_envelopes(
     if let ConnectionPurpose::Shards(lane) = dialer.purpose {
         // We may send on this connection without ever dialling. So take from the hello what
         // `HelloResponse::Accepted` would have told us.
-        let accepted = [dialer.accepted, dialer.accepted_before].into_iter().flatten();
-        accepted.filter(|&it| it != epoch).take(1).for_each(|it| post_accepted_before(peers, it));
+        let mut accepted = [dialer.accepted, dialer.accepted_before].into_iter().flatten();
+        if let Some(earlier) = accepted.find(|&it| it != epoch) {
+            post_accepted_before(peers, earlier);
+        }
         return peers.channels.get(dialer.node, lane).open(
             socket,
             dialer.epoch,

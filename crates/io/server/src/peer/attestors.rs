@@ -29,11 +29,9 @@ impl Attestors {
     pub fn announce_flush(&self, flushed: u64) {
         self.flushed.store(flushed, SeqCst);
         let frame = self.flush_frame();
-        self.connections
-            .lock()
-            .iter()
-            .filter_map(Weak::upgrade)
-            .for_each(|it| it.send_corked(&frame));
+        for connection in self.connections.lock().iter().filter_map(Weak::upgrade) {
+            connection.send_corked(&frame);
+        }
     }
 
     #[cfg(test)]

@@ -96,8 +96,9 @@ struct WriteHalf {
 
 impl Channels {
     pub(super) fn get(&self, peer: NodeId, lane: PeerLane) -> Arc<Channel> {
-        let (generation, state) = Default::default();
-        let new = || Arc::new(Channel { peer, lane, generation, state });
+        let new = || {
+            Arc::new(Channel { peer, lane, generation: AtomicU64::new(0), state: Mutex::default() })
+        };
         self.all.lock().entry((peer, lane)).or_insert_with(new).clone()
     }
 }
@@ -187,8 +188,8 @@ impl Channel {
         if state.socket.as_ref().is_none_or(is_better) {
             state.set_socket(Some(new));
         }
-        let incoming = PeerConnection::new(self.peer, self.lane, epoch, stream);
-        self.lane.reader(self.peer, &peers.node).post_message(InboxMessage::Peer(incoming));
+        let connection = PeerConnection::new(self.peer, self.lane, epoch, stream);
+        self.lane.reader(self.peer, &peers.node).post_message(InboxMessage::Peer(connection));
         self.write_due(state, peers);
         Ok(())
     }
@@ -222,7 +223,8 @@ impl Channel {
 
     fn disconnect(&self, state: &mut State) {
         state.set_socket(None);
-        (state.pending, state.coalescer) = Default::default();
+        state.pending = Vec::new();
+        state.coalescer = Coalescer::default();
         self.generation.fetch_add(1, Relaxed);
     }
 

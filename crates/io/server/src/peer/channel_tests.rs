@@ -51,7 +51,9 @@ async fn pair() -> [End; 2] {
 impl End {
     fn send(&mut self, numbers: impl IntoIterator<Item = u64>) {
         let peer = NodeId(3 - self.peers.node.id.0);
-        numbers.into_iter().for_each(|it| self.outbox.put(peer, &Envelope::of_flush(it)));
+        for number in numbers {
+            self.outbox.put(peer, &Envelope::of_flush(number));
+        }
         self.outbox.send();
     }
 
@@ -71,9 +73,9 @@ impl End {
             self.received.extend(std::iter::from_fn(|| Envelope::take(&mut bytes).ok()?.flushed()));
             for messages in batch.messages {
                 match messages {
-                    InboxMessage::Peer(incoming) => {
+                    InboxMessage::Peer(connection) => {
                         self.sockets += 1;
-                        self.inbound.admit(incoming);
+                        self.inbound.admit(connection);
                     }
                     InboxMessage::Input(Input::AcceptedBefore(epoch)) => {
                         self.accepted_before.push(epoch)

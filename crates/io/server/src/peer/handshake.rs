@@ -32,7 +32,7 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The largest hello is a proposal to replace a node, which lists the cluster's members.
 const HELLO_BYTES_MAX: usize = 16 << 10;
 /// A response may hold the cluster's map.
-const ANSWER_BYTES_MAX: usize = 32 << 20;
+const RESPONSE_BYTES_MAX: usize = 32 << 20;
 
 /// The dialer's first message, which says what the connection is for.
 #[derive(Debug, Serialize, Deserialize)]
@@ -112,7 +112,7 @@ pub async fn dial(
         // Closing the socket resets it, until the caller decides otherwise.
         super::reset_on_close(&socket, true)?;
         send(&mut socket, hello).await?;
-        let response = receive(&mut socket, ANSWER_BYTES_MAX).await?;
+        let response = receive(&mut socket, RESPONSE_BYTES_MAX).await?;
         Ok((socket, response))
     };
     timeout(HANDSHAKE_TIMEOUT, handshake).await?

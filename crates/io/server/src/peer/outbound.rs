@@ -56,20 +56,18 @@ enum Connection {
 impl PeerOutbox {
     pub fn new(peers: Arc<Peers>, worker: WorkerId, runtime: Handle) -> Self {
         let lane = (worker != WorkerId::SYSTEM).then(|| PeerLane::of(worker, &peers.node));
-        let (route_index, routes, filled, lingering, load, load_updated, urgent_since_update) =
-            Default::default();
         Self {
             peers,
             runtime,
             worker,
             lane,
-            route_index,
-            routes,
-            filled,
-            lingering,
-            load,
-            load_updated,
-            urgent_since_update,
+            route_index: HashMap::new(),
+            routes: Vec::new(),
+            filled: Vec::new(),
+            lingering: Vec::new(),
+            load: 0.0,
+            load_updated: Instant::default(),
+            urgent_since_update: 0,
         }
     }
 

@@ -43,8 +43,12 @@ struct State {
 
 impl SystemConnection {
     pub fn new(peers: &Arc<Peers>, peer: NodeId) -> Arc<Self> {
-        let (state, has_backlog) = Default::default();
-        let connection = Arc::new(Self { peers: peers.clone(), peer, state, has_backlog });
+        let connection = Arc::new(Self {
+            peers: peers.clone(),
+            peer,
+            state: Mutex::default(),
+            has_backlog: Notify::new(),
+        });
         peers.attestors.add(&connection);
         connection
     }
@@ -56,7 +60,9 @@ impl SystemConnection {
             runtime.spawn(self.clone().run());
         }
         self.write(&mut state, frames);
-        state.direct_socket.iter().for_each(|socket| flush_cork(socket));
+        if let Some(socket) = &state.direct_socket {
+            flush_cork(socket);
+        }
     }
 
     /// Writes to a connection that is open or opening, and leaves the bytes corked in the kernel.

@@ -197,7 +197,7 @@ async fn only_an_orderly_end_between_frames_makes_an_attestor() {
     let mut garbage = Vec::new();
     peer_frames::put(&mut garbage, |out| out.extend([0xff; 9]));
 
-    for (bytes, reset, told) in [
+    for (bytes, reset, expected) in [
         (&whole[..], false, (1, LinkEvent::Ended { incarnation: INCARNATION, flushed: 9 })),
         (&whole[..whole.len() - 1], false, (0, LinkEvent::Broken(INCARNATION))),
         (&only_a_flush[..], false, (0, LinkEvent::Broken(INCARNATION))),
@@ -209,7 +209,7 @@ async fn only_an_orderly_end_between_frames_makes_an_attestor() {
         socket.write_all(bytes).await.unwrap();
         reset_on_close(&socket, reset).unwrap();
         drop(socket);
-        assert_eq!(next_link(&attestor), told);
+        assert_eq!(next_link(&attestor), expected);
     }
 }
 
@@ -226,7 +226,9 @@ async fn an_attestor_learns_of_the_last_flush_though_nothing_is_sent_after_it() 
         let (mut messages, deadline) =
             (InboxBatch::default(), Instant::now() + Duration::from_secs(60));
         take(&attestor, &mut messages, deadline);
-        after.into_iter().for_each(|position| sender.attestors.announce_flush(position));
+        if let Some(position) = after {
+            sender.attestors.announce_flush(position);
+        }
 
         block_in_place(|| drop(process));
         drop(outbox);
@@ -269,12 +271,12 @@ async fn a_node_with_no_workers_yet_says_whether_it_is_the_one_expected() {
         let (native_listener, address) = native_listener(disk).await;
         let sender = node(1, &address);
         let _outbox = send_heartbeat(&sender);
-        let told = if disk == DiskId(2) {
+        let expected = if disk == DiskId(2) {
             LinkEvent::Reached(native_listener.incarnation)
         } else {
             LinkEvent::EmptyDisk
         };
-        assert_eq!(next_link(&sender), (0, told));
+        assert_eq!(next_link(&sender), (0, expected));
     }
 }
 
@@ -394,13 +396,13 @@ async fn a_shard_reads_no_more_from_a_process_that_has_been_fenced() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut original = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let socket = MaybeTlsStream::plain(listener.accept().await.unwrap().0);
-    let incoming = PeerConnection::new(
+    let connection = PeerConnection::new(
         NodeId(1),
         PeerLane::Shared(0),
         EPOCH,
         socket.into_mio().unwrap().into(),
     );
-    let mut reader = ChannelReader::new(&node, incoming);
+    let mut reader = ChannelReader::new(&node, connection);
     node.fence.accept(NodeId(1), LATER).await.unwrap();
     let mut bytes = Vec::new();
     peer_frames::put(&mut bytes, |out| heartbeat().encode(out));
@@ -419,8 +421,8 @@ async fn workers_are_told_which_process_a_peer_accepted_before_this_one() {
     let _outbox = send_heartbeat(&sender);
     let mut peer = MaybeTlsStream::plain(listener.accept().await.unwrap().0);
     handshake::read_hello(&mut peer).await.unwrap();
-    let welcome = HelloResponse::Accepted { epoch: EPOCH, accepted_before: Some(LATER) };
-    handshake::respond(&mut peer, &welcome).await.unwrap();
+    let accepted = HelloResponse::Accepted { epoch: EPOCH, accepted_before: Some(LATER) };
+    handshake::respond(&mut peer, &accepted).await.unwrap();
 
     assert!(peer.read(&mut [0]).await.unwrap() > 0);
     for inbox in sender.node.inboxes {

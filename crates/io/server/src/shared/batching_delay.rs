@@ -73,8 +73,14 @@ pub struct IterationStats {
 
 impl IterationStats {
     pub fn start() -> Self {
-        let (delay, busy, unreported, sum, sum_of_squares) = Default::default();
-        Self { delay, busy, unreported, window_began: Instant::now(), sum, sum_of_squares }
+        Self {
+            delay: Duration::ZERO,
+            busy: 0.0,
+            unreported: IterationTime::default(),
+            window_began: Instant::now(),
+            sum: 0.0,
+            sum_of_squares: 0.0,
+        }
     }
 
     /// The mean time that a message which arrives at random waits for the current iteration to end.

@@ -121,8 +121,16 @@ impl Inbox {
     pub fn new(worker: WorkerId) -> io::Result<Self> {
         let poll = Poll::new()?;
         let (registry, poll) = (poll.registry().try_clone()?, poll.into());
-        let (delay, queue, has_messages, has_responses, emptied) = Default::default();
-        Ok(Self { worker, registry, delay, queue, poll, has_messages, has_responses, emptied })
+        Ok(Self {
+            worker,
+            registry,
+            delay: AtomicU32::new(0),
+            queue: Mutex::default(),
+            poll,
+            has_messages: AtomicBool::new(false),
+            has_responses: AtomicBool::new(false),
+            emptied: Notify::new(),
+        })
     }
 
     pub fn post(&self, inputs: impl IntoIterator<Item = Input>) {
@@ -252,7 +260,9 @@ impl Inbox {
             }
         }
         drop(queue);
-        wakeup.into_iter().for_each(Wakeup::wake);
+        if let Some(wakeup) = wakeup {
+            wakeup.wake();
+        }
         added
     }
 }

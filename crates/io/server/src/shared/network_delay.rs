@@ -18,7 +18,7 @@ use crate::os::clock::TIMER_SLACK;
 
 /// How many of one stream's pushes, or of its responses, may be delayed at once.
 const PUSHES_MAX: usize = 32;
-const ANSWERS_MAX: usize = 1024;
+const RESPONSES_MAX: usize = 1024;
 
 type Items<T> = BoxStream<'static, T>;
 
@@ -70,17 +70,17 @@ impl NetworkDelay {
     /// Delays the start of a call and its answer.
     pub async fn around<T>(&self, call: impl Future<Output = T>) -> T {
         self.one_way().await;
-        let answer = call.await;
+        let response = call.await;
         self.one_way().await;
-        answer
+        response
     }
 
     pub fn pushes<T: Send + 'static>(&self, all: Items<T>) -> Items<T> {
         self.each_one_way(all, PUSHES_MAX)
     }
 
-    pub fn answers<T: Send + 'static>(&self, all: Items<T>) -> Items<T> {
-        self.each_one_way(self.each_one_way(all, ANSWERS_MAX), ANSWERS_MAX)
+    pub fn responses<T: Send + 'static>(&self, all: Items<T>) -> Items<T> {
+        self.each_one_way(self.each_one_way(all, RESPONSES_MAX), RESPONSES_MAX)
     }
 
     /// Delays each item without making it wait for the one before.

@@ -64,11 +64,11 @@ impl ResponseQueue {
 
     pub fn push(&mut self, pending: PendingResponse) -> Result<(), BudgetExceeded> {
         let (mut pending, mut copied) = (pending.without_permit(), 0);
-        if let PendingResponse::Call(answer) = &mut pending {
-            copied = copied_bytes(&answer.response);
-            let is_row = matches!(answer.response, Response::Row(_) | Response::Unconfirmed(_));
+        if let PendingResponse::Call(call) = &mut pending {
+            copied = copied_bytes(&call.response);
+            let is_row = matches!(call.response, Response::Row(_) | Response::Unconfirmed(_));
             if is_row && copied > PROGRESS_BYTES && self.bytes > COPIES_BYTES_MAX {
-                (answer.response, copied) = (Response::NotAttempted(BUSY), 0);
+                (call.response, copied) = (Response::NotAttempted(BUSY), 0);
             }
         }
         // The entry counts twice, because the queue grows by doubling.

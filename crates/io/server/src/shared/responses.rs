@@ -79,7 +79,7 @@ impl PendingResponse {
 
     pub fn into_proto(self, node: &Node) -> pb::CallResponse {
         match self {
-            Self::Call(answer) => answer.into(),
+            Self::Call(call) => call.into(),
             Self::Copied(copied) => copied.0.into(),
             Self::Description { number, known_version } => {
                 let description = Box::new(node.describe(known_version).into());

@@ -174,7 +174,7 @@ mod tests {
     }
 
     #[test]
-    fn a_blank_node_does_not_pick_between_two_clusters() {
+    fn an_empty_node_does_not_pick_between_two_clusters() {
         let responses = [member(1, "a", &cluster(7)), member(2, "b", &cluster(8)), None];
         assert_eq!(
             decide(&empty(9, "c"), &responses),
@@ -183,12 +183,12 @@ mod tests {
     }
 
     #[test]
-    fn the_stranger_stops_and_its_neighbours_do_not() {
-        let (usual, strange) = (cluster(7), cluster(8));
+    fn a_node_of_another_cluster_stops_and_its_neighbours_do_not() {
+        let (usual, other) = (cluster(7), cluster(8));
         let mut responses =
-            [member(1, "a", &usual), member(2, "b", &usual), member(3, "c", &strange)];
+            [member(1, "a", &usual), member(2, "b", &usual), member(3, "c", &other)];
         let mismatch = IdentityMismatch::OtherCluster { ours: ClusterId(8), theirs: ClusterId(7) };
-        assert_eq!(check(&empty(3, "c"), &strange, &responses), Err(mismatch));
+        assert_eq!(check(&empty(3, "c"), &other, &responses), Err(mismatch));
         responses[1] = None;
         assert_eq!(check(&empty(1, "a"), &usual, &responses), Ok(()));
     }

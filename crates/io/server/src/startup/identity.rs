@@ -48,7 +48,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn sound_bytes_that_this_build_cannot_read_are_not_called_lost() {
+    fn an_intact_identity_that_this_build_cannot_read_is_not_reported_as_lost() {
         let disk = MemoryDisk::new();
         identity::write(&disk, &[1, 1, 1]).unwrap();
         let message = Identity::load(&disk).unwrap_err().to_string();

@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use kore_budget::ClientMemory;
 use kore_control::DiskId;
+use kore_model::NodeId;
 use kore_node::{NodeConfig, DiskState, Worker};
 use kore_storage::{
     Checkpoints, Disk, EventStore, EventStoreConfig, WalHealth, RealDisk, Wal, WalConfig,
@@ -157,23 +158,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
     let fence = Fence::open(disk.clone(), id, listener.incarnation, clock::wall())?;
-    let config = NodeConfig {
-        id,
-        incarnation: listener.incarnation,
-        previous: fence.previous(id),
-        disk: disk_state(&wal, is_new),
-        boot: clock::boot(),
-        shards: options.shards,
-        seed: rand::random(),
-        log_cache_bytes: LOG_CACHE_BYTES.min(options.memory_limit as usize / 16) / options.shards,
-        log_bytes: options.log_bytes,
-        slice_bytes: SLICE_BYTES,
-        jobs_per_iteration: JOBS_PER_ITERATION,
-        queued_bytes: (options.memory_limit as usize / 32 / options.shards)
-            .clamp(QUEUED_BYTES_MIN, QUEUED_BYTES_MAX),
-        hot_batches_per_second: options.hot_partition_rate,
-        transfer_bytes_per_second: options.catch_up_bytes_per_second,
-    };
+    let config = node_config(options, id, &fence, disk_state(&wal, is_new));
     let checkpoints = Checkpoints::open(disk.clone())?;
     let events = EventStore::open(disk, EventStoreConfig::default())?;
     let node = Node::new(&config, map.clone(), events, checkpoints, security);
@@ -181,6 +166,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     node.network_delay = NetworkDelay::start(options.network_delay).map_err(Error::Thread)?;
     node.load = Arc::new(NodeLoad::new(options.fast_gets));
     let node = Arc::new(node);
+
     let peers = Peers::new(node.clone(), fence);
     let forwarder = Forwarder::new(node.clone());
     let (gauges, memory) =
@@ -194,9 +180,11 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         runtimes.clients.clone(),
         memory,
     );
+
     let began = Instant::now();
     threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, options)?;
     info!(took = ?began.elapsed(), "replayed the log");
+
     // Bind the Kafka port only now. Otherwise its clients would wait for the replay, when other
     // nodes could serve them.
     let kafka = runtimes.kafka.block_on(KafkaListener::bind(
@@ -258,6 +246,26 @@ fn runtime(name: &str, threads: usize, on_park: fn()) -> Result<Runtime, Error> 
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(name).worker_threads(threads).max_blocking_threads(READERS_MAX);
     builder.on_thread_park(on_park).enable_all().build().map_err(Error::Thread)
+}
+
+fn node_config(options: &ServerConfig, id: NodeId, fence: &Fence, disk: DiskState) -> NodeConfig {
+    NodeConfig {
+        id,
+        incarnation: fence.epoch.incarnation,
+        previous: fence.previous(id),
+        disk,
+        boot: clock::boot(),
+        shards: options.shards,
+        seed: rand::random(),
+        log_cache_bytes: LOG_CACHE_BYTES.min(options.memory_limit as usize / 16) / options.shards,
+        log_bytes: options.log_bytes,
+        slice_bytes: SLICE_BYTES,
+        jobs_per_iteration: JOBS_PER_ITERATION,
+        queued_bytes: (options.memory_limit as usize / 32 / options.shards)
+            .clamp(QUEUED_BYTES_MIN, QUEUED_BYTES_MAX),
+        hot_batches_per_second: options.hot_partition_rate,
+        transfer_bytes_per_second: options.catch_up_bytes_per_second,
+    }
 }
 
 /// The log is trimmed by whole segments, so a segment must be a small part of it.

@@ -39,7 +39,7 @@ pub async fn run(node: Arc<Node>) {
             let job = Job::alter_cluster(MetadataProposal { token: rand::random(), change });
             match node.run(job, RequestCost::of(0), clock::instant() + TIMEOUT).await {
                 Response::Changed { .. } => {}
-                response => debug!(?response, "the map was not amended"),
+                response => debug!(?response, "a change to the map failed"),
             }
         }
     }
@@ -70,6 +70,6 @@ fn log(change: &MetadataChange) {
             info!(groups = moves.len(), "moving replicas or leaders")
         }
         MetadataChange::FinishMoves(groups) => info!(groups = groups.len(), "finished moving"),
-        other => info!(change = ?other, "amending the map"),
+        other => info!(change = ?other, "changing the map"),
     }
 }

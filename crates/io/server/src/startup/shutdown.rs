@@ -40,7 +40,7 @@ pub async fn on_signal(
 }
 
 async fn transfer_leaderships(node: &Node) {
-    info!("handing over the lead, in order to stop");
+    info!("transferring leaderships, in order to stop");
     node.is_stopping.store(true, Relaxed);
     node.inboxes.iter().for_each(|inbox| inbox.post([Input::Stopping]));
     let transfers = async {

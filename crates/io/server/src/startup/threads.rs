@@ -101,6 +101,20 @@ pub fn start(
         options.flusher(),
     )?;
     replayed.wait();
+    start_gauges(node, api, options)?;
+    let tasks: [(_, fn(&Node)); 3] = [
+        ("checkpoint-scrub", checkpointer::scrub),
+        ("retention", retention::apply_retention),
+        ("event-scrub", retention::scrub),
+    ];
+    for (name, task) in tasks {
+        let node = node.clone();
+        spawn_background(name, move || task(&node))?;
+    }
+    Ok(())
+}
+
+fn start_gauges(node: &Arc<Node>, api: &Api, options: &ServerConfig) -> Result<(), Error> {
     spawn("memory-gauge", {
         let (node, limit, clients) = (node.clone(), options.memory_limit, api.memory.clone());
         let gauges = api.gauges.clone();
@@ -121,14 +135,5 @@ pub fn start(
             let used = || machine::bytes_under(&options.data_dir);
             gauges::monitor(&node, &gauges, Resource::Disk, || options.disk_limit_now(), used, || 0)
         }
-    })?;
-    let tasks: [(_, fn(&Node)); 3] = [
-        ("checkpoint-scrub", checkpointer::scrub),
-        ("retention", retention::apply_retention),
-        ("event-scrub", retention::scrub),
-    ];
-    tasks.into_iter().try_for_each(|(name, task)| {
-        let node = node.clone();
-        spawn_background(name, move || task(&node))
     })
 }

@@ -137,7 +137,7 @@ impl WorkerDriver {
                     self.step(now, Input::Peer { from, envelope });
                 }
                 _ => {
-                    warn!(%from, "dropped envelopes that make no sense");
+                    warn!(%from, "dropped malformed envelopes");
                     break;
                 }
             }
@@ -173,7 +173,7 @@ impl WorkerDriver {
             }
             Effect::SendLocal { to, envelope } => node.inbox(to).post([Input::Local(envelope)]),
             Effect::Migrate { partition, to, migration } => {
-                debug!(%partition, from = self.id.0, to = to.0, "ceded a partition");
+                debug!(%partition, from = self.id.0, to = to.0, "migrated a partition");
                 node.set_worker(partition, to);
                 node.inbox(to).post([Input::MigrateIn(migration)]);
             }
@@ -184,10 +184,10 @@ impl WorkerDriver {
             }
             Effect::Read { group, ticket, spans } => self.read(group, ticket, spans),
             Effect::Trim { before } => self.disks.trim_points.set(self.id, before),
-            Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets: seal } => {
+            Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets } => {
                 self.disks
                     .checkpointer
-                    .queue(partition, CheckpointTask::Write { fresh, blocks, seal });
+                    .queue(partition, CheckpointTask::Write { fresh, blocks, end_offsets });
             }
             Effect::ReadCheckpoint { partition, to, from, max_bytes } => {
                 self.disks

@@ -50,20 +50,19 @@ impl EventLoop {
     pub fn new(thread: usize, poller: Poller, pool: Arc<ThreadPool>, out: OutputBuffers) -> Self {
         let (stats, run_queue, next_tick) =
             (IterationStats::start(), RunQueueClock::open(), Instant::now());
-        let (tasks, readable) = Default::default();
         Self {
             thread,
             poller,
             pool,
             out,
-            tasks,
+            tasks: Vec::new(),
             stats,
             run_queue,
             cpu: thread_cpu(),
             core: None,
             next_tick,
             is_idle: false,
-            readable,
+            readable: Vec::new(),
         }
     }
 
@@ -82,7 +81,7 @@ impl EventLoop {
             metrics::local(|it| it.workers.set(self.tasks.len() as u64));
             metrics::record_iteration(clock::instant(), inputs, took);
             if took > SLOW_ITERATION {
-                warn!(thread = self.thread, inputs, ?took, "a round was slow");
+                warn!(thread = self.thread, inputs, ?took, "an iteration was slow");
             }
             self.stats.record(began);
             if !self.is_system_thread() && !self.tasks.iter().any(|task| task.can_read()) {
@@ -127,7 +126,9 @@ impl EventLoop {
         }
         readable.clear();
         self.readable = readable;
-        self.pool.take_arrivals(self.thread).into_iter().for_each(|task| self.attach_task(task));
+        for task in self.pool.take_arrivals(self.thread) {
+            self.attach_task(task);
+        }
     }
 
     /// Runs one iteration, and returns how many inputs it had.

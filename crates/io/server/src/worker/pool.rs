@@ -81,16 +81,15 @@ struct Slot {
 impl ThreadPool {
     pub fn new(wakeups: impl Iterator<Item = &'static Wakeup>, settings: PoolSettings) -> Self {
         let slot = |(nth, wakeup)| {
-            let (arrivals, has_arrivals, [running, waiting, behind, spent]) = Default::default();
             let (core, assigned_thread) = (AtomicUsize::new(NO_CORE), AtomicUsize::new(nth));
             Slot {
                 wakeup,
-                arrivals,
-                has_arrivals,
-                running,
-                waiting,
-                behind,
-                spent,
+                arrivals: Mutex::default(),
+                has_arrivals: AtomicBool::new(false),
+                running: AtomicU64::new(0),
+                waiting: AtomicU64::new(0),
+                behind: AtomicU64::new(0),
+                spent: AtomicU64::new(0),
                 core,
                 assigned_thread,
             }

@@ -330,7 +330,7 @@ mod tests {
     }
 
     #[test]
-    fn a_burst_every_few_seconds_comes_to_find_its_threads_waiting() {
+    fn threads_are_kept_for_a_burst_that_comes_every_few_seconds() {
         let mut scaler = idle(7);
         let mut cycle =
             || run(&mut scaler, &[0.02; 7], 3 * SECOND) + run(&mut scaler, &[0.3; 7], SECOND);

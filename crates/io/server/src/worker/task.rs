@@ -113,7 +113,7 @@ impl WorkerTask {
                     inputs += driver.step_envelopes(now, from, theirs);
                 }
                 InboxMessage::Client(connection) => self.framed.admit(connection),
-                InboxMessage::Peer(incoming) => self.inbound.admit(incoming),
+                InboxMessage::Peer(connection) => self.inbound.admit(connection),
             }
         }
         (now, inputs)
@@ -125,8 +125,12 @@ impl WorkerTask {
         self.driver.step(now, Input::Tick);
         let rebalance = self.balancer.evaluate(stats, tasks);
         self.framed.shed_to(rebalance.connections);
-        rebalance.connections.into_iter().for_each(|(target, _)| self.inbound.shed_to(target));
-        rebalance.partition.into_iter().for_each(|migrate| self.driver.step(now, migrate));
+        if let Some((target, _)) = rebalance.connections {
+            self.inbound.shed_to(target);
+        }
+        if let Some(migrate) = rebalance.partition {
+            self.driver.step(now, migrate);
+        }
     }
 
     pub fn finish(&mut self, now: Now, out: &mut OutputBuffers) {
