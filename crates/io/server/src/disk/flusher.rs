@@ -120,6 +120,10 @@ impl Flusher {
                 FlusherWork::Synced(task) => self.finish_in_order(*task),
                 FlusherWork::Chunks { chunks, writers, repaired } => {
                     let (number, took) = (self.begun, Duration::ZERO);
+                    assert!(
+                        number - self.finished < SYNCERS,
+                        "each flush in progress has a syncer"
+                    );
                     (self.begun, self.last_began) = (number + 1, Instant::now());
                     let flush = self.device.retry_while_full(|| self.wal.begin(&chunks));
                     self.dispatch(FlushTask { number, flush, writers, repaired, took });
@@ -148,6 +152,7 @@ impl Flusher {
 
     fn finish_in_order(&mut self, task: FlushTask) {
         self.mean_sync_time = (self.mean_sync_time * 7 + task.took) / 8;
+        assert!((self.finished..self.begun).contains(&task.number), "a flush finishes once");
         self.synced.insert(task.number, task);
         while let Some(FlushTask { flush, writers, repaired, .. }) =
             self.synced.remove(&self.finished)
@@ -163,6 +168,7 @@ impl Flusher {
     }
 
     fn notify_workers(&mut self, writers: Vec<WorkerId>, positions: Vec<u64>) {
+        assert_eq!(writers.len(), positions.len(), "every chunk gets a position");
         if let Some(&last) = positions.last() {
             self.attestors.announce_flush(last);
         }

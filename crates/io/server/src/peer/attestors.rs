@@ -27,7 +27,8 @@ pub struct Attestors {
 impl Attestors {
     /// Announces that the log is synced up to the chunk at `flushed`. It never blocks.
     pub fn announce_flush(&self, flushed: u64) {
-        self.flushed.store(flushed, SeqCst);
+        let before = self.flushed.swap(flushed, SeqCst);
+        assert!(before <= flushed, "the synced position never falls");
         let frame = self.flush_frame();
         for connection in self.connections.lock().iter().filter_map(Weak::upgrade) {
             connection.send_corked(&frame);

@@ -75,6 +75,7 @@ impl SystemConnection {
 
     fn write(&self, state: &mut State, mut frames: &[u8]) {
         if let Some(socket) = state.direct_socket.take() {
+            assert!(state.backlog.is_empty(), "no frame overtakes the backlog");
             // An error is ignored here, because the task will meet it too and handle it.
             let written = self.check_fence(state).and_then(|()| socket.try_write(frames));
             frames.advance(written.unwrap_or(0));

@@ -205,7 +205,8 @@ impl Inbox {
 
     /// From now on, messages and the worker's sockets wake the thread that owns this poller.
     pub fn attach(&self, poller: &Poller) -> io::Result<()> {
-        self.queue.lock().wakeup = Some(poller.wakeup());
+        let previous = self.queue.lock().wakeup.replace(poller.wakeup());
+        assert!(previous.is_none(), "a worker runs on one thread at a time");
         poller.watch(SourceFd(&self.poll.lock().as_raw_fd()), self.worker)
     }
 
@@ -237,6 +238,7 @@ impl Inbox {
 
     /// Takes all the messages, by swapping them into `empty`.
     pub fn take(&self, empty: &mut InboxBatch) {
+        assert!(empty.messages.is_empty(), "the last batch has been processed");
         reuse(&mut empty.envelopes);
         let mut queue = self.queue.lock();
         if queue.is_peer_quota_full() {

@@ -116,6 +116,7 @@ impl WorkerTask {
                 InboxMessage::Peer(connection) => self.inbound.admit(connection),
             }
         }
+        assert!(envelopes.is_empty(), "every envelope belongs to a message");
         (now, inputs)
     }
 
