@@ -1,4 +1,4 @@
-//! A native member, with the client library's own [`Holdings`].
+//! A member of a native group, which uses the client library's real [`OwnedPartitions`].
 
 use std::mem::take;
 use std::ops::Range;
