@@ -41,7 +41,8 @@ pub struct NodeConfig {
     /// many bytes in flight, or twice as many if a few partitions take the whole budget and the
     /// others then use their fair shares.
     pub queued_bytes: usize,
-    /// A partition that decides this many batches with participants each second is announced as hot.
+    /// A partition that decides this many batches with participants each second is announced as
+    /// hot.
     pub hot_batches_per_second: u32,
     /// The rate at which the node receives snapshots from its peers, at most.
     pub transfer_bytes_per_second: u64,

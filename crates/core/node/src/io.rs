@@ -299,8 +299,8 @@ pub enum Effect {
         leader: Option<NodeId>,
         term: u64,
     },
-    /// A partition that has no replica here has a new leader, which clients should hear of. These may
-    /// come out of order, or not at all.
+    /// A partition that has no replica here has a new leader, which clients should hear of. These
+    /// may come out of order, or not at all.
     LeaderElsewhere {
         partition: PartitionId,
         leader: NodeId,

@@ -120,8 +120,8 @@ fn simulate(seed: u64, subscriber: &TraceSubscriber) -> Judgement<Report> {
     if let Some(consumers) = &mut consumers {
         consumers.catch_up(&mut world)?;
     }
-    // Cluster time can fall behind by the length of a stop, but only if neither an uptime nor a peer
-    // measured it, and the wall clocks were wrong.
+    // Cluster time can fall behind by the length of a stop, but only if neither an uptime nor a
+    // peer measured it, and the wall clocks were wrong.
     if nemesis.inflicted.contains_key(&Fault::ClockJump)
         && subscriber.rare_paths().contains("no peer could tell a rebooted node the time")
     {

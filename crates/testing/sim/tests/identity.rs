@@ -45,7 +45,8 @@ fn two_nodes_that_boot_without_their_volumes_retire_nobody() -> Judgement {
     world.recover_and_judge()
 }
 
-/// The replacement votes when it vanishes, and B restarts with no attestor, so must not wait for it.
+/// The replacement votes when it vanishes, and B restarts with no attestor, so must not wait for
+/// it.
 #[test]
 fn a_disk_that_was_replaced_takes_its_place_back() -> Judgement {
     let mut world = World::new(Shape::plain(3, 1), 0)?;

@@ -93,8 +93,8 @@ fn an_attestor_that_missed_the_last_heartbeats_does_not_attest() -> Judgement {
     only_b_knows(world)
 }
 
-/// Two nodes that hold no replica saw A's run end, and lose sight of it only for as long as its next
-/// run takes to help with a write.
+/// Two nodes that hold no replica saw A's run end, and lose sight of it only for as long as its
+/// next run takes to help with a write.
 #[test]
 fn an_incarnation_cannot_come_and_go_while_an_attestor_is_not_watching() -> Judgement {
     let mut world = World::new(Shape::plain(5, 1), 0)?;

@@ -50,8 +50,9 @@ fn b_returns(log_bytes: u64, lost: usize, kept: usize) -> Judgement {
     Ok(())
 }
 
-/// As in figure 8 of the Raft paper, the trusted log has entries of a later term in place of B's last
-/// commit, and goes on past it. Restoring every disk is the shortest way to such a pair of logs.
+/// As in figure 8 of the Raft paper, the trusted log has entries of a later term in place of B's
+/// last commit, and goes on past it. Restoring every disk is the shortest way to such a pair of
+/// logs.
 #[test]
 fn a_replica_whose_last_commit_is_below_the_end_of_the_trusted_log_gives_it_up() -> Judgement {
     for log_bytes in [LARGE_LOG, SMALL_LOG] {

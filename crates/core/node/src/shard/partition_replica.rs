@@ -242,8 +242,8 @@ impl PartitionReplica {
     /// Discards the state, the checkpoint, the log and the events of a replica that has diverged.
     /// Returns whether that is done.
     ///
-    /// The checkpoint is first replaced with an empty one, and synced. If a crash could bring it back
-    /// beside the new log, replay would apply new entries to it.
+    /// The checkpoint is first replaced with an empty one, and synced. If a crash could bring it
+    /// back beside the new log, replay would apply new entries to it.
     fn start_over(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) -> bool {
         self.update_leader_state(routes, cx);
         if self.checkpoints.is_busy() {

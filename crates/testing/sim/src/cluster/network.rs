@@ -114,8 +114,8 @@ impl Network {
         self.cuts.remove(&(from, to));
     }
 
-    /// From now on, `endpoint` gets to `host` when it dials the address of `meant`, as with DNS that is
-    /// out of date. If the two are the same, the address is right again.
+    /// From now on, `endpoint` gets to `host` when it dials the address of `meant`, as with DNS
+    /// that is out of date. If the two are the same, the address is right again.
     pub fn misdirect(&mut self, endpoint: impl Into<Endpoint>, meant: HostId, host: HostId) {
         self.wrong_routes.insert((endpoint.into(), meant), host);
     }

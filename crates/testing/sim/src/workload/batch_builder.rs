@@ -42,7 +42,8 @@ impl BatchBuilder<'_> {
     }
 
     /// Whether the oracle needs an event to tell if the batch committed, or when: asking again may
-    /// not tell, or the answer would have no version. An event also makes a reused ID's body differ.
+    /// not tell, or the answer would have no version. An event also makes a reused ID's body
+    /// differ.
     fn needs_a_trace(&self, id: &RequestId, now: Time) -> bool {
         let soon = wall_clock(now + FOR_EVER / 2);
         let writes = &self.batch.writes;

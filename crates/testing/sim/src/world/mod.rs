@@ -198,7 +198,8 @@ impl World {
         self.admit(host, operation, None, timeout, None);
     }
 
-    /// The same, for the host to coordinate as its leader of another partition than the batch's home.
+    /// The same, for the host to coordinate as its leader of another partition than the batch's
+    /// home.
     pub fn send_remote_copy(
         &mut self,
         host: HostId,

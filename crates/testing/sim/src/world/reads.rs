@@ -41,8 +41,8 @@ struct LeadersAnswer {
 }
 
 impl World {
-    /// Puts a get that has not been sent before straight to some hosts as leaders, and asks others for
-    /// their terms. Only the history hears of an answer that is confirmed.
+    /// Puts a get that has not been sent before straight to some hosts as leaders, and asks others
+    /// for their terms. Only the history hears of an answer that is confirmed.
     pub fn send_unconfirmed_get(
         &mut self,
         get: OperationId,
