@@ -1,5 +1,7 @@
 # The baseline
 
+**Decision.** Every later version is measured against one early commit, tagged `baseline`.
+
 `850c25d56799412a803a6b50c82e88677a42ce4b`, tagged `baseline`, is the first commit that did the main
 job from start to finish. Later versions are measured against it.
 

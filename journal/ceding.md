@@ -69,4 +69,4 @@ milliseconds late. An update costs the generator a little under half of what it 
 The mutant `sim-cede-drops-need`, in which a shard adopts a partition and does not hold on to the log
 that it needs, survived 2,000 seeds at `2bf8c36`. We think that is because the shard works out its
 needs again within 50 ms, and a segment must be deleted inside that time. A unit test in
-`shard/ceding.rs` now checks the order of the effects, and catches it.
+`shard/migration.rs` now checks the order of the effects, and catches it.

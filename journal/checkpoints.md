@@ -32,7 +32,7 @@ If writes dirty rows faster than slices save them, the slices double.
 
 We first meant to store the term and the roster with it, as Raft's snapshots do, and to keep
 checkpoint and log in step. They cannot be kept in step: either can be damaged or put back alone. So
-they are independent. The log has anchors, the state has an index, and `shard/ledger.rs` copes with
+they are independent. The log has anchors, the state has an index, and `shard/applier.rs` copes with
 either being ahead. Damage to a checkpoint, a crash during a transfer and a follower that skips are
 then one case: the log starts after the state ends.
 

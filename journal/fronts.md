@@ -55,5 +55,5 @@ consumers (`55586c6`, 80,000 a second), before the last two changes above. Since
 mixed with the shards', and an attempt to unwind stacks under load upset the run. Taking away what
 has gone leaves an estimate of 35 to 40. The aim of 30 was not shown, and was probably missed.
 
-A front reads and writes through `Read` and `Write` in one place each (`api/front/connection.rs`),
+A front reads and writes through `Read` and `Write` in one place each (`api/framed/connection.rs`),
 which is where TLS would go.

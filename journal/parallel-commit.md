@@ -1,5 +1,8 @@
 # Commit at home against parallel commit
 
+**Decision.** Kore keeps commit at home. Parallel commit is faster, but lets one partition's outage stop the
+streams of others.
+
 ## The problem
 
 [Commit at home](commit-protocol.md) flushes twice before it answers: the Prepares, then the Decide.

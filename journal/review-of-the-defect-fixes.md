@@ -1,5 +1,8 @@
 # An independent review of the defect fixes and of remote coordinators
 
+**Result.** No batch could be torn or applied twice. Five other faults and two weakened tests were found,
+and fixed.
+
 An independent review read the changes from `aa64b0d` to `eb23e5a`: every change to an existing test,
 rule 13 of the commit protocol, and the fixes for clock jumps, `trust-disk`, late volumes and clones.
 It found no order of messages that tears a batch or applies one twice. It found the five faults below.

@@ -36,7 +36,7 @@ impl Args {
 }
 
 /// Adds the toolchain's `component`, unless `cargo subcommand` works already.
-fn install(sh: &Shell, subcommand: &str, component: &str) -> Result<()> {
+pub fn install(sh: &Shell, subcommand: &str, component: &str) -> Result<()> {
     if cmd!(sh, "cargo {subcommand} --version").ignore_stderr().read().is_ok() {
         return Ok(());
     }

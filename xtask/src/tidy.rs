@@ -1,45 +1,35 @@
-//! Keeps the crates that decide apart from the world.
+//! Checks the rules of the repository that the compiler cannot.
 //!
-//! A simulation replays from its seed only if these crates get their time, their chance and
-//! their bytes from the caller. The compiler cannot check that, so this looks for the names.
+//! Each check is a pure function of the [`Tree`], so its tests can plant a violation. That the
+//! crates in `crates/core` do no IO is checked by Clippy, with `crates/core/clippy.toml`.
 
+mod dependencies;
+mod doc_paths;
+mod journal_index;
 mod server_layers;
+mod tree;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use xshell::Shell;
 
-const PURE_CRATES: [&str; 7] = [
-    "core/model",
-    "core/control",
-    "core/partition",
-    "core/commit",
-    "core/groups",
-    "core/node",
-    "io/health",
-];
+use self::tree::Tree;
 
-/// The modules and types of `std` that reach outside. `kore_model` has an `Instant` of its own.
-const IMPURE_IN_STD: [&str; 7] = ["fs", "net", "thread", "process", "env", "Instant", "SystemTime"];
-const IMPURE_ANYWHERE: [&str; 4] = ["tokio", "thread_rng", "from_os_rng", "OsRng"];
-
-/// Check that the pure crates use no files, sockets, threads, clocks or unseeded chance, and that
-/// the server's layers import only downwards
+/// Check the layers of crates and of the server, the journal's index, and paths in the docs
 #[derive(clap::Args)]
 pub struct Args {}
 
 impl Args {
     pub fn run(self, sh: &Shell) -> Result<()> {
-        let mut complaints = Vec::new();
-        for name in PURE_CRATES {
-            for file in sources(sh, &Path::new("crates").join(name).join("src"))? {
-                let text = sh.read_file(&file)?;
-                let complain = |name| format!("{} uses `{name}`", file.display());
-                complaints.extend(impurities(&text).into_iter().map(complain));
-            }
-        }
-        ensure!(complaints.is_empty(), "pure crates reach outside:\n{}", complaints.join("\n"));
+        let tree = Tree::read(sh)?;
+        let violations = [
+            dependencies::violations(&tree)?,
+            journal_index::violations(&tree),
+            doc_paths::violations(&tree),
+        ]
+        .concat();
+        ensure!(violations.is_empty(), "the repository is not tidy:\n{}", violations.join("\n"));
         server_layers::check(sh)
     }
 }
@@ -56,47 +46,33 @@ fn sources(sh: &Shell, dir: &Path) -> Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-fn impurities(source: &str) -> Vec<&'static str> {
-    let code: Vec<&str> = source.lines().filter_map(|line| line.split("//").next()).collect();
-    let code = code.join(" ");
-    let in_std = |name: &&str| std_paths(&code).any(|path| mentions(path, name));
-    let anywhere = |name: &&str| mentions(&code, name);
-    let found = IMPURE_IN_STD.into_iter().filter(in_std);
-    found.chain(IMPURE_ANYWHERE.into_iter().filter(anywhere)).collect()
-}
-
-/// What follows each `std::`: one path, or a tree of them in braces.
-fn std_paths(code: &str) -> impl Iterator<Item = &str> {
-    code.split("std::").skip(1).map(|rest| {
-        let end = rest.find(|c| !is_in_word(c) && c != ':').unwrap_or(rest.len());
-        let is_tree = rest[end..].starts_with('{');
-        &rest[..if is_tree { rest.find(';').unwrap_or(end) } else { end }]
-    })
-}
-
-fn mentions(code: &str, name: &str) -> bool {
-    code.split(|c| !is_in_word(c)).any(|word| word == name)
-}
-
 fn is_in_word(c: char) -> bool {
     c.is_alphanumeric() || c == '_'
 }
 
 #[cfg(test)]
 mod tests {
+    use xshell::cmd;
+
     use super::*;
 
     #[test]
-    fn the_world_is_found_however_it_is_imported() {
-        assert_eq!(impurities("let _ = std::fs::read(path);"), ["fs"]);
-        assert_eq!(impurities("use std::{\n  fmt,\n  net::TcpStream,\n};"), ["net"]);
-        assert_eq!(impurities("use std::time::{Duration, Instant};"), ["Instant"]);
-        assert_eq!(impurities("tokio::spawn(work);"), ["tokio"]);
-    }
-
-    #[test]
-    fn comments_and_our_own_instant_are_pure() {
-        let source = "// No std::fs.\nfn f(span: std::time::Duration, now: Instant) {}";
-        assert!(impurities(source).is_empty());
+    fn clippy_finds_io_in_a_pure_crate() -> Result<()> {
+        let sh = Shell::new()?;
+        crate::test::install(&sh, "clippy", "clippy")?;
+        let out = sh.create_temp_dir()?;
+        let out = out.path();
+        let source = "use std::{fs::read as load, time};
+            pub fn f() { _ = (load(\"a\"), time::Instant::now(), std::thread::spawn(f)); }";
+        for pure in ["core/node", "io/health"] {
+            let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join("../crates").join(pure);
+            let clippy =
+                cmd!(sh, "clippy-driver - --crate-type=lib --emit=metadata --out-dir {out}");
+            let warnings = clippy.env("CARGO_MANIFEST_DIR", dir).stdin(source).read_stderr()?;
+            for name in ["std::fs::read", "std::time::Instant", "std::thread::spawn"] {
+                assert!(warnings.contains(&format!("`{name}`")), "{pure}: {warnings}");
+            }
+        }
+        Ok(())
     }
 }

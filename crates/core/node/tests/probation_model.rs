@@ -170,6 +170,7 @@ impl Group {
     }
 
     fn holds(self) -> bool {
+        #[expect(clippy::disallowed_methods, reason = "this sizes the search, not the model")]
         let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
         let checker = self.checker().threads(threads).symmetry_fn(State::sorted);
         let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();

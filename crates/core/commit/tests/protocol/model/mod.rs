@@ -41,6 +41,7 @@ struct Scenario {
 
 impl Scenario {
     fn new(partitions: usize, faults: u8) -> Self {
+        #[expect(clippy::disallowed_methods, reason = "this sizes the search, not the model")]
         let extra = std::env::var("KORE_EXTRA_FAULTS").map_or(0, |it| it.parse().expect("a count"));
         Self { partitions, faults: faults + extra, ..Self::default() }
     }
@@ -89,6 +90,7 @@ impl Scenario {
 
     fn check(mut self) {
         self.serial = promises::serial_outcomes(&self);
+        #[expect(clippy::disallowed_methods, reason = "this sizes the search, not the model")]
         let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
         let checker = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
         let checker = checker.spawn_dfs().join();
