@@ -5,7 +5,7 @@ use xshell::{Shell, cmd};
 
 use crate::{drivers, tools};
 
-/// Harm a real cluster under load and check the history; `--help` lists the scenarios
+/// Inject faults into a real cluster under load, and check the history; `--help` lists the scenarios
 #[derive(clap::Args)]
 #[command(disable_help_flag = true)]
 pub struct Args {

@@ -20,7 +20,7 @@ use crate::plan::cores;
 use crate::core_allocation::keep_to;
 
 thread_local! {
-    static ROUND_BEGAN: Cell<Instant> = Cell::new(Instant::now());
+    static POLL_BEGAN: Cell<Instant> = Cell::new(Instant::now());
 }
 
 /// Executors that share one kind of work.
@@ -61,14 +61,14 @@ pub struct Executor {
 }
 
 impl Executor {
-    /// Its rounds begin at least `period` apart.
+    /// Its polls begin at least `period` apart.
     pub fn open(name: &str, period: Duration, cores: &[usize]) -> io::Result<Self> {
         let runtime = Builder::new_current_thread()
             .enable_all()
             .on_thread_park(move || {
-                thread::sleep(period.saturating_sub(ROUND_BEGAN.get().elapsed()))
+                thread::sleep(period.saturating_sub(POLL_BEGAN.get().elapsed()))
             })
-            .on_thread_unpark(|| ROUND_BEGAN.set(Instant::now()))
+            .on_thread_unpark(|| POLL_BEGAN.set(Instant::now()))
             .build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
         let cores = cores.to_vec();
