@@ -43,7 +43,8 @@ pub struct ClockStatus {
     /// The node's own wall clock minus cluster time.
     pub own_ahead_ms: i64,
     /// The median of its own and its neighbours' wall clocks, minus cluster time.
-    pub vote_ahead_ms: i64,
+    #[serde(rename = "vote_ahead_ms")]
+    pub median_ahead_ms: i64,
 }
 
 /// Whether cluster time is following the wall clocks.

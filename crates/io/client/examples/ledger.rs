@@ -40,8 +40,8 @@ async fn main() -> Result<(), Error> {
     let args = Args::parse();
     let client = Client::connect(&args.servers).await?;
     create_what_is_missing(&client, &args).await?;
-    let joining = client.consumer(args.group.clone(), args.stream.clone()).name("ledger");
-    let mut consumer = joining.session_timeout(args.session_timeout).join().await?;
+    let builder = client.consumer(args.group.clone(), args.stream.clone()).name("ledger");
+    let mut consumer = builder.session_timeout(args.session_timeout).join().await?;
     tokio::select! {
         failed = keep_books(&mut consumer, &args) => failed,
         _ = tokio::signal::ctrl_c() => consumer.leave().await,
@@ -49,13 +49,13 @@ async fn main() -> Result<(), Error> {
 }
 
 async fn keep_books(consumer: &mut Consumer, args: &Args) -> Result<(), Error> {
-    let mut held = Vec::new();
+    let mut owned = Vec::new();
     loop {
         let payments = consumer.poll().await?;
-        let holds: Vec<_> = consumer.partitions().iter().map(|it| it.partition.0).collect();
-        if holds != held {
-            println!("assigned: {} holds {holds:?}", consumer.member());
-            held = holds;
+        let partitions: Vec<_> = consumer.partitions().iter().map(|it| it.partition.0).collect();
+        if partitions != owned {
+            println!("assigned: {} holds {partitions:?}", consumer.member());
+            owned = partitions;
         }
         // The sums and the positions commit together or not at all. If they do not, the payments
         // come again, to this process or another. So there is nothing here to retry or undo.

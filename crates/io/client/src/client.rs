@@ -53,8 +53,9 @@ impl Client {
 
     /// A new ID for this batch. It can be resent for as long as the cluster's ID window.
     pub fn generate_id(&self, batch: &Batch) -> RequestId {
-        self.driver
-            .with(|dispatcher| dispatcher.generate_id(self.driver.now(), batch, driver::wall()))
+        self.driver.with(|dispatcher| {
+            dispatcher.generate_id(self.driver.now(), batch, driver::wall_time())
+        })
     }
 
     /// Linearizable.
@@ -74,7 +75,7 @@ impl Client {
         if reads.is_empty() {
             return Ok(Vec::new());
         }
-        Ok(self.receipt(Batch { reads, ..Batch::new() }).await?.reads)
+        Ok(self.commit_for_receipt(Batch { reads, ..Batch::new() }).await?.reads)
     }
 
     pub async fn put(&self, key: Key, value: impl Into<Bytes>) -> Result<Version, Error> {
@@ -106,7 +107,7 @@ impl Client {
 
     /// Returns the sum if the add is bounded. An unbounded one does not learn it.
     pub async fn add(&self, key: Key, add: Add) -> Result<Option<i64>, Error> {
-        match self.receipt(Batch::new().add(key, add)).await?.writes[..] {
+        match self.commit_for_receipt(Batch::new().add(key, add)).await?.writes[..] {
             [WriteResult::Counter { value, .. }] => Ok(Some(value)),
             _ => Ok(None),
         }
@@ -117,7 +118,7 @@ impl Client {
         stream: impl Into<Name>,
         event: Event,
     ) -> Result<EventOffset, Error> {
-        match self.receipt(Batch::new().append(stream, event)).await?.events[..] {
+        match self.commit_for_receipt(Batch::new().append(stream, event)).await?.events[..] {
             [offset] => Ok(offset),
             _ => Err(UnknownOutcome::Interrupted.into()),
         }
@@ -151,7 +152,7 @@ impl Client {
         self.driver.with(|dispatcher| dispatcher.stats())
     }
 
-    pub(crate) async fn receipt(&self, batch: Batch) -> Result<Receipt, Error> {
+    pub(crate) async fn commit_for_receipt(&self, batch: Batch) -> Result<Receipt, Error> {
         match self.call(Request::Batch(batch), self.timeout).await {
             Response::Final(Ok(receipt)) => Ok(receipt),
             other => Err(Error::from_unexpected(other)),
@@ -159,7 +160,7 @@ impl Client {
     }
 
     async fn version(&self, batch: Batch) -> Result<Version, Error> {
-        match self.receipt(batch).await?.writes[..] {
+        match self.commit_for_receipt(batch).await?.writes[..] {
             [WriteResult::Version(version)] => Ok(version),
             _ => Err(UnknownOutcome::Interrupted.into()),
         }

@@ -80,7 +80,10 @@ impl Driver {
 
     pub async fn run(&self, task: ClientTask, timeout: Duration) -> Response {
         let (waiter, response) = oneshot::channel();
-        self.step(&mut self.state.lock(), Input::Submit { waiter, task, timeout, wall: wall() });
+        self.step(
+            &mut self.state.lock(),
+            Input::Submit { waiter, task, timeout, wall_time: wall_time() },
+        );
         response.await.unwrap_or(Response::Unknown(UnknownOutcome::Interrupted))
     }
 
@@ -134,8 +137,8 @@ impl Driver {
             Effect::AskTerm { node, correlation_id, partition } => {
                 (node, self.link(state, node).ask_term(now, correlation_id, partition))
             }
-            Effect::AlterCluster { node, correlation_id, request: alter_cluster } => {
-                (node, self.link(state, node).alter_cluster(correlation_id, alter_cluster))
+            Effect::AlterCluster { node, correlation_id, request } => {
+                (node, self.link(state, node).alter_cluster(correlation_id, request))
             }
             Effect::RefreshMetadata { node, known_version } => {
                 (node, self.link(state, node).refresh_metadata(now, known_version))
@@ -236,6 +239,6 @@ impl State {
     }
 }
 
-pub fn wall() -> Timestamp {
+pub fn wall_time() -> Timestamp {
     Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

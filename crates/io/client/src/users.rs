@@ -10,7 +10,7 @@ use kore_control::{
 use kore_model::{Invalid, Name, NodeId, NotAttempted, Response};
 use tokio::time::{sleep, timeout};
 
-use crate::driver::wall;
+use crate::driver::wall_time;
 use crate::transport::GrpcConnection;
 use crate::{Client, Error};
 
@@ -35,7 +35,7 @@ impl Client {
         quotas: Quotas,
     ) -> Result<(Token, UserAltered), Error> {
         let token = Token::new(name, rand::random());
-        let (tokens, grants) = (vec![(token.hash(), wall())], grants.into_iter().collect());
+        let (tokens, grants) = (vec![(token.hash(), wall_time())], grants.into_iter().collect());
         let change = UserChange::Create(User { tokens, grants, quotas });
         Ok((token, self.alter_user(name, change).await?))
     }
@@ -43,7 +43,7 @@ impl Client {
     /// Gives a user one more token, as for rotating them.
     pub async fn create_token(&self, user: &str) -> Result<(Token, UserAltered), Error> {
         let token = Token::new(user, rand::random());
-        let change = UserChange::AddToken(token.hash(), wall());
+        let change = UserChange::AddToken(token.hash(), wall_time());
         Ok((token, self.alter_user(user, change).await?))
     }
 

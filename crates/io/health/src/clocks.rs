@@ -16,7 +16,7 @@ const ACCEPT: &str = "`kore cluster accept-clocks`";
 pub struct ClockOffset(pub i64);
 
 pub fn cause(node: NodeId, clocks: ClockStatus) -> Option<ProblemCause> {
-    let ClockStatus { state, own_ahead_ms, vote_ahead_ms } = clocks;
+    let ClockStatus { state, own_ahead_ms, median_ahead_ms } = clocks;
     match state {
         ClockState::Unknown => None,
         ClockState::Following => (own_ahead_ms.unsigned_abs() >= OWN_ERROR_MAX_MS)
@@ -24,7 +24,7 @@ pub fn cause(node: NodeId, clocks: ClockStatus) -> Option<ProblemCause> {
         _ => Some(ProblemCause::ClocksDisagree {
             node,
             state,
-            ahead_seconds: seconds(vote_ahead_ms),
+            ahead_seconds: seconds(median_ahead_ms),
         }),
     }
 }

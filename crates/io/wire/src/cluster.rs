@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::CallOptions;
 use crate::field::{each, group, group_number, millis, node_numbers, nodes, required};
-use crate::map::standing;
+use crate::map::node_state;
 use crate::pb::{self, alter_cluster_request};
 
 /// An amendment is judged only once it is in the control group's log, which must stay light.
@@ -146,10 +146,10 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
         use alter_cluster_request::{Change as Kind, ChooseVoters, CreateStream, SetNodeState};
         let change = match proposal.change {
             MetadataChange::Barrier => Kind::Barrier(pb::Unit {}),
-            MetadataChange::SetNodeState { node, state: standing } => {
+            MetadataChange::SetNodeState { node, state: node_state } => {
                 Kind::SetNodeState(SetNodeState {
                     node: node.0,
-                    state: pb::NodeState::from(standing).into(),
+                    state: pb::NodeState::from(node_state).into(),
                 })
             }
             MetadataChange::ChooseVoters(voters) => {
@@ -185,9 +185,10 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
         use alter_cluster_request::{Change as Kind, CreateStream};
         let change = match required(request.change, "the amendment")? {
             Kind::Barrier(_) => MetadataChange::Barrier,
-            Kind::SetNodeState(set) => {
-                MetadataChange::SetNodeState { node: NodeId(set.node), state: standing(set.state)? }
-            }
+            Kind::SetNodeState(set) => MetadataChange::SetNodeState {
+                node: NodeId(set.node),
+                state: node_state(set.state)?,
+            },
             Kind::ChooseVoters(voters) => MetadataChange::ChooseVoters(nodes(voters.nodes)),
             Kind::CreateTable(name) => MetadataChange::CreateTable { name: name.into() },
             Kind::DropTable(name) => MetadataChange::DropTable { name: name.into() },
@@ -316,7 +317,7 @@ impl From<pb::Slowness> for Slowness {
 }
 
 impl From<ClockStatus> for pb::ClockStatus {
-    fn from(ClockStatus { state, own_ahead_ms, vote_ahead_ms }: ClockStatus) -> Self {
+    fn from(ClockStatus { state, own_ahead_ms, median_ahead_ms }: ClockStatus) -> Self {
         use pb::clock_status::State;
         let state = match state {
             ClockState::Unknown => State::Unknown,
@@ -325,7 +326,7 @@ impl From<ClockStatus> for pb::ClockStatus {
             ClockState::Unconfirmed => State::Unconfirmed,
             ClockState::Behind => State::Behind,
         };
-        Self { state: state.into(), own_ahead_ms, median_ahead_ms: vote_ahead_ms }
+        Self { state: state.into(), own_ahead_ms, median_ahead_ms }
     }
 }
 
@@ -339,7 +340,7 @@ impl From<pb::ClockStatus> for ClockStatus {
             State::Unconfirmed => ClockState::Unconfirmed,
             State::Behind => ClockState::Behind,
         };
-        Self { state, own_ahead_ms: status.own_ahead_ms, vote_ahead_ms: status.median_ahead_ms }
+        Self { state, own_ahead_ms: status.own_ahead_ms, median_ahead_ms: status.median_ahead_ms }
     }
 }
 

@@ -15,12 +15,12 @@ use crate::field::millis;
 use crate::{CallResponse, CallOptions, pb};
 
 /// Appends the fields of one message to a buffer.
-struct Fields<'a>(&'a mut Vec<u8>);
+struct FieldWriter<'a>(&'a mut Vec<u8>);
 
 /// Appends a [`pb::Call`].
 pub fn call(number: u64, options: CallOptions, request: &Request, out: &mut Vec<u8>) {
     let (mut call, pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed }) =
-        (Fields(out), options.into());
+        (FieldWriter(out), options.into());
     call.varint(1, number).message(2, |it| {
         it.varint(1, timeout_ms)
             .varint(2, direct)
@@ -37,28 +37,30 @@ pub fn call(number: u64, options: CallOptions, request: &Request, out: &mut Vec<
 }
 
 /// Appends a [`pb::Answer`]. The rarer kinds are left to the generated code.
-pub fn answer(answer: CallResponse, out: &mut Vec<u8>) {
-    let mut fields = Fields(out);
-    match (&answer.generated_id, &answer.response) {
+pub fn response(response: CallResponse, out: &mut Vec<u8>) {
+    let mut fields = FieldWriter(out);
+    match (&response.generated_id, &response.response) {
         (None, Response::Final(Ok(receipt))) => {
-            fields.varint(1, answer.correlation_id).message(3, |it| it.receipt(receipt));
+            fields.varint(1, response.correlation_id).message(3, |it| it.receipt(receipt));
         }
-        (None, Response::Row(row)) => _ = fields.varint(1, answer.correlation_id).lookup(5, row),
-        _ => pb::CallResponse::from(answer).encode_raw(out),
+        (None, Response::Row(row)) => {
+            _ = fields.varint(1, response.correlation_id).read_result(5, row)
+        }
+        _ => pb::CallResponse::from(response).encode_raw(out),
     }
 }
 
 /// The parts of an answer.
-impl Fields<'_> {
+impl FieldWriter<'_> {
     fn receipt(&mut self, Receipt { reads, writes, events }: &Receipt) -> &mut Self {
-        self.each(reads, |it, row| it.lookup(1, row))
+        self.each(reads, |it, row| it.read_result(1, row))
             .each(writes, |it, &written| it.message(2, |it| it.written(written)))
             .each(events, |it, at| {
                 it.message(3, |it| it.varint(1, at.partition.0).varint(2, at.offset.0))
             })
     }
 
-    fn lookup(&mut self, number: u32, row: &Option<Row>) -> &mut Self {
+    fn read_result(&mut self, number: u32, row: &Option<Row>) -> &mut Self {
         self.message(number, |it| it.each(row, |it, row| it.message(1, |it| it.row(row))))
     }
 
@@ -78,7 +80,7 @@ impl Fields<'_> {
 }
 
 /// The parts of a call.
-impl Fields<'_> {
+impl FieldWriter<'_> {
     fn batch(
         &mut self,
         Batch { id, home, conditions, reads, writes, events, offset_commits: commit }: &Batch,
@@ -163,7 +165,7 @@ impl Fields<'_> {
 }
 
 /// Protobuf's own forms.
-impl Fields<'_> {
+impl FieldWriter<'_> {
     fn varint(&mut self, number: u32, value: impl Into<u64>) -> &mut Self {
         encode_key(number, WireType::Varint, self.0);
         encode_varint(value.into(), self.0);

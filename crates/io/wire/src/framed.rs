@@ -47,8 +47,8 @@ pub fn put_term_request(correlation_id: u64, partition: PartitionId, out: &mut V
     put_message(&pb::Call { correlation_id, options: None, request }, out);
 }
 
-pub fn put_response(answer: CallResponse, out: &mut Vec<u8>) {
-    put(out, |out| emit::answer(answer, out));
+pub fn put_response(response: CallResponse, out: &mut Vec<u8>) {
+    put(out, |out| emit::response(response, out));
 }
 
 pub fn put_leader_updates(leaders: Vec<Leadership>, out: &mut Vec<u8>) {

@@ -49,8 +49,8 @@ impl From<NativeGroupRequest> for GroupRequest {
             NativeGroupRequest::FetchOffsets(of) => {
                 Self::FetchOffsets(Some(of).filter(|of| !of.is_empty()))
             }
-            NativeGroupRequest::ResetOffsets(positions) => {
-                Self::CommitOffsets { identity: None, offsets: positions }
+            NativeGroupRequest::ResetOffsets(offsets) => {
+                Self::CommitOffsets { identity: None, offsets }
             }
             NativeGroupRequest::Describe => Self::Describe,
             NativeGroupRequest::Delete => Self::Delete,
@@ -67,7 +67,7 @@ impl From<GroupCall> for pb::GroupRequest {
             NativeGroupRequest::FetchOffsets(of) => {
                 Request::FetchOffsets(Partitions { partitions: each(of) })
             }
-            NativeGroupRequest::ResetOffsets(positions) => Request::ResetOffsets(positions.into()),
+            NativeGroupRequest::ResetOffsets(offsets) => Request::ResetOffsets(offsets.into()),
             NativeGroupRequest::Describe => Request::Describe(Unit {}),
             NativeGroupRequest::Delete => Request::Delete(Unit {}),
         };
@@ -84,9 +84,7 @@ impl TryFrom<pb::GroupRequest> for GroupCall {
             Request::Heartbeat(heartbeat) => NativeGroupRequest::Heartbeat(heartbeat.into()),
             Request::Leave(member) => NativeGroupRequest::Leave(member.into()),
             Request::FetchOffsets(of) => NativeGroupRequest::FetchOffsets(each(of.partitions)),
-            Request::ResetOffsets(positions) => {
-                NativeGroupRequest::ResetOffsets(positions.try_into()?)
-            }
+            Request::ResetOffsets(offsets) => NativeGroupRequest::ResetOffsets(offsets.try_into()?),
             Request::Describe(_) => NativeGroupRequest::Describe,
             Request::Delete(_) => NativeGroupRequest::Delete,
         };
@@ -154,46 +152,46 @@ impl From<pb::StreamPartitionRef> for StreamPartitionRef {
 }
 
 impl From<Vec<(StreamPartitionRef, CommittedOffset)>> for pb::CommittedOffsets {
-    fn from(positions: Vec<(StreamPartitionRef, CommittedOffset)>) -> Self {
-        let position =
-            |(partition, CommittedOffset { offset, metadata }): (StreamPartitionRef, _)| {
-                pb::committed_offsets::Entry {
-                    partition: Some(partition.into()),
-                    offset: offset.0,
-                    metadata,
-                }
-            };
-        Self { offsets: positions.into_iter().map(position).collect() }
+    fn from(offsets: Vec<(StreamPartitionRef, CommittedOffset)>) -> Self {
+        let entry = |(partition, CommittedOffset { offset, metadata }): (StreamPartitionRef, _)| {
+            pb::committed_offsets::Entry {
+                partition: Some(partition.into()),
+                offset: offset.0,
+                metadata,
+            }
+        };
+        Self { offsets: offsets.into_iter().map(entry).collect() }
     }
 }
 
 impl TryFrom<pb::CommittedOffsets> for Vec<(StreamPartitionRef, CommittedOffset)> {
     type Error = Invalid;
 
-    fn try_from(saved: pb::CommittedOffsets) -> Result<Self, Invalid> {
-        let position = |pb::committed_offsets::Entry { partition, offset, metadata }| {
+    fn try_from(committed: pb::CommittedOffsets) -> Result<Self, Invalid> {
+        let entry = |pb::committed_offsets::Entry { partition, offset, metadata }| {
             Ok((
                 required(partition, "a position's lane")?.into(),
                 CommittedOffset { offset: Offset(offset), metadata },
             ))
         };
-        saved.offsets.into_iter().map(position).collect()
+        committed.offsets.into_iter().map(entry).collect()
     }
 }
 
 /// What only Kafka's requests are answered is left unset.
 impl From<GroupResult> for pb::GroupResponse {
-    fn from(reply: GroupResult) -> Self {
+    fn from(result: GroupResult) -> Self {
         use group_response::Response;
-        let response = match reply {
+        let response = match result {
             Ok(GroupResponse::Done) => Response::Done(Unit {}),
             Ok(GroupResponse::Assigned(Assignment { generation, partitions })) => {
-                let partitions = partitions.into_iter().map(|(p, given)| (p.0, given.0)).collect();
+                let partitions =
+                    partitions.into_iter().map(|(p, generation)| (p.0, generation.0)).collect();
                 Response::Assigned(pb::Assignment { generation: generation.0, partitions })
             }
-            Ok(GroupResponse::Offsets(mut positions)) => {
-                positions.retain(|(_, saved)| saved.valid_offset().is_some());
-                Response::Offsets(positions.into())
+            Ok(GroupResponse::Offsets(mut offsets)) => {
+                offsets.retain(|(_, committed)| committed.valid_offset().is_some());
+                Response::Offsets(offsets.into())
             }
             Ok(GroupResponse::Described(description)) => Response::Description(description.into()),
             Ok(GroupResponse::Joined(_) | GroupResponse::Synced(_) | GroupResponse::Listed(_)) => {
@@ -208,19 +206,19 @@ impl From<GroupResult> for pb::GroupResponse {
 impl TryFrom<pb::GroupResponse> for GroupResult {
     type Error = Invalid;
 
-    fn try_from(answer: pb::GroupResponse) -> Result<Self, Invalid> {
+    fn try_from(message: pb::GroupResponse) -> Result<Self, Invalid> {
         use group_response::Response;
-        Ok(Ok(match required(answer.response, "the response")? {
+        Ok(Ok(match required(message.response, "the response")? {
             Response::Done(_) => GroupResponse::Done,
             Response::Assigned(pb::Assignment { generation, partitions }) => {
-                let held = |(p, given)| (StreamPartition(p), Generation(given));
-                let partitions = partitions.into_iter().map(held).collect();
+                let assigned = |(p, generation)| (StreamPartition(p), Generation(generation));
+                let partitions = partitions.into_iter().map(assigned).collect();
                 GroupResponse::Assigned(Assignment {
                     generation: Generation(generation),
                     partitions,
                 })
             }
-            Response::Offsets(positions) => GroupResponse::Offsets(positions.try_into()?),
+            Response::Offsets(offsets) => GroupResponse::Offsets(offsets.try_into()?),
             Response::Description(description) => GroupResponse::Described(description.try_into()?),
             Response::Error(error) => return error.try_into().map(Err),
         }))
@@ -301,11 +299,11 @@ impl TryFrom<pb::GroupSummary> for GroupSummary {
 /// Without what only a Kafka client could read.
 impl From<GroupDescription> for pb::GroupDescription {
     fn from(GroupDescription { summary, generation, protocol, members }: GroupDescription) -> Self {
-        let member = |profile: MemberDescription| group_description::Member {
-            member: profile.member.into(),
-            instance: profile.instance.map(Into::into),
-            client: Some(profile.client.into()),
-            partitions: each(profile.partitions),
+        let member = |member: MemberDescription| group_description::Member {
+            member: member.member.into(),
+            instance: member.instance.map(Into::into),
+            client: Some(member.client.into()),
+            partitions: each(member.partitions),
         };
         Self {
             summary: Some(summary.into()),
@@ -320,7 +318,7 @@ impl TryFrom<pb::GroupDescription> for GroupDescription {
     type Error = Invalid;
 
     fn try_from(description: pb::GroupDescription) -> Result<Self, Invalid> {
-        let profile = |member: group_description::Member| MemberDescription {
+        let member = |member: group_description::Member| MemberDescription {
             member: member.member.into(),
             instance: member.instance.map(Into::into),
             client: member.client.unwrap_or_default().into(),
@@ -331,7 +329,7 @@ impl TryFrom<pb::GroupDescription> for GroupDescription {
             summary: required(description.summary, "a group's summary")?.try_into()?,
             generation: Generation(description.generation),
             protocol: description.protocol.into(),
-            members: description.members.into_iter().map(profile).collect(),
+            members: description.members.into_iter().map(member).collect(),
         })
     }
 }

@@ -104,19 +104,19 @@ impl TryFrom<pb::Member> for (NodeId, ClusterMember) {
     type Error = Invalid;
 
     fn try_from(member: pb::Member) -> Result<Self, Invalid> {
-        let (standing, silent_since) =
-            (standing(member.state)?, member.silent_since_ms.map(Timestamp));
+        let (node_state, silent_since) =
+            (node_state(member.state)?, member.silent_since_ms.map(Timestamp));
         let joined = ClusterMember::new(DiskId(member.disk), member.address, member.rack);
         Ok((
             NodeId(member.node),
-            ClusterMember { kafka: member.kafka, state: standing, silent_since, ..joined },
+            ClusterMember { kafka: member.kafka, state: node_state, silent_since, ..joined },
         ))
     }
 }
 
 impl From<NodeState> for pb::NodeState {
-    fn from(standing: NodeState) -> Self {
-        match standing {
+    fn from(node_state: NodeState) -> Self {
+        match node_state {
             NodeState::Active => Self::Active,
             NodeState::Draining => Self::Draining,
             NodeState::Removing => Self::Removing,
@@ -125,7 +125,7 @@ impl From<NodeState> for pb::NodeState {
     }
 }
 
-pub fn standing(number: i32) -> Result<NodeState, Invalid> {
+pub fn node_state(number: i32) -> Result<NodeState, Invalid> {
     Ok(match required(pb::NodeState::try_from(number).ok(), "a node's standing")? {
         pb::NodeState::Active => NodeState::Active,
         pb::NodeState::Draining => NodeState::Draining,

@@ -17,27 +17,27 @@ use prost::encoding::{WireType, decode_varint};
 use crate::{Call, pb};
 
 /// What is left of one message. A field that is not as expected stays, and so fails the message.
-struct Fields<'a> {
+struct FieldReader<'a> {
     whole: &'a Bytes,
     rest: &'a [u8],
 }
 
 /// `None` unless it is a [`pb::Call`] to a leader, in the usual form.
 pub fn call(whole: &Bytes) -> Option<Call> {
-    let mut call = Fields { whole, rest: whole };
+    let mut call = FieldReader { whole, rest: whole };
     let number = call.number(1);
     let options = call.message(2, |it| {
         let (timeout_ms, direct) = (it.number(1) as u32, it.number(2) != 0);
         let coordinator = it.varint(3).map(|it| it as u32);
         Some(pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed: it.number(4) != 0 })
     });
-    let request = (call.message(3, Fields::batch).map(Request::Batch))
-        .or_else(|| call.message(4, Fields::key).map(Request::Get))
-        .or_else(|| call.message(5, Fields::end_offset))?;
+    let request = (call.message(3, FieldReader::batch).map(Request::Batch))
+        .or_else(|| call.message(4, FieldReader::key).map(Request::Get))
+        .or_else(|| call.message(5, FieldReader::end_offset))?;
     call.rest.is_empty().then(|| Call { correlation_id: number, options: options.into(), request })
 }
 
-impl Fields<'_> {
+impl FieldReader<'_> {
     fn batch(&mut self) -> Option<Batch> {
         Some(Batch {
             id: self.message(1, Self::id),
@@ -130,7 +130,7 @@ impl Fields<'_> {
 }
 
 /// Protobuf's own forms.
-impl<'a> Fields<'a> {
+impl<'a> FieldReader<'a> {
     fn field<T>(
         &mut self,
         number: u8,

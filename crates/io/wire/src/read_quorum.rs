@@ -17,33 +17,38 @@ impl TryFrom<pb::UnconfirmedRead> for UnconfirmedRead {
     type Error = Invalid;
 
     fn try_from(read: pb::UnconfirmedRead) -> Result<Self, Invalid> {
-        let pb::UnconfirmedRead { read: lookup, leader, voters, outgoing } = read;
+        let pb::UnconfirmedRead { read: read_result, leader, voters, outgoing } = read;
         let [voters, outgoing] = [voters, outgoing].map(|it| it.into_iter().map(NodeId).collect());
-        let (row, leader) = (required(lookup, "the row")?, required(leader, "the leader's term")?);
+        let (row, leader) =
+            (required(read_result, "the row")?, required(leader, "the leader's term")?);
         Ok(Self { row: row.into(), leader: leader.into(), voters, outgoing })
     }
 }
 
 impl From<TermReport> for pb::TermReport {
     fn from(TermReport { node, term, incarnations }: TermReport) -> Self {
-        let process = |NodeIncarnation { node, incarnation }| pb::NodeIncarnation {
+        let to_incarnation = |NodeIncarnation { node, incarnation }| pb::NodeIncarnation {
             node: node.0,
             incarnation,
         };
-        Self { node: node.0, term, incarnations: incarnations.into_iter().map(process).collect() }
+        Self {
+            node: node.0,
+            term,
+            incarnations: incarnations.into_iter().map(to_incarnation).collect(),
+        }
     }
 }
 
 impl From<pb::TermReport> for TermReport {
     fn from(pb::TermReport { node, term, incarnations: processes }: pb::TermReport) -> Self {
-        let process = |pb::NodeIncarnation { node, incarnation }| NodeIncarnation {
+        let to_incarnation = |pb::NodeIncarnation { node, incarnation }| NodeIncarnation {
             node: NodeId(node),
             incarnation,
         };
         Self {
             node: NodeId(node),
             term,
-            incarnations: processes.into_iter().map(process).collect(),
+            incarnations: processes.into_iter().map(to_incarnation).collect(),
         }
     }
 }

@@ -222,20 +222,20 @@ fn every_kind_of_message_survives_the_wire() {
 }
 
 #[test]
-fn what_is_said_of_groups_survives_the_wire() {
+fn group_requests_and_responses_survive_the_wire() {
     use kore_model::group::{
         GroupResponse, Assignment, GroupError, GroupDescription, GroupHeartbeat,
         StreamPartitionRef, ClientInfo, MemberDescription, GroupState, GroupSubscription,
         GroupSummary,
     };
 
-    let (partition, origin) = (StreamPartition(1), ClientInfo { id: "c".into(), host: "h".into() });
+    let (partition, client) = (StreamPartition(1), ClientInfo { id: "c".into(), host: "h".into() });
     let partition_ref = StreamPartitionRef { stream: "s".into(), partition };
-    let positions =
+    let offsets =
         vec![(partition_ref.clone(), CommittedOffset { offset: Offset(2), metadata: "n".into() })];
     let heartbeat = GroupHeartbeat {
         member: "m".into(),
-        client: origin.clone(),
+        client: client.clone(),
         subscription: GroupSubscription { stream: "s".into(), partitions: vec![partition] },
         session_timeout: Duration::from_secs(1),
         release_timeout: Duration::from_secs(2),
@@ -246,7 +246,7 @@ fn what_is_said_of_groups_survives_the_wire() {
         NativeGroupRequest::Heartbeat(heartbeat),
         NativeGroupRequest::Leave("m".into()),
         NativeGroupRequest::FetchOffsets(vec![partition_ref.clone()]),
-        NativeGroupRequest::ResetOffsets(positions.clone()),
+        NativeGroupRequest::ResetOffsets(offsets.clone()),
         NativeGroupRequest::Describe,
         NativeGroupRequest::Delete,
     ];
@@ -264,7 +264,7 @@ fn what_is_said_of_groups_survives_the_wire() {
     };
     let members = vec![MemberDescription {
         instance: Some("i".into()),
-        client: origin,
+        client,
         partitions: vec![partition_ref],
         ..MemberDescription::default()
     }];
@@ -276,7 +276,7 @@ fn what_is_said_of_groups_survives_the_wire() {
     survives::<pb::GroupResponse, _>([
         Ok(GroupResponse::Done),
         Ok(GroupResponse::Assigned(Assignment { generation, partitions })),
-        Ok(GroupResponse::Offsets(positions)),
+        Ok(GroupResponse::Offsets(offsets)),
         Ok(GroupResponse::Described(GroupDescription {
             summary,
             generation,
@@ -310,7 +310,7 @@ fn a_call_written_straight_from_the_model_is_read_by_the_generated_code() {
 }
 
 #[test]
-fn an_answer_written_straight_from_the_model_is_read_by_the_generated_code() {
+fn a_response_written_straight_from_the_model_is_read_by_the_generated_code() {
     for answer in responses()
         .into_iter()
         .flat_map(|it| [CallResponse { generated_id: None, ..it.clone() }, it])
@@ -361,7 +361,7 @@ fn a_subscription_cannot_have_a_huge_name_repeated_to_it() {
 }
 
 #[test]
-fn an_answer_that_says_nothing_known_is_no_answer() {
+fn a_response_of_an_unknown_kind_is_an_error() {
     let from_a_later_version = [0x08, 7, 0x7a, 0];
     assert_eq!(decode::<pb::CallResponse, CallResponse>(&from_a_later_version), None);
     assert_eq!(decode::<pb::CallResponse, CallResponse>(&[]), None);

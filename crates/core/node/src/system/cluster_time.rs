@@ -204,7 +204,7 @@ impl ClusterTime {
         let moved = old
             .own_ahead_ms
             .abs_diff(new.own_ahead_ms)
-            .max(old.vote_ahead_ms.abs_diff(new.vote_ahead_ms));
+            .max(old.median_ahead_ms.abs_diff(new.median_ahead_ms));
         if old.state != new.state || moved >= 1000 {
             self.reported = new;
         }
@@ -222,7 +222,11 @@ impl ClusterTime {
             Bounds::AtLeast(floor) if floor - walls.latest > TOLERANCE => ClockState::Behind,
             Bounds::AtLeast(_) => ClockState::Unconfirmed,
         };
-        ClockStatus { state, own_ahead_ms: own.ahead_of(time), vote_ahead_ms: walls.ahead_of(time) }
+        ClockStatus {
+            state,
+            own_ahead_ms: own.ahead_of(time),
+            median_ahead_ms: walls.ahead_of(time),
+        }
     }
 
     /// Takes the peers' time if theirs is of a later epoch, or if we have only a lower bound.

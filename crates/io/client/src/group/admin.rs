@@ -61,8 +61,8 @@ impl Client {
             return Err(UnknownOutcome::Interrupted.into());
         };
         let mut partitions = BTreeMap::<StreamPartitionRef, GroupPartitionStatus>::new();
-        for (partition_ref, position) in self.committed_offsets(group).await? {
-            partitions.entry(partition_ref).or_default().committed = Some(position);
+        for (partition_ref, committed) in self.committed_offsets(group).await? {
+            partitions.entry(partition_ref).or_default().committed = Some(committed);
         }
         for member in &description.members {
             for partition_ref in &member.partitions {
@@ -112,10 +112,10 @@ impl Client {
         stream: Name,
         offsets: &BTreeMap<StreamPartition, Offset>,
     ) -> Result<(), Error> {
-        let position = |(&partition, &offset)| {
+        let committed = |(&partition, &offset)| {
             (StreamPartitionRef { stream: stream.clone(), partition }, CommittedOffset::at(offset))
         };
-        let reset = NativeGroupRequest::ResetOffsets(offsets.iter().map(position).collect());
+        let reset = NativeGroupRequest::ResetOffsets(offsets.iter().map(committed).collect());
         Ok(self.call_group(&group.into(), reset).await.map(drop)?)
     }
 

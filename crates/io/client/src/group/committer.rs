@@ -46,14 +46,14 @@ impl OffsetCommitter {
     pub async fn flush(&self) -> Result<(), Error> {
         let _guard = self.flush_lock.lock().await;
         let PendingCommits { member, commits } = self.pending.lock().clone();
-        for some in Vec::from_iter(commits.into_values()).chunks(limits::BATCH_PARTS) {
+        for chunk in Vec::from_iter(commits.into_values()).chunks(limits::BATCH_PARTS) {
             let batch =
-                Batch::new().commit_offsets(self.config.offset_commit(&member, some.to_vec()));
-            let outcome = self.config.client.receipt(batch).await;
+                Batch::new().commit_offsets(self.config.offset_commit(&member, chunk.to_vec()));
+            let outcome = self.config.client.commit_for_receipt(batch).await;
             // Only a member that has been replaced is fenced here, and it holds nothing.
             if matches!(outcome, Ok(_) | Err(Error::Aborted(AbortReason::Fenced { .. }))) {
                 let pending = &mut self.pending.lock().commits;
-                for commit in some {
+                for commit in chunk {
                     if pending.get(&commit.partition) == Some(commit) {
                         pending.remove(&commit.partition);
                     }
@@ -80,9 +80,10 @@ impl OffsetCommitter {
             let state = has_changed.then(|| applied.borrow_and_update().clone());
             _ = self.flush().await;
             if let Some(state) = state {
-                let (_guard, held) = (self.flush_lock.lock().await, &state.assignment.partitions);
+                let (_guard, assigned) =
+                    (self.flush_lock.lock().await, &state.assignment.partitions);
                 self.pending.lock().commits.retain(|p, it| {
-                    it.generation > state.assignment.generation || held.contains_key(p)
+                    it.generation > state.assignment.generation || assigned.contains_key(p)
                 });
                 acked.send_replace(state);
             }

@@ -95,8 +95,9 @@ impl Consumer {
     pub async fn poll(&mut self) -> Result<Vec<ConsumerRecord>, Error> {
         let (mut events, mut next) = (Vec::new(), self.wait().await?);
         while let Some(page) = next {
-            let (partition, room) = (page.partition, self.config.events_per_poll - events.len());
-            let records = match page.records().take(room).collect::<Result<Vec<_>, _>>() {
+            let (partition, remaining) =
+                (page.partition, self.config.events_per_poll - events.len());
+            let records = match page.records().take(remaining).collect::<Result<Vec<_>, _>>() {
                 Ok(records) => records,
                 Err(damage) => {
                     self.leftover = Some(Err(damage.into()));
@@ -314,9 +315,11 @@ impl ConsumerBuilder {
         };
         let commits: Vec<_> =
             self.client.resolve_offsets(stream, starts).await?.into_iter().map(commit).collect();
-        for some in commits.chunks(kore_model::limits::BATCH_PARTS) {
+        for chunk in commits.chunks(kore_model::limits::BATCH_PARTS) {
             self.client
-                .receipt(Batch::new().commit_offsets(self.offset_commit(member, some.to_vec())))
+                .commit_for_receipt(
+                    Batch::new().commit_offsets(self.offset_commit(member, chunk.to_vec())),
+                )
                 .await?;
         }
         start_offsets.extend(commits.iter().map(|it| (it.partition, Some(it.offset))));

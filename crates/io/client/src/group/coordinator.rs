@@ -37,8 +37,8 @@ impl Client {
         let (call, mut is_outcome_unknown) =
             (GroupCall { group: group.clone(), options, request }, false);
         let partition = self.map().catalog.partition_of_group(group);
-        let asking = self.retry_group_call(partition, &call, max_wait, &mut is_outcome_unknown);
-        let reply = timeout(self.timeout.saturating_add(max_wait), asking).await;
+        let retrying = self.retry_group_call(partition, &call, max_wait, &mut is_outcome_unknown);
+        let reply = timeout(self.timeout.saturating_add(max_wait), retrying).await;
         match reply.unwrap_or(Err(NotAttempted::Unavailable { partition: Some(partition) }.into()))
         {
             Err(GroupError::UnknownGroup) if is_change && is_outcome_unknown => {

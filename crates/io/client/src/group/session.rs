@@ -51,11 +51,11 @@ impl Session {
             let MemberState { member, assignment } = acked.borrow_and_update().clone();
             let generation =
                 if member == self.state.member { assignment.generation } else { Generation(0) };
-            let answer = tokio::select! {
-                answer = self.heartbeat(generation) => answer,
+            let result = tokio::select! {
+                result = self.heartbeat(generation) => result,
                 Ok(()) = acked.changed() => continue,
             };
-            match answer {
+            match result {
                 Ok(assignment) if assignment.generation == self.known_generation() => continue,
                 Ok(assignment) if assignment.generation > self.known_generation() => {
                     self.state.assignment = assignment;

@@ -64,7 +64,7 @@ pub struct Dispatcher<W> {
 #[derive(Debug)]
 struct WaitingCall<W> {
     waiter: W,
-    call_state: PendingCall,
+    pending: PendingCall,
 }
 
 impl<W> Dispatcher<W> {
@@ -89,17 +89,15 @@ impl<W> Dispatcher<W> {
 
     pub fn step(&mut self, now: Instant, input: Input<W>, effects: &mut Vec<Effect<W>>) {
         match input {
-            Input::Submit { waiter, mut task, timeout, wall } => {
-                let reason = self.admit(now, &mut task, wall).err();
-                let call = Box::new(WaitingCall {
-                    waiter,
-                    call_state: PendingCall::new(now, task, timeout),
-                });
-                let reason = reason.or_else(|| self.shed(now, &call.call_state));
+            Input::Submit { waiter, mut task, timeout, wall_time } => {
+                let reason = self.admit(now, &mut task, wall_time).err();
+                let call =
+                    Box::new(WaitingCall { waiter, pending: PendingCall::new(now, task, timeout) });
+                let reason = reason.or_else(|| self.shed(now, &call.pending));
                 if reason.is_none() {
                     self.budget.earn();
                 }
-                self.proceed(now, call, reason.map(Response::NotAttempted), effects);
+                self.advance(now, call, reason.map(Response::NotAttempted), effects);
             }
             Input::Responded { node, correlation_id, response } => {
                 self.on_response(now, node, correlation_id, response, effects);
@@ -129,7 +127,7 @@ impl<W> Dispatcher<W> {
 
     /// When [`Input::Alarm`] is next due. It may change with any use of `&mut self`.
     pub fn next_timer(&self) -> Option<Instant> {
-        self.next_review.into_iter().chain(self.refreshes.timer()).min()
+        self.next_review.into_iter().chain(self.refreshes.next_timer()).min()
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {
@@ -142,10 +140,10 @@ impl<W> Dispatcher<W> {
 
     /// An ID that is remembered on the batch's home. Any other partition would only be slower,
     /// so one is made even if the home is not known yet.
-    pub fn generate_id(&mut self, now: Instant, batch: &Batch, wall: Timestamp) -> RequestId {
+    pub fn generate_id(&mut self, now: Instant, batch: &Batch, wall_time: Timestamp) -> RequestId {
         let home = self.map().catalog.home(batch).unwrap_or_default();
         RequestId::Generated(GeneratedId::new(
-            self.id_clock.date(now, wall),
+            self.id_clock.creation_time(now, wall_time),
             home,
             self.rng.random(),
         ))
@@ -214,7 +212,7 @@ impl<W> Dispatcher<W> {
         &mut self,
         now: Instant,
         task: &mut ClientTask,
-        wall: Timestamp,
+        wall_time: Timestamp,
     ) -> Result<(), NotAttempted> {
         if self.calls.len() >= CALLS_MAX {
             return Err(NotAttempted::Busy { retry_after: SILENCE_TIMEOUT });
@@ -224,17 +222,17 @@ impl<W> Dispatcher<W> {
             if let Request::Batch(batch @ Batch { id: None, .. }) = Arc::make_mut(request)
                 && !batch.is_read_only()
             {
-                batch.id = Some(self.generate_id(now, batch, wall));
+                batch.id = Some(self.generate_id(now, batch, wall_time));
             }
         }
         Ok(())
     }
 
-    fn shed(&mut self, now: Instant, call_state: &PendingCall) -> Option<NotAttempted> {
-        self.shedder.is_on(now).then_some(())?;
-        let group = call_state.group(&self.map().catalog).ok()?;
-        let (kind, _) = call_state.kind(self.router.leader(group)?, group)?;
-        let is_shed = self.shedder.sheds(kind, &mut self.rng);
+    fn shed(&mut self, now: Instant, pending: &PendingCall) -> Option<NotAttempted> {
+        self.shedder.is_active(now).then_some(())?;
+        let group = pending.group(&self.map().catalog).ok()?;
+        let (class, _) = pending.class(self.router.leader(group)?, group)?;
+        let is_shed = self.shedder.should_shed(class, &mut self.rng);
         is_shed.then_some(NotAttempted::Busy { retry_after: SILENCE_TIMEOUT })
     }
 
@@ -256,9 +254,9 @@ impl<W> Dispatcher<W> {
             self.refreshes.request([node]);
         }
         let confirmation =
-            self.calls.get_mut(&correlation_id).and_then(|it| it.call_state.confirmation.as_mut());
+            self.calls.get_mut(&correlation_id).and_then(|it| it.pending.confirmation.as_mut());
         let response = match confirmation {
-            Some(confirmation) => confirmation.take(now, node, response),
+            Some(confirmation) => confirmation.on_response(now, node, response),
             None => Some(response),
         };
         let mut call = self.calls.remove(&correlation_id);
@@ -270,10 +268,9 @@ impl<W> Dispatcher<W> {
                 effects,
             );
         };
-        if let Some(call) =
-            call.as_mut().filter(|call| call.call_state.is_redirect_to_home(&response))
+        if let Some(call) = call.as_mut().filter(|call| call.pending.is_redirect_to_home(&response))
         {
-            call.call_state.must_send_to_home = true;
+            call.pending.must_send_to_home = true;
         } else if let Response::NotAttempted(NotAttempted::NotLeader { partition, leader }) =
             response
         {
@@ -293,11 +290,11 @@ impl<W> Dispatcher<W> {
         effects: &mut Vec<Effect<W>>,
     ) {
         let confirmation =
-            call.call_state.confirmation.as_ref().expect("the client confirms this get");
+            call.pending.confirmation.as_ref().expect("the client confirms this get");
         match confirmation.progress(now) {
             ReadProgress::AwaitingLeader => _ = self.calls.insert(correlation_id, call),
             ReadProgress::AwaitingFollowers { until } => {
-                self.keep(now, correlation_id, call, until)
+                self.schedule(now, correlation_id, call, until)
             }
             ReadProgress::Confirmed(row) => {
                 self.confirmers.note_success(confirmation);
@@ -308,9 +305,8 @@ impl<W> Dispatcher<W> {
                 if let Some(follower) = confirmation.follower_with_higher_term() {
                     self.refreshes.request([follower]);
                 }
-                (call.call_state.stage, call.call_state.confirmation) =
-                    (CallStage::Ready(now), None);
-                self.proceed(now, call, None, effects);
+                (call.pending.stage, call.pending.confirmation) = (CallStage::Ready(now), None);
+                self.advance(now, call, None, effects);
             }
         }
     }
@@ -338,7 +334,7 @@ impl<W> Dispatcher<W> {
             return self.disconnect(now, node, effects);
         }
         self.refused_by.clear();
-        let asked = self.refreshes.close(node);
+        let asked = self.refreshes.finish(node);
         self.router.note_response(now, node);
         self.learn(now, description);
         // While the control group has no leader, any node's map is the best there is.
@@ -346,8 +342,8 @@ impl<W> Dispatcher<W> {
         let is_served =
             |stage| matches!(stage, CallStage::Refreshing(since) if asked >= Some(since));
         for mut call in self.take_calls(|stage| is_best && is_served(stage)) {
-            let response = call.call_state.refreshed(now, self.router.map(), &mut self.rng);
-            self.proceed(now, call, response, effects);
+            let response = call.pending.on_map_refreshed(now, self.router.map(), &mut self.rng);
+            self.advance(now, call, response, effects);
         }
         self.review(now, effects);
     }
@@ -366,8 +362,8 @@ impl<W> Dispatcher<W> {
         if let Err(why) = self.check_login() {
             // These wait for a leader or a map that no node will name.
             for call in self.take_calls(|stage| !matches!(stage, CallStage::Sent { .. })) {
-                let response = call.call_state.refuse(why.clone());
-                self.proceed(now, call, Some(response), effects);
+                let response = call.pending.not_attempted_or_unknown(why.clone());
+                self.advance(now, call, Some(response), effects);
             }
         }
     }
@@ -376,7 +372,7 @@ impl<W> Dispatcher<W> {
         self.router.apply_leader_updates(node, leaders);
         // One of them is about to be answered, and one more is no backlog.
         if self.calls.len() > 2 {
-            self.calls.values_mut().for_each(|call| call.call_state.stagger(now, &mut self.rng));
+            self.calls.values_mut().for_each(|call| call.pending.stagger(now, &mut self.rng));
         }
         // Not at once: the answers behind it may say that a copy was not run.
         self.review_by(now);
@@ -407,7 +403,7 @@ impl<W> Dispatcher<W> {
         effects: &mut Vec<Effect<W>>,
     ) {
         self.router.suspect(node);
-        self.refreshes.close(node);
+        self.refreshes.finish(node);
         let is_lost = |stage| matches!(stage, CallStage::Sent { node: to, .. } if to == node);
         for call in self.take_calls(is_lost) {
             self.end_attempt(now, call, response.clone(), effects);
@@ -415,9 +411,9 @@ impl<W> Dispatcher<W> {
     }
 
     fn take_calls(&mut self, is_wanted: impl Fn(CallStage) -> bool) -> Vec<Box<WaitingCall<W>>> {
-        let requested = self.calls.iter().filter(|(_, call)| is_wanted(call.call_state.stage));
-        let numbers: Vec<u64> = requested.map(|(&correlation_id, _)| correlation_id).collect();
-        numbers.iter().filter_map(|correlation_id| self.calls.remove(correlation_id)).collect()
+        let matching = self.calls.iter().filter(|(_, call)| is_wanted(call.pending.stage));
+        let ids: Vec<u64> = matching.map(|(&correlation_id, _)| correlation_id).collect();
+        ids.iter().filter_map(|correlation_id| self.calls.remove(correlation_id)).collect()
     }
 
     fn review(&mut self, now: Instant, effects: &mut Vec<Effect<W>>) {
@@ -425,27 +421,33 @@ impl<W> Dispatcher<W> {
         for (correlation_id, call) in std::mem::take(&mut self.calls) {
             let is_confirming =
                 |it: &Confirmation| it.progress(now) != ReadProgress::AwaitingLeader;
-            match call.call_state.stage {
-                _ if now < call.call_state.deadline
-                    && call.call_state.confirmation.as_deref().is_some_and(is_confirming) =>
+            match call.pending.stage {
+                _ if now < call.pending.deadline
+                    && call.pending.confirmation.as_deref().is_some_and(is_confirming) =>
                 {
                     self.confirm(now, correlation_id, call, effects);
                 }
-                CallStage::Sent { node, group, at } if now < call.call_state.deadline => {
+                CallStage::Sent { node, group, at } if now < call.pending.deadline => {
                     if self.router.leader(group).is_some_and(|leader| leader != node) {
                         self.end_attempt(now, call, INTERRUPTED, effects);
                     } else {
-                        let wake = self.watch(now, node, group, at);
-                        self.keep(now, correlation_id, call, wake);
+                        let wake = self.check_unanswered(now, node, group, at);
+                        self.schedule(now, correlation_id, call, wake);
                     }
                 }
-                _ => self.proceed(now, call, None, effects),
+                _ => self.advance(now, call, None, effects),
             }
         }
     }
 
     /// Looks into a copy that is unanswered. Returns when to look again.
-    fn watch(&mut self, now: Instant, node: NodeId, group: GroupId, sent: Instant) -> Instant {
+    fn check_unanswered(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        group: GroupId,
+        sent: Instant,
+    ) -> Instant {
         // Calls with a short timeout expire one after another, and their silence must add up.
         let awaiting_since =
             self.router.awaiting_response_since(node).map_or(sent, |since| since.min(sent));
@@ -467,86 +469,81 @@ impl<W> Dispatcher<W> {
         &mut self,
         now: Instant,
         mut call: Box<WaitingCall<W>>,
-        answer: Response,
+        received: Response,
         effects: &mut Vec<Effect<W>>,
     ) {
-        let sent = call.call_state.stage;
-        let mut response = call.call_state.answer(now, answer, &mut self.budget, &mut self.rng);
-        if call.call_state.is_map_recent_enough(self.map()) {
-            response = call.call_state.refreshed(now, self.router.map(), &mut self.rng);
+        let sent = call.pending.stage;
+        let mut response = call.pending.on_response(now, received, &mut self.budget, &mut self.rng);
+        if call.pending.is_map_recent_enough(self.map()) {
+            response = call.pending.on_map_refreshed(now, self.router.map(), &mut self.rng);
         }
         // A remote coordinator refuses a batch for the sake of its home.
-        let home = || {
-            call.call_state
-                .coordinator
-                .and_then(|_| call.call_state.group(&self.map().catalog).ok())
-        };
+        let home =
+            || call.pending.coordinator.and_then(|_| call.pending.group(&self.map().catalog).ok());
         if let CallStage::Sent { node, group, .. } = sent
-            && let Some((kind, partition)) = call.call_state.kind(node, home().unwrap_or(group))
+            && let Some((class, partition)) = call.pending.class(node, home().unwrap_or(group))
         {
             match response {
                 Some(Response::NotAttempted(NotAttempted::Busy { .. })) => {
-                    self.shedder.refused(now, kind, partition);
+                    self.shedder.note_busy(now, class, partition);
                 }
-                Some(_) => self.shedder.served(kind),
+                Some(_) => self.shedder.note_served(class),
                 None => {}
             }
         }
-        self.proceed(now, call, response, effects);
+        self.advance(now, call, response, effects);
     }
 
     /// Finishes the call if it has a response or is out of time, and else moves it along.
-    fn proceed(
+    fn advance(
         &mut self,
         now: Instant,
         mut call: Box<WaitingCall<W>>,
         response: Option<Response>,
         effects: &mut Vec<Effect<W>>,
     ) {
-        let expired = || {
-            (now >= call.call_state.deadline).then(|| call.call_state.expire(&self.map().catalog))
-        };
+        let expired =
+            || (now >= call.pending.deadline).then(|| call.pending.expire(&self.map().catalog));
         if let Some(response) = response.or_else(expired) {
-            let WaitingCall { waiter, call_state: PendingCall { task, attempts, .. } } = *call;
+            let WaitingCall { waiter, pending: PendingCall { task, attempts, .. } } = *call;
             self.stats.record(&task, attempts);
             return effects.push(Effect::Finish { waiter, response, attempts });
         }
         self.last_correlation_id += 1;
-        let wake = match call.call_state.stage {
+        let wake = match call.pending.stage {
             CallStage::Ready(at) if now < at => at,
             CallStage::Refreshing(_) => self.request_map(now),
-            _ => self.send(now, &mut call.call_state, effects),
+            _ => self.send(now, &mut call.pending, effects),
         };
-        self.keep(now, self.last_correlation_id, call, wake);
+        self.schedule(now, self.last_correlation_id, call, wake);
     }
 
     /// Sends a copy if there is a leader to send it to. Returns when to look again.
     fn send(
         &mut self,
         now: Instant,
-        call_state: &mut PendingCall,
+        pending: &mut PendingCall,
         effects: &mut Vec<Effect<W>>,
     ) -> Instant {
-        let Ok(group) = call_state.group(&self.map().catalog) else {
-            call_state.stage = CallStage::Refreshing(now);
+        let Ok(group) = pending.group(&self.map().catalog) else {
+            pending.stage = CallStage::Refreshing(now);
             return self.request_map(now);
         };
-        call_state.coordinator =
-            call_state.batch_for_remote().zip(group.partition()).and_then(|(batch, home)| {
-                self.hot_homes.coordinator(now, home, batch, call_state.coordinator, &self.router)
+        pending.coordinator =
+            pending.batch_for_remote().zip(group.partition()).and_then(|(batch, home)| {
+                self.hot_homes.coordinator(now, home, batch, pending.coordinator, &self.router)
             });
-        let group = call_state.coordinator.map_or(group, Into::into);
+        let group = pending.coordinator.map_or(group, Into::into);
         let Some(node) = self.find_leader(group) else {
-            call_state.has_lost_leader = true;
+            pending.has_lost_leader = true;
             return self.refreshes.next_round();
         };
-        call_state.confirmation = call_state
+        pending.confirmation = pending
             .is_first_get_attempt()
             .then(|| self.begin_confirmation(now, node, group))
             .flatten();
-        let (correlation_id, options) =
-            (self.last_correlation_id, call_state.send(now, node, group));
-        effects.extend(match call_state.message() {
+        let (correlation_id, options) = (self.last_correlation_id, pending.send(now, node, group));
+        effects.extend(match pending.message() {
             ClientTask::Request(request) => {
                 Some(Effect::Call { node, call: Call { correlation_id, options, request } })
             }
@@ -558,7 +555,7 @@ impl<W> Dispatcher<W> {
             ClientTask::Refresh => None,
         });
         if let Some((confirmation, partition)) =
-            call_state.confirmation.as_ref().zip(group.partition())
+            pending.confirmation.as_ref().zip(group.partition())
         {
             effects.extend(confirmation.asked().iter().map(|&node| Effect::AskTerm {
                 node,
@@ -572,7 +569,7 @@ impl<W> Dispatcher<W> {
     /// Returns when to look again.
     fn request_map(&mut self, now: Instant) -> Instant {
         if let Some(leader) = self.router.leader(GroupId::Control) {
-            match self.refreshes.open_since(leader) {
+            match self.refreshes.in_flight_since(leader) {
                 None => return self.refreshes.request_urgently(now, leader),
                 Some(asked) if now < asked + SILENCE_TIMEOUT => return asked + SILENCE_TIMEOUT,
                 Some(_) => self.router.suspect(leader),
@@ -582,14 +579,14 @@ impl<W> Dispatcher<W> {
         self.refreshes.next_round()
     }
 
-    fn keep(
+    fn schedule(
         &mut self,
         now: Instant,
         correlation_id: u64,
         call: Box<WaitingCall<W>>,
         wake: Instant,
     ) {
-        self.review_by(wake.max(now + REVIEW_GAP).min(call.call_state.deadline));
+        self.review_by(wake.max(now + REVIEW_GAP).min(call.pending.deadline));
         self.calls.insert(correlation_id, call);
     }
 

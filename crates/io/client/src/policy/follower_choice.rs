@@ -12,7 +12,7 @@ use kore_model::{Instant, NodeId};
 const TIMEOUT_MIN: Duration = Duration::from_millis(60);
 const DOUBLINGS_MAX: u32 = 3;
 /// Each such period without a silence undoes one doubling. A silent follower is avoided for one.
-const MEMORY: Duration = Duration::from_secs(30);
+const DECAY_PERIOD: Duration = Duration::from_secs(30);
 
 /// What one tail remembers of the followers that have served it.
 #[derive(Debug, Default)]
@@ -25,16 +25,16 @@ pub struct FollowerChoice {
 }
 
 impl FollowerChoice {
-    /// `named` is the leader's choice, which spreads the readers evenly. `followers` are those that
+    /// `preferred` is the leader's choice, which spreads the readers evenly. `followers` are those that
     /// the client does not suspect.
     pub fn choose(
         &self,
         now: Instant,
-        named: Option<NodeId>,
+        preferred: Option<NodeId>,
         followers: &[NodeId],
     ) -> Option<NodeId> {
         let avoided = self.avoided.filter(|&(_, until)| now < until).map(|(node, _)| node);
-        followers.iter().copied().min_by_key(|&it| (Some(it) == avoided, Some(it) != named))
+        followers.iter().copied().min_by_key(|&it| (Some(it) == avoided, Some(it) != preferred))
     }
 
     /// How long a follower that has given all that it has may then stay silent.
@@ -44,15 +44,15 @@ impl FollowerChoice {
 
     /// Where silences are usual, one says nothing of a follower that `had_pushed`. To avoid it would
     /// only crowd the others.
-    pub fn record_liveness(&mut self, now: Instant, follower: NodeId, had_pushed: bool) {
+    pub fn note_silence(&mut self, now: Instant, follower: NodeId, had_pushed: bool) {
         let is_usual = had_pushed && self.doublings(now) > 0;
-        self.avoided = (!is_usual).then_some((follower, now + MEMORY));
+        self.avoided = (!is_usual).then_some((follower, now + DECAY_PERIOD));
         self.doublings = (self.doublings(now) + 1).min(DOUBLINGS_MAX);
         self.last_silence = Some(now);
     }
 
     fn doublings(&self, now: Instant) -> u32 {
-        let periods = |at| (now - at).div_duration_f64(MEMORY) as u32;
+        let periods = |at| (now - at).div_duration_f64(DECAY_PERIOD) as u32;
         self.doublings.saturating_sub(self.last_silence.map_or(0, periods))
     }
 }
@@ -70,19 +70,19 @@ mod tests {
         let mut choice = FollowerChoice::default();
         assert_eq!(choice.choose(START, Some(B), &[A, B]), Some(B));
         assert_eq!(choice.choose(START, Some(B), &[A]), Some(A));
-        choice.record_liveness(START, B, true);
+        choice.note_silence(START, B, true);
         assert_eq!(choice.choose(START, Some(B), &[A, B]), Some(A));
         assert_eq!(choice.choose(START, Some(B), &[B]), Some(B));
-        assert_eq!(choice.choose(START + MEMORY, Some(B), &[A, B]), Some(B));
+        assert_eq!(choice.choose(START + DECAY_PERIOD, Some(B), &[A, B]), Some(B));
     }
 
     #[test]
     fn where_silences_are_usual_only_a_follower_that_gave_nothing_is_avoided() {
         let mut choice = FollowerChoice::default();
-        choice.record_liveness(START, A, true);
-        choice.record_liveness(START, B, true);
+        choice.note_silence(START, A, true);
+        choice.note_silence(START, B, true);
         assert_eq!([A, B].map(|it| choice.choose(START, Some(it), &[A, B])), [A, B].map(Some));
-        choice.record_liveness(START, B, false);
+        choice.note_silence(START, B, false);
         assert_eq!(choice.choose(START, Some(B), &[A, B]), Some(A));
     }
 
@@ -90,8 +90,8 @@ mod tests {
     fn the_timeout_grows_with_silences_and_shrinks_without_them() {
         let mut choice = FollowerChoice::default();
         assert_eq!(choice.timeout(START), TIMEOUT_MIN);
-        (0..9).for_each(|_| choice.record_liveness(START, A, true));
-        let later = [0, 1, 3, 9].map(|periods| choice.timeout(START + periods * MEMORY));
+        (0..9).for_each(|_| choice.note_silence(START, A, true));
+        let later = [0, 1, 3, 9].map(|periods| choice.timeout(START + periods * DECAY_PERIOD));
         assert_eq!(later, [8, 4, 1, 1].map(|times| times * TIMEOUT_MIN));
     }
 }

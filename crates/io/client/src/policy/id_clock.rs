@@ -20,7 +20,7 @@ impl IdClock {
     }
 
     /// The wall clock still counts, because the monotonic one stops while a machine is suspended.
-    pub fn date(&self, now: Instant, wall: Timestamp) -> Timestamp {
-        self.reading.map_or(wall, |(time, at)| wall.max(time + (now - at)))
+    pub fn creation_time(&self, now: Instant, wall_time: Timestamp) -> Timestamp {
+        self.reading.map_or(wall_time, |(time, at)| wall_time.max(time + (now - at)))
     }
 }

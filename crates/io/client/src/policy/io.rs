@@ -28,8 +28,8 @@ impl From<Request> for ClientTask {
 /// `W` is the driver's own name for somebody who waits.
 #[derive(Debug)]
 pub enum Input<W> {
-    /// Gets exactly one [`Effect::Finish`]. `wall` dates the ID of a batch that needs one.
-    Submit { waiter: W, task: ClientTask, timeout: Duration, wall: Timestamp },
+    /// Gets exactly one [`Effect::Finish`]. `wall_time` dates the ID of a batch that needs one.
+    Submit { waiter: W, task: ClientTask, timeout: Duration, wall_time: Timestamp },
     /// For an [`Effect::Call`], an [`Effect::AskTerm`] or an [`Effect::AlterCluster`].
     Responded { node: NodeId, correlation_id: u64, response: Response },
     /// For an [`Effect::RefreshMetadata`].

@@ -37,7 +37,7 @@ pub struct RefreshScheduler {
     /// When each node was last asked.
     asked: BTreeMap<NodeId, Instant>,
     /// When each survey that is unanswered times out.
-    open: BTreeMap<NodeId, Instant>,
+    in_flight: BTreeMap<NodeId, Instant>,
     round: u32,
     last_round: Instant,
     next_round: Instant,
@@ -59,7 +59,7 @@ impl RefreshScheduler {
     }
 
     pub fn extend_timeouts(&mut self, now: Instant) {
-        self.open.values_mut().for_each(|timeout| *timeout = now + REFRESH_TIMEOUT);
+        self.in_flight.values_mut().for_each(|timeout| *timeout = now + REFRESH_TIMEOUT);
     }
 
     /// Has the node asked without waiting for a round, unless it has only just been. Returns when
@@ -78,7 +78,7 @@ impl RefreshScheduler {
             None => self.begin_round(now, router, rng),
         };
         self.asked.extend(nodes.iter().map(|&node| (node, now)));
-        self.open.extend(nodes.iter().map(|&node| (node, now + REFRESH_TIMEOUT)));
+        self.in_flight.extend(nodes.iter().map(|&node| (node, now + REFRESH_TIMEOUT)));
         nodes
     }
 
@@ -100,7 +100,7 @@ impl RefreshScheduler {
         }
         // Chance breaks ties, or every client would ask the same node first.
         let mut stalest = |suspect| {
-            let free = requested.iter().copied().filter(|node| !self.open.contains_key(node));
+            let free = requested.iter().copied().filter(|node| !self.in_flight.contains_key(node));
             free.filter(|&node| router.is_suspect(node) == suspect)
                 .min_by_key(|node| (self.asked.get(node), rng.random::<u32>()))
         };
@@ -108,16 +108,16 @@ impl RefreshScheduler {
     }
 
     /// Ends the node's open survey, and says when it began.
-    pub fn close(&mut self, node: NodeId) -> Option<Instant> {
-        self.open.remove(&node).map(|_| self.asked[&node])
+    pub fn finish(&mut self, node: NodeId) -> Option<Instant> {
+        self.in_flight.remove(&node).map(|_| self.asked[&node])
     }
 
-    pub fn open_since(&self, node: NodeId) -> Option<Instant> {
-        self.open.contains_key(&node).then(|| self.asked[&node])
+    pub fn in_flight_since(&self, node: NodeId) -> Option<Instant> {
+        self.in_flight.contains_key(&node).then(|| self.asked[&node])
     }
 
     pub fn overdue(&self, now: Instant) -> Option<NodeId> {
-        self.open.iter().find(|&(_, &timeout)| now >= timeout).map(|(&node, _)| node)
+        self.in_flight.iter().find(|&(_, &timeout)| now >= timeout).map(|(&node, _)| node)
     }
 
     pub fn last_round(&self) -> Instant {
@@ -128,8 +128,8 @@ impl RefreshScheduler {
         self.next_round
     }
 
-    pub fn timer(&self) -> Option<Instant> {
-        let timeouts = self.open.values().copied();
+    pub fn next_timer(&self) -> Option<Instant> {
+        let timeouts = self.in_flight.values().copied();
         timeouts.chain((!self.requested.is_empty()).then_some(self.next_round)).min()
     }
 }

@@ -13,7 +13,7 @@ use kore_wire::{ReadPosition, Start};
 
 #[derive(Debug, Default)]
 pub struct OwnedPartitions {
-    held: BTreeMap<StreamPartition, OwnedPartition>,
+    partitions: BTreeMap<StreamPartition, OwnedPartition>,
     uncommitted: BTreeMap<StreamPartition, PartitionCommit>,
     /// A batch was sent for the unsaved events, and is not known to have committed.
     is_commit_pending: bool,
@@ -35,37 +35,40 @@ struct Cursor {
 impl OwnedPartitions {
     /// A partition that was given again in a later generation has had other holders in between.
     pub fn assign(&mut self, assignment: &Assignment) {
-        self.held
+        self.partitions
             .retain(|partition, it| assignment.partitions.get(partition) == Some(&it.generation));
         for (&partition, &generation) in &assignment.partitions {
-            self.held.entry(partition).or_insert(OwnedPartition { generation, cursor: None });
+            self.partitions.entry(partition).or_insert(OwnedPartition { generation, cursor: None });
         }
     }
 
     /// The partitions whose positions must be read before their events can be.
     pub fn uninitialized(&self) -> impl Iterator<Item = (StreamPartition, Generation)> {
-        self.held.iter().filter(|(_, it)| it.cursor.is_none()).map(|(&p, it)| (p, it.generation))
+        self.partitions
+            .iter()
+            .filter(|(_, it)| it.cursor.is_none())
+            .map(|(&p, it)| (p, it.generation))
     }
 
     /// `committed` must have been read since the partition was last [`Self::uninitialized`].
     pub fn initialize(&mut self, partition: StreamPartition, committed: Option<Offset>) {
         let next = committed.map_or(Start::OLDEST, Start::Offset);
         let cursor = Cursor { committed: committed.unwrap_or_default(), next };
-        self.held.entry(partition).and_modify(|holding| holding.cursor = Some(cursor));
+        self.partitions.entry(partition).and_modify(|owned| owned.cursor = Some(cursor));
     }
 
     /// Where each partition that has been placed goes on.
     pub fn positions(&self) -> Vec<ReadPosition> {
-        let position = |(&partition, holding): (_, &OwnedPartition)| {
-            Some(ReadPosition { partition, start: holding.cursor?.next })
+        let position = |(&partition, owned): (_, &OwnedPartition)| {
+            Some(ReadPosition { partition, start: owned.cursor?.next })
         };
-        self.held.iter().filter_map(position).collect()
+        self.partitions.iter().filter_map(position).collect()
     }
 
     /// The partition's events up to `to` have been handed to the application.
     pub fn deliver(&mut self, partition: StreamPartition, offset: Offset) {
         let OwnedPartition { generation, cursor } =
-            self.held.get_mut(&partition).expect("it is held");
+            self.partitions.get_mut(&partition).expect("it is held");
         let cursor = cursor.as_mut().expect("it has been placed");
         cursor.next = Start::Offset(offset);
         let commit = PartitionCommit {
@@ -90,16 +93,13 @@ impl OwnedPartitions {
     /// Takes what is unsaved to have been saved. Returns as much of it as is still this member's.
     pub fn mark_committed(&mut self) -> Vec<PartitionCommit> {
         self.is_commit_pending = false;
-        let end_attempt = |commit: PartitionCommit| {
-            let holding = self.held.get_mut(&commit.partition)?;
-            holding
-                .cursor
-                .as_mut()
-                .filter(|_| holding.generation == commit.generation)?
-                .committed = commit.offset;
+        let mark = |commit: PartitionCommit| {
+            let owned = self.partitions.get_mut(&commit.partition)?;
+            owned.cursor.as_mut().filter(|_| owned.generation == commit.generation)?.committed =
+                commit.offset;
             Some(commit)
         };
-        take(&mut self.uncommitted).into_values().filter_map(end_attempt).collect()
+        take(&mut self.uncommitted).into_values().filter_map(mark).collect()
     }
 
     /// Goes back to the group's positions if a batch was staked and lost, and says whether it was.
@@ -107,7 +107,7 @@ impl OwnedPartitions {
         let is_lost = take(&mut self.is_commit_pending);
         if is_lost {
             for partition in take(&mut self.uncommitted).into_keys() {
-                self.held.entry(partition).and_modify(|holding| holding.cursor = None);
+                self.partitions.entry(partition).and_modify(|owned| owned.cursor = None);
             }
         }
         is_lost

@@ -43,9 +43,9 @@ pub struct PendingCall {
     /// Its place in a backlog: it is not sent again any sooner.
     staggered_until: Option<Instant>,
     /// A retry after this would likely be cut short, and so turn a refusal into a doubt.
-    last_retry: Instant,
-    unknown: Option<UnknownOutcome>,
-    reason: Option<NotAttempted>,
+    retry_cutoff: Instant,
+    unknown_outcome: Option<UnknownOutcome>,
+    last_refusal: Option<NotAttempted>,
     map_check: MapCheck,
 }
 
@@ -88,9 +88,9 @@ impl PendingCall {
             confirmation: None,
             submitted_at: now,
             staggered_until: None,
-            last_retry: now + (timeout - timeout / 8),
-            unknown: None,
-            reason: None,
+            retry_cutoff: now + (timeout - timeout / 8),
+            unknown_outcome: None,
+            last_refusal: None,
             map_check: MapCheck::NotStarted,
         }
     }
@@ -118,7 +118,7 @@ impl PendingCall {
 
     /// Whether it has learned that no newer map than this one is needed.
     pub fn is_map_recent_enough(&self, map: &ClusterMap) -> bool {
-        matches!(self.map_check, MapCheck::Version(map_check) if map.version >= map_check)
+        matches!(self.map_check, MapCheck::Version(needed) if map.version >= needed)
     }
 
     /// Whether the next copy is the first of a get. Any later one has met trouble, and is left to the
@@ -148,7 +148,7 @@ impl PendingCall {
     }
 
     /// What it would count as, were it sent there.
-    pub fn kind(&self, node: NodeId, group: GroupId) -> Option<(CallClass, PartitionId)> {
+    pub fn class(&self, node: NodeId, group: GroupId) -> Option<(CallClass, PartitionId)> {
         let (ClientTask::Request(request), partition) = (&self.task, group.partition()?) else {
             return None;
         };
@@ -165,10 +165,10 @@ impl PendingCall {
         let waited = now - self.submitted_at;
         if waited > BACKLOG_AGE && self.staggered_until.is_none() {
             let spread = (2 * waited).min(STAGGER_MAX).min((self.deadline - now) / 4);
-            let place =
+            let send_at =
                 *self.staggered_until.insert(now + rng.random_range(Duration::ZERO..=spread));
             if let CallStage::Ready(at) = &mut self.stage {
-                *at = place.max(*at);
+                *at = send_at.max(*at);
             }
         }
     }
@@ -187,7 +187,7 @@ impl PendingCall {
     }
 
     /// Takes the answer to the copy in flight. Returns the call's response if it is over.
-    pub fn answer(
+    pub fn on_response(
         &mut self,
         now: Instant,
         response: Response,
@@ -217,15 +217,15 @@ impl PendingCall {
         };
         match response {
             _ if self.is_awaiting_barrier() => {}
-            Response::Unknown(unknown) => self.unknown = Some(unknown),
-            Response::NotAttempted(reason) => self.reason = Some(reason),
+            Response::Unknown(unknown) => self.unknown_outcome = Some(unknown),
+            Response::NotAttempted(reason) => self.last_refusal = Some(reason),
             _ => {}
         }
         self.has_lost_leader |= is_free;
         let is_immediate = is_free && self.attempts <= IMMEDIATE_RETRIES;
         let at = if is_immediate { now } else { now + at_least + backoff(self.attempts - 1, rng) };
         let at = at.max(self.staggered_until.unwrap_or(at));
-        let is_affordable = at < self.last_retry && (self.has_lost_leader || budget.spend());
+        let is_affordable = at < self.retry_cutoff && (self.has_lost_leader || budget.spend());
         let failure = (!is_affordable).then(|| self.failure(self.sent_to()));
         self.stage = CallStage::Ready(at);
         failure
@@ -235,15 +235,15 @@ impl PendingCall {
     fn invalid(&mut self, now: Instant, invalid: &Invalid) -> Option<Response> {
         let is_name = matches!(invalid, Invalid::UnknownTable(_) | Invalid::UnknownStream(_));
         if !is_name || matches!(self.task, ClientTask::AlterCluster(_)) {
-            return Some(self.refuse(invalid.clone().into()));
+            return Some(self.not_attempted_or_unknown(invalid.clone().into()));
         }
-        self.reason = Some(invalid.clone().into());
+        self.last_refusal = Some(invalid.clone().into());
         self.stage = CallStage::Refreshing(now);
         None
     }
 
     /// Takes the fresh map that it waited for. Returns the call's response if it is over.
-    pub fn refreshed(
+    pub fn on_map_refreshed(
         &mut self,
         now: Instant,
         map: &ClusterMap,
@@ -253,7 +253,7 @@ impl PendingCall {
             return Some(Response::Changed { map_version: map.version });
         }
         let catalog = &map.catalog;
-        let missing = match &self.reason {
+        let missing = match &self.last_refusal {
             Some(NotAttempted::Invalid(Invalid::UnknownTable(name))) => catalog.table(name).err(),
             Some(NotAttempted::Invalid(Invalid::UnknownStream(name))) => catalog.stream(name).err(),
             _ => None,
@@ -274,7 +274,7 @@ impl PendingCall {
         }
         let pause = self.attempts.checked_sub(1).map(|round| backoff(round, rng));
         self.stage = CallStage::Ready(now + pause.unwrap_or_default());
-        missing.map(|invalid| self.refuse(invalid.into()))
+        missing.map(|invalid| self.not_attempted_or_unknown(invalid.into()))
     }
 
     /// The response at the deadline.
@@ -295,7 +295,7 @@ impl PendingCall {
     }
 
     fn failure(&self, group: Option<GroupId>) -> Response {
-        self.refuse(match &self.reason {
+        self.not_attempted_or_unknown(match &self.last_refusal {
             None | Some(NotAttempted::NotLeader { .. } | NotAttempted::Invalid(_)) => {
                 NotAttempted::Unavailable { partition: group.and_then(GroupId::partition) }
             }
@@ -303,7 +303,7 @@ impl PendingCall {
         })
     }
 
-    pub fn refuse(&self, reason: NotAttempted) -> Response {
-        self.unknown.map_or(Response::NotAttempted(reason), Response::Unknown)
+    pub fn not_attempted_or_unknown(&self, reason: NotAttempted) -> Response {
+        self.unknown_outcome.map_or(Response::NotAttempted(reason), Response::Unknown)
     }
 }

@@ -105,7 +105,12 @@ impl Confirmation {
 
     /// Takes a follower's answer or the leader's unconfirmed one. It gives back any other, which ends
     /// the copy as it would any.
-    pub fn take(&mut self, now: Instant, from: NodeId, response: Response) -> Option<Response> {
+    pub fn on_response(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        response: Response,
+    ) -> Option<Response> {
         if self.asked.contains(&from) {
             self.unanswered.retain(|&node| node != from);
             if let Response::Term(report) = response {

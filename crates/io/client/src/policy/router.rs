@@ -105,10 +105,10 @@ impl Router {
 
     /// A node that has just won an election is worth trying, whatever it did before.
     pub fn apply_leader_updates(&mut self, reporter: NodeId, updates: Vec<Leadership>) {
-        for belief in updates {
-            if self.route(belief.group).is_some_and(|route| belief.term > route.term) {
-                self.apply_leadership(reporter, belief);
-                if let Some(health) = belief.leader.and_then(|it| self.health.get_mut(&it)) {
+        for leadership in updates {
+            if self.route(leadership.group).is_some_and(|route| leadership.term > route.term) {
+                self.apply_leadership(reporter, leadership);
+                if let Some(health) = leadership.leader.and_then(|it| self.health.get_mut(&it)) {
                     health.suspect = false;
                 }
             }
@@ -117,16 +117,16 @@ impl Router {
 
     pub fn learn(&mut self, description: ClusterDescription) {
         if let Some(map) = description.map.filter(|map| map.version > self.map.version) {
-            let offset = map.partitions.iter().skip(self.partitions.len());
-            self.partitions.extend(offset.map(|placement| Route::guess(&placement.replicas)));
+            let newly_placed = map.partitions.iter().skip(self.partitions.len());
+            self.partitions.extend(newly_placed.map(|placement| Route::guess(&placement.replicas)));
             self.map = map;
         }
         // Calls that wait for the latest map get no refusal from a node that has left the group.
         if !description.leaders.iter().any(|it| it.group == GroupId::Control && it.term > 0) {
             self.redirect(description.node, GroupId::Control, None);
         }
-        for belief in description.leaders {
-            self.apply_leadership(description.node, belief);
+        for leadership in description.leaders {
+            self.apply_leadership(description.node, leadership);
         }
     }
 

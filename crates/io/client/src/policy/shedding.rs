@@ -15,7 +15,7 @@ const PERCENT_PER_BUSY: u32 = 5;
 /// The rest go through, to find out when the node is well again.
 const PERCENT_MAX: u32 = 90;
 /// With no refusal for this long, the overload is over.
-const MEMORY: Duration = Duration::from_secs(2);
+const RESET_AFTER: Duration = Duration::from_secs(2);
 
 /// Calls that share a fate. A client has too few reads to judge each partition's apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,25 +37,25 @@ struct Overload {
 
 impl LoadShedder {
     /// Whether any call might be shed. Nearly always, none is.
-    pub fn is_on(&mut self, now: Instant) -> bool {
-        self.0.retain(|_, overload| now - overload.at < MEMORY);
+    pub fn is_active(&mut self, now: Instant) -> bool {
+        self.0.retain(|_, overload| now - overload.at < RESET_AFTER);
         !self.0.is_empty()
     }
 
-    pub fn sheds(&self, kind: CallClass, rng: &mut impl Rng) -> bool {
-        self.0.get(&kind).is_some_and(|overload| rng.random_ratio(overload.percent, 100))
+    pub fn should_shed(&self, class: CallClass, rng: &mut impl Rng) -> bool {
+        self.0.get(&class).is_some_and(|overload| rng.random_ratio(overload.percent, 100))
     }
 
-    pub fn served(&mut self, kind: CallClass) {
-        if let Some(overload) = self.0.get_mut(&kind) {
+    pub fn note_served(&mut self, class: CallClass) {
+        if let Some(overload) = self.0.get_mut(&class) {
             overload.percent = overload.percent.saturating_sub(1);
         }
     }
 
-    pub fn refused(&mut self, now: Instant, kind: CallClass, by: PartitionId) {
-        let overload = self.0.entry(kind).or_insert(Overload { percent: 0, at: now, by });
+    pub fn note_busy(&mut self, now: Instant, class: CallClass, by: PartitionId) {
+        let overload = self.0.entry(class).or_insert(Overload { percent: 0, at: now, by });
         // One hot partition must not cost its neighbours their reads.
-        let rise = if matches!(kind, CallClass::ReadAt(_)) && overload.by == by {
+        let rise = if matches!(class, CallClass::ReadAt(_)) && overload.by == by {
             0
         } else {
             PERCENT_PER_BUSY

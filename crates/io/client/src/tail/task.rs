@@ -77,20 +77,20 @@ impl TailTask {
     fn assign(&mut self, events: &EventSender) -> Result<(), Error> {
         self.client.driver.with(|dispatcher| dispatcher.check_login())?;
         let map = self.client.map();
-        let openings = self.client.driver.with(|dispatcher| {
+        let to_open = self.client.driver.with(|dispatcher| {
             self.subscriptions.assign(|partition| {
                 dispatcher
                     .find_leader(map.catalog.raft_partition(&self.stream, partition).ok()?.into())
             })
         });
-        for NewSubscription { id, node, role, from } in openings {
+        for NewSubscription { id, node, role, from } in to_open {
             let (stream, stream_id) = (self.name.clone(), Some(self.stream.id));
             let request = TailRequest { stream, stream_id, from, decoded: false, role };
             let (target, events) = (self.client.driver.member(&map, node), events.clone());
-            let stall =
+            let stall_timeout =
                 (role == TailRole::Follower).then(|| self.choice.timeout(self.client.driver.now()));
             let listener = AbortOnDrop::spawn(async move {
-                listen(&target, request, stall, id, &events).await;
+                listen(&target, request, stall_timeout, id, &events).await;
                 events.send((id, SubscriptionEvent::End)).await.ok();
             });
             self.listeners.insert(id, listener);
@@ -103,16 +103,16 @@ impl TailTask {
     async fn receive(
         &mut self,
         id: SubscriptionId,
-        events: SubscriptionEvent,
+        event: SubscriptionEvent,
         reader: &Reader,
     ) -> Result<(), Error> {
         let Some(node) = self.subscriptions.node(id) else { return Ok(()) };
-        match events {
+        match event {
             SubscriptionEvent::Push(push) => return self.deliver(id, node, push, reader).await,
             SubscriptionEvent::Silence => self.subscriptions.mark_silent(id),
             // That is too little to suspect the node of anything, and so hold up calls to it.
             SubscriptionEvent::FollowerStalled { had_pushed } => {
-                self.choice.record_liveness(self.client.driver.now(), node, had_pushed);
+                self.choice.note_silence(self.client.driver.now(), node, had_pushed);
                 self.subscriptions.close(id);
                 self.next_assign = Some(Instant::now());
                 return Ok(());
@@ -193,11 +193,11 @@ impl TailTask {
 }
 
 /// Passes on pushes until the subscription fails or stays silent. Time spent waiting for the
-/// reader does not count as silence. `stall` is the timeout of a follower, unless it serves a replay.
+/// reader does not count as silence. `stall_timeout` is the timeout of a follower, unless it serves a replay.
 async fn listen(
     target: &ConnectTarget,
     request: TailRequest,
-    stall: Option<Duration>,
+    stall_timeout: Option<Duration>,
     id: SubscriptionId,
     events: &EventSender,
 ) -> Option<Infallible> {
@@ -206,15 +206,17 @@ async fn listen(
     let (mut pushes, mut silence) = (pin!(subscribe.try_flatten_stream()), Duration::ZERO);
     let (mut is_replaying, mut had_pushed) = (false, false);
     while silence < CONNECTION_TIMEOUT {
-        let stall = stall.filter(|&stall| !is_replaying && stall < SILENCE_TIMEOUT);
+        let stall_timeout =
+            stall_timeout.filter(|&stall_timeout| !is_replaying && stall_timeout < SILENCE_TIMEOUT);
         let event;
-        (event, silence) = match timeout(stall.unwrap_or(SILENCE_TIMEOUT), pushes.next()).await {
-            Ok(push) => (SubscriptionEvent::Push(push?.ok()?), Duration::ZERO),
-            Err(_) if stall.is_some() => {
-                (SubscriptionEvent::FollowerStalled { had_pushed }, Duration::ZERO)
-            }
-            Err(_) => (SubscriptionEvent::Silence, silence + SILENCE_TIMEOUT),
-        };
+        (event, silence) =
+            match timeout(stall_timeout.unwrap_or(SILENCE_TIMEOUT), pushes.next()).await {
+                Ok(push) => (SubscriptionEvent::Push(push?.ok()?), Duration::ZERO),
+                Err(_) if stall_timeout.is_some() => {
+                    (SubscriptionEvent::FollowerStalled { had_pushed }, Duration::ZERO)
+                }
+                Err(_) => (SubscriptionEvent::Silence, silence + SILENCE_TIMEOUT),
+            };
         if let SubscriptionEvent::Push(Push { pages, .. }) = &event
             && let Some(last) = pages.last()
         {

@@ -95,19 +95,21 @@ impl GrpcConnection {
         }
     }
 
-    pub async fn alter_cluster(mut self, alter_cluster: AlterCluster) -> Result<Response, Error> {
-        let answer = self.grpc.alter_cluster(pb::AlterClusterRequest::from(alter_cluster)).await;
-        match self.received(answer) {
+    pub async fn alter_cluster(mut self, request: AlterCluster) -> Result<Response, Error> {
+        let response = self.grpc.alter_cluster(pb::AlterClusterRequest::from(request)).await;
+        match self.received(response) {
             Err(Error::NotAttempted(reason)) => Ok(Response::NotAttempted(reason)),
-            answer => self.translate(Ok(answer?)).map(|answer: CallResponse| answer.response),
+            response => {
+                self.translate(Ok(response?)).map(|response: CallResponse| response.response)
+            }
         }
     }
 
     pub async fn group(mut self, call: GroupCall) -> Result<GroupResult, Error> {
-        let answer = self.grpc.group(pb::GroupRequest::from(call)).await;
-        match self.received(answer) {
+        let response = self.grpc.group(pb::GroupRequest::from(call)).await;
+        match self.received(response) {
             Err(Error::NotAttempted(reason)) => Ok(Err(reason.into())),
-            answer => self.translate(Ok(answer?)),
+            response => self.translate(Ok(response?)),
         }
     }
 
@@ -151,10 +153,10 @@ impl GrpcConnection {
     pub async fn ask<T, F: Future<Output = Result<T, Error>>>(
         target: ConnectTarget,
         timeout: Duration,
-        question: impl FnOnce(Self) -> F,
+        request: impl FnOnce(Self) -> F,
     ) -> Result<T, Error> {
-        let answer = async { question(Self::open(&target).await?).await };
-        tokio::time::timeout(timeout, answer).await.map_err(|_| Error::Unreachable {
+        let response = async { request(Self::open(&target).await?).await };
+        tokio::time::timeout(timeout, response).await.map_err(|_| Error::Unreachable {
             address: target.address.clone(),
             why: format!("it said nothing for {timeout:?}"),
         })?

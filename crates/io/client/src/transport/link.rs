@@ -110,12 +110,8 @@ impl Link {
             .map(|_| busy(correlation_id))
     }
 
-    pub fn alter_cluster(
-        &self,
-        correlation_id: u64,
-        alter_cluster: AlterCluster,
-    ) -> Option<LinkReport> {
-        self.changes.try_send((correlation_id, alter_cluster)).err().map(|_| busy(correlation_id))
+    pub fn alter_cluster(&self, correlation_id: u64, request: AlterCluster) -> Option<LinkReport> {
+        self.changes.try_send((correlation_id, request)).err().map(|_| busy(correlation_id))
     }
 
     pub fn refresh_metadata(&self, now: Instant, known_version: u64) -> Option<LinkReport> {
@@ -137,20 +133,20 @@ async fn send_changes(
     mut changes: mpsc::Receiver<(u64, AlterCluster)>,
     report: &impl Fn(LinkReport),
 ) -> Option<()> {
-    let make = |(correlation_id, alter_cluster)| {
+    let send = |(correlation_id, request)| {
         let grpc = grpc.clone();
         async move {
             Some(LinkReport::Responded {
                 correlation_id,
-                response: grpc.await?.alter_cluster(alter_cluster).await.ok()?,
+                response: grpc.await?.alter_cluster(request).await.ok()?,
             })
         }
     };
     let mut open = FuturesUnordered::new();
     loop {
         tokio::select! {
-            change = changes.recv() => open.push(make(change?)),
-            Some(answer) = open.next() => report(answer?),
+            change = changes.recv() => open.push(send(change?)),
+            Some(response) = open.next() => report(response?),
         }
     }
 }

@@ -61,31 +61,31 @@ impl<R: Fn(LinkReport)> ResponseReader<R> {
     /// Reports the answers that are whole, and returns the rest.
     fn take<'a>(&self, mut bytes: &'a [u8]) -> io::Result<&'a [u8]> {
         while let Some(message) = framed::take(&mut bytes)? {
-            let answer = pb::CallResponse::decode(message)?;
-            if let Some(has_spare) = answer.has_spare_capacity {
+            let message = pb::CallResponse::decode(message)?;
+            if let Some(has_spare) = message.has_spare_capacity {
                 (self.report)(LinkReport::Capacity { has_spare });
             }
-            (self.report)(translate(answer).map_err(io::Error::other)?);
+            (self.report)(translate(message).map_err(io::Error::other)?);
         }
         Ok(bytes)
     }
 }
 
-fn translate(answer: pb::CallResponse) -> Result<LinkReport, kore_model::Invalid> {
-    Ok(match answer.response {
+fn translate(message: pb::CallResponse) -> Result<LinkReport, kore_model::Invalid> {
+    Ok(match message.response {
         Some(pb::call_response::Response::Description(description)) => {
             LinkReport::Described(maps::share((*description).try_into()?))
         }
-        Some(pb::call_response::Response::LeaderUpdates(news)) if news.leaders.is_empty() => {
+        Some(pb::call_response::Response::LeaderUpdates(updates)) if updates.leaders.is_empty() => {
             LinkReport::HotPartitions(
-                news.hot_partitions.into_iter().map(kore_model::PartitionId).collect(),
+                updates.hot_partitions.into_iter().map(kore_model::PartitionId).collect(),
             )
         }
-        Some(pb::call_response::Response::LeaderUpdates(news)) => {
-            LinkReport::LeaderUpdates(news.leaders.into_iter().map(Into::into).collect())
+        Some(pb::call_response::Response::LeaderUpdates(updates)) => {
+            LinkReport::LeaderUpdates(updates.leaders.into_iter().map(Into::into).collect())
         }
         _ => {
-            let CallResponse { correlation_id, response, .. } = answer.try_into()?;
+            let CallResponse { correlation_id, response, .. } = message.try_into()?;
             LinkReport::Responded { correlation_id, response }
         }
     })
@@ -107,23 +107,23 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn answers_of_any_size_come_out_whole_and_then_the_end() {
+    async fn responses_of_any_size_come_out_whole_and_then_the_end() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (_, mut far) = framed::split::<pb::Call, _>(listener.accept().await.unwrap().0);
         let ((reading, _writing), (report, reports)) =
             (MaybeTlsStream::plain(near).into_split(), mpsc::channel());
-        let answering = async move {
+        let responding = async move {
             for correlation_id in 0..70 {
-                let answer = CallResponse {
+                let message = CallResponse {
                     correlation_id,
                     generated_id: None,
                     response: response(correlation_id),
                 };
-                far.send(pb::CallResponse::from(answer)).await.unwrap();
+                far.send(pb::CallResponse::from(message)).await.unwrap();
             }
         };
-        tokio::join!(answering, read(reading, move |it| report.send(it).unwrap()));
+        tokio::join!(responding, read(reading, move |it| report.send(it).unwrap()));
 
         for due in 0..70 {
             let Ok(LinkReport::Responded { correlation_id, response: found }) = reports.recv()

@@ -176,7 +176,7 @@ impl Kore for Service {
 
     async fn accept_clocks(&self, request: Request<pb::Unit>) -> Reply<pb::Unit> {
         self.admin_act(&request, "accept clocks", || {
-            let ahead_ms = self.0.node.view.clocks().vote_ahead_ms;
+            let ahead_ms = self.0.node.view.clocks().median_ahead_ms;
             warn!(ahead_ms, "an operator vouches that the wall clocks are right");
             self.0.node.inbox(WorkerId::SYSTEM).post([Input::AcceptClocks]);
         })

@@ -147,7 +147,7 @@ impl World {
         self.clients.last_number += 1;
         let (waiter, now) = (CallId(self.clients.last_number), self.now());
         self.clients.calls.insert(waiter, Call { client, operation, deadline: now + timeout });
-        let input = Input::Submit { waiter, task, timeout, wall: wall_clock(now) };
+        let input = Input::Submit { waiter, task, timeout, wall_time: wall_clock(now) };
         self.clients.schedule.at(now, Due::Submit(client, Box::new(input)));
         waiter
     }

@@ -28,8 +28,8 @@ struct Accepted {
 
 pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<(), Failure> {
     let status = client.status().await;
-    let furthest = reports(&status).max_by_key(|(_, clocks)| clocks.vote_ahead_ms.unsigned_abs());
-    let Some((node, ClockStatus { vote_ahead_ms, .. })) = furthest else {
+    let furthest = reports(&status).max_by_key(|(_, clocks)| clocks.median_ahead_ms.unsigned_abs());
+    let Some((node, ClockStatus { median_ahead_ms, .. })) = furthest else {
         return Err(Failure::new(
             Kind::NotAttempted,
             "no node can compare its clock with a peer's",
@@ -39,7 +39,7 @@ pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<()
     };
     if !is_sure {
         return Err(Failure::new(Kind::Malformed, "accepting the clocks needs --yes")
-            .advise(format!("The wall clocks are {} cluster time.", ClockOffset(vote_ahead_ms)))
+            .advise(format!("The wall clocks are {} cluster time.", ClockOffset(median_ahead_ms)))
             .advise(WARNING)
             .advise("Nothing was changed."));
     }
@@ -59,7 +59,7 @@ pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<()
         }
         sleep(POLL).await;
     }
-    Ok(output.print(&Accepted { moved_ms: vote_ahead_ms })?)
+    Ok(output.print(&Accepted { moved_ms: median_ahead_ms })?)
 }
 
 /// The report of each node that has compared its clock with a peer's.

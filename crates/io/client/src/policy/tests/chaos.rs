@@ -64,9 +64,9 @@ impl Chaos {
             busy(30),
             not_leader(None),
             not_leader(Some(B)),
-            refused(NotAttempted::Contended),
-            refused(Invalid::IdFromFuture),
-            refused(Invalid::UnknownTable("orders".into())),
+            not_attempted(NotAttempted::Contended),
+            not_attempted(Invalid::IdFromFuture),
+            not_attempted(Invalid::UnknownTable("orders".into())),
             unknown(UnknownOutcome::Interrupted),
             unknown(UnknownOutcome::TimedOut),
         ];
@@ -94,7 +94,7 @@ impl Chaos {
 }
 
 #[test]
-fn every_call_ends_in_time_under_one_id_and_is_refused_only_if_it_never_ran() {
+fn every_call_ends_in_time_under_one_id_and_is_not_attempted_only_if_it_never_ran() {
     let mut refusals = 0;
     for seed in 0..300 {
         let chaos = Chaos::run(seed);

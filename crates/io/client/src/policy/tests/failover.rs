@@ -22,24 +22,24 @@ fn a_hint_is_followed_at_once_and_remembered() {
 }
 
 #[test]
-fn news_moves_a_call_from_a_frozen_leader_with_no_survey() {
+fn a_leader_update_moves_a_call_from_a_frozen_leader_with_no_refresh() {
     let mut story = Story::new();
     story.freeze(A);
     story.put();
-    story.tell(B, C, 2);
+    story.send_leader_update(B, C, 2);
     story.wait_ms(1);
     assert_eq!(story.sent_to(), [A, C]);
     assert_eq!(story.dispatcher.stats().metadata_refreshes, 0);
 }
 
 #[test]
-fn a_backlog_is_spread_out_after_news_and_fresh_calls_go_first() {
+fn a_backlog_is_spread_out_after_a_leader_update_and_fresh_calls_go_first() {
     let mut story = Story::new();
     story.freeze(A);
     (0..100).for_each(|_| _ = story.put());
     story.wait_ms(200);
     story.sent.clear();
-    story.tell(B, B, 2);
+    story.send_leader_update(B, B, 2);
     story.put();
     assert_eq!(story.sent_to(), [B]);
     story.wait_ms(200);
@@ -52,7 +52,7 @@ fn a_backlog_is_spread_out_after_news_and_fresh_calls_go_first() {
 fn a_node_that_was_gone_is_tried_as_soon_as_it_wins_an_election() {
     let mut story = Story::new();
     story.step(Input::Broken(C));
-    story.tell(A, C, 2);
+    story.send_leader_update(A, C, 2);
     story.put();
     assert_eq!(story.sent_to(), [C]);
 }

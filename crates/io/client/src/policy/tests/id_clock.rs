@@ -6,8 +6,8 @@ use super::*;
 
 const AHEAD: Timestamp = Timestamp(3_600_000);
 
-fn date(story: &mut Story, wall: Timestamp) -> Timestamp {
-    match story.dispatcher.generate_id(story.now, &Batch::new(), wall) {
+fn date(story: &mut Story, wall_time: Timestamp) -> Timestamp {
+    match story.dispatcher.generate_id(story.now, &Batch::new(), wall_time) {
         RequestId::Generated(id) => id.created(),
         chosen => panic!("{chosen:?}"),
     }
@@ -18,7 +18,7 @@ fn an_id_that_is_too_old_or_too_new_has_the_client_ask_for_the_time() {
     let mut story = Story::new();
     for (time, answer) in [
         (AHEAD, unknown(UnknownOutcome::TooOld)),
-        (Timestamp(60_000), refused(kore_model::Invalid::IdFromFuture)),
+        (Timestamp(60_000), not_attempted(kore_model::Invalid::IdFromFuture)),
     ] {
         story.time = Some(time);
         story.put();

@@ -3,7 +3,7 @@
 use super::*;
 
 #[test]
-fn a_client_with_nothing_to_do_sets_no_alarm() {
+fn a_client_with_nothing_to_do_sets_no_timer() {
     let mut story = Story::new();
     story.put();
     story.answer(committed());

@@ -58,10 +58,10 @@ impl Story {
     }
 
     fn with_seed(seed: u64) -> Self {
-        let founders =
+        let members =
             (1..=3).map(|n| ClusterMember::new(DiskId(n), format!("host{n}:1"), "")).collect();
         let settings = ClusterSettings { partitions: 6, nodes: 3, ..ClusterSettings::default() };
-        let map = ClusterMap::bootstrap(ClusterId(1), settings, founders);
+        let map = ClusterMap::bootstrap(ClusterId(1), settings, members);
         let mut story = Self {
             dispatcher: Dispatcher::new(Arc::new(map.clone()), seed),
             now: Instant(1_000_000),
@@ -85,8 +85,8 @@ impl Story {
         for effect in effects {
             match effect {
                 Effect::Call { node, call } => self.sent.push((node, call)),
-                Effect::AlterCluster { node, correlation_id, request: alter_cluster } => {
-                    assert_eq!(alter_cluster.proposal.change, MetadataChange::Barrier);
+                Effect::AlterCluster { node, correlation_id, request } => {
+                    assert_eq!(request.proposal.change, MetadataChange::Barrier);
                     let term = self.beliefs.values().map(|&(_, term)| term).max();
                     if self.beliefs.get(&node).copied() == term.map(|term| (Some(node), term)) {
                         let response = Response::Changed { map_version: self.map.version };
@@ -118,15 +118,15 @@ impl Story {
         Some(ClusterDescription { cluster: self.map.cluster, node, map, leaders, time: self.time })
     }
 
-    fn tell(&mut self, node: NodeId, leader: NodeId, term: u64) {
+    fn send_leader_update(&mut self, node: NodeId, leader: NodeId, term: u64) {
         let leaders = vec![Leadership { group: P0.into(), leader: Some(leader), term }];
         self.step(Input::LeaderUpdates { node, leaders });
     }
 
     fn submit(&mut self, task: ClientTask) -> u32 {
         self.submitted += 1;
-        let wall = Timestamp(self.now.0 / 1000);
-        self.step(Input::Submit { waiter: self.submitted, task, timeout: self.timeout, wall });
+        let wall_time = Timestamp(self.now.0 / 1000);
+        self.step(Input::Submit { waiter: self.submitted, task, timeout: self.timeout, wall_time });
         self.submitted
     }
 
@@ -196,16 +196,16 @@ fn committed() -> Response {
     Response::Final(Ok(Receipt::default()))
 }
 
-fn refused(reason: impl Into<NotAttempted>) -> Response {
+fn not_attempted(reason: impl Into<NotAttempted>) -> Response {
     Response::NotAttempted(reason.into())
 }
 
 fn not_leader(leader: Option<NodeId>) -> Response {
-    refused(NotAttempted::NotLeader { partition: Some(P0), leader })
+    not_attempted(NotAttempted::NotLeader { partition: Some(P0), leader })
 }
 
 fn busy(millis: u64) -> Response {
-    refused(NotAttempted::Busy { retry_after: Duration::from_millis(millis) })
+    not_attempted(NotAttempted::Busy { retry_after: Duration::from_millis(millis) })
 }
 
 fn unknown(unknown: UnknownOutcome) -> Response {

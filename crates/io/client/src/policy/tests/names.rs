@@ -25,11 +25,14 @@ fn a_stream_made_by_somebody_else_is_found() {
 fn a_stream_that_nobody_made_is_refused() {
     let mut story = Story::new();
     let call = story.commit(append());
-    assert_eq!(story.response(call), Some(refused(Invalid::UnknownStream("payments".into()))));
+    assert_eq!(
+        story.response(call),
+        Some(not_attempted(Invalid::UnknownStream("payments".into())))
+    );
 }
 
 #[test]
-fn a_stream_is_not_denied_while_the_control_group_has_no_leader() {
+fn a_stream_is_not_reported_unknown_while_the_control_group_has_no_leader() {
     let mut story = Story::new();
     story.kill(A);
     let call = story.commit(append());
@@ -37,11 +40,14 @@ fn a_stream_is_not_denied_while_the_control_group_has_no_leader() {
     assert_eq!(story.response(call), None);
     story.elect(B, 2);
     story.wait_ms(1000);
-    assert_eq!(story.response(call), Some(refused(Invalid::UnknownStream("payments".into()))));
+    assert_eq!(
+        story.response(call),
+        Some(not_attempted(Invalid::UnknownStream("payments".into())))
+    );
 }
 
 #[test]
-fn a_leader_that_does_not_know_that_it_is_deposed_denies_nothing() {
+fn a_deposed_leader_cannot_make_a_stream_be_reported_unknown() {
     let mut story = Story::new();
     story.beliefs.extend([B, C].map(|node| (node, (None, 2))));
     let call = story.commit(append());
@@ -54,7 +60,7 @@ fn a_node_that_has_yet_to_hear_of_a_table_is_asked_again() {
     let mut story = Story::new();
     story.alter_cluster(MetadataChange::CreateTable { name: "orders".into() });
     let call = story.put();
-    story.answer(refused(Invalid::UnknownTable("orders".into())));
+    story.answer(not_attempted(Invalid::UnknownTable("orders".into())));
     story.wait_ms(10);
     story.answer(committed());
     assert_eq!(story.response(call), Some(committed()));
@@ -64,7 +70,7 @@ fn a_node_that_has_yet_to_hear_of_a_table_is_asked_again() {
 fn a_table_that_is_in_no_map_is_refused() {
     let mut story = Story::new();
     let call = story.put();
-    let missing = refused(Invalid::UnknownTable("orders".into()));
+    let missing = not_attempted(Invalid::UnknownTable("orders".into()));
     story.answer(missing.clone());
     assert_eq!(story.response(call), Some(missing));
 }

@@ -44,7 +44,7 @@ fn a_silent_subscription_loses_only_the_partitions_that_have_another_leader() {
 }
 
 #[test]
-fn a_referred_partition_goes_to_a_follower_once_and_to_its_leader_if_that_falls_silent() {
+fn a_partition_goes_to_a_preferred_follower_once_and_back_to_its_leader_if_that_falls_silent() {
     let mut tail = TailSubscriptions::new([at(0, 0), at(1, 0)]);
     let leader = tail.assign(|_| Some(A))[0].id;
     assert!(tail.accept_page(leader, &page(0, 0, 5)));

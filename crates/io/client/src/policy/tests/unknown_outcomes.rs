@@ -5,8 +5,8 @@ use kore_model::{Invalid, AbortReason, limits};
 use super::*;
 
 #[test]
-fn a_refusal_after_a_lost_answer_is_still_unknown() {
-    for reason in [refused(Invalid::IdFromFuture), busy(60_000)] {
+fn not_attempted_after_a_lost_response_is_still_unknown() {
+    for reason in [not_attempted(Invalid::IdFromFuture), busy(60_000)] {
         let mut story = Story::new();
         let call = story.put();
         story.step(Input::Broken(A));
@@ -18,17 +18,17 @@ fn a_refusal_after_a_lost_answer_is_still_unknown() {
 }
 
 #[test]
-fn a_verdict_settles_a_doubt() {
+fn a_final_outcome_replaces_an_unknown_one() {
     let mut story = Story::new();
     let call = story.put();
     story.answer(unknown(UnknownOutcome::Interrupted));
-    let rejected = Response::Final(Err(AbortReason::Dropped));
-    story.answer(rejected.clone());
-    assert_eq!(story.response(call), Some(rejected));
+    let aborted = Response::Final(Err(AbortReason::Dropped));
+    story.answer(aborted.clone());
+    assert_eq!(story.response(call), Some(aborted));
 }
 
 #[test]
-fn a_copy_that_never_left_casts_no_doubt() {
+fn a_copy_that_was_never_sent_does_not_make_the_outcome_unknown() {
     let mut story = Story::new();
     story.freeze(A);
     let call = story.put();
@@ -36,12 +36,12 @@ fn a_copy_that_never_left_casts_no_doubt() {
     story.wait_ms(5000);
     assert_eq!(
         story.response(call),
-        Some(refused(NotAttempted::Unavailable { partition: Some(P0) }))
+        Some(not_attempted(NotAttempted::Unavailable { partition: Some(P0) }))
     );
 }
 
 #[test]
-fn a_copy_left_behind_on_a_frozen_node_does() {
+fn a_copy_left_on_a_frozen_node_makes_the_outcome_unknown() {
     let mut story = Story::new();
     let call = story.put();
     story.freeze(A);
@@ -56,8 +56,8 @@ fn a_refusal_at_the_nodes_deadline_is_not_spoiled_by_a_last_retry() {
     let mut story = Story::new();
     let call = story.put();
     story.wait_ms(story.sent[0].1.options.timeout.as_millis() as u64);
-    story.answer(refused(NotAttempted::Contended));
-    assert_eq!(story.response(call), Some(refused(NotAttempted::Contended)));
+    story.answer(not_attempted(NotAttempted::Contended));
+    assert_eq!(story.response(call), Some(not_attempted(NotAttempted::Contended)));
 }
 
 #[test]
