@@ -1,4 +1,4 @@
-//! Batches and their parts.
+//! Translates batches and their parts.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
-//! Requests for a partition's leader, and their answers. The unary requests become calls too, so
-//! that a server has one path for them all.
+//! Translates requests for a partition's leader, and their responses. A unary request becomes a
+//! [`Call`] too, so that the server has one path for all of them.
 
 use std::time::Duration;
 
@@ -9,21 +9,26 @@ use crate::field::{required, short_millis};
 use crate::pb::{self, call_response, call};
 use crate::not_attempted::unknown_outcome;
 
+/// The timeout of a request that gives none.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The options of a request for a leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CallOptions {
-    /// As read from the wire, it is above zero and at most [`limits::TIMEOUT`].
+    /// When read from the wire, it is above zero and at most [`limits::TIMEOUT`].
     pub timeout: Duration,
-    /// Refuse rather than forward.
+    /// A node that is not the leader refuses the request, and does not forward it.
     pub direct: bool,
-    /// For a direct batch: the partition whose leader is to coordinate it, if not its home.
+    /// For a direct batch: the partition whose leader should coordinate it, if that is not its
+    /// home.
     pub coordinator: Option<PartitionId>,
-    /// For a direct get: the client will confirm it, if it is answered by [`Response::Unconfirmed`].
+    /// For a direct get: the leader may respond with [`Response::Unconfirmed`], which the client
+    /// will confirm.
     pub unconfirmed: bool,
 }
 
-/// A client shares the request with its call, so as to keep it for a retry.
+/// One request on a pipeline. A client uses `Arc<Request>` for `R`, to keep the request for a
+/// retry.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Call<R = Request> {
     pub correlation_id: u64,
@@ -31,19 +36,30 @@ pub struct Call<R = Request> {
     pub request: R,
 }
 
-/// Whatever comes down a pipeline. Each kind gets an answer with its number.
+/// Any message that a node receives on a pipeline. Each gets one response with its correlation ID.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PipelineRequest {
     Call(Call),
-    Describe { correlation_id: u64, known_version: u64 },
-    Term { correlation_id: u64, partition: PartitionId },
-    Invalid { correlation_id: u64, why: Invalid },
+    Describe {
+        correlation_id: u64,
+        known_version: u64,
+    },
+    Term {
+        correlation_id: u64,
+        partition: PartitionId,
+    },
+    /// The message decoded, but is not a valid request.
+    Invalid {
+        correlation_id: u64,
+        why: Invalid,
+    },
 }
 
+/// The response to a [`Call`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CallResponse {
     pub correlation_id: u64,
-    /// The ID that the node gave to a batch that came without one.
+    /// The ID that the node generated for a batch that had none.
     pub generated_id: Option<RequestId>,
     pub response: Response,
 }

@@ -1,4 +1,4 @@
-//! Amendments, and what a node says of the cluster and of itself.
+//! Translates metadata changes, a node's view of the cluster, and a node's status.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,28 +14,31 @@ use crate::field::{each, group, group_number, millis, node_numbers, nodes, requi
 use crate::map::node_state;
 use crate::pb::{self, alter_cluster_request};
 
-/// An amendment is judged only once it is in the control group's log, which must stay light.
+/// A metadata change is validated only once it is in the control group's log, so its size is
+/// limited beforehand to keep that log small.
 const REQUEST_BYTES_MAX: usize = 4 << 10;
 
+/// A request to change the cluster's metadata.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AlterCluster {
-    /// A token of 0 asks the node to draw one.
+    /// If its token is 0, the node chooses one.
     pub proposal: MetadataProposal,
     pub options: CallOptions,
 }
 
-/// What one node believes.
+/// One node's view of the cluster. It may be behind other nodes' views.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClusterDescription {
     pub cluster: ClusterId,
     pub node: NodeId,
-    /// Left out unless it is newer than the asker's.
+    /// `None` unless it is newer than the map that the client has.
     pub map: Option<Arc<ClusterMap>>,
     pub leaders: Vec<Leadership>,
     /// Cluster time, once the node knows it.
     pub time: Option<Timestamp>,
 }
 
+/// The leader of one Raft group, as a node knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Leadership {
     pub group: GroupId,
@@ -43,43 +46,45 @@ pub struct Leadership {
     pub term: u64,
 }
 
+/// The state of one node and of its replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct NodeStatus {
     pub node: NodeId,
     pub replicas: Vec<ReplicaStatus>,
-    /// User and system time since the process started.
+    /// User and system CPU time since the process started.
     pub cpu: Duration,
     pub peak_rss_bytes: u64,
     /// The process's resident memory.
     pub memory: ResourceUsage,
-    /// The data directory.
+    /// The size of the data directory.
     pub disk: ResourceUsage,
     pub clocks: ClockStatus,
-    /// What has been fetched of peers' checkpoints since the process started.
+    /// Bytes of snapshots received from peers since the process started.
     pub transferred_bytes: u64,
     pub transfers_finished: u64,
-    /// Those that threw away what they had, and started again.
+    /// Snapshot transfers that discarded what they had received, and started again.
     pub transfers_restarted: u64,
-    /// A write to its log has waited for over two seconds.
+    /// A write to the node's log has waited for over two seconds.
     pub disk_is_hung: bool,
     pub disk_is_full: bool,
-    /// It has been told to stop, and is handing over what it leads.
+    /// The node has been told to stop, and is transferring its leaderships.
     pub is_stopping: bool,
-    /// The peers whose heartbeats it should get, and has not for two seconds.
+    /// The peers from which it expects heartbeats, and has had none for two seconds.
     pub silent_peers: Vec<NodeId>,
-    /// Set while it leads nothing because it has been much slower than its peers.
+    /// Set while the node leads nothing because it has been much slower than its peers.
     pub slowness: Option<Slowness>,
 }
 
-/// In bytes.
+/// Use of memory or disk, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ResourceUsage {
     pub used: u64,
     pub limit: u64,
-    /// While it is, batches that would add data to the node are refused.
+    /// The node is near the limit, and refuses batches that would add data to it.
     pub is_near: bool,
 }
 
+/// The state of one replica of a Raft group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ReplicaStatus {
     pub group: GroupId,
@@ -89,37 +94,38 @@ pub struct ReplicaStatus {
     pub applied_index: u64,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
-    /// The replica takes no part until it has heard from these, as its disk may be an old one.
+    /// The replica's disk may be an old copy, so it takes no part in Raft until it has heard from
+    /// these nodes.
     pub waiting_for: Vec<NodeId>,
-    /// It follows the log, but its disk does not yet have the state before that.
+    /// The replica follows the log, but is still fetching the snapshot that precedes it.
     pub restoring: bool,
-    /// It has restarted, and may not stand for election until it has caught up.
+    /// The replica has restarted, and may not campaign until it has caught up.
     pub on_probation: bool,
-    /// It leads, and takes requests.
+    /// The replica is the leader, and accepts requests.
     pub serving: bool,
-    /// If it leads: the voters that have not answered it for a second.
+    /// On a leader: the voters that have not responded for a second.
     pub silent_voters: Vec<NodeId>,
-    /// If it leads: the voters that are over a second behind.
+    /// On a leader: the voters that are over a second behind.
     pub lagging_voters: Vec<NodeId>,
-    /// Events that it should hold, and has yet to get from other replicas.
+    /// Events that the replica should have, and has yet to copy from other replicas.
     pub missing_events: u64,
-    /// Of rows and request IDs.
+    /// The size of its rows and request IDs.
     pub bytes: u64,
     pub keys: u64,
     pub request_ids: u64,
-    /// Shares of batches that hold locks here, or wait for them.
+    /// Sub-batches that hold locks on this partition, or wait for them.
     pub intents: u64,
     pub oldest_intent: Option<Duration>,
-    /// Committed batches that some other partition has yet to apply.
+    /// Transaction records: committed batches that another partition has yet to apply.
     pub records: u64,
-    /// The group's moves so far, in the map that the replica goes by.
+    /// The group's `Placement::moves` in the replica's copy of the map.
     pub moves: u32,
-    /// Those that it has served as leader, other partitions' included.
+    /// Requests that it has served as leader, including those from other partitions.
     pub requests: u64,
 }
 
 impl NodeStatus {
-    /// What the planner needs to know.
+    /// Returns what the placement planner needs to know about each replica.
     pub fn conditions(self) -> BTreeMap<GroupId, ReplicaReport> {
         let condition = |replica: ReplicaStatus| ReplicaReport {
             leads: replica.leader == Some(self.node),
@@ -135,7 +141,7 @@ impl NodeStatus {
 }
 
 impl ReplicaStatus {
-    /// Whether it takes part, and has all of its group's state and history.
+    /// Whether the replica takes part in Raft, and has all of its group's state and events.
     pub fn is_complete(&self) -> bool {
         self.waiting_for.is_empty() && !self.restoring && self.missing_events == 0
     }
@@ -163,7 +169,7 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             }
             MetadataChange::DropStream { name } => Kind::DropStream(name.into()),
             MetadataChange::AlterUser { name, change } => Kind::AlterUser((name, change).into()),
-            // No client may ask for these, so the API has no words for them, and they are refused.
+            // Only nodes may propose these. They become an empty request, which is invalid.
             MetadataChange::Join { .. }
             | MetadataChange::Replace { .. }
             | MetadataChange::Advertise { .. }
@@ -181,9 +187,13 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
     type Error = Invalid;
 
     fn try_from(request: pb::AlterClusterRequest) -> Result<Self, Invalid> {
-        limits::at_most("an amendment's size in bytes", request.encoded_len(), REQUEST_BYTES_MAX)?;
+        limits::at_most(
+            "a metadata change's size in bytes",
+            request.encoded_len(),
+            REQUEST_BYTES_MAX,
+        )?;
         use alter_cluster_request::{Change as Kind, CreateStream};
-        let change = match required(request.change, "the amendment")? {
+        let change = match required(request.change, "the metadata change")? {
             Kind::Barrier(_) => MetadataChange::Barrier,
             Kind::SetNodeState(set) => MetadataChange::SetNodeState {
                 node: NodeId(set.node),

@@ -1,7 +1,7 @@
-//! Protobuf for gRPC, with a bound on what a request may become when it is decoded.
+//! The Protobuf codec for gRPC, with a bound on the memory that decoding a request can take.
 //!
-//! An element of a list takes two bytes on the wire and a hundred in memory. So the elements of a
-//! large request are counted first.
+//! An element of a repeated field can take two bytes on the wire and a hundred in memory. So the
+//! elements of a large request are counted before it is decoded.
 
 use std::any::TypeId;
 use std::marker::PhantomData;
@@ -16,12 +16,13 @@ use tonic_prost::ProstEncoder;
 
 use crate::{PipelineRequest, parse, pb};
 
-/// Well above any request that is within its limits, so that one a little over is told which.
+/// It is well above any valid request, so that a request that is slightly too large gets an error
+/// that names the limit.
 const ELEMENTS_MAX: usize = 2 * (limits::BATCH_PARTS + limits::BATCH_HEADERS);
-/// A message that is no longer has no room for too many.
+/// A message of up to this size cannot have too many elements, so they are not counted.
 const UNCOUNTED_BYTES_MAX: usize = 2 * ELEMENTS_MAX;
 
-/// The numbers of a message's fields that are lists, or lead to lists.
+/// The numbers of a message's fields that are repeated, or that contain repeated fields.
 struct RepeatedFields(&'static [(u32, RepeatedFields)]);
 
 const NONE: RepeatedFields = RepeatedFields(&[]);
@@ -33,11 +34,13 @@ const BATCH: RepeatedFields =
 const ALTER_USER: RepeatedFields =
     RepeatedFields(&[(2, RepeatedFields(&[(1, NONE), (2, NONE)])), (4, ONE_LIST), (5, ONE_LIST)]);
 
+/// The codec that the generated client and server use.
 pub struct Codec<Out, In>(PhantomData<(Out, In)>);
 
+/// The decoding half of [`Codec`].
 pub struct Decoder<In>(PhantomData<In>);
 
-/// Decodes a message as the other end of a connection would.
+/// Decodes a message, unless it has too many elements.
 pub fn decode<M: Message + Default + 'static>(bytes: Bytes) -> Result<M, Status> {
     if bytes.len() > UNCOUNTED_BYTES_MAX {
         let elements = RepeatedFields::of::<M>().count(&bytes);
@@ -48,7 +51,8 @@ pub fn decode<M: Message + Default + 'static>(bytes: Bytes) -> Result<M, Status>
     M::decode(bytes).map_err(|error| Status::internal(error.to_string()))
 }
 
-/// The same as decoding a [`pb::Call`] and translating it, but as a rule much cheaper.
+/// Gives the same result as decoding a [`pb::Call`] and translating it, but is usually much
+/// cheaper.
 pub fn decode_pipeline_request(bytes: Bytes) -> Result<PipelineRequest, Status> {
     match (bytes.len() <= UNCOUNTED_BYTES_MAX).then(|| parse::call(&bytes)).flatten() {
         Some(call) => Ok(PipelineRequest::Call(call)),
@@ -68,7 +72,8 @@ impl RepeatedFields {
         requests.into_iter().find(|(id, _)| *id == TypeId::of::<M>()).map_or(NONE, |(_, it)| it)
     }
 
-    /// `None` if it is malformed. Decoding would find that out too, but perhaps only at the end.
+    /// Counts the elements of repeated fields. Returns `None` if the message is malformed, which
+    /// decoding might find only after it has allocated them.
     fn count(&self, mut bytes: &[u8]) -> Option<usize> {
         let mut elements = 0;
         while !bytes.is_empty() {

@@ -1,9 +1,10 @@
-//! Lets a client say which node it means to reach.
+//! Lets a client say which node it expects to reach.
 //!
-//! An address can lead to another node than the map says, or to another cluster: DNS is late, or
-//! an IP address has been reused. So a client may open any connection with a [`Destination`], ahead
-//! of the framed pipeline, a tail or gRPC. Any other node closes the connection unread, and the
-//! client's next attempt looks the name up again. It costs no round trip.
+//! An address can lead to another node than the map says, or to another cluster, because DNS is
+//! stale or an IP address has been reused. So a client may begin any connection with a
+//! [`Destination`], ahead of the framed pipeline, a tail or gRPC. Any other node closes the
+//! connection without reading more, and the client's next attempt resolves the name again. This
+//! costs no round trip. See `journal/identity.md`.
 
 use kore_control::{ClusterId, ClusterMap};
 use kore_model::NodeId;
@@ -16,11 +17,11 @@ pub struct Destination {
 }
 
 impl Destination {
-    /// No other way to open a connection starts with this byte.
+    /// No other protocol on the port starts with this byte.
     pub const FIRST_BYTE: u8 = 2;
     pub const BYTES: usize = 13;
 
-    /// The first byte, and then the cluster and the node, both big-endian.
+    /// Returns [`Self::FIRST_BYTE`], and then the cluster's and the node's IDs, both big-endian.
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let mut bytes = [Self::FIRST_BYTE; Self::BYTES];
         bytes[1..9].copy_from_slice(&self.cluster.0.to_be_bytes());
@@ -34,8 +35,9 @@ impl Destination {
         Self { cluster: ClusterId(cluster), node: NodeId(node) }
     }
 
-    /// A node also answers for those that it has replaced. Otherwise a client could learn nothing
-    /// more once every node in its map had been given a new disk.
+    /// Whether `node` should accept the connection. A node also accepts connections for the nodes
+    /// that it has replaced. Otherwise a client could not get a newer map once every node in its
+    /// own had been given a new disk.
     pub fn is_served_by(self, node: NodeId, map: &ClusterMap) -> bool {
         let address = |node| map.members.get(&node).map(|member| &member.address);
         self.cluster == map.cluster && address(self.node) == address(node)

@@ -1,8 +1,8 @@
-//! Writes calls and answers as Protobuf straight from the model, with no generated message between.
+//! Encodes calls and responses as Protobuf directly from the model, without the generated messages.
 //!
-//! Making one would take the request apart or copy it, and a client keeps its request to retry.
-//! The numbers here are those of `proto/`. A test reads every kind of call and answer back with the
-//! generated code.
+//! Building a generated message would consume or copy the request, and a client keeps its request
+//! for retries. The field numbers here must match `proto/`. A test decodes every kind of call and
+//! response with the generated code.
 
 use kore_model::{
     Append, Batch, Mutation, Condition, Event, Expect, Key, GeneratedId, Receipt, Request,
@@ -36,7 +36,7 @@ pub fn call(number: u64, options: CallOptions, request: &Request, out: &mut Vec<
     };
 }
 
-/// Appends a [`pb::Answer`]. The rarer kinds are left to the generated code.
+/// Appends a [`pb::CallResponse`]. The rarer kinds are left to the generated code.
 pub fn response(response: CallResponse, out: &mut Vec<u8>) {
     let mut fields = FieldWriter(out);
     match (&response.generated_id, &response.response) {
@@ -50,7 +50,7 @@ pub fn response(response: CallResponse, out: &mut Vec<u8>) {
     }
 }
 
-/// The parts of an answer.
+/// The messages inside a response.
 impl FieldWriter<'_> {
     fn receipt(&mut self, Receipt { reads, writes, events }: &Receipt) -> &mut Self {
         self.each(reads, |it, row| it.read_result(1, row))
@@ -79,7 +79,7 @@ impl FieldWriter<'_> {
     }
 }
 
-/// The parts of a call.
+/// The messages inside a call.
 impl FieldWriter<'_> {
     fn batch(
         &mut self,
@@ -164,7 +164,7 @@ impl FieldWriter<'_> {
     }
 }
 
-/// Protobuf's own forms.
+/// Protobuf's wire types.
 impl FieldWriter<'_> {
     fn varint(&mut self, number: u32, value: impl Into<u64>) -> &mut Self {
         encode_key(number, WireType::Varint, self.0);
@@ -193,8 +193,8 @@ impl FieldWriter<'_> {
         self.bytes(number, &[])
     }
 
-    /// Its length goes first and is known last. One byte is left for that, and a message that
-    /// needs more is moved along, while it is still in the cache.
+    /// Appends a nested message. Its length comes first but is known last, so one byte is reserved
+    /// for it. If the length needs more, the message is shifted, while it is still in the cache.
     fn message(&mut self, number: u32, fill: impl FnOnce(&mut Self) -> &mut Self) -> &mut Self {
         let start = self.unit(number).0.len();
         let end = fill(self).0.len();
@@ -208,7 +208,7 @@ impl FieldWriter<'_> {
         self
     }
 
-    /// For a field that is repeated, or optional.
+    /// Appends a repeated or optional field.
     fn each<T>(
         &mut self,
         items: impl IntoIterator<Item = T>,

@@ -1,15 +1,16 @@
-//! Translations of single fields.
+//! Helpers that translate single fields.
 
 use std::time::Duration;
 
 use kore_control::GroupId;
 use kore_model::{Invalid, NodeId, PartitionId};
 
+/// Returns a field that must be set. `what` names it in the error.
 pub fn required<T>(field: Option<T>, what: &str) -> Result<T, Invalid> {
     field.ok_or_else(|| Invalid::Malformed(format!("{what} is missing, or of an unknown kind")))
 }
 
-/// Rounds up, because a TTL is a minimum.
+/// Returns whole milliseconds. It rounds up, because a TTL is a minimum.
 pub fn millis(span: Duration) -> u64 {
     span.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX)
 }
@@ -38,6 +39,7 @@ pub fn node_numbers(nodes: &[NodeId]) -> Vec<u32> {
     nodes.iter().map(|node| node.0).collect()
 }
 
+/// On the wire, a Raft group is its partition, or unset for the control group.
 pub fn group(partition: Option<u32>) -> GroupId {
     partition.map_or(GroupId::Control, |partition| PartitionId(partition).into())
 }

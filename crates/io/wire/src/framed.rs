@@ -1,8 +1,8 @@
-//! The pipeline without gRPC: the same calls and answers, straight on TCP.
+//! The framed pipeline: the calls and responses of gRPC's `Pipeline`, directly over TCP.
 //!
-//! A client opens with [`MAGIC`]. From then on each side sends messages, each after its length as
-//! four big-endian bytes. Whatever is waiting to be sent leaves in one write, and nothing waits
-//! for company.
+//! A client first sends [`MAGIC`]. After that, each side sends messages, each preceded by its
+//! length in four big-endian bytes. All messages that are ready go in one write, and none is
+//! delayed to wait for others. See `journal/pipeline-transport.md`.
 
 use std::borrow::Borrow;
 use std::io;
@@ -17,17 +17,18 @@ use tokio_util::codec::{Decoder, Encoder, FramedRead, FramedWrite};
 
 use crate::{CallResponse, Call, Leadership, MESSAGE_BYTES_MAX, emit, pb};
 
-/// Its first byte tells it from HTTP/2 and from a peer.
+/// Its first byte distinguishes the connection from HTTP/2 and from another node's.
 pub const MAGIC: [u8; 6] = *b"\0kore1";
 pub const LENGTH_BYTES: usize = 4;
 
 pub type Reader<M> = FramedRead<OwnedReadHalf, Codec<M>>;
 pub type Writer<M> = FramedWrite<OwnedWriteHalf, Codec<M>>;
 
+/// Frames Protobuf messages of type `M` for `tokio_util`.
 #[derive(Debug)]
 pub struct Codec<M>(PhantomData<fn() -> M>);
 
-/// For a socket that is past its [`MAGIC`].
+/// Frames both halves of a socket on which [`MAGIC`] has already been sent or read.
 pub fn split<In: Message + Default, Out: Message>(socket: TcpStream) -> (Reader<In>, Writer<Out>) {
     let (read, write) = socket.into_split();
     (FramedRead::new(read, Codec(PhantomData)), FramedWrite::new(write, Codec(PhantomData)))
@@ -74,11 +75,11 @@ fn put(out: &mut Vec<u8>, message: impl FnOnce(&mut Vec<u8>)) {
     out.extend([0; LENGTH_BYTES]);
     let start = out.len();
     message(out);
-    let length = u32::try_from(out.len() - start).expect("its limits were checked");
+    let length = u32::try_from(out.len() - start).expect("a message is far below 4 GiB");
     out[start - LENGTH_BYTES..start].copy_from_slice(&length.to_be_bytes());
 }
 
-/// Takes the first message off `bytes`, if all of it is there.
+/// Removes the first message from `bytes` and returns it, if all of it has arrived.
 pub fn take<'a>(bytes: &mut &'a [u8]) -> io::Result<Option<&'a [u8]>> {
     let Some((&length, mut rest)) = bytes.split_first_chunk() else { return Ok(None) };
     let length = u32::from_be_bytes(length) as usize;
@@ -92,7 +93,7 @@ impl<M: Message + Default + 'static> Decoder for Codec<M> {
     type Item = M;
     type Error = io::Error;
 
-    /// Makes no room for a message before it arrives, so a length that lies allocates nothing.
+    /// No space is reserved for a message before it arrives, so a false length allocates nothing.
     fn decode(&mut self, buffer: &mut BytesMut) -> io::Result<Option<M>> {
         let Some(length) = take(&mut &buffer[..])?.map(<[u8]>::len) else { return Ok(None) };
         buffer.advance(LENGTH_BYTES);
@@ -121,7 +122,9 @@ mod tests {
             .map(|correlation_id| pb::Call { correlation_id, ..Default::default() });
         let (mut codec, mut sent, mut buffer) =
             (Codec(PhantomData), BytesMut::new(), BytesMut::new());
-        calls.iter().for_each(|call| codec.encode(call.clone(), &mut sent).unwrap());
+        for call in &calls {
+            codec.encode(call.clone(), &mut sent).unwrap();
+        }
         let received = sent.into_iter().filter_map(|byte| {
             buffer.put_u8(byte);
             codec.decode(&mut buffer).unwrap()

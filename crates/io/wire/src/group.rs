@@ -1,4 +1,4 @@
-//! What native clients ask of a group's coordinator, and its answers.
+//! Translates native clients' requests for a group's coordinator, and its responses.
 
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use crate::pb::{
     self, Unit, group_error, group_response, group_description, group_request, group_summary,
 };
 
+/// A request for one group's coordinator.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupCall {
     pub group: Name,
@@ -22,22 +23,23 @@ pub struct GroupCall {
     pub request: NativeGroupRequest,
 }
 
-/// Those of a coordinator's [`Request`]s that are not Kafka's.
+/// The [`GroupRequest`]s that a native client can make. The others come only from Kafka's clients.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum NativeGroupRequest {
     Heartbeat(GroupHeartbeat),
     Leave(Name),
-    /// Of these lanes, or of all if there is none.
+    /// Reads the committed offsets of these partitions, or of all if the list is empty.
     FetchOffsets(Vec<StreamPartitionRef>),
     ResetOffsets(Vec<(StreamPartitionRef, CommittedOffset)>),
     Describe,
     Delete,
 }
 
+/// A list of groups, which may be incomplete.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GroupList {
     pub groups: Vec<GroupSummary>,
-    /// Those whose groups are all in the list.
+    /// The partitions whose groups are all in the list.
     pub partitions: Vec<PartitionId>,
 }
 
@@ -170,7 +172,7 @@ impl TryFrom<pb::CommittedOffsets> for Vec<(StreamPartitionRef, CommittedOffset)
     fn try_from(committed: pb::CommittedOffsets) -> Result<Self, Invalid> {
         let entry = |pb::committed_offsets::Entry { partition, offset, metadata }| {
             Ok((
-                required(partition, "a position's lane")?.into(),
+                required(partition, "a committed offset's partition")?.into(),
                 CommittedOffset { offset: Offset(offset), metadata },
             ))
         };
@@ -178,7 +180,7 @@ impl TryFrom<pb::CommittedOffsets> for Vec<(StreamPartitionRef, CommittedOffset)
     }
 }
 
-/// What only Kafka's requests are answered is left unset.
+/// A response that only a Kafka request can get is left unset.
 impl From<GroupResult> for pb::GroupResponse {
     fn from(result: GroupResult) -> Self {
         use group_response::Response;
@@ -251,7 +253,7 @@ impl TryFrom<pb::GroupError> for GroupError {
 
     fn try_from(error: pb::GroupError) -> Result<Self, Invalid> {
         use group_error::Reason;
-        Ok(match required(error.reason, "a denial's reason")? {
+        Ok(match required(error.reason, "a group error's reason")? {
             Reason::NotAttempted(why) => Self::NotAttempted(why.try_into()?),
             Reason::UnknownOutcome(_) => Self::UnknownOutcome,
             Reason::InvalidName(_) => Self::InvalidName,
@@ -296,7 +298,7 @@ impl TryFrom<pb::GroupSummary> for GroupSummary {
     }
 }
 
-/// Without what only a Kafka client could read.
+/// Kafka's encoded subscriptions and assignments are left out.
 impl From<GroupDescription> for pb::GroupDescription {
     fn from(GroupDescription { summary, generation, protocol, members }: GroupDescription) -> Self {
         let member = |member: MemberDescription| group_description::Member {

@@ -1,8 +1,9 @@
-//! Kore's public API: the code generated from `proto/`, and its translation to the model.
+//! Kore's public API: the code generated from `proto/`, and its translation to and from the model.
 //!
-//! - `From` goes to the wire, and `TryFrom` comes back. No message makes either panic.
-//! - A message that lacks a part, or makes a choice unknown here, is [`kore_model::Invalid`].
-//!   It is never read as a default, so a garbled answer cannot pass for success.
+//! - `From` translates to the wire, and `TryFrom` translates back. No message makes either panic.
+//! - A message that lacks a required field, or has an unknown `oneof` case, is
+//!   [`kore_model::Invalid`]. It is never read as a default, so a damaged response cannot be
+//!   mistaken for a success.
 
 mod batch;
 mod call;
@@ -43,6 +44,6 @@ pub use stream::{Fetch, KEEP_ALIVE, ReadPosition, Push, TailRole, Start, Partiti
 /// All of `proto/`, as an encoded `FileDescriptorSet`, for gRPC's reflection.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
-/// The largest message that either side takes: the largest batch or page, with
-/// ample room for names and framing.
+/// The largest message that either side accepts. It fits the largest batch or page, with ample room
+/// for names and framing.
 pub const MESSAGE_BYTES_MAX: usize = 16 << 20;

@@ -1,8 +1,9 @@
-//! How a framed connection to a secured node says whose it is.
+//! Authentication of a framed connection to a secured node.
 //!
-//! Inside TLS the client sends [`MAGIC`], two big-endian bytes of length and its token. The node
-//! sends one [`framed`] `Answer`, which is empty or is a refusal. If it is empty, the connection
-//! goes on as it would without security. A node sends no token, and its certificate speaks for it.
+//! Inside TLS, the client sends [`MAGIC`], the token's length in two big-endian bytes, and the
+//! token. The node sends one [`framed`] `CallResponse`, which is either empty or `not_attempted`.
+//! If it is empty, the connection continues as it would without security. A node that connects to
+//! another sends no token, because its certificate identifies it.
 
 use std::io::{self, ErrorKind};
 
@@ -14,13 +15,13 @@ use tonic::{Code, Status};
 
 use crate::{framed, pb};
 
-/// Its first byte tells it from whatever else a connection can start with.
+/// Its first byte distinguishes it from every other protocol on the port.
 pub const MAGIC: [u8; 7] = *b"\x03login1";
-/// Several times the longest token, and the longest answer.
+/// This is several times the size of the longest token, and of the longest response.
 const BYTES_MAX: usize = 1 << 10;
 
-/// How gRPC refuses a caller, or a request whose answer has no room for a refusal. The details
-/// are the `NotAttempted`.
+/// Returns the gRPC error for a caller that is refused, or for a request whose response has no
+/// field for [`NotAttempted`]. The error's details are the encoded reason.
 pub fn to_status(why: NotAttempted) -> Status {
     let code = match why {
         NotAttempted::Invalid(Invalid::Unauthenticated) => Code::Unauthenticated,
@@ -31,18 +32,18 @@ pub fn to_status(why: NotAttempted) -> Status {
     Status::with_details(code, why.to_string(), pb::NotAttempted::from(why).encode_to_vec().into())
 }
 
-/// The reverse of [`status`]. `None` for any other status.
+/// The reverse of [`to_status`]. Returns `None` for any other status.
 pub fn from_status(status: &Status) -> Option<NotAttempted> {
     pb::NotAttempted::decode(status.details()).ok()?.try_into().ok()
 }
 
-/// The client's side.
+/// Logs in, on the client's side.
 pub async fn log_in(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
     token: Option<&Token>,
 ) -> io::Result<Result<(), NotAttempted>> {
     let token = token.map_or("", Token::expose).as_bytes();
-    // What is longer is no token, and is refused as well when it is cut.
+    // Anything longer is not a valid token, and the node also refuses it when it is truncated.
     let token = &token[..token.len().min(BYTES_MAX)];
     socket.write_all(&[&MAGIC[..], &(token.len() as u16).to_be_bytes(), token].concat()).await?;
     let length = socket.read_u32().await? as usize;
@@ -55,7 +56,8 @@ pub async fn log_in(
     }
 }
 
-/// Reads no further than the token. `None` if it is empty.
+/// Reads the login on the node's side, and no bytes beyond it. Returns `None` if the token is
+/// empty.
 pub async fn read_token(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<String>> {
     if read(socket, MAGIC.len()).await? != MAGIC {
         return Err(ErrorKind::InvalidData.into());
@@ -65,6 +67,7 @@ pub async fn read_token(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Opt
     Ok((length > 0).then(|| String::from_utf8_lossy(&token).into()))
 }
 
+/// Accepts the login, or refuses it with the given reason.
 pub async fn respond(
     socket: &mut (impl AsyncWrite + Unpin),
     why: Option<NotAttempted>,

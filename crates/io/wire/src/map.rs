@@ -1,4 +1,4 @@
-//! The cluster's map. It travels whole but for its users, which only nodes may see.
+//! Translates the cluster map. Its users are left out, because only nodes may see them.
 
 use std::time::Duration;
 
@@ -53,7 +53,7 @@ impl From<&ClusterMap> for pb::ClusterMap {
     }
 }
 
-/// Checks all that routing relies on, so that no map can make it divide by zero.
+/// Checks everything that routing relies on, so that no map can make it divide by zero.
 impl TryFrom<pb::ClusterMap> for ClusterMap {
     type Error = Invalid;
 
@@ -126,7 +126,7 @@ impl From<NodeState> for pb::NodeState {
 }
 
 pub fn node_state(number: i32) -> Result<NodeState, Invalid> {
-    Ok(match required(pb::NodeState::try_from(number).ok(), "a node's standing")? {
+    Ok(match required(pb::NodeState::try_from(number).ok(), "a node's state")? {
         pb::NodeState::Active => NodeState::Active,
         pb::NodeState::Draining => NodeState::Draining,
         pb::NodeState::Removing => NodeState::Removing,

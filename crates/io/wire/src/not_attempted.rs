@@ -1,4 +1,4 @@
-//! The answers that settle nothing: refusals and doubts.
+//! Translates the two outcomes that are not final: not attempted and unknown.
 
 use std::time::Duration;
 
@@ -49,7 +49,7 @@ impl TryFrom<pb::NotAttempted> for NotAttempted {
 
     fn try_from(value: pb::NotAttempted) -> Result<Self, Invalid> {
         use not_attempted::Reason;
-        Ok(match required(value.reason, "a refusal's reason")? {
+        Ok(match required(value.reason, "the reason for not attempting a request")? {
             Reason::NotLeader(not_attempted::NotLeader { partition, leader }) => Self::NotLeader {
                 partition: partition.map(PartitionId),
                 leader: leader.map(NodeId),
@@ -164,5 +164,5 @@ pub fn unknown_outcome(number: i32) -> Result<UnknownOutcome, Invalid> {
         Ok(pb::UnknownOutcome::TooOld) => Some(UnknownOutcome::TooOld),
         Ok(pb::UnknownOutcome::Unspecified) | Err(_) => None,
     };
-    required(unknown_outcome, "the reason for a doubt")
+    required(unknown_outcome, "the reason for an unknown outcome")
 }

@@ -1,4 +1,4 @@
-//! The two final outcomes: receipts and rejections.
+//! Translates the two final outcomes: committed and aborted.
 
 use kore_model::{
     FoundState, Invalid, Offset, EventOffset, Receipt, AbortReason, Row, StreamPartition,
@@ -100,9 +100,9 @@ impl From<AbortReason> for pb::AbortReason {
             AbortReason::NotACounter { write } => Reason::NotACounter(write),
             AbortReason::ReadsTooLarge => Reason::ReadsTooLarge(Unit {}),
             AbortReason::Dropped => Reason::Dropped(Unit {}),
-            AbortReason::Fenced { index: position } => Reason::Fenced(position),
-            AbortReason::OffsetMoved { index: position, found } => {
-                Reason::OffsetMoved(OffsetMoved { index: position, found: found.0 })
+            AbortReason::Fenced { index } => Reason::Fenced(index),
+            AbortReason::OffsetMoved { index, found } => {
+                Reason::OffsetMoved(OffsetMoved { index, found: found.0 })
             }
         };
         Self { reason: Some(reason) }
@@ -113,7 +113,7 @@ impl TryFrom<pb::AbortReason> for AbortReason {
     type Error = Invalid;
 
     fn try_from(aborted: pb::AbortReason) -> Result<Self, Invalid> {
-        Ok(match required(aborted.reason, "a rejection's reason")? {
+        Ok(match required(aborted.reason, "an abort's reason")? {
             Reason::ConditionFailed(ConditionFailed { condition, found }) => {
                 let found = required(found, "what a condition found")?.into();
                 Self::ConditionFailed { condition, found }
@@ -123,9 +123,9 @@ impl TryFrom<pb::AbortReason> for AbortReason {
             Reason::NotACounter(write) => Self::NotACounter { write },
             Reason::ReadsTooLarge(_) => Self::ReadsTooLarge,
             Reason::Dropped(_) => Self::Dropped,
-            Reason::Fenced(position) => Self::Fenced { index: position },
-            Reason::OffsetMoved(OffsetMoved { index: position, found }) => {
-                Self::OffsetMoved { index: position, found: Offset(found) }
+            Reason::Fenced(index) => Self::Fenced { index },
+            Reason::OffsetMoved(OffsetMoved { index, found }) => {
+                Self::OffsetMoved { index, found: Offset(found) }
             }
         })
     }

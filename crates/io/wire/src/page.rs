@@ -1,4 +1,4 @@
-//! A page of events, and the one way to read them out of it.
+//! A page of events, and the iterator that decodes it.
 
 use bytes::Bytes;
 use kore_model::{Invalid, Offset, StreamPartition};
@@ -6,12 +6,12 @@ use kore_records::{DecodeError, RecordRef, Record, RecordBatch, Records};
 
 use crate::pb;
 
-/// The events of one stream partition from `first` up to `next`.
+/// The events of one stream partition, from `first` up to but not including `next`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page {
     pub partition: StreamPartition,
     pub first: Offset,
-    /// Where to continue.
+    /// The offset to continue from.
     pub next: Offset,
     /// The offset of the next event to commit, as far as the serving node knows.
     pub end: Offset,
@@ -19,7 +19,7 @@ pub struct Page {
     pub batches: Bytes,
 }
 
-/// Yields exactly the offsets that its page claims, or ends with an error.
+/// An iterator over a page's records. It yields exactly the page's offsets, or ends with an error.
 #[derive(Clone, Debug)]
 pub struct PageRecords {
     records: Records,
@@ -32,7 +32,8 @@ impl Page {
         self.first == self.next
     }
 
-    /// What is left of it from `first`, which is not before its own.
+    /// Returns the part of the page from offset `first`, which must not be before the page's own
+    /// first offset.
     pub fn rest_from(&self, first: Offset) -> Self {
         let mut rest = if first < self.next { &self.batches[..] } else { &[] };
         while first > self.first
@@ -44,7 +45,7 @@ impl Page {
         Self { first, next: self.next.max(first), batches: self.batches.slice_ref(rest), ..*self }
     }
 
-    /// Its first record batch, and as many more as fit.
+    /// Shortens the page to its first record batch and as many more as fit in `max_bytes`.
     pub fn within(self, max_bytes: usize) -> Self {
         if self.batches.len() <= max_bytes {
             return self;
@@ -63,7 +64,7 @@ impl Page {
         PageRecords { records, expected_offset: self.first, next: self.next }
     }
 
-    /// The form for a caller that asked for `decoded`.
+    /// Returns the page for a caller that set `decoded`.
     pub fn decoded(self) -> Result<pb::Page, DecodeError> {
         let records = self.records().map(|record| record.map(Into::into));
         let records = records.collect::<Result<_, _>>()?;
@@ -72,7 +73,7 @@ impl Page {
 }
 
 impl PageRecords {
-    /// Like [`Iterator::next`], and cheaper, for a reader that keeps nothing of the record.
+    /// Like [`Iterator::next`], but it borrows the record, which is cheaper.
     #[inline]
     pub fn next_ref(&mut self) -> Option<Result<RecordRef<'_>, DecodeError>> {
         let expected_offset =

@@ -1,9 +1,8 @@
-//! Reads a call straight into the model, with no generated message in between.
+//! Decodes a call directly into the model, without the generated messages.
 //!
-//! It knows only the usual form: sound, with each field once and in order, none unknown and no
-//! positions. Anything else is left to the generated code, which says what it means or what is
-//! wrong with it.
-//! So whatever is read here must be what that code would read, and a fuzzer compares the two.
+//! This fast path handles only the common form: a valid call with each field once and in order, no
+//! unknown fields and no offset commits. Anything else is left to the generated code, which decodes
+//! it or reports the error. The result here must equal that code's, and a fuzzer compares the two.
 
 use std::time::Duration;
 
@@ -16,13 +15,14 @@ use prost::encoding::{WireType, decode_varint};
 
 use crate::{Call, pb};
 
-/// What is left of one message. A field that is not as expected stays, and so fails the message.
+/// The unread part of one message. A field that is not as expected stays unread, and that makes the
+/// whole message fail.
 struct FieldReader<'a> {
     whole: &'a Bytes,
     rest: &'a [u8],
 }
 
-/// `None` unless it is a [`pb::Call`] to a leader, in the usual form.
+/// Returns `None` unless the bytes are a [`pb::Call`] for a leader, in the common form.
 pub fn call(whole: &Bytes) -> Option<Call> {
     let mut call = FieldReader { whole, rest: whole };
     let number = call.number(1);
@@ -129,7 +129,7 @@ impl FieldReader<'_> {
     }
 }
 
-/// Protobuf's own forms.
+/// Protobuf's wire types.
 impl<'a> FieldReader<'a> {
     fn field<T>(
         &mut self,
@@ -147,7 +147,7 @@ impl<'a> FieldReader<'a> {
         self.field(number, WireType::Varint, |rest| decode_varint(rest).ok())
     }
 
-    /// For one that is zero if left out.
+    /// Reads a varint that is zero if it is absent.
     fn number(&mut self, number: u8) -> u64 {
         self.varint(number).unwrap_or(0)
     }

@@ -1,7 +1,8 @@
-//! A tail without gRPC: the same request and pushes, [`framed`] on a connection of their own.
+//! The framed tail: the request and pushes of gRPC's `Tail`, [`framed`] on a connection of their
+//! own.
 //!
-//! A client sends [`MAGIC`] and its request, and from then on only reads. A large page goes from
-//! the buffer that all its readers share to the socket, and is not copied on the way.
+//! A client sends [`MAGIC`] and its request, and after that only reads. A large page is written to
+//! the socket directly from the buffer that all its readers share, without a copy.
 
 use std::io::IoSlice;
 
@@ -11,22 +12,24 @@ use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint, k
 
 use crate::{Page, Push, TailRequest, framed, pb};
 
-/// Its first byte tells it from a pipeline's.
+/// Its first byte distinguishes it from a pipeline's.
 pub const MAGIC: [u8; 6] = *b"\x01tail1";
-/// To copy this much costs no more than to have the kernel gather it.
+/// Copying this many bytes costs no more than giving the kernel another slice to gather.
 const COPIED_BYTES_MAX: usize = 1 << 10;
-/// The numbers of `Push.pages` and `Page.batches`.
+/// The field numbers of `Push.pages` and `Page.batches`.
 const PAGES: u32 = 1;
 const BATCHES: u32 = 5;
 
-/// The frame of one push, in parts.
+/// One encoded push, kept in pieces for a vectored write.
 #[derive(Debug)]
 pub struct PushFrame {
+    /// Everything but the large pages' record batches.
     copied_bytes: Vec<u8>,
-    /// Each with the place in `copied_bytes` at which it belongs.
+    /// The large pages' record batches, each with the index in `copied_bytes` at which it belongs.
     shared: Vec<(usize, Bytes)>,
 }
 
+/// Returns the bytes with which a client starts a framed tail.
 pub fn opening(subscription: TailRequest) -> Vec<u8> {
     let mut bytes = MAGIC.to_vec();
     framed::put_message(&pb::TailRequest::from(subscription), &mut bytes);
@@ -39,7 +42,9 @@ impl PushFrame {
         let mut copied_bytes = Vec::with_capacity(copied.sum::<usize>() + 32 * (pages.len() + 1));
         copied_bytes.extend([0; framed::LENGTH_BYTES]);
         let mut frame = Self { copied_bytes, shared: Vec::new() };
-        pages.into_iter().for_each(|page| frame.add(page));
+        for page in pages {
+            frame.add(page);
+        }
         pb::Push::from(Push { pages: Vec::new(), stops }).encode_raw(&mut frame.copied_bytes);
         let length =
             u32::try_from(frame.bytes() - framed::LENGTH_BYTES).expect("a push is bounded");

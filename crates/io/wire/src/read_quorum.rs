@@ -1,4 +1,4 @@
-//! The two answers with which a client confirms a get.
+//! Translates the two responses with which a client confirms a get.
 
 use kore_model::{Invalid, NodeId, NodeIncarnation, TermReport, UnconfirmedRead};
 

@@ -1,4 +1,4 @@
-//! Fetches and subscriptions. `proto/kore/v1/stream.proto` says what a server owes to each.
+//! Translates fetches and tails. `proto/kore/v1/stream.proto` specifies how a node serves them.
 
 use std::time::Duration;
 
@@ -10,9 +10,10 @@ use crate::Page;
 use crate::field::{each, required, short_millis, try_each};
 use crate::pb::{self, Unit, fetch_response, read_position};
 
-/// A subscription with nothing to say says so this often.
+/// A subscription with no events to send sends an empty push this often.
 pub const KEEP_ALIVE: Duration = Duration::from_millis(100);
 
+/// Where to start reading a stream partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
     Offset(Offset),
@@ -21,62 +22,66 @@ pub enum Start {
     End,
 }
 
+/// A stream partition, and where to start reading it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReadPosition {
     pub partition: StreamPartition,
     pub start: Start,
 }
 
+/// A request for one page of one stream partition.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fetch {
     pub stream: Name,
-    /// Guards against another stream of the same name.
+    /// If set, the request fails if the stream with this name has another ID.
     pub stream_id: Option<StreamId>,
     pub from: ReadPosition,
-    /// A page goes over this rather than be empty.
+    /// A page exceeds this if it would otherwise be empty.
     pub max_bytes: u32,
     /// How long to wait for an event if there is none yet.
     pub wait: Duration,
     pub decoded: bool,
     pub direct: bool,
-    /// The least epoch of the replica's events. Only a node that fills a hole sets it.
+    /// The lowest epoch that the replica's events may have. Only a node that is filling a hole sets
+    /// it.
     pub epoch: u64,
 }
 
+/// A subscription to some partitions of a stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TailRequest {
     pub stream: Name,
-    /// Guards against a later stream of the same name.
+    /// If set, the request fails if the stream with this name has another ID.
     pub stream_id: Option<StreamId>,
     pub from: Vec<ReadPosition>,
     pub decoded: bool,
     pub role: TailRole,
 }
 
-/// What a node is to the partitions of a subscription.
+/// The role in which a node serves a subscription's partitions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TailRole {
-    /// It serves them all, through other nodes if it must.
+    /// The node serves all of them, through other nodes if it must.
     Any,
-    /// It stops those that it does not lead, and those that it refers to a follower.
+    /// The node stops the partitions that it does not lead, and those that a follower should serve.
     Leader,
-    /// It serves those that were referred, until their leaders would do better.
+    /// The node serves them from its own replicas, until their leaders would serve them better.
     Follower,
 }
 
-/// An empty one is a sign of life.
+/// One message of a tail. An empty push is a keep-alive.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Push {
     pub pages: Vec<Page>,
     pub stops: Vec<PartitionStop>,
 }
 
-/// No more of this partition will come on this subscription.
+/// Tells the reader that this subscription will send no more of this partition.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PartitionStop {
     pub partition: StreamPartition,
     pub reason: NotAttempted,
-    /// The follower that a leader refers the reader to.
+    /// The follower that the leader suggests, like Kafka's preferred read replica.
     pub preferred_follower: Option<NodeId>,
 }
 
@@ -206,7 +211,7 @@ impl TryFrom<pb::TailRequest> for TailRequest {
     type Error = Invalid;
 
     fn try_from(tail: pb::TailRequest) -> Result<Self, Invalid> {
-        // A refusal repeats the name for each partition.
+        // An error repeats the name for each partition, so a huge name must not get that far.
         limits::check_name_size(&tail.stream)?;
         let mut partitions: Vec<u32> = tail.from.iter().map(|from| from.partition).collect();
         partitions.sort_unstable();

@@ -1,4 +1,4 @@
-//! Users, and changes to them.
+//! Translates users, and changes to them.
 
 use std::collections::BTreeMap;
 use std::num::NonZero;

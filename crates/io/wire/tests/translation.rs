@@ -1,4 +1,5 @@
-//! Every kind of message survives the wire, and no damage to one panics or passes for success.
+//! Every kind of message survives a round trip through the wire format, and a damaged message
+//! neither causes a panic nor is mistaken for a success.
 
 use std::fmt::Debug;
 use std::sync::Arc;
@@ -123,7 +124,7 @@ fn responses() -> Vec<CallResponse> {
     let present = FoundState::Present { version, value: Some("".into()) };
     let failed = [FoundState::Absent, present, FoundState::NextOffset(Offset(0))]
         .map(|found| AbortReason::ConditionFailed { condition: 1, found });
-    let rejections = failed.into_iter().chain([
+    let reasons = failed.into_iter().chain([
         AbortReason::OutOfBounds { write: 1, current: -2 },
         AbortReason::Overflow { write: 1, current: i64::MAX },
         AbortReason::NotACounter { write: 0 },
@@ -140,7 +141,7 @@ fn responses() -> Vec<CallResponse> {
         Response::Changed { map_version: 2 },
     ];
     (successes.into_iter())
-        .chain(rejections.map(|aborted| Response::Final(Err(aborted))))
+        .chain(reasons.map(|aborted| Response::Final(Err(aborted))))
         .chain(not_attempted_reasons().map(Response::NotAttempted))
         .chain(
             [UnknownOutcome::TimedOut, UnknownOutcome::Interrupted, UnknownOutcome::TooOld]
@@ -152,7 +153,7 @@ fn responses() -> Vec<CallResponse> {
 
 fn proposals() -> impl Iterator<Item = MetadataProposal> {
     let retention = Retention { age: Duration::from_secs(1), bytes: Some(0) };
-    let amendments = [
+    let changes = [
         MetadataChange::Join { disk: DiskId(9), address: "a:1".into(), rack: "r".into() },
         MetadataChange::SetNodeState { node: NodeId(2), state: NodeState::Draining },
         MetadataChange::ChooseVoters(vec![NodeId(1), NodeId(3), NodeId(4)]),
@@ -163,7 +164,7 @@ fn proposals() -> impl Iterator<Item = MetadataProposal> {
         MetadataChange::CreateTable { name: "u".into() },
         MetadataChange::CreateStream { name: "r".into(), partitions: Some(3), retention },
     ];
-    (1..).zip(amendments).map(|(token, change)| MetadataProposal { token, change })
+    (1..).zip(changes).map(|(token, change)| MetadataProposal { token, change })
 }
 
 fn is_join(proposal: &MetadataProposal) -> bool {
@@ -172,8 +173,8 @@ fn is_join(proposal: &MetadataProposal) -> bool {
 
 fn description() -> ClusterDescription {
     let settings = ClusterSettings { partitions: 4, ..ClusterSettings::default() };
-    let founders = (1..=4).map(|n| ClusterMember::new(DiskId(n), format!("host{n}:1"), "r"));
-    let mut map = ClusterMap::bootstrap(ClusterId(1), settings, founders.collect());
+    let members = (1..=4).map(|n| ClusterMember::new(DiskId(n), format!("host{n}:1"), "r"));
+    let mut map = ClusterMap::bootstrap(ClusterId(1), settings, members.collect());
     proposals().for_each(|proposal| map.apply(proposal).unwrap());
     let leaders = [GroupId::Control, PartitionId(0).into()]
         .map(|group| Leadership { group, leader: Some(NodeId(2)), term: 3 })

@@ -1,7 +1,8 @@
-//! Keys, values and events on their way in from a person or a file, and out again.
+//! Keys and values in JSON and on a terminal.
 //!
-//! - Any bytes survive the trip through JSON: UTF-8 is a string, the rest is `{"base64": "…"}`.
-//! - Stored data is not trusted. Nothing in it that could command a terminal is printed raw.
+//! - Any bytes survive a round trip through JSON: UTF-8 is a string, and anything else is
+//!   `{"base64": "…"}`.
+//! - Stored data is not trusted. No character that could control a terminal is printed unescaped.
 
 use std::ffi::OsString;
 use std::fmt::{self, Write};
@@ -10,6 +11,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// Bytes that can be read from JSON or from a command line, and written as JSON or as text.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "Json", try_from = "Json")]
 pub struct JsonBytes(pub Bytes);
@@ -53,7 +55,7 @@ impl From<JsonBytes> for Bytes {
     }
 }
 
-/// One line of text, with backslash escapes, from which the bytes can be told exactly.
+/// Writes one line of text with backslash escapes, from which the exact bytes can be recovered.
 impl fmt::Display for JsonBytes {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for chunk in self.0.utf8_chunks() {
@@ -70,8 +72,8 @@ impl fmt::Display for JsonBytes {
     }
 }
 
-/// Whether a terminal would obey the character instead of showing it. Besides the control
-/// characters there are those that break a line, or reorder the text around them.
+/// Whether a terminal would act on the character and not just show it. Besides the control
+/// characters, these include those that break a line or reorder the text around them.
 pub fn is_hazard(c: char) -> bool {
     c.is_control()
         || matches!(c, '\u{61c}' | '\u{200e}' | '\u{200f}')

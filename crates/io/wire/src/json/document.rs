@@ -1,5 +1,5 @@
-//! A batch's parts, given as JSON. A field that is not known is an error, because a misspelt
-//! condition must not turn into no condition.
+//! A batch in JSON. An unknown field is an error, because a misspelt condition must not be silently
+//! ignored.
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::data::JsonBytes;
 
+/// A batch as it is written in JSON: a list of parts.
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct JsonBatch {
@@ -84,7 +85,8 @@ enum Part {
     },
 }
 
-/// The same going in as coming out of `kore stream fetch --json`.
+/// An event's header. It has the same form in a batch and in the output of
+/// `kore stream fetch --json`.
 #[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct EventHeader {

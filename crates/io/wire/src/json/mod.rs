@@ -1,4 +1,4 @@
-//! How bytes and batches are spelt in JSON, by the HTTP API and the `kore` command alike.
+//! The JSON form of bytes and batches, which the HTTP API and the `kore` command share.
 
 pub mod data;
 pub mod document;
