@@ -57,7 +57,7 @@ async fn keep_books(consumer: &mut Consumer, args: &Args) -> Result<(), Error> {
             println!("assigned: {} holds {partitions:?}", consumer.member());
             owned = partitions;
         }
-        // The sums and the positions commit together or not at all. If they do not, the payments
+        // The sums and the offsets commit together or not at all. If they do not, the payments
         // come again, to this process or another. So there is nothing here to retry or undo.
         match consumer.commit(post(&payments, args)).await {
             Outcome::Committed(_) => {}
@@ -65,7 +65,7 @@ async fn keep_books(consumer: &mut Consumer, args: &Args) -> Result<(), Error> {
             Outcome::Aborted(why @ AbortReason::OffsetMoved { .. }) => println!("overtaken: {why}"),
             Outcome::Aborted(why) => return Err(why.into()),
             Outcome::NotAttempted(why) if !why.is_retryable() => return Err(why.into()),
-            Outcome::NotAttempted(why) => println!("refused: {why}"),
+            Outcome::NotAttempted(why) => println!("not attempted: {why}"),
             Outcome::Unknown(why) => println!("unknown: {why}"),
         }
     }

@@ -1,4 +1,4 @@
-//! Names, and the state of the cluster.
+//! Administration: creating and dropping tables and streams, and reading the cluster's status.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,16 +14,19 @@ use crate::policy::ClientTask;
 use crate::transport::GrpcConnection;
 use crate::{Client, Error};
 
-/// So that one frozen node does not hold up the status of the rest for a whole timeout.
+/// This is short, so that one frozen node does not delay the status of the rest for a whole
+/// timeout.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The cluster map, and the status of every node.
 #[derive(Clone, Debug)]
 pub struct ClusterStatus {
     pub map: Arc<ClusterMap>,
-    /// Those that are not retired.
+    /// The members that are not retired.
     pub members: Vec<MemberStatus>,
 }
 
+/// One node's status, or the reason why it gave none.
 #[derive(Clone, Debug)]
 pub struct MemberStatus {
     pub node: NodeId,
@@ -32,7 +35,8 @@ pub struct MemberStatus {
 }
 
 impl ClusterStatus {
-    /// For each group, the node that says it leads. If two do, the one with the later term.
+    /// Returns the node that says it leads each Raft group. If two do, the one with the later term
+    /// counts.
     pub fn leaders(&self) -> BTreeMap<GroupId, NodeId> {
         kore_health::leaders(self.members.iter().flat_map(|member| &member.status))
     }
@@ -55,7 +59,7 @@ impl Client {
         self.change(MetadataChange::DropTable { name: name.into() }).await
     }
 
-    /// With no count of partitions, the stream spans all the cluster's.
+    /// If `partitions` is `None`, the stream spans all of the cluster's partitions.
     pub async fn create_stream(
         &self,
         name: impl Into<Name>,
@@ -69,12 +73,12 @@ impl Client {
         self.change(MetadataChange::DropStream { name: name.into() }).await
     }
 
-    /// Drains a node, removes it, or takes either back. The replicas move afterwards.
+    /// Drains a node, removes it, or makes it active again. Its replicas move after this returns.
     pub async fn set_node_state(&self, node: NodeId, state: NodeState) -> Result<(), Error> {
         self.change(MetadataChange::SetNodeState { node, state }).await
     }
 
-    /// For the control group. With none, the cluster chooses again.
+    /// Sets the control group's voters. If the list is empty, the cluster chooses them itself.
     pub async fn choose_voters(&self, voters: Vec<NodeId>) -> Result<(), Error> {
         self.change(MetadataChange::ChooseVoters(voters)).await
     }
@@ -87,16 +91,18 @@ impl Client {
         Ok(self.describe().await?.catalog.streams.clone())
     }
 
-    /// The stream that has this name now.
+    /// Returns the stream that has this name now.
     pub async fn stream(&self, name: &Name) -> Result<StreamInfo, Error> {
         if self.describe().await?.catalog.stream(name).is_err() {
-            // That map may be behind. A request waits for one that is not.
+            // That map may be stale. A request for the stream waits until the map is known to be
+            // current.
             self.end_offset(name.clone(), StreamPartition(0)).await?;
         }
         Ok(*self.map().catalog.stream(name)?)
     }
 
-    /// The latest map: that of the control group's leader, or of any node if there is none.
+    /// Returns the latest map: that of the control group's leader, or of any node if there is no
+    /// leader.
     pub async fn describe(&self) -> Result<Arc<ClusterMap>, Error> {
         match self.driver.run(ClientTask::Refresh, self.timeout).await {
             Response::Changed { .. } => Ok(self.map()),
@@ -104,7 +110,7 @@ impl Client {
         }
     }
 
-    /// Asks every node. One that does not answer has an error in place of its status.
+    /// Asks every node for its status. A node that does not respond has an error in its place.
     pub async fn status(&self) -> ClusterStatus {
         let quick = self.with_timeout(self.timeout.min(STATUS_TIMEOUT));
         let map = quick.describe().await.unwrap_or_else(|_| self.map());
@@ -112,7 +118,8 @@ impl Client {
         ClusterStatus { members: join_all(members).await, map }
     }
 
-    /// Fails if the member's address leads to another node, or to another cluster.
+    /// Returns one member's status. It fails if the member's address leads to another node, or to
+    /// another cluster.
     pub async fn member_status(&self, map: &ClusterMap, node: NodeId) -> Result<NodeStatus, Error> {
         let target = self.driver.member(map, node);
         let status = GrpcConnection::ask(target, self.timeout, GrpcConnection::node_status).await?;
@@ -123,19 +130,20 @@ impl Client {
         Ok(status)
     }
 
-    /// Of whichever node is at the address.
+    /// Returns the status of whichever node is at the address.
     pub async fn node_status(&self, address: &str) -> Result<NodeStatus, Error> {
         GrpcConnection::ask(self.driver.any(address), self.timeout, GrpcConnection::node_status)
             .await
     }
 
-    /// Its recent load, its hot keys and the lag of the groups that it coordinates.
+    /// Returns the node's request counts, its hot keys and the lag of the groups that it
+    /// coordinates.
     pub async fn node_activity(&self, address: &str) -> Result<kore_wire::pb::NodeActivity, Error> {
         GrpcConnection::ask(self.driver.any(address), self.timeout, GrpcConnection::node_activity)
             .await
     }
 
-    /// Who that node believes to lead the groups of which it has replicas.
+    /// Returns the leaders that the node knows for the Raft groups of which it has replicas.
     pub async fn leaders_at(&self, address: &str) -> Result<Vec<Leadership>, Error> {
         let description = GrpcConnection::ask(self.driver.any(address), self.timeout, |node| {
             node.describe(u64::MAX)
@@ -143,8 +151,8 @@ impl Client {
         Ok(description.await?.leaders)
     }
 
-    /// Has the node set cluster time to the wall clocks, and tell the others. Keys and request IDs
-    /// expire as if the difference had passed.
+    /// Tells the node to set cluster time to the wall clocks, and to tell the other nodes. Keys and
+    /// request IDs expire as if the difference had passed.
     pub async fn accept_clocks(&self, node: NodeId) -> Result<(), Error> {
         GrpcConnection::ask(
             self.driver.member(&self.map(), node),
@@ -154,13 +162,14 @@ impl Client {
         .await
     }
 
-    /// Vouches that the node's disk is not an old copy. If it is, acknowledged writes can be lost.
+    /// Declares that the node's disk is not an old copy. If it is one, acknowledged writes can be
+    /// lost.
     pub async fn trust_disk(&self, address: &str) -> Result<(), Error> {
         GrpcConnection::ask(self.driver.any(address), self.timeout, GrpcConnection::trust_disk)
             .await
     }
 
-    /// What creating and dropping are made of.
+    /// Proposes any metadata change. The methods above that create, drop or set something use this.
     pub async fn alter_cluster(&self, proposal: MetadataProposal, timeout: Duration) -> Response {
         self.driver.run(ClientTask::AlterCluster(proposal), timeout).await
     }
@@ -173,7 +182,8 @@ impl Client {
     async fn change(&self, change: MetadataChange) -> Result<(), Error> {
         let proposal = MetadataProposal { token: rand::random_range(1..=u64::MAX), change };
         match self.alter_cluster(proposal, self.timeout).await {
-            // The change is made. Should the map not come now, it will when it is missed.
+            // The change has been made. If the new map does not come now, the first request that
+            // needs it will fetch it.
             Response::Changed { .. } => self.describe().await.map(drop).or(Ok(())),
             other => Err(Error::from_unexpected(other)),
         }

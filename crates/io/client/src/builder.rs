@@ -1,4 +1,4 @@
-//! Finding a cluster.
+//! Configures a client, and connects it to a cluster.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,9 +16,10 @@ use crate::driver::Driver;
 use crate::transport::{GrpcConnection, ClientCredentials, Grpc, ConnectTarget};
 use crate::{Client, Error};
 
-/// How long a seed has to itself before the next is tried as well.
+/// How long to wait for one seed before trying the next as well.
 const NEXT_SEED_DELAY: Duration = Duration::from_millis(250);
 
+/// The settings of a [`Client`].
 #[derive(Clone, Debug)]
 pub struct ClientBuilder {
     timeout: Duration,
@@ -32,25 +33,25 @@ impl Default for ClientBuilder {
 }
 
 impl ClientBuilder {
-    /// How long each call may take, retries included. The default is 5 seconds.
+    /// Sets how long each call may take, including its retries. The default is 5 seconds.
     pub fn timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
 
-    /// For a secured cluster: `Connector::trusting("ca.crt")`.
+    /// Uses TLS, for a secured cluster. A typical connector is `Connector::trusting("ca.crt")`.
     pub fn tls(mut self, connector: Connector) -> Self {
         self.credentials.connector = connector;
         self
     }
 
-    /// The token to log in with. It is sent only over [`Self::tls`].
+    /// Sets the token to log in with. It is sent only over [`Self::tls`].
     pub fn token(mut self, token: impl Into<Token>) -> Self {
         self.credentials.token = Some(token.into());
         self
     }
 
-    /// Learns the cluster's map from any one of the seeds, each a `host:port`. It fails as soon
-    /// as they all have.
+    /// Gets the cluster map from any one of the seeds, each a `host:port`. It fails once every seed
+    /// has failed.
     pub async fn connect(
         self,
         seeds: impl IntoIterator<Item = impl ToString>,
@@ -63,13 +64,14 @@ impl ClientBuilder {
         Ok(client)
     }
 
-    /// For a caller that has the map already. It must be inside a Tokio runtime.
+    /// Makes a client from a map that the caller already has. It must be called inside a Tokio
+    /// runtime.
     pub fn with_map(self, map: Arc<ClusterMap>) -> Client {
         Client { driver: Driver::start(map, Arc::new(self.credentials)), timeout: self.timeout }
     }
 
-    /// Plain gRPC to one node, with no routing and no retries. It connects when it is first used.
-    /// The endpoint's scheme is `http` even with TLS.
+    /// Returns a plain gRPC client for one node, with no routing and no retries. It connects when
+    /// it is first used. The endpoint's scheme must be `http`, even with TLS.
     pub fn grpc(&self, endpoint: &Endpoint) -> Grpc {
         let address = endpoint.uri().authority().map_or("", |authority| authority.as_str());
         let target = ConnectTarget::any(address, Arc::new(self.credentials.clone()));
@@ -92,7 +94,7 @@ impl ClientBuilder {
             asked.extend(untried.next().map(String::as_str).map(ask));
             match tokio::time::timeout(NEXT_SEED_DELAY, asked.next()).await {
                 Ok(Some(Ok(description))) => return Ok(description),
-                // A refused token says more than a seed that is down.
+                // A refused token is a more useful error than a seed that is down, so it is kept.
                 Ok(Some(Err(_))) if failure == Invalid::Unauthenticated.into() => {}
                 Ok(Some(Err(error))) => failure = error,
                 Ok(None) => return Err(failure),
@@ -103,7 +105,7 @@ impl ClientBuilder {
 }
 
 impl Client {
-    /// For another client with the same settings, and connections of its own.
+    /// Returns a builder for another client that has the same settings, but its own connections.
     pub fn to_builder(&self) -> ClientBuilder {
         ClientBuilder {
             timeout: self.timeout,

@@ -1,4 +1,4 @@
-//! Batches, and the single reads and writes that are shorthand for them.
+//! The client's handle: batches, and the single reads and writes that are shorthand for them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,10 +13,10 @@ use kore_model::{
 use crate::driver::{self, Driver};
 use crate::{ClientBuilder, ClientStats, Error};
 
-/// A handle to a cluster. Clones share their connections and all that they have learned.
+/// A handle to a cluster. Clones share their connections and their cached metadata.
 ///
-/// Every call finds its leader, retries as need be and returns by the timeout. Dropping a call's
-/// future does not withdraw it.
+/// Every call finds its leader, retries when that is safe, and returns by its timeout. Dropping a
+/// call's future does not cancel the call.
 #[derive(Clone, Debug)]
 pub struct Client {
     pub(crate) driver: Arc<Driver>,
@@ -28,20 +28,20 @@ impl Client {
         ClientBuilder::default()
     }
 
-    /// [`Builder::connect`], with the default settings.
+    /// Calls [`ClientBuilder::connect`] with the default settings.
     pub async fn connect(seeds: impl IntoIterator<Item = impl ToString>) -> Result<Self, Error> {
         Self::builder().connect(seeds).await
     }
 
-    /// A clone whose calls may take this long.
+    /// Returns a clone whose calls have this timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { driver: self.driver.clone(), timeout }
     }
 
-    /// Commits the batch whole or not at all. One that writes is given an ID if it has none.
+    /// Commits the batch atomically. A batch that writes is given a generated ID if it has none.
     ///
-    /// [`Outcome::NotAttempted`] means that no copy sent by this call was run. To follow up an
-    /// [`Outcome::Unknown`], give the batch an ID from [`Self::mint_id`] first, and resend it.
+    /// [`Outcome::NotAttempted`] means that no copy sent by this call was run. To be able to retry
+    /// after [`Outcome::Unknown`], first give the batch an ID from [`Self::generate_id`].
     pub async fn commit(&self, batch: Batch) -> Outcome {
         match self.call(Request::Batch(batch), self.timeout).await {
             Response::Final(outcome) => outcome.into(),
@@ -51,14 +51,15 @@ impl Client {
         }
     }
 
-    /// A new ID for this batch. It can be resent for as long as the cluster's ID window.
+    /// Returns a new request ID for this batch. The batch can be retried with it for the length of
+    /// the cluster's ID window.
     pub fn generate_id(&self, batch: &Batch) -> RequestId {
         self.driver.with(|dispatcher| {
             dispatcher.generate_id(self.driver.now(), batch, driver::wall_time())
         })
     }
 
-    /// Linearizable.
+    /// Reads one key. The read is linearizable.
     pub async fn get(&self, key: Key) -> Result<Option<Row>, Error> {
         match self.call(Request::Get(key), self.timeout).await {
             Response::Row(row) => Ok(row),
@@ -95,7 +96,8 @@ impl Client {
         self.version(Batch::new().delete(key)).await
     }
 
-    /// Losing is an [`Error::Aborted`], which says what was found instead.
+    /// Puts the value if the key is as expected. If it is not, the error is [`Error::Aborted`],
+    /// which says what was found.
     pub async fn compare_and_set(
         &self,
         key: Key,
@@ -105,7 +107,7 @@ impl Client {
         self.version(Batch::new().expect(key.clone(), expect).put(key, value)).await
     }
 
-    /// Returns the sum if the add is bounded. An unbounded one does not learn it.
+    /// Adds to a counter. Returns the sum only if the add has a floor or a ceiling.
     pub async fn add(&self, key: Key, add: Add) -> Result<Option<i64>, Error> {
         match self.commit_for_receipt(Batch::new().add(key, add)).await?.writes[..] {
             [WriteResult::Counter { value, .. }] => Ok(Some(value)),
@@ -124,7 +126,7 @@ impl Client {
         }
     }
 
-    /// The offset that the partition's next event will get. Linearizable.
+    /// Returns the offset that the partition's next event will get. The read is linearizable.
     pub async fn end_offset(
         &self,
         stream: impl Into<Name>,
@@ -137,17 +139,17 @@ impl Client {
         }
     }
 
-    /// What all the calls above are made of.
+    /// Sends any request, with routing and retries. All the methods above use this.
     pub async fn call(&self, request: Request, timeout: Duration) -> Response {
         self.driver.run(request.into(), timeout).await
     }
 
-    /// The newest map that this client has seen. [`Self::describe`] gets a fresh one.
+    /// Returns the newest map that this client has seen. [`Self::describe`] fetches a fresh one.
     pub fn map(&self) -> Arc<ClusterMap> {
         self.driver.with(|dispatcher| dispatcher.map().clone())
     }
 
-    /// For this client and its clones together.
+    /// Returns the counts of this client and its clones together.
     pub fn stats(&self) -> ClientStats {
         self.driver.with(|dispatcher| dispatcher.stats())
     }

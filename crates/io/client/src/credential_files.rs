@@ -1,4 +1,4 @@
-//! The files by which a program reaches a secured cluster.
+//! Loads the CA certificates and the token for a secured cluster, from files or the environment.
 
 use std::path::PathBuf;
 
@@ -8,7 +8,8 @@ use kore_tls::{Connector, Error};
 use crate::ClientBuilder;
 
 impl ClientBuilder {
-    /// Trusts the authorities in the file `ca`, and logs in with the token in the file `token`.
+    /// Trusts the certificate authorities in the file `ca`, and logs in with the token in the file
+    /// `token`.
     pub fn with_files(self, ca: Option<PathBuf>, token: Option<PathBuf>) -> Result<Self, Error> {
         let mut builder = match ca {
             Some(ca) => self.tls(Connector::trusting(ca)?),
@@ -21,8 +22,9 @@ impl ClientBuilder {
         Ok(builder)
     }
 
-    /// As the `kore` command does: `KORE_CA` names the authorities' file, and the token is in
-    /// `KORE_TOKEN` or in the file that `KORE_TOKEN_FILE` names. Any may be unset.
+    /// Reads the same variables as the `kore` command. `KORE_CA` names the file of certificate
+    /// authorities. The token is in `KORE_TOKEN`, or in the file that `KORE_TOKEN_FILE` names. Any
+    /// of them may be unset.
     pub fn with_env(self) -> Result<Self, Error> {
         let path = |name| std::env::var_os(name).filter(|it| !it.is_empty()).map(PathBuf::from);
         let builder = self.with_files(path("KORE_CA"), path("KORE_TOKEN_FILE"))?;

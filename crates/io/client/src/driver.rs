@@ -1,7 +1,7 @@
-//! Gives the [`Dispatcher`] a clock and connections.
+//! Connects the [`Dispatcher`] to a clock and to sockets.
 //!
-//! There is no task in the middle. A caller or a link takes the lock, steps the dispatcher and
-//! carries out its effects, none of which blocks.
+//! No task owns the dispatcher. A caller or a link takes the lock, steps the dispatcher and
+//! performs its effects, none of which blocks. See `journal/client-cost.md`.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
@@ -17,17 +17,18 @@ use tokio::sync::{oneshot, watch};
 use crate::policy::{Dispatcher, Effect, Input, ClientTask};
 use crate::transport::{GrpcConnection, ClientCredentials, Link, LinkReport, ConnectTarget};
 
-/// How often a client asks for news unprompted. Otherwise, if it were idle while every node that it
-/// knows was removed, it would be lost.
+/// How often a client refreshes its metadata when nothing is wrong. Without this, a client that was
+/// idle while all the nodes that it knows were replaced could not find the cluster again.
 const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 
 type Waiter = oneshot::Sender<Response>;
 
 thread_local! {
-    /// Empty between steps, and kept for its capacity.
+    /// It is empty between steps, and is kept only to reuse its allocation.
     static EFFECTS: Cell<Vec<Effect<Waiter>>> = const { Cell::new(Vec::new()) };
 }
 
+/// The dispatcher, its links and its timer, shared by a client and its clones.
 #[derive(Debug)]
 pub struct Driver {
     state: Mutex<State>,
@@ -41,11 +42,11 @@ struct State {
     dispatcher: Dispatcher<Waiter>,
     links: BTreeMap<NodeId, (LinkId, Link)>,
     last_link: LinkId,
-    /// What the alarm is set for, and the way to tell the task that rings it.
+    /// The timer's current deadline, and the channel that tells the timer's task of a new one.
     timer: (Option<Instant>, watch::Sender<Option<Instant>>),
 }
 
-/// Tells a node's link from an earlier one, whose last reports may still be on their way.
+/// Distinguishes a node's link from an earlier one, whose last reports may still arrive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct LinkId(u64);
 
@@ -68,16 +69,18 @@ impl Driver {
         .spawn_timer_task(deadlines)
     }
 
-    /// The node of the map, and no other that may be at its address.
+    /// Returns a target that accepts only this member, and no other node that may be at its
+    /// address.
     pub fn member(&self, map: &ClusterMap, node: NodeId) -> ConnectTarget {
         ConnectTarget::member(map, node, self.credentials.clone())
     }
 
-    /// Whichever node is at the address.
+    /// Returns a target that accepts whichever node is at the address.
     pub fn any(&self, address: &str) -> ConnectTarget {
         ConnectTarget::any(address, self.credentials.clone())
     }
 
+    /// Submits a task to the dispatcher, and waits for its response.
     pub async fn run(&self, task: ClientTask, timeout: Duration) -> Response {
         let (waiter, response) = oneshot::channel();
         self.step(
@@ -87,18 +90,19 @@ impl Driver {
         response.await.unwrap_or(Response::Unknown(UnknownOutcome::Interrupted))
     }
 
-    /// Asks one node, once. `None` if its link fails.
+    /// Fetches from one node, with no retry. Returns `None` if the connection fails.
     pub async fn fetch(&self, node: NodeId, fetch: Fetch) -> Option<Result<Page, NotAttempted>> {
         self.grpc(node).await?.fetch(fetch).await.ok()
     }
 
-    /// For questions that the dispatcher has no part in. `None` if the node cannot be reached.
+    /// Returns a connection for requests that bypass the dispatcher, or `None` if the node cannot
+    /// be reached.
     pub async fn grpc(&self, node: NodeId) -> Option<GrpcConnection> {
         let connection = self.link(&mut self.state.lock(), node).grpc();
         connection.await
     }
 
-    /// For all that the dispatcher does without an input.
+    /// Calls the dispatcher's methods other than `step`, and then updates the timer.
     pub fn with<T>(&self, action: impl FnOnce(&mut Dispatcher<Waiter>) -> T) -> T {
         let mut state = self.state.lock();
         let result = action(&mut state.dispatcher);
@@ -125,7 +129,8 @@ impl Driver {
         state.set_timer();
     }
 
-    /// Returns what a link reported at once.
+    /// Performs one effect. Returns a report if the link gave one at once, as it does when its
+    /// queue is full.
     fn perform(
         &self,
         state: &mut State,
@@ -180,7 +185,7 @@ impl Driver {
         }
     }
 
-    /// Starts the task that rings the alarm. It ends when the driver is dropped.
+    /// Starts the task that delivers [`Input::Timer`]. The task ends when the driver is dropped.
     fn spawn_timer_task(
         self: Arc<Self>,
         mut deadlines: watch::Receiver<Option<Instant>>,

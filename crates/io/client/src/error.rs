@@ -1,25 +1,26 @@
-//! What the client's calls can fail with.
+//! The errors of the client's calls.
 
 use kore_model::group::{GroupError};
 use kore_model::{UnknownOutcome, Invalid, NotAttempted, AbortReason, Response};
 use kore_records::DecodeError;
 use thiserror::Error;
 
+/// Why a call failed. The first three cases match those of [`kore_model::Outcome`].
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum Error {
-    /// Final: the write will never apply.
+    /// The batch was aborted, and will never apply.
     #[error(transparent)]
     Aborted(#[from] AbortReason),
     /// No copy of the request changed anything.
     #[error(transparent)]
     NotAttempted(#[from] NotAttempted),
-    /// If it was a write, it may have committed, or may yet.
+    /// If the request was a write, it may have committed, or may still commit.
     #[error(transparent)]
     Unknown(#[from] UnknownOutcome),
-    /// A group's coordinator said no, and changed nothing.
+    /// A group's coordinator refused the request, and changed nothing.
     #[error(transparent)]
     Group(GroupError),
-    /// A question for one particular node got no answer.
+    /// A request for one particular node got no response.
     #[error("no answer from {address}: {why}")]
     Unreachable { address: String, why: String },
     #[error("a node sent damaged events: {0}")]
@@ -43,7 +44,7 @@ impl From<GroupError> for Error {
 }
 
 impl Error {
-    /// Whether waiting may mend it.
+    /// Whether the same call could succeed later.
     pub fn is_retryable(&self) -> bool {
         match self {
             Self::NotAttempted(reason) => reason.is_retryable(),
@@ -52,8 +53,8 @@ impl Error {
         }
     }
 
-    /// For a response that is not the success that was hoped for. A success of the wrong kind
-    /// proves nothing either way.
+    /// Converts a response that is not the expected success. A success of the wrong kind says
+    /// nothing about the request, so its outcome is unknown.
     pub(crate) fn from_unexpected(response: Response) -> Self {
         match response {
             Response::Final(Err(reason)) => reason.into(),

@@ -1,6 +1,7 @@
-//! Reading one page of a stream.
+//! Reads one page of a stream.
 //!
-//! Any replica can serve it, so it needs no leader: the freshest is asked first, then the others.
+//! Any replica can serve a fetch. The leader is tried first, because it has the newest events, and
+//! then the other replicas.
 
 use std::time::Duration;
 
@@ -11,14 +12,14 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Client, Error};
 
-/// How long a replica has, beyond the fetch's own wait, before the next is asked. It doubles with
-/// each pass over them, in case the page is merely slow to travel.
+/// How long to wait for a replica, beyond the fetch's own wait, before trying the next. It doubles
+/// with each pass over the replicas, in case the page is only slow to arrive.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const PAUSE_BETWEEN_PASSES: Duration = Duration::from_millis(50);
 
 impl Client {
-    /// One page, whose [`Page::records`] are its events. It may take the fetch's `wait` on top of
-    /// the timeout. To read on and on, [`Self::tail`] is cheaper.
+    /// Returns one page, whose events are its [`Page::records`]. The call may take the fetch's
+    /// `wait` in addition to the timeout. For continuous reading, [`Self::tail`] is cheaper.
     pub async fn fetch(&self, fetch: Fetch) -> Result<Page, Error> {
         if raft_partition(&self.map(), &fetch).is_err() {
             self.stream(&fetch.stream).await?;
@@ -28,7 +29,8 @@ impl Client {
         page.await.map_err(|_| NotAttempted::Unavailable { partition: Some(partition) })?
     }
 
-    /// Asks one node, once, for what it has itself. `None` if it cannot be reached.
+    /// Fetches from one node's own replica, with no retry. Returns `None` if the node cannot be
+    /// reached.
     pub async fn fetch_from(
         &self,
         node: NodeId,
@@ -41,7 +43,7 @@ impl Client {
         let mut attempt_timeout = ATTEMPT_TIMEOUT;
         loop {
             let group = raft_partition(&self.map(), fetch)?.into();
-            // A replica that is behind may still know the name for a stream that was dropped.
+            // A replica that is behind may still use this name for a stream that was dropped.
             let stream_id = fetch.stream_id.or(Some(self.map().catalog.stream(&fetch.stream)?.id));
             for node in self.driver.with(|dispatcher| dispatcher.replicas(group)) {
                 let asked = self.fetch_from(node, Fetch { stream_id, ..fetch.clone() });

@@ -13,14 +13,15 @@
 //!     .append("payments", Event::new("merchant/3", "order 7 is paid"));
 //! match client.commit(batch).await {
 //!     Outcome::Committed(receipt) => println!("published at {:?}", receipt.events[0]),
-//!     Outcome::Aborted(why) => println!("it will never apply: {why}"),
-//!     Outcome::NotAttempted(why) => println!("it was not run: {why}"),
+//!     Outcome::Aborted(why) => println!("aborted, and will never apply: {why}"),
+//!     Outcome::NotAttempted(why) => println!("not attempted: {why}"),
 //!     Outcome::Unknown(why) => println!("it may have applied: {why}"),
 //! }
 //! # Ok(()) }
 //! ```
 //!
-//! [`policy`] makes the decisions, with no clock or socket. The rest carries them out.
+//! [`policy`] decides where each request goes and when it is retried, with no clock or socket. The
+//! rest of the crate carries out those decisions. See `journal/client.md`.
 
 mod credential_files;
 mod admin;

@@ -1,4 +1,4 @@
-//! Users, their tokens and their rights. All of it needs the right `admin:cluster`.
+//! Manages users, their tokens and their rights. Every call here needs the right `admin:cluster`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,20 +14,22 @@ use crate::driver::wall_time;
 use crate::transport::GrpcConnection;
 use crate::{Client, Error};
 
-/// How long a node has to show that it has a change. One that is well needs a heartbeat or two.
+/// How long to wait for a node to report that it has a change. A healthy node needs a heartbeat or
+/// two.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(3);
 const PROPAGATION_POLL: Duration = Duration::from_millis(20);
 
-/// A change to a user that has committed, and how far it has spread.
+/// The result of a committed change to a user.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UserAltered {
-    /// The nodes that did not confirm that they have it. One that is cut off from the rest goes by
-    /// the users as they were until it hears from a peer.
+    /// The nodes that did not confirm that they have the change. A node that is cut off from the
+    /// rest uses the old users until it hears from a peer.
     pub unconfirmed: Vec<NodeId>,
 }
 
 impl Client {
-    /// Creates a user with one token. Nobody can ever be shown that token again.
+    /// Creates a user with one token. The cluster stores only the token's hash, so it cannot be
+    /// shown again.
     pub async fn create_user(
         &self,
         name: &str,
@@ -40,14 +42,14 @@ impl Client {
         Ok((token, self.alter_user(name, change).await?))
     }
 
-    /// Gives a user one more token, as for rotating them.
+    /// Gives a user one more token, for example to rotate tokens.
     pub async fn create_token(&self, user: &str) -> Result<(Token, UserAltered), Error> {
         let token = Token::new(user, rand::random());
         let change = UserChange::AddToken(token.hash(), wall_time());
         Ok((token, self.alter_user(user, change).await?))
     }
 
-    /// Returns once every node that can be reached enforces the change.
+    /// Changes a user. It returns once every reachable node enforces the change.
     pub async fn alter_user(&self, name: &str, change: UserChange) -> Result<UserAltered, Error> {
         let change = MetadataChange::AlterUser { name: name.into(), change };
         let proposal = MetadataProposal { token: rand::random_range(1..=u64::MAX), change };
@@ -55,7 +57,7 @@ impl Client {
             Response::Changed { map_version } => map_version,
             other => return Err(Error::from_unexpected(other)),
         };
-        // It fails if the caller has just revoked its own token.
+        // Describing fails if the caller has just revoked its own token.
         let map = self.describe().await.unwrap_or_else(|_| self.map());
         let confirm = async |node| {
             let confirmed = timeout(PROPAGATION_TIMEOUT, self.await_version(&map, node, version));
@@ -67,7 +69,7 @@ impl Client {
         })
     }
 
-    /// All but `root`. They come from the control group's leader, if it answers.
+    /// Returns all users except `root`. They come from the control group's leader, if it responds.
     pub async fn users(&self) -> Result<BTreeMap<Name, User>, Error> {
         let map = self.describe().await?;
         let mut failure = NotAttempted::Unavailable { partition: None }.into();
@@ -81,7 +83,7 @@ impl Client {
         Err(failure)
     }
 
-    /// Whether the node came to have this version of the map.
+    /// Waits until the node has this version of the map. Returns false if the node cannot be asked.
     async fn await_version(&self, map: &ClusterMap, node: NodeId, version: u64) -> bool {
         loop {
             let describe = |node: GrpcConnection| node.describe(version.saturating_sub(1));

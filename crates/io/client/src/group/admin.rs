@@ -1,4 +1,4 @@
-//! Listing, describing, resetting and deleting groups, be their members native or Kafka's.
+//! Lists, describes, resets and deletes groups, whether their members are native or Kafka's.
 
 use std::collections::BTreeMap;
 
@@ -11,38 +11,43 @@ use kore_wire::{Fetch, GroupList, NativeGroupRequest, ReadPosition, Start};
 
 use crate::{Client, Error};
 
-/// Enough to ask 512 partitions in two round trips.
+/// This is enough to ask 512 partitions in two round trips.
 const LOOKUPS_IN_FLIGHT: usize = 256;
 
+/// A group's members, and its progress in each partition.
 #[derive(Clone, Debug)]
 pub struct GroupStatus {
     pub description: GroupDescription,
-    /// Those that have a position or a holder.
+    /// The partitions that have a committed offset or an owner.
     pub partitions: BTreeMap<StreamPartitionRef, GroupPartitionStatus>,
 }
 
+/// A group's progress in one stream partition.
 #[derive(Clone, Debug, Default)]
 pub struct GroupPartitionStatus {
     pub committed: Option<Offset>,
-    /// Read after the position. `None` if the partition did not answer.
+    /// The end offset, read after the committed offset. `None` if the partition did not respond.
     pub end: Option<Offset>,
+    /// The member that owns the partition.
     pub member: Option<Name>,
 }
 
 impl GroupPartitionStatus {
-    /// How many events lie beyond the position, or beyond offset 0 if there is none.
+    /// Returns the number of events past the committed offset, or past offset 0 if there is none.
     pub fn lag(&self) -> Option<u64> {
         Some(self.end?.0.saturating_sub(self.committed.unwrap_or_default().0))
     }
 }
 
 impl GroupStatus {
+    /// Returns the total lag, or `None` if any partition did not respond.
     pub fn lag(&self) -> Option<u64> {
         self.partitions.values().map(GroupPartitionStatus::lag).sum()
     }
 }
 
 impl Client {
+    /// Lists all groups. It fails if any partition does not respond.
     pub async fn groups(&self) -> Result<Vec<GroupSummary>, Error> {
         let GroupList { groups, partitions } = self.list_groups().await;
         let mut all = (0..self.map().catalog.partitions).map(PartitionId);
@@ -52,7 +57,7 @@ impl Client {
         }
     }
 
-    /// Its members, its positions and its lag.
+    /// Returns the group's members, committed offsets and lag.
     pub async fn describe_group(&self, group: impl Into<Name>) -> Result<GroupStatus, Error> {
         let group = group.into();
         let GroupResponse::Described(description) =
@@ -81,7 +86,7 @@ impl Client {
         })
     }
 
-    /// Linearizable. A group that does not exist has none.
+    /// Reads the group's committed offsets, linearizably. A group that does not exist has none.
     pub async fn committed_offsets(
         &self,
         group: impl Into<Name>,
@@ -89,8 +94,9 @@ impl Client {
         self.committed_offsets_of(&group.into(), Vec::new()).await
     }
 
-    /// Moves the group's position in every partition of the stream, forwards or back, and returns
-    /// where to. It is denied while the group has members, and creates one that does not exist.
+    /// Sets the group's committed offset in every partition of the stream, forward or back, and
+    /// returns the new offsets. It fails while the group has members. It creates a group that does
+    /// not exist.
     pub async fn reset_group(
         &self,
         group: impl Into<Name>,
@@ -105,7 +111,7 @@ impl Client {
         Ok(offsets)
     }
 
-    /// Like [`Self::reset_group`], for just these partitions.
+    /// Like [`Self::reset_group`], but only for these partitions.
     pub async fn set_committed_offsets(
         &self,
         group: impl Into<Name>,
@@ -119,12 +125,13 @@ impl Client {
         Ok(self.call_group(&group.into(), reset).await.map(drop)?)
     }
 
-    /// With its positions. It is denied while the group has members.
+    /// Deletes the group and its committed offsets. It fails while the group has members.
     pub async fn delete_group(&self, group: impl Into<Name>) -> Result<(), Error> {
         Ok(self.call_group(&group.into(), NativeGroupRequest::Delete).await.map(drop)?)
     }
 
-    /// The offsets that these starts come to now. One past the end counts as the end.
+    /// Returns the offset that each position stands for now. An offset past the end becomes the
+    /// end.
     pub async fn resolve_offsets(
         &self,
         stream: &Name,

@@ -9,6 +9,7 @@ use kore_wire::Start;
 use super::Consumer;
 use crate::{Client, Error};
 
+/// The settings of a [`Consumer`]. [`Client::consumer`] returns one.
 #[derive(Clone, Debug)]
 #[must_use = "nothing happens until `join`"]
 pub struct ConsumerBuilder {
@@ -25,7 +26,7 @@ pub struct ConsumerBuilder {
 
 impl Client {
     /// Prepares a member of `group`, which is created if it does not exist. The stream's partitions
-    /// are shared out among the members that follow it.
+    /// are divided among the members that read it.
     pub fn consumer(&self, group: impl Into<Name>, stream: impl Into<Name>) -> ConsumerBuilder {
         ConsumerBuilder {
             client: self.clone(),
@@ -42,44 +43,49 @@ impl Client {
 }
 
 impl ConsumerBuilder {
-    /// What an operator sees it as.
+    /// Sets the client ID that operators see.
     pub fn name(self, name: impl Into<Name>) -> Self {
         Self { name: name.into(), ..self }
     }
 
-    /// The group follows just these partitions. All its members must name the same ones.
+    /// Makes the group read only these partitions. All its members must give the same ones.
     pub fn partitions(mut self, partitions: impl IntoIterator<Item = StreamPartition>) -> Self {
         self.subscription.partitions = partitions.into_iter().collect();
         self
     }
 
-    /// For a partition in which the group has no position. The default is the oldest event.
+    /// Sets where to start in a partition that has no committed offset, like Kafka's
+    /// `auto.offset.reset`. The default is the oldest event.
     pub fn start(self, start: Start) -> Self {
         Self { start, ..self }
     }
 
-    /// How long after its process dies or freezes it is replaced. The default is 10 seconds.
+    /// Sets how long after its process dies or freezes the member is removed. The default is 10
+    /// seconds.
     pub fn session_timeout(self, session_timeout: Duration) -> Self {
         Self { session_timeout, ..self }
     }
 
-    /// How long a rebalance waits for its next poll before it is replaced. The default is 30 seconds.
+    /// Sets how long a rebalance waits for the member's next poll before removing it. The default
+    /// is 30 seconds.
     pub fn release_timeout(self, release_timeout: Duration) -> Self {
         Self { release_timeout, ..self }
     }
 
-    /// Each poll then says that the events of earlier ones have been dealt with. Their positions
-    /// are saved this often, and before a partition is given up. Events come at least once.
+    /// Commits offsets automatically, for at-least-once delivery. Each poll then marks the events
+    /// of earlier polls as processed. Their offsets are committed this often, and before a
+    /// partition is released.
     pub fn auto_commit_interval(self, period: Duration) -> Self {
         Self { auto_commit_interval: Some(period), ..self }
     }
 
-    /// The most that [`Consumer::poll`] returns. The default is 500, which leaves room in one batch
-    /// for several writes an event.
+    /// Sets the most events that [`Consumer::poll`] returns. The default is 500, which leaves room
+    /// in one batch for several writes per event.
     pub fn events_per_poll(self, events: usize) -> Self {
         Self { events_per_poll: events.max(1), ..self }
     }
 
+    /// Joins the group.
     pub async fn join(self) -> Result<Consumer, Error> {
         self.client.stream(&self.subscription.stream).await?;
         Consumer::join(self).await

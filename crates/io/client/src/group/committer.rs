@@ -1,6 +1,6 @@
-//! Saves positions that no batch of the application's carries.
+//! Commits offsets by themselves, outside any batch of the application's.
 //!
-//! These only ever move a position forward, so a copy that arrives late does no harm.
+//! These commits only ever move an offset forward, so a copy that arrives late does no harm.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,10 +15,12 @@ use super::ConsumerBuilder;
 use super::session::MemberState;
 use crate::Error;
 
+/// Queues one consumer's offsets, and commits them in the background or on request.
 pub struct OffsetCommitter {
     config: Arc<ConsumerBuilder>,
     pending: Mutex<PendingCommits>,
-    /// Held from reading what is due until its partitions may be given up.
+    /// It is held for a whole flush, so that no partition is released while its commit is in
+    /// flight.
     flush_lock: tokio::sync::Mutex<()>,
 }
 
@@ -50,7 +52,7 @@ impl OffsetCommitter {
             let batch =
                 Batch::new().commit_offsets(self.config.offset_commit(&member, chunk.to_vec()));
             let outcome = self.config.client.commit_for_receipt(batch).await;
-            // Only a member that has been replaced is fenced here, and it holds nothing.
+            // Only a member that has been removed is fenced here, and it owns no partitions.
             if matches!(outcome, Ok(_) | Err(Error::Aborted(AbortReason::Fenced { .. }))) {
                 let pending = &mut self.pending.lock().commits;
                 for commit in chunk {
@@ -64,8 +66,8 @@ impl OffsetCommitter {
         Ok(())
     }
 
-    /// Flushes from time to time, and before it lets the coordinator know that the consumer has
-    /// `applied` an assignment. If that fails, the next holder gets some events again.
+    /// Flushes periodically, and also before acknowledging an assignment that the consumer has
+    /// `applied`. If that flush fails, the partition's next owner gets some events again.
     pub async fn run(
         self: Arc<Self>,
         mut applied: watch::Receiver<MemberState>,

@@ -1,7 +1,8 @@
-//! One member of a group.
+//! One member of a consumer group.
 //!
-//! Its partitions change only inside a poll. So between polls the application has all the time
-//! that it needs to commit what it was given, and nobody else is given the same meanwhile.
+//! Its partitions change only inside a poll. So between polls the application can commit what it
+//! was given, and no other member gets the same events, as long as it polls again within the
+//! release timeout.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,12 +27,13 @@ use crate::policy::OwnedPartitions;
 use crate::transport::AbortOnDrop;
 use crate::{ConsumerRecord, Error};
 
-/// In one poll.
+/// The most pages that one poll returns.
 const PAGES_MAX: usize = 1024;
 
+/// The committed offset of each newly assigned partition, if it has one.
 type StartOffsets = BTreeMap<StreamPartition, Option<Offset>>;
 
-/// Reads its share of a stream's partitions, from where its group left off.
+/// Reads its assigned partitions of a stream, from its group's committed offsets.
 ///
 /// ```no_run
 /// # use kore_model::{Add, Batch, Key};
@@ -46,18 +48,22 @@ type StartOffsets = BTreeMap<StreamPartition, Option<Offset>>;
 /// # }
 /// ```
 ///
-/// One that is dropped without [`Self::leave`] keeps its partitions until its session ends.
+/// A consumer that is dropped without [`Self::leave`] keeps its partitions until its session times
+/// out.
 pub struct Consumer {
     config: Arc<ConsumerBuilder>,
     member: Name,
     owned: OwnedPartitions,
-    /// The reading of the positions that the holdings lack.
+    /// Fetches the committed offsets of the partitions that are not yet initialized.
     start_offsets: BoxFuture<'static, Result<StartOffsets, Error>>,
-    /// Of the partitions that have been placed.
+    /// The tail of the partitions that are initialized.
     pages: BoxStream<'static, Result<Page, Error>>,
-    /// What has been taken from `pages`, and not delivered.
+    /// What has been taken from `pages` but not yet returned by a poll.
     leftover: Option<Result<Page, Error>>,
+    /// The latest assignment from the heartbeats.
     assignments: watch::Receiver<Result<MemberState, GroupError>>,
+    /// Tells the committer of each assignment that has been applied, so that it can be
+    /// acknowledged.
     applied: watch::Sender<MemberState>,
     committer: Arc<OffsetCommitter>,
     heartbeats: AbortOnDrop,
@@ -90,8 +96,9 @@ impl Consumer {
         Ok(consumer)
     }
 
-    /// Waits for events, each partition's in order. It returns none if [`Self::partitions`] may
-    /// have changed. It can be cancelled without loss, and waits out any outage.
+    /// Waits for events, and returns those of each partition in order. It returns none if
+    /// [`Self::partitions`] may have changed. It is safe to cancel, and it waits through any
+    /// outage.
     pub async fn poll(&mut self) -> Result<Vec<ConsumerRecord>, Error> {
         let (mut events, mut next) = (Vec::new(), self.wait().await?);
         while let Some(page) = next {
@@ -113,20 +120,22 @@ impl Consumer {
         Ok(events)
     }
 
-    /// Like [`Self::poll`], for a reader that passes events on undecoded or only glimpses them.
+    /// Like [`Self::poll`], for a reader that forwards events undecoded or only borrows them.
     pub async fn poll_pages(&mut self) -> Result<Vec<Page>, Error> {
         let Some(first) = self.wait().await? else { return Ok(Vec::new()) };
         let more = std::iter::from_fn(|| self.ready());
         let pages: Vec<_> = [first].into_iter().chain(more).take(PAGES_MAX).collect();
-        pages.iter().for_each(|page| self.owned.deliver(page.partition, page.next));
+        for page in &pages {
+            self.owned.deliver(page.partition, page.next);
+        }
         Ok(pages)
     }
 
-    /// Commits the batch together with the positions after all that has been polled.
+    /// Commits the batch together with the offsets of everything that has been polled.
     ///
-    /// Unless it is [`Outcome::Committed`], the next poll goes back to the group's positions. So
-    /// whatever did not take effect comes again, here or at another member, and nothing else does.
-    /// Until that poll, the same batch or another can be tried.
+    /// Unless the outcome is [`Outcome::Committed`], the next poll goes back to the group's
+    /// committed offsets. So exactly the events that did not take effect are delivered again, here
+    /// or to another member. Until that poll, the application may try the same batch or another.
     pub async fn commit(&mut self, mut batch: Batch) -> Outcome {
         batch.offset_commits.extend(self.offset_commit());
         if batch.parts() == 0 {
@@ -140,20 +149,20 @@ impl Consumer {
         outcome
     }
 
-    /// Takes back all that has been polled and neither committed nor saved, so that it comes again.
+    /// Goes back to the committed offsets, so that all uncommitted events are delivered again.
     pub fn rewind(&mut self) {
         self.owned.begin_commit();
         self.finish_polled();
     }
 
-    /// Saves the positions after all that has been polled, with nothing else.
+    /// Commits the offsets of everything that has been polled, and nothing else.
     pub async fn commit_offsets(&mut self) -> Result<(), Error> {
         self.committer.enqueue(&self.member, self.owned.mark_committed());
         self.committer.flush().await
     }
 
-    /// Hands its partitions to the other members at once. With [`Joining::save_every`], it first
-    /// saves all that has been polled.
+    /// Leaves the group, so that the other members get its partitions at once. With
+    /// [`ConsumerBuilder::auto_commit_interval`], it first commits everything that has been polled.
     pub async fn leave(mut self) -> Result<(), Error> {
         self.finish_polled();
         let committed = self.committer.flush().await;
@@ -170,23 +179,23 @@ impl Consumer {
         }
     }
 
-    /// Its ID in the group, which changes if it is replaced and joins again.
+    /// Returns its member ID, which changes if it is removed and joins again.
     pub fn member(&self) -> &Name {
         &self.member
     }
 
-    /// The partitions that it is reading, and where each goes on.
+    /// Returns the partitions that it is reading, and its position in each.
     pub fn partitions(&self) -> Vec<ReadPosition> {
         self.owned.positions()
     }
 
-    /// What [`Self::commit`] would add to a batch now.
+    /// Returns what [`Self::commit`] would add to a batch now.
     pub fn offset_commit(&self) -> Option<OffsetCommit> {
         let commits: Vec<_> = self.owned.uncommitted().collect();
         (!commits.is_empty()).then(|| self.config.offset_commit(&self.member, commits))
     }
 
-    /// The next page that has events, or `None` once the partitions have changed.
+    /// Returns the next page that has events, or `None` once the partitions have changed.
     async fn wait(&mut self) -> Result<Option<Page>, Error> {
         self.finish_polled();
         loop {
@@ -204,7 +213,9 @@ impl Consumer {
                     return Ok(None);
                 }
                 start_offsets = &mut self.start_offsets => {
-                    start_offsets.iter().flatten().for_each(|(&p, &committed)| self.owned.initialize(p, committed));
+                    for (&partition, &committed) in start_offsets.iter().flatten() {
+                        self.owned.initialize(partition, committed);
+                    }
                     self.restart_reading();
                     return start_offsets.map(|_| None);
                 }
@@ -223,7 +234,7 @@ impl Consumer {
         }
     }
 
-    /// The next page that has events, if it has come.
+    /// Returns the next page that has events, if it has already arrived.
     fn ready(&mut self) -> Option<Page> {
         while self.leftover.is_none() {
             match self.pages.next().now_or_never()?? {
@@ -235,7 +246,8 @@ impl Consumer {
         None
     }
 
-    /// The application is done with what it has polled.
+    /// Called when the application has finished with the events that it polled. It rewinds after a
+    /// failed commit, and otherwise queues their offsets if automatic commits are on.
     fn finish_polled(&mut self) {
         if self.owned.rewind() {
             self.restart_reading();
@@ -254,7 +266,8 @@ impl Consumer {
         self.applied.send_replace(state);
     }
 
-    /// Drops all that was being read. Nothing new is, until the next poll.
+    /// Drops the current tail and offset fetch, and prepares new ones, which start at the next
+    /// poll.
     fn restart_reading(&mut self) {
         let (config, from) = (self.config.clone(), self.owned.positions());
         self.leftover = None;
@@ -285,8 +298,9 @@ impl Consumer {
 }
 
 impl ConsumerBuilder {
-    /// Where the group has no position, the start is saved as one. Otherwise the end would have
-    /// moved on for whoever holds the partition next, and events would be skipped.
+    /// Fetches the committed offsets of these partitions. Where there is none, it commits the
+    /// configured start. Otherwise the partition's next owner could resolve that start to a later
+    /// offset, and skip events.
     async fn fetch_start_offsets(
         &self,
         member: &Name,

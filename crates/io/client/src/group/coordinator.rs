@@ -1,4 +1,5 @@
-//! Finding a group's coordinator, and asking until it answers. Every request is safe to repeat.
+//! Finds a group's coordinator, and retries a request until it responds. Every group request is
+//! safe to repeat.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,12 +14,14 @@ use tokio::time::{sleep, timeout};
 
 use crate::Client;
 
-/// How long a node has to answer, beyond what it may hold a heartbeat for. It doubles each time.
+/// How long to wait for a node, beyond the time for which it may delay a heartbeat's response. It
+/// doubles after each timeout.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(750);
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 impl Client {
-    /// What the other calls on groups are made of. A heartbeat may be held on top of the timeout.
+    /// Sends any request to the group's coordinator. All other calls on groups use this. A
+    /// heartbeat may take [`GroupHeartbeat::max_wait`] in addition to the timeout.
     pub async fn call_group(&self, group: &Name, request: NativeGroupRequest) -> GroupResult {
         let max_wait = match &request {
             NativeGroupRequest::Heartbeat(heartbeat) => {
@@ -49,7 +52,7 @@ impl Client {
         }
     }
 
-    /// The groups of all the partitions that answer within the timeout.
+    /// Returns the groups of all the partitions that respond within the timeout.
     pub async fn list_groups(&self) -> GroupList {
         let all = (0..self.map().catalog.partitions).map(PartitionId);
         let (mut missing, mut groups) = (BTreeSet::from_iter(all.clone()), BTreeMap::new());
@@ -72,7 +75,9 @@ impl Client {
                 while let Ok(Some(list)) = timeout(attempt_timeout, lists.next()).await {
                     let GroupList { groups: theirs, partitions } = list.unwrap_or_default();
                     groups.extend(theirs.into_iter().map(|it| (it.group.clone(), it)));
-                    partitions.iter().for_each(|partition| _ = missing.remove(partition));
+                    for partition in &partitions {
+                        missing.remove(partition);
+                    }
                     if missing.is_empty() {
                         return;
                     }
@@ -87,12 +92,13 @@ impl Client {
         GroupList { groups: groups.into_values().collect(), partitions }
     }
 
-    /// It leaves time to try another node.
+    /// Returns the first attempt's timeout, which leaves time to try another node.
     fn attempt_timeout(&self) -> Duration {
         ATTEMPT_TIMEOUT.min(self.timeout / 2)
     }
 
-    /// `is_outcome_unknown` says at every moment whether some copy may have been acted on unanswered.
+    /// `is_outcome_unknown` is true whenever some copy may have taken effect without a response. It
+    /// is kept current at every await, because the caller's timeout can cancel this future.
     async fn retry_group_call(
         &self,
         partition: PartitionId,

@@ -1,4 +1,4 @@
-//! Consumer groups: being a member of one, and looking after them.
+//! Consumer groups: a member of one, and their administration. See `journal/groups.md`.
 
 mod admin;
 mod coordinator;

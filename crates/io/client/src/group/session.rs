@@ -1,7 +1,7 @@
-//! The heartbeats that keep a consumer in its group, and bring it its assignments.
+//! The heartbeats that keep a consumer in its group, and that return its assignments.
 //!
-//! They go on while the application is busy. A member that has been replaced joins again under a
-//! new ID, by which nothing that it did before can pass for its own.
+//! They continue while the application is busy. A member that has been removed joins again with a
+//! new ID, so that its earlier requests are fenced.
 
 use std::sync::Arc;
 
@@ -14,13 +14,14 @@ use tokio::time::sleep;
 use super::ConsumerBuilder;
 use super::coordinator::RETRY_DELAY;
 
-/// Who a consumer is, and what it is to hold.
+/// A consumer's member ID and its assignment.
 #[derive(Clone, Debug)]
 pub struct MemberState {
     pub member: Name,
     pub assignment: Assignment,
 }
 
+/// One consumer's heartbeat loop.
 pub struct Session {
     config: Arc<ConsumerBuilder>,
     pub state: MemberState,
@@ -40,8 +41,8 @@ impl Session {
         Ok(session)
     }
 
-    /// `acked` is the last standing that the consumer has acted on. The news ends with an error
-    /// that asking again cannot mend.
+    /// Sends heartbeats, and publishes each new state on `assignments`. `acked` is the latest state
+    /// that the consumer has applied. It ends after publishing an error that a retry cannot fix.
     pub async fn run(
         mut self,
         mut acked: watch::Receiver<MemberState>,
@@ -64,7 +65,7 @@ impl Session {
                 Err(error) if !error.is_retryable() => {
                     return drop(assignments.send_replace(Err(error)));
                 }
-                // An older assignment comes from a coordinator that has been deposed.
+                // An older assignment comes from a coordinator that has lost its leadership.
                 Ok(_) | Err(_) => {
                     sleep(RETRY_DELAY).await;
                     continue;

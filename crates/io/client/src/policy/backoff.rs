@@ -1,20 +1,22 @@
-//! The two brakes on retries: how soon, and how many.
+//! The two limits on retries: exponential backoff and a retry budget.
 
 use std::time::Duration;
 
 use rand::Rng;
 
 const FIRST_WAIT: Duration = Duration::from_millis(10);
-/// Short enough that a new leader is not left idle for long.
+/// This is short enough that a new leader is not left idle for long.
 const LONGEST_WAIT: Duration = Duration::from_millis(200);
 
-/// Doubles with each round. Half of it is chance, so that clients that failed together part.
+/// Returns a delay that doubles with each round. Half of it is jitter, so that clients that failed
+/// together do not retry together.
 pub fn backoff(round: u32, rng: &mut impl Rng) -> Duration {
     let full = FIRST_WAIT.saturating_mul(2_u32.saturating_pow(round)).min(LONGEST_WAIT);
     rng.random_range(full / 2..=full)
 }
 
-/// Keeps retries against a struggling leader to a tenth of all calls, after a first burst.
+/// A token bucket that limits retries to a tenth of all calls, after an initial burst. It protects
+/// an overloaded leader. See `journal/overload.md`.
 #[derive(Debug)]
 pub struct RetryBudget {
     credit: u32,

@@ -1,7 +1,8 @@
-//! All of one client's calls, as one state machine.
+//! The state machine that runs all of one client's calls.
 //!
-//! A call that goes well costs two steps and no timer of its own. Everything else happens in a
-//! *review* of all calls, which runs when the one alarm rings or there is news of leaders.
+//! A call that succeeds takes two steps and has no timer of its own. Timeouts and retries are
+//! handled in a *review*, which is one pass over all pending calls. A review runs when the
+//! dispatcher's single timer fires, or when a node describes the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,23 +27,27 @@ use super::shedding::LoadShedder;
 use super::metadata_refresh::RefreshScheduler;
 use super::{ClientStats, Effect, Input, ClientTask};
 
-/// A node that owes an answer and says nothing at all for this long is suspected.
-/// Its peers take about as long to replace it, so looking any sooner would find nothing.
+/// A node is suspected if a response is due and it sends nothing at all for this long. Its peers
+/// take about as long to elect a new leader, so looking for one sooner would find nothing.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
-/// How often the leader of an unanswered call is checked on, if it is not silent.
+/// How often to check that an unanswered call's node is still the leader, if it is not silent.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
-/// An alarm this late shows that the client itself was held up, and has answers yet to read.
+/// A timer that fires this late shows that the client itself stalled, and may have unread
+/// responses.
 const STALL_THRESHOLD: Duration = Duration::from_millis(100);
-/// Keeps many waiting calls from being reviewed without a break.
+/// The shortest wait for a call's next review, so that many waiting calls cannot cause a busy loop.
 const REVIEW_GAP: Duration = Duration::from_millis(2);
-/// A quarter of a second of a whole cluster's load. Further calls are refused as busy.
+/// The most pending calls: a quarter of a second of a whole cluster's load. Further calls fail as
+/// busy.
 const CALLS_MAX: usize = 1 << 16;
 
 const INTERRUPTED: Response = Response::Unknown(UnknownOutcome::Interrupted);
 
+/// Routes, retries and times out a client's calls. `W` is the driver's handle for a waiting caller.
 #[derive(Debug)]
 pub struct Dispatcher<W> {
-    /// By the number of the latest copy, so an answer to an abandoned copy finds nothing.
+    /// Keyed by the correlation ID of the latest copy, so a response to an abandoned copy is
+    /// ignored.
     calls: BTreeMap<u64, Box<WaitingCall<W>>>,
     last_correlation_id: u64,
     router: Router,
@@ -53,9 +58,9 @@ pub struct Dispatcher<W> {
     budget: RetryBudget,
     shedder: LoadShedder,
     next_review: Option<Instant>,
-    /// The end of the last stall. Silence before this is not held against any node.
+    /// When the client's last stall ended. Silence before this does not count against any node.
     awake_since: Instant,
-    /// The nodes that have refused our token, since any last accepted it.
+    /// The nodes that have refused our token since any node last accepted it.
     refused_by: BTreeSet<NodeId>,
     stats: ClientStats,
     rng: SmallRng,
@@ -125,7 +130,7 @@ impl<W> Dispatcher<W> {
         }
     }
 
-    /// When [`Input::Alarm`] is next due. It may change with any use of `&mut self`.
+    /// Returns when [`Input::Timer`] is next due. Any method that takes `&mut self` may change it.
     pub fn next_timer(&self) -> Option<Instant> {
         self.next_review.into_iter().chain(self.refreshes.next_timer()).min()
     }
@@ -138,8 +143,8 @@ impl<W> Dispatcher<W> {
         self.stats
     }
 
-    /// An ID that is remembered on the batch's home. Any other partition would only be slower,
-    /// so one is made even if the home is not known yet.
+    /// Returns an ID that is remembered on the batch's home. Any other partition would only be
+    /// slower, so an ID is generated even if the home is not known yet.
     pub fn generate_id(&mut self, now: Instant, batch: &Batch, wall_time: Timestamp) -> RequestId {
         let home = self.map().catalog.home(batch).unwrap_or_default();
         RequestId::Generated(GeneratedId::new(
@@ -149,7 +154,7 @@ impl<W> Dispatcher<W> {
         ))
     }
 
-    /// The group's leader. If none is known, a search begins.
+    /// Returns the Raft group's leader. If none is known, it requests a metadata refresh.
     pub fn find_leader(&mut self, group: GroupId) -> Option<NodeId> {
         let leader = self.router.leader(group);
         if leader.is_none() {
@@ -158,56 +163,57 @@ impl<W> Dispatcher<W> {
         leader
     }
 
-    /// The group's replicas: the leader first, and suspects last.
+    /// Returns the Raft group's replicas, with the leader first and suspected nodes last.
     pub fn replicas(&mut self, group: GroupId) -> Vec<NodeId> {
         let (leader, mut nodes) = (self.find_leader(group), self.router.nodes_to_ask(group));
         nodes.sort_by_key(|&node| (Some(node) != leader, self.router.is_suspect(node)));
         nodes
     }
 
-    /// Those of the group's other replicas that are not suspected.
+    /// Returns the Raft group's followers that are not suspected.
     pub fn followers(&self, group: GroupId) -> Vec<NodeId> {
         let (leader, router) = (self.router.leader(group), &self.router);
         let replicas = router.map().placement(group).into_iter().flat_map(|it| &it.replicas);
         replicas.copied().filter(|&it| Some(it) != leader && !router.is_suspect(it)).collect()
     }
 
-    /// Takes a node's word that it does not lead the group. Leaders tend to move together, so if
-    /// that is a surprise it is asked about the others too.
+    /// Handles a node's response that it does not lead the group. Leaderships tend to move
+    /// together, so if that is unexpected, the metadata is refreshed from that node too.
     pub fn redirect(&mut self, node: NodeId, group: GroupId, hint: Option<NodeId>) {
         if self.router.redirect(node, group, hint) {
             self.refreshes.request([node]);
         }
     }
 
-    /// Has some node asked for news, though nothing is wrong.
+    /// Requests a metadata refresh from any node, even though nothing has failed.
     pub fn request_refresh(&mut self) {
         self.refreshes.request(self.router.map().nodes().map(|(node, _)| node));
     }
 
-    /// Sends no calls to the node until it is heard from.
+    /// Sends no more calls to the node until it responds to something.
     pub fn suspect(&mut self, node: NodeId) {
         self.router.suspect(node);
     }
 
-    /// Fails if the token is taken to be wrong or revoked. One node's word is not enough for that,
-    /// as it may be cut off and not know of a new token.
+    /// Fails if the token seems to be wrong or revoked. One node's refusal is not enough, because
+    /// that node may be cut off and not know of a new token.
     pub fn check_login(&mut self) -> Result<(), NotAttempted> {
         if self.refused_by.len() < self.map().ring.len().clamp(1, 2) {
             return Ok(());
         }
-        // In case it is valid after all.
+        // A refresh will show if the token is valid after all.
         self.request_refresh();
         Err(Invalid::Unauthenticated.into())
     }
 
-    /// Takes a description that was not asked for by a survey.
+    /// Applies a description, including one that no metadata refresh asked for.
     pub fn learn(&mut self, now: Instant, description: ClusterDescription) {
         self.id_clock.learn(now, description.time);
         self.router.learn(description);
     }
 
-    /// Checks limits here, because an oversized message would break a connection that others share.
+    /// Validates a new call, and gives its batch an ID. Limits are checked here because an
+    /// oversized message would break a connection that other calls share.
     fn admit(
         &mut self,
         now: Instant,
@@ -228,6 +234,7 @@ impl<W> Dispatcher<W> {
         Ok(())
     }
 
+    /// Decides whether to fail a new call as busy without sending it.
     fn shed(&mut self, now: Instant, pending: &PendingCall) -> Option<NotAttempted> {
         self.shedder.is_active(now).then_some(())?;
         let group = pending.group(&self.map().catalog).ok()?;
@@ -250,7 +257,7 @@ impl<W> Dispatcher<W> {
         if let Response::Unknown(UnknownOutcome::TooOld)
         | Response::NotAttempted(NotAttempted::Invalid(Invalid::IdFromFuture)) = response
         {
-            // Cluster time may not be what we think.
+            // Our estimate of cluster time may be wrong.
             self.refreshes.request([node]);
         }
         let confirmation =
@@ -264,7 +271,7 @@ impl<W> Dispatcher<W> {
             return self.confirm(
                 now,
                 correlation_id,
-                call.expect("it has just taken the answer"),
+                call.expect("the call's confirmation has just taken the response"),
                 effects,
             );
         };
@@ -281,7 +288,8 @@ impl<W> Dispatcher<W> {
         }
     }
 
-    /// Finishes a get that has been confirmed, or has the leader do it if that has failed.
+    /// Finishes a get that has been confirmed. If confirming has failed, it sends the get again for
+    /// the leader to confirm.
     fn confirm(
         &mut self,
         now: Instant,
@@ -311,7 +319,7 @@ impl<W> Dispatcher<W> {
         }
     }
 
-    /// The followers to ask along with a get, if that is worth trying.
+    /// Chooses the followers to ask along with a get, if the nodes have the capacity for that.
     fn begin_confirmation(
         &mut self,
         now: Instant,
@@ -360,7 +368,7 @@ impl<W> Dispatcher<W> {
         }
         self.fail_connection(now, node, Response::NotAttempted(why), effects);
         if let Err(why) = self.check_login() {
-            // These wait for a leader or a map that no node will name.
+            // These calls wait for a leader or a map, and no node will give us either.
             for call in self.take_calls(|stage| !matches!(stage, CallStage::Sent { .. })) {
                 let response = call.pending.not_attempted_or_unknown(why.clone());
                 self.advance(now, call, Some(response), effects);
@@ -370,11 +378,14 @@ impl<W> Dispatcher<W> {
 
     fn apply_leader_updates(&mut self, now: Instant, node: NodeId, leaders: Vec<Leadership>) {
         self.router.apply_leader_updates(node, leaders);
-        // One of them is about to be answered, and one more is no backlog.
+        // One call is about to get its response, and one more is not a backlog.
         if self.calls.len() > 2 {
-            self.calls.values_mut().for_each(|call| call.pending.stagger(now, &mut self.rng));
+            for call in self.calls.values_mut() {
+                call.pending.stagger(now, &mut self.rng);
+            }
         }
-        // Not at once: the answers behind it may say that a copy was not run.
+        // The review waits for the timer, because the responses that follow the update may show
+        // that a copy was not run.
         self.review_by(now);
     }
 
@@ -394,7 +405,7 @@ impl<W> Dispatcher<W> {
         self.fail_connection(now, node, INTERRUPTED, effects);
     }
 
-    /// Gives `response` to every copy that was on the node's connection.
+    /// Suspects the node, and gives `response` to every copy that was on its connection.
     fn fail_connection(
         &mut self,
         now: Instant,
@@ -416,6 +427,7 @@ impl<W> Dispatcher<W> {
         ids.iter().filter_map(|correlation_id| self.calls.remove(correlation_id)).collect()
     }
 
+    /// Checks every pending call for a passed deadline, a new leader, a silent node or a due retry.
     fn review(&mut self, now: Instant, effects: &mut Vec<Effect<W>>) {
         self.next_review = None;
         for (correlation_id, call) in std::mem::take(&mut self.calls) {
@@ -440,7 +452,7 @@ impl<W> Dispatcher<W> {
         }
     }
 
-    /// Looks into a copy that is unanswered. Returns when to look again.
+    /// Checks on a copy that has no response yet. Returns when to check again.
     fn check_unanswered(
         &mut self,
         now: Instant,
@@ -448,7 +460,8 @@ impl<W> Dispatcher<W> {
         group: GroupId,
         sent: Instant,
     ) -> Instant {
-        // Calls with a short timeout expire one after another, and their silence must add up.
+        // Calls with short timeouts expire one after another, so the node's silence is measured
+        // across calls.
         let awaiting_since =
             self.router.awaiting_response_since(node).map_or(sent, |since| since.min(sent));
         let silent_at = awaiting_since.max(self.router.last_heard(node)).max(self.awake_since)
@@ -465,6 +478,7 @@ impl<W> Dispatcher<W> {
         self.refreshes.next_round()
     }
 
+    /// Handles the end of the copy in flight, and then finishes or retries the call.
     fn end_attempt(
         &mut self,
         now: Instant,
@@ -477,7 +491,7 @@ impl<W> Dispatcher<W> {
         if call.pending.is_map_recent_enough(self.map()) {
             response = call.pending.on_map_refreshed(now, self.router.map(), &mut self.rng);
         }
-        // A remote coordinator refuses a batch for the sake of its home.
+        // When a remote coordinator is busy, the cause is the batch's home.
         let home =
             || call.pending.coordinator.and_then(|_| call.pending.group(&self.map().catalog).ok());
         if let CallStage::Sent { node, group, .. } = sent
@@ -494,7 +508,8 @@ impl<W> Dispatcher<W> {
         self.advance(now, call, response, effects);
     }
 
-    /// Finishes the call if it has a response or is out of time, and else moves it along.
+    /// Finishes the call if it has a response or its deadline has passed. Otherwise it sends the
+    /// call, or schedules it for later.
     fn advance(
         &mut self,
         now: Instant,
@@ -518,7 +533,7 @@ impl<W> Dispatcher<W> {
         self.schedule(now, self.last_correlation_id, call, wake);
     }
 
-    /// Sends a copy if there is a leader to send it to. Returns when to look again.
+    /// Sends a copy if a leader is known. Returns when to check on the call again.
     fn send(
         &mut self,
         now: Instant,
@@ -566,7 +581,8 @@ impl<W> Dispatcher<W> {
         self.router.expect_response(now, node) + SILENCE_TIMEOUT
     }
 
-    /// Returns when to look again.
+    /// Requests the latest map, from the control group's leader if possible. Returns when to check
+    /// again.
     fn request_map(&mut self, now: Instant) -> Instant {
         if let Some(leader) = self.router.leader(GroupId::Control) {
             match self.refreshes.in_flight_since(leader) {
@@ -579,6 +595,7 @@ impl<W> Dispatcher<W> {
         self.refreshes.next_round()
     }
 
+    /// Stores the call, and schedules a review for `wake` or its deadline, whichever is sooner.
     fn schedule(
         &mut self,
         now: Instant,
@@ -587,7 +604,8 @@ impl<W> Dispatcher<W> {
         wake: Instant,
     ) {
         self.review_by(wake.max(now + REVIEW_GAP).min(call.pending.deadline));
-        self.calls.insert(correlation_id, call);
+        let replaced = self.calls.insert(correlation_id, call);
+        assert!(replaced.is_none(), "two pending calls have correlation ID {correlation_id}");
     }
 
     fn review_by(&mut self, at: Instant) {

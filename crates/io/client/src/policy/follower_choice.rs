@@ -1,32 +1,35 @@
-//! Which follower a tail goes to when a leader refers it, and how long it waits for one.
+//! Follower reads: which follower a tail uses when a leader redirects it, and how long it waits for
+//! that follower.
 //!
-//! A follower serves only busy partitions, so it pushes often, and a short silence is enough to go
-//! back to the leader. The partition is committing all the while, and its readers should not wait
-//! for a node that it does not need. Where such silences are usual, the timeout grows to fit them.
+//! A follower serves only busy partitions, so it pushes often, and a short silence is reason enough
+//! to go back to the leader. The partition keeps committing meanwhile, and its readers should not
+//! wait for a node that it does not need. If such silences are common, the timeout grows to fit
+//! them. See `journal/fan-out.md`.
 
 use std::time::Duration;
 
 use kore_model::{Instant, NodeId};
 
-/// More than twice the longest pause between pushes on a node whose commits are fast.
+/// This is more than twice the longest pause between pushes on a node whose commits are fast.
 const TIMEOUT_MIN: Duration = Duration::from_millis(60);
 const DOUBLINGS_MAX: u32 = 3;
-/// Each such period without a silence undoes one doubling. A silent follower is avoided for one.
+/// Each such period without a silence halves the timeout. A silent follower is avoided for one
+/// period.
 const DECAY_PERIOD: Duration = Duration::from_secs(30);
 
 /// What one tail remembers of the followers that have served it.
 #[derive(Debug, Default)]
 pub struct FollowerChoice {
     last_silence: Option<Instant>,
-    /// As of that silence.
+    /// How many times the timeout had doubled at the last silence.
     doublings: u32,
-    /// And until when.
+    /// The follower to avoid, and until when.
     avoided: Option<(NodeId, Instant)>,
 }
 
 impl FollowerChoice {
-    /// `preferred` is the leader's choice, which spreads the readers evenly. `followers` are those that
-    /// the client does not suspect.
+    /// Chooses among `followers`, which are those that the client does not suspect. `preferred` is
+    /// the leader's choice, which spreads readers evenly.
     pub fn choose(
         &self,
         now: Instant,
@@ -37,13 +40,13 @@ impl FollowerChoice {
         followers.iter().copied().min_by_key(|&it| (Some(it) == avoided, Some(it) != preferred))
     }
 
-    /// How long a follower that has given all that it has may then stay silent.
+    /// Returns how long a follower may be silent once the reader has caught up with it.
     pub fn timeout(&self, now: Instant) -> Duration {
         TIMEOUT_MIN * (1 << self.doublings(now))
     }
 
-    /// Where silences are usual, one says nothing of a follower that `had_pushed`. To avoid it would
-    /// only crowd the others.
+    /// Records that a follower timed out. If silences are common, a follower that `had_pushed` is
+    /// not avoided, because that would only overload the others.
     pub fn note_silence(&mut self, now: Instant, follower: NodeId, had_pushed: bool) {
         let is_usual = had_pushed && self.doublings(now) > 0;
         self.avoided = (!is_usual).then_some((follower, now + DECAY_PERIOD));

@@ -1,5 +1,6 @@
-//! The partitions that have said that they are hot, and whose batches therefore go to a remote
-//! coordinator. Either way a batch has the same outcome, so a wrong belief costs only time.
+//! Tracks the partitions that have reported that they are hot, and sends their batches to a remote
+//! coordinator. A batch has the same outcome either way, so stale information costs only time. See
+//! `journal/hot-home.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,11 +9,14 @@ use kore_model::{Batch, Catalog, Instant, PartitionId};
 
 use super::router::Router;
 
-/// After this long, one batch goes straight home, and its answer says whether that is still hot.
+/// After this long, one batch goes directly to the home, whose response shows whether it is still
+/// hot.
 const RENEW_AFTER: Duration = Duration::from_secs(5);
-/// The others go on as they were for this long, which outlasts a failover of that home.
+/// Meanwhile the other batches use remote coordinators for this long, which outlasts a failover of
+/// the home.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The partitions that the client believes to be hot.
 #[derive(Debug, Default)]
 pub struct HotHomes(BTreeMap<PartitionId, Hint>);
 
@@ -28,8 +32,8 @@ impl HotHomes {
         self.0.extend(partitions.into_iter().map(|partition| (partition, hint)));
     }
 
-    /// The partition whose leader should coordinate the batch, if that is not its home. A retry goes
-    /// to the `earlier` one again, where it can join its first try.
+    /// Returns the partition whose leader should coordinate the batch, if that is not its home. A
+    /// retry goes to the `earlier` coordinator again, where it can join the first attempt.
     pub fn coordinator(
         &mut self,
         now: Instant,
@@ -39,12 +43,13 @@ impl HotHomes {
         router: &Router,
     ) -> Option<PartitionId> {
         let (hint, catalog) = (*self.0.get(&home)?, &router.map().catalog);
-        // A remote coordinator would send these home.
+        // A remote coordinator would redirect such a batch to its home.
         if !batch.reads.is_empty() || has_events_away(batch, home, catalog) {
             return None;
         }
-        // A participant's leader saves the round trip to itself. A batch often follows a get of one
-        // of its keys, and sent to the same node it carries TCP's acknowledgement of that answer.
+        // A participant's leader saves the round trip to itself. The node that responded most
+        // recently is preferred: a batch often follows a get of one of its keys, and can then carry
+        // TCP's acknowledgement of that response.
         let participants = batch.keys().map(|key| catalog.partition_of_row(key));
         let participants = participants.filter(|partition| !self.0.contains_key(partition));
         let coordinator = participants.max_by_key(|&partition| {

@@ -1,7 +1,7 @@
-//! Everything that enters and leaves a [`super::Dispatcher`].
+//! The inputs and effects of a [`super::Dispatcher`].
 //!
-//! A driver keeps one connection to each node. It loses nothing on it without saying so, and
-//! passes on nothing more from a connection once that has failed or been hung up.
+//! The driver keeps one connection to each node. It must report any loss on a connection, and must
+//! deliver nothing more from a connection once that has failed or been closed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,12 +10,13 @@ use kore_control::MetadataProposal;
 use kore_model::{NodeId, PartitionId, NotAttempted, Request, Response, Timestamp};
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 
+/// What a caller asks the dispatcher to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ClientTask {
     Request(Arc<Request>),
     AlterCluster(MetadataProposal),
-    /// Brings the map up to date, from the control group's leader if there is one. It is answered
-    /// by [`Response::Changed`].
+    /// Updates the map, from the control group's leader if there is one. The response is
+    /// [`Response::Changed`].
     Refresh,
 }
 
@@ -25,20 +26,21 @@ impl From<Request> for ClientTask {
     }
 }
 
-/// `W` is the driver's own name for somebody who waits.
+/// An event for the dispatcher. `W` is the driver's handle for a waiting caller.
 #[derive(Debug)]
 pub enum Input<W> {
-    /// Gets exactly one [`Effect::Finish`]. `wall_time` dates the ID of a batch that needs one.
+    /// A new call, which gets exactly one [`Effect::Finish`]. `wall_time` is for generating a
+    /// request ID.
     Submit { waiter: W, task: ClientTask, timeout: Duration, wall_time: Timestamp },
-    /// For an [`Effect::Call`], an [`Effect::AskTerm`] or an [`Effect::AlterCluster`].
+    /// The response to an [`Effect::Call`], an [`Effect::AskTerm`] or an [`Effect::AlterCluster`].
     Responded { node: NodeId, correlation_id: u64, response: Response },
-    /// For an [`Effect::RefreshMetadata`].
+    /// The response to an [`Effect::RefreshMetadata`].
     Described { node: NodeId, description: ClusterDescription },
-    /// Elections that the node has lately heard of. Nobody asked.
+    /// Leader changes that the node sent without being asked.
     LeaderUpdates { node: NodeId, leaders: Vec<Leadership> },
-    /// Partitions that a node says are hot.
+    /// Partitions that a node reports as hot.
     HotPartitions(Vec<PartitionId>),
-    /// Whether the node invites gets that their clients confirm. Nobody asked.
+    /// Whether the node has the capacity for gets that the client confirms.
     Capacity { node: NodeId, has_spare: bool },
     /// The connection failed. What was sent on it may have arrived.
     Broken(NodeId),
@@ -46,17 +48,18 @@ pub enum Input<W> {
     Unreachable(NodeId),
     /// The node did not let this client log in, so nothing sent on the connection arrived.
     LoginRefused { node: NodeId, why: NotAttempted },
-    /// The time that [`super::Dispatcher::timer`] gave has come. An early one does no harm.
+    /// The time from [`super::Dispatcher::next_timer`] has come. An early timer does no harm.
     Timer,
 }
 
+/// Something that the driver must do.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Effect<W> {
     Call {
         node: NodeId,
         call: Call<Arc<Request>>,
     },
-    /// Ask a follower for its term. `correlation_id` is that of the get that its answer is to confirm.
+    /// Ask a follower for its term. The correlation ID is that of the get to be confirmed.
     AskTerm {
         node: NodeId,
         correlation_id: u64,
@@ -72,9 +75,9 @@ pub enum Effect<W> {
         node: NodeId,
         known_version: u64,
     },
-    /// Drop the connection. The next thing sent makes a new one.
+    /// Close the connection. The next message to the node opens a new one.
     Disconnect(NodeId),
-    /// `attempts` is how many copies were sent.
+    /// Give the caller its response. `attempts` is the number of copies that were sent.
     Finish {
         waiter: W,
         response: Response,
@@ -82,15 +85,16 @@ pub enum Effect<W> {
     },
 }
 
-/// What a client has done since it was made.
+/// Counts of what a client has done since it was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClientStats {
     /// Batches that have finished, whatever their outcome.
     pub batches: u64,
     /// Copies sent of those batches.
     pub batch_attempts: u64,
-    /// Gets, end offsets and amendments that have finished.
+    /// Gets, end offsets and metadata changes that have finished.
     pub others: u64,
+    /// Copies sent of those requests.
     pub other_attempts: u64,
     pub metadata_refreshes: u64,
 }

@@ -1,12 +1,15 @@
-//! When to ask which node to describe the cluster.
+//! Decides when to refresh the cluster's metadata, and from which node.
 //!
-//! - Surveys go in rounds that grow apart while trouble lasts, however many calls are waiting.
-//! - A round asks one node that seems well, for news, and one suspect, to see if it is back.
-//! - A node's death breaks every client's connection at one instant. So the first round only tries
-//!   that node again, and the second waits: clients with other calls will have had the news by then.
-//!   That wait runs from the break. In a large cluster a client may not miss the node until later.
-//! - A call that needs the latest map is no sign of trouble, and waits for no round.
-//! - A node has one survey open at most, and an untroubled client sends next to none.
+//! - Refreshes go in rounds, with a backoff that grows while a failure lasts, however many calls
+//!   are waiting.
+//! - A round asks one healthy node for the leaders, and one suspected node to see if it is back.
+//! - When a node dies, every client's connection to it breaks at once. So the first round only
+//!   tries that node again, and the second is delayed: by then, clients with other calls will have
+//!   received leader updates. The delay is counted from the break, because in a large cluster a
+//!   client may not need the node until later.
+//! - A call that needs the latest map is not a failure, and does not wait for a round.
+//! - Each node has at most one refresh in flight, and a client that sees no failures sends almost
+//!   none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,26 +20,30 @@ use rand::Rng;
 use super::backoff::backoff;
 use super::router::Router;
 
-/// A connection that cannot answer a survey in this time is given up for dead.
+/// A connection on which a refresh gets no response in this time is closed as dead.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
-/// Trouble after this long without any is new trouble, and gets quick rounds again.
+/// After this long without a round, the backoff starts from the beginning again.
 const BACKOFF_RESET_AFTER: Duration = Duration::from_millis(500);
+/// The shortest time between urgent refreshes from one node.
 const URGENT_GAP: Duration = Duration::from_millis(5);
-/// Where on the curve of [`backoff`] the rounds start, and where it levels off. A survey costs
-/// several calls' work, and all of a cluster's clients tend to want one at the same moment.
+/// The rounds of [`backoff`] at which refreshes start, wait for leader updates, and level off. A
+/// refresh costs as much as several calls, and all of a cluster's clients tend to want one at the
+/// same moment.
 const FIRST_ROUND: u32 = 2;
 const LEADER_UPDATE_ROUND: u32 = 4;
 const SLOWEST_ROUND: u32 = 5;
 
+/// Rate-limits a client's metadata refreshes.
 #[derive(Debug, Default)]
 pub struct RefreshScheduler {
+    /// The candidates for the next round.
     requested: BTreeSet<NodeId>,
     urgent: Option<NodeId>,
-    /// Its connection broke then, which was since the last round.
+    /// A connection that has broken since the last round, and when it broke.
     broken: Option<(NodeId, Instant)>,
     /// When each node was last asked.
     asked: BTreeMap<NodeId, Instant>,
-    /// When each survey that is unanswered times out.
+    /// When each refresh that is in flight times out.
     in_flight: BTreeMap<NodeId, Instant>,
     round: u32,
     last_round: Instant,
@@ -44,12 +51,14 @@ pub struct RefreshScheduler {
 }
 
 impl RefreshScheduler {
-    /// Offers nodes for the next round. Whoever still needs news after it must offer them again.
+    /// Adds candidates for the next round. A caller that still needs a refresh after that round
+    /// must add them again.
     pub fn request(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.requested.extend(nodes);
     }
 
-    /// For trouble that may be overload, which quick rounds would only feed.
+    /// Goes to the longest backoff. It is for failures that may be overload, which frequent
+    /// refreshes would make worse.
     pub fn slow_down(&mut self, now: Instant) {
         (self.round, self.next_round) = (SLOWEST_ROUND, self.next_round.max(now));
     }
@@ -59,18 +68,20 @@ impl RefreshScheduler {
     }
 
     pub fn extend_timeouts(&mut self, now: Instant) {
-        self.in_flight.values_mut().for_each(|timeout| *timeout = now + REFRESH_TIMEOUT);
+        for timeout in self.in_flight.values_mut() {
+            *timeout = now + REFRESH_TIMEOUT;
+        }
     }
 
-    /// Has the node asked without waiting for a round, unless it has only just been. Returns when
-    /// to look again.
+    /// Refreshes from the node without waiting for a round, unless it has only just been asked.
+    /// Returns when to check again.
     pub fn request_urgently(&mut self, now: Instant, node: NodeId) -> Instant {
         let allowed = self.asked.get(&node).map_or(now, |&asked| asked + URGENT_GAP);
         self.urgent = (allowed <= now).then_some(node);
         allowed
     }
 
-    /// The nodes to ask now.
+    /// Returns the nodes to ask now.
     pub fn start(&mut self, now: Instant, router: &Router, rng: &mut impl Rng) -> Vec<NodeId> {
         let nodes = match self.urgent.take() {
             Some(node) => vec![node],
@@ -98,7 +109,7 @@ impl RefreshScheduler {
             self.next_round = updates_due;
             return vec![node];
         }
-        // Chance breaks ties, or every client would ask the same node first.
+        // Ties are broken at random, or else every client would ask the same node first.
         let mut stalest = |suspect| {
             let free = requested.iter().copied().filter(|node| !self.in_flight.contains_key(node));
             free.filter(|&node| router.is_suspect(node) == suspect)
@@ -107,7 +118,7 @@ impl RefreshScheduler {
         [stalest(false), stalest(true)].into_iter().flatten().collect()
     }
 
-    /// Ends the node's open survey, and says when it began.
+    /// Ends the node's refresh, if one is in flight, and returns when it began.
     pub fn finish(&mut self, node: NodeId) -> Option<Instant> {
         self.in_flight.remove(&node).map(|_| self.asked[&node])
     }

@@ -1,14 +1,17 @@
-//! Where a request goes, and when it goes again. Nothing here has a clock, a socket or unseeded
-//! chance, so a simulation can drive the very logic that applications run.
+//! The client's routing and retry policy. Nothing here has a clock, a socket or unseeded
+//! randomness, so the simulator runs the same logic as applications do.
 //!
 //! - Every call finishes exactly once, by its deadline.
-//! - Every copy of a batch carries the same request ID.
-//! - A call is reported refused only if none of its copies can have been run.
-//! - A call has one copy in flight. It gets another only once that one is answered, its
-//!   connection has failed or another node leads. Slowness alone never adds a copy.
-//! - A leader's unconfirmed answer to a get reaches the caller only once followers have confirmed it.
-//! - While a partition has no known leader its calls wait. One paced *survey*, which asks a node
-//!   who leads what, probes for all partitions at once.
+//! - Every copy of a batch has the same request ID.
+//! - A call is reported as not attempted only if none of its copies can have been run.
+//! - A call has one copy in flight. Another is sent only once that copy has a response, its
+//!   connection has failed, or another node leads. Slowness alone never causes another copy.
+//! - A leader's unconfirmed response to a get reaches the caller only after followers have
+//!   confirmed it.
+//! - While a partition has no known leader, its calls wait. One rate-limited metadata refresh looks
+//!   for the leaders of all partitions at once.
+//!
+//! See `journal/client.md` and `journal/failover.md`.
 
 mod backoff;
 mod read_confirmation;

@@ -1,8 +1,8 @@
-//! The partitions that one member of a group holds, and how far it has got in each.
+//! The partitions that one member of a group owns, and its position in each.
 //!
-//! Whatever has been delivered stays *unsaved* until its position is known to have committed, even
-//! if its partition is lost meanwhile. So a batch that has the effects of an event always has its
-//! position too, and that is what the cluster turns away if another has dealt with the event.
+//! A delivered event stays *uncommitted* until its offset is known to have committed, even if the
+//! member loses the partition meanwhile. So a batch that has an event's effects always has its
+//! offset too, and the cluster aborts that batch if another member has processed the event.
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -11,18 +11,19 @@ use kore_model::group::{Assignment};
 use kore_model::{PartitionCommit, Generation, Offset, StreamPartition};
 use kore_wire::{ReadPosition, Start};
 
+/// One consumer's assigned partitions and uncommitted offsets.
 #[derive(Debug, Default)]
 pub struct OwnedPartitions {
     partitions: BTreeMap<StreamPartition, OwnedPartition>,
     uncommitted: BTreeMap<StreamPartition, PartitionCommit>,
-    /// A batch was sent for the unsaved events, and is not known to have committed.
+    /// A batch was sent with the uncommitted offsets, and is not known to have committed.
     is_commit_pending: bool,
 }
 
 #[derive(Debug)]
 struct OwnedPartition {
     generation: Generation,
-    /// `None` until the group's position has been read.
+    /// `None` until the group's committed offset has been fetched.
     cursor: Option<Cursor>,
 }
 
@@ -33,7 +34,8 @@ struct Cursor {
 }
 
 impl OwnedPartitions {
-    /// A partition that was given again in a later generation has had other holders in between.
+    /// Applies an assignment. A partition that was assigned again in a later generation may have
+    /// had other owners in between, so it must be initialized again.
     pub fn assign(&mut self, assignment: &Assignment) {
         self.partitions
             .retain(|partition, it| assignment.partitions.get(partition) == Some(&it.generation));
@@ -42,7 +44,7 @@ impl OwnedPartitions {
         }
     }
 
-    /// The partitions whose positions must be read before their events can be.
+    /// Returns the partitions whose committed offsets must be fetched before they can be read.
     pub fn uninitialized(&self) -> impl Iterator<Item = (StreamPartition, Generation)> {
         self.partitions
             .iter()
@@ -50,14 +52,15 @@ impl OwnedPartitions {
             .map(|(&p, it)| (p, it.generation))
     }
 
-    /// `committed` must have been read since the partition was last [`Self::uninitialized`].
+    /// Sets a partition's position. `committed` must have been fetched after
+    /// [`Self::uninitialized`] last returned the partition.
     pub fn initialize(&mut self, partition: StreamPartition, committed: Option<Offset>) {
         let next = committed.map_or(Start::OLDEST, Start::Offset);
         let cursor = Cursor { committed: committed.unwrap_or_default(), next };
         self.partitions.entry(partition).and_modify(|owned| owned.cursor = Some(cursor));
     }
 
-    /// Where each partition that has been placed goes on.
+    /// Returns the position in each initialized partition.
     pub fn positions(&self) -> Vec<ReadPosition> {
         let position = |(&partition, owned): (_, &OwnedPartition)| {
             Some(ReadPosition { partition, start: owned.cursor?.next })
@@ -65,11 +68,11 @@ impl OwnedPartitions {
         self.partitions.iter().filter_map(position).collect()
     }
 
-    /// The partition's events up to `to` have been handed to the application.
+    /// Records that the application has been given the partition's events before `offset`.
     pub fn deliver(&mut self, partition: StreamPartition, offset: Offset) {
         let OwnedPartition { generation, cursor } =
-            self.partitions.get_mut(&partition).expect("it is held");
-        let cursor = cursor.as_mut().expect("it has been placed");
+            self.partitions.get_mut(&partition).expect("only owned partitions are read");
+        let cursor = cursor.as_mut().expect("only initialized partitions are read");
         cursor.next = Start::Offset(offset);
         let commit = PartitionCommit {
             partition,
@@ -85,12 +88,13 @@ impl OwnedPartitions {
         self.uncommitted.values().copied()
     }
 
-    /// A batch is about to be sent with what is [`Self::uncommitted`].
+    /// Records that a batch is about to be sent with the [`Self::uncommitted`] offsets.
     pub fn begin_commit(&mut self) {
         self.is_commit_pending = true;
     }
 
-    /// Takes what is unsaved to have been saved. Returns as much of it as is still this member's.
+    /// Marks the uncommitted offsets as committed. Returns those of partitions that this member
+    /// still owns.
     pub fn mark_committed(&mut self) -> Vec<PartitionCommit> {
         self.is_commit_pending = false;
         let mark = |commit: PartitionCommit| {
@@ -102,7 +106,8 @@ impl OwnedPartitions {
         take(&mut self.uncommitted).into_values().filter_map(mark).collect()
     }
 
-    /// Goes back to the group's positions if a batch was staked and lost, and says whether it was.
+    /// If a commit was begun and is not known to have succeeded, goes back to the group's committed
+    /// offsets. Returns whether it did.
     pub fn rewind(&mut self) -> bool {
         let is_lost = take(&mut self.is_commit_pending);
         if is_lost {

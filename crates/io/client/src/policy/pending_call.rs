@@ -1,7 +1,7 @@
-//! One call, across all its attempts: what each answer means for it, and what its caller is told.
+//! One call across all its attempts: what each response means for it, and what its caller is told.
 //!
-//! Doubt is sticky. Once any copy may have been run, only a verdict can settle the call, and a
-//! later copy's refusal comes out as "unknown".
+//! Once any copy may have been run, only a final outcome can resolve the call. If a later copy is
+//! not attempted, the caller is still told that the outcome is unknown.
 
 use std::time::Duration;
 
@@ -18,56 +18,64 @@ use super::backoff::{RetryBudget, backoff};
 use super::read_confirmation::Confirmation;
 use super::shedding::CallClass;
 
-/// A batch can meet the handovers of its home and of another partition, one after the other.
+/// Retries after a leader change that have no backoff. A batch can meet two leadership transfers in
+/// a row: its home's and another partition's.
 const IMMEDIATE_RETRIES: u32 = 2;
-/// A call that is younger has met no more than a handover.
+/// A younger call has waited for no more than a leadership transfer, and is not staggered.
 const BACKLOG_AGE: Duration = Duration::from_millis(40);
 const STAGGER_MAX: Duration = Duration::from_millis(400);
 
+/// The retry state of one call.
 #[derive(Debug)]
 pub struct PendingCall {
     pub task: ClientTask,
     pub stage: CallStage,
     pub deadline: Instant,
     pub attempts: u32,
-    /// It has been without a leader. Such a backlog is finite, so it may wait out a new leader that
-    /// is busy with the rest of it, and leave the budget to the calls that come after.
+    /// The call has been without a leader. Such a backlog is finite, so its retries do not use the
+    /// budget: they may wait for a new leader that is busy with the rest of the backlog.
     pub has_lost_leader: bool,
-    /// The partition that its latest copy went to instead of its home, if any.
+    /// The partition that the latest copy went to in place of the batch's home, if any.
     pub coordinator: Option<PartitionId>,
-    /// A remote coordinator has said that only its home can take it.
+    /// A remote coordinator has responded that only the home can take this batch.
     pub must_send_to_home: bool,
-    /// For the copy in flight, if it is a get that the client is to confirm.
+    /// Set if the copy in flight is a get that the client will confirm.
     pub confirmation: Option<Box<Confirmation>>,
     submitted_at: Instant,
-    /// Its place in a backlog: it is not sent again any sooner.
+    /// The call's turn in a backlog. It is not sent again before this time.
     staggered_until: Option<Instant>,
-    /// A retry after this would likely be cut short, and so turn a refusal into a doubt.
+    /// No retry starts after this time. It would probably be cut short by the deadline, and turn
+    /// "not attempted" into "unknown".
     retry_cutoff: Instant,
+    /// Set once any copy may have been run.
     unknown_outcome: Option<UnknownOutcome>,
     last_refusal: Option<NotAttempted>,
     map_check: MapCheck,
 }
 
-/// What it knows of the latest map. Any node's may lack a new name, even that of one that believes
-/// that it leads the control group, so a name is denied only on the word of that group's log.
+/// How far a call has got in checking that a table or stream really does not exist.
+///
+/// Any node's map may lack a new name, even that of a node that believes it leads the control
+/// group. So a name is reported unknown only after a barrier through that group's log. See
+/// `journal/names.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum MapCheck {
     NotStarted,
-    AwaitingBarrier { token: u64 },
+    AwaitingBarrier {
+        token: u64,
+    },
+    /// The barrier returned this version. A map that is at least as new is authoritative.
     Version(u64),
 }
 
+/// What a call is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CallStage {
-    /// To be sent from this time on, as soon as there is a leader.
+    /// It is to be sent at this time or later, as soon as a leader is known.
     Ready(Instant),
-    Sent {
-        node: NodeId,
-        group: GroupId,
-        at: Instant,
-    },
-    /// Waits for a map that was asked for at this time or later.
+    /// One copy is in flight.
+    Sent { node: NodeId, group: GroupId, at: Instant },
+    /// It waits for a map that was requested at this time or later.
     Refreshing(Instant),
 }
 
@@ -95,7 +103,8 @@ impl PendingCall {
         }
     }
 
-    /// Worked out afresh for each attempt, as a stream may have been made anew elsewhere.
+    /// Returns the Raft group to send to. It is computed for each attempt, because a stream may
+    /// have been dropped and created on other partitions.
     pub fn group(&self, catalog: &Catalog) -> Result<GroupId, Invalid> {
         match &self.task {
             ClientTask::Request(request) if !self.is_awaiting_barrier() => {
@@ -105,7 +114,7 @@ impl PendingCall {
         }
     }
 
-    /// What to send: the task itself, or a question about a name that it needs.
+    /// Returns what to send: the task itself, or the barrier that checks a name.
     pub fn message(&self) -> ClientTask {
         match self.map_check {
             MapCheck::AwaitingBarrier { token } => ClientTask::AlterCluster(MetadataProposal {
@@ -116,26 +125,26 @@ impl PendingCall {
         }
     }
 
-    /// Whether it has learned that no newer map than this one is needed.
+    /// Whether the map is at least as new as the version that the barrier returned.
     pub fn is_map_recent_enough(&self, map: &ClusterMap) -> bool {
         matches!(self.map_check, MapCheck::Version(needed) if map.version >= needed)
     }
 
-    /// Whether the next copy is the first of a get. Any later one has met trouble, and is left to the
-    /// leader to confirm.
+    /// Whether the next copy is a get's first. The client confirms only a first copy, and leaves
+    /// any retry to the leader.
     pub fn is_first_get_attempt(&self) -> bool {
         self.attempts == 0
             && matches!(&self.task, ClientTask::Request(it) if matches!(**it, Request::Get(_)))
     }
 
-    /// Its batch, if the next copy may go to a remote coordinator.
+    /// Returns the batch, if the next copy may go to a remote coordinator.
     pub fn batch_for_remote(&self) -> Option<&Batch> {
         let ClientTask::Request(request) = &self.task else { return None };
         let Request::Batch(batch) = &**request else { return None };
         (!self.must_send_to_home && !self.is_awaiting_barrier()).then_some(batch)
     }
 
-    /// Whether this is a remote coordinator's word that the batch must go to its home.
+    /// Whether this is a remote coordinator's response that the batch must go to its home.
     pub fn is_redirect_to_home(&self, response: &Response) -> bool {
         let Response::NotAttempted(NotAttempted::NotLeader { partition, .. }) = *response else {
             return false;
@@ -147,7 +156,7 @@ impl PendingCall {
         matches!(self.map_check, MapCheck::AwaitingBarrier { .. })
     }
 
-    /// What it would count as, were it sent there.
+    /// Returns the call's class for load shedding, if it were sent to this node and group.
     pub fn class(&self, node: NodeId, group: GroupId) -> Option<(CallClass, PartitionId)> {
         let (ClientTask::Request(request), partition) = (&self.task, group.partition()?) else {
             return None;
@@ -159,8 +168,9 @@ impl PendingCall {
         ))
     }
 
-    /// Every client hears of a new leader at about the same time. Were they all to send what has
-    /// piled up at once, calls that never needed the old leader would wait behind it.
+    /// Delays a call that has waited for a leader by a random time. Every client hears of a new
+    /// leader at about the same moment. If they all sent their backlogs at once, calls that never
+    /// needed the old leader would wait behind them.
     pub fn stagger(&mut self, now: Instant, rng: &mut impl Rng) {
         let waited = now - self.submitted_at;
         if waited > BACKLOG_AGE && self.staggered_until.is_none() {
@@ -173,8 +183,10 @@ impl PendingCall {
         }
     }
 
-    /// The node gets less time than is left, so that its refusal can arrive before the deadline.
+    /// Records that a copy is sent, and returns its options. The node gets less time than is left,
+    /// so that its refusal can arrive before the deadline.
     pub fn send(&mut self, now: Instant, node: NodeId, group: GroupId) -> CallOptions {
+        assert!(self.sent_to().is_none(), "a call must have only one copy in flight");
         self.stage = CallStage::Sent { node, group, at: now };
         self.attempts += 1;
         let left = self.deadline - now;
@@ -186,7 +198,8 @@ impl PendingCall {
         }
     }
 
-    /// Takes the answer to the copy in flight. Returns the call's response if it is over.
+    /// Handles the response to the copy in flight. Returns the caller's response if the call is
+    /// finished.
     pub fn on_response(
         &mut self,
         now: Instant,
@@ -195,7 +208,8 @@ impl PendingCall {
         rng: &mut impl Rng,
     ) -> Option<Response> {
         self.confirmation = None;
-        // A change of leader adds no load to one that struggles, so following it is free.
+        // Following a leader change adds no load to an overloaded node, so it does not use the
+        // retry budget.
         let (is_free, at_least) = match &response {
             &Response::Changed { map_version } if self.is_awaiting_barrier() => {
                 (self.map_check, self.stage) =
@@ -211,7 +225,7 @@ impl PendingCall {
             Response::NotAttempted(_) | Response::Unknown(UnknownOutcome::TimedOut) => {
                 (false, Duration::ZERO)
             }
-            // No node sends these unasked, and a caller must never take one for a row.
+            // No node sends these unless asked, and a caller must never mistake one for a row.
             Response::Unconfirmed(_) | Response::Term(_) => (false, Duration::ZERO),
             _ => return Some(response),
         };
@@ -231,7 +245,8 @@ impl PendingCall {
         failure
     }
 
-    /// An unknown name may only mean that the node has not heard of it yet.
+    /// Handles an invalid request. An unknown name may only mean that the node's map is stale, so
+    /// it is checked first.
     fn invalid(&mut self, now: Instant, invalid: &Invalid) -> Option<Response> {
         let is_name = matches!(invalid, Invalid::UnknownTable(_) | Invalid::UnknownStream(_));
         if !is_name || matches!(self.task, ClientTask::AlterCluster(_)) {
@@ -242,7 +257,8 @@ impl PendingCall {
         None
     }
 
-    /// Takes the fresh map that it waited for. Returns the call's response if it is over.
+    /// Handles the map that the call was waiting for. Returns the caller's response if the call is
+    /// finished.
     pub fn on_map_refreshed(
         &mut self,
         now: Instant,
@@ -277,7 +293,7 @@ impl PendingCall {
         missing.map(|invalid| self.not_attempted_or_unknown(invalid.into()))
     }
 
-    /// The response at the deadline.
+    /// Returns the caller's response at the deadline.
     pub fn expire(&self, catalog: &Catalog) -> Response {
         match self.stage {
             _ if self.is_awaiting_barrier() => self.failure(None),
@@ -303,6 +319,7 @@ impl PendingCall {
         })
     }
 
+    /// Returns "not attempted" with this reason, unless an earlier copy may have been run.
     pub fn not_attempted_or_unknown(&self, reason: NotAttempted) -> Response {
         self.unknown_outcome.map_or(Response::NotAttempted(reason), Response::Unknown)
     }

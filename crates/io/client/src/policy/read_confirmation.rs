@@ -1,40 +1,42 @@
-//! Gets that the client confirms itself, by the rule of [`UnconfirmedRead`]: when to try that, whom
-//! to ask, and when to give up and have the leader do it. Only speed depends on these choices.
+//! Gets that the client confirms itself, by the rule of [`UnconfirmedRead`].
+//!
+//! This module decides when to try that, which followers to ask, and when to give up and let the
+//! leader confirm. These choices affect only speed. See `journal/one-round-trip-reads.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_model::{Instant, NodeId, Response, Row, TermReport, UnconfirmedRead};
 
-/// Once the leader has answered, the followers get twice as long as it took, which is what asking it
-/// again would cost, but within these bounds.
+/// After the leader responds, the followers get twice as long as it took, within these bounds. That
+/// is what asking the leader again would cost.
 const GRACE_MIN: Duration = Duration::from_millis(2);
 const GRACE_MAX: Duration = Duration::from_millis(100);
-/// A follower that has failed a get is not asked for this long, which doubles with each failure in a
-/// row, up to half a minute.
+/// A follower that has failed to confirm a get is not asked again for this long. It doubles with
+/// each consecutive failure, up to half a minute.
 const FAILURE_BACKOFF: Duration = Duration::from_millis(125);
 const DOUBLINGS_MAX: u32 = 8;
 
-/// What a client knows of each node's use in confirming gets.
+/// What the client knows about each node's ability to confirm gets.
 #[derive(Debug, Default)]
 pub struct Confirmers(BTreeMap<NodeId, Confirmer>);
 
 #[derive(Debug, Default)]
 struct Confirmer {
-    /// Its own latest word, if it has given any.
+    /// The node's latest report, if it has sent one.
     has_spare_capacity: Option<bool>,
     failures: u32,
     excluded_until: Instant,
 }
 
-/// The answers to one copy of a get, and to the questions that were sent with it.
+/// The responses to one copy of a get, and to the term requests that were sent with it.
 #[derive(Debug)]
 pub struct Confirmation {
     sent: Instant,
     asked: Vec<NodeId>,
     unanswered: Vec<NodeId>,
     reports: Vec<TermReport>,
-    /// With the time at which to give up.
+    /// The leader's response, and the time at which to stop waiting for followers.
     read: Option<(Box<UnconfirmedRead>, Instant)>,
 }
 
@@ -56,7 +58,8 @@ impl Confirmers {
         self.0.get(&leader).is_some_and(|it| it.has_spare_capacity == Some(true))
     }
 
-    /// Picks the `needed` followers to ask, if so many are fit. Any `salt` that varies spreads the load.
+    /// Chooses `needed` followers to ask, if that many are eligible. A random `salt` spreads the
+    /// load.
     pub fn begin(
         &self,
         now: Instant,
@@ -83,12 +86,13 @@ impl Confirmers {
         }
     }
 
-    /// Blames those who were late, or all if their answers were not enough.
+    /// Backs off from the followers that were late, or from all of them if all responded without
+    /// confirming.
     pub fn note_failure(&mut self, now: Instant, confirmation: &Confirmation) {
         let Confirmation { asked, unanswered, .. } = confirmation;
         for &node in if unanswered.is_empty() { asked } else { unanswered } {
             let confirmer = self.0.entry(node).or_default();
-            // One stall fails many gets.
+            // One stall fails many gets, and must count only once.
             if now >= confirmer.excluded_until {
                 confirmer.excluded_until =
                     now + FAILURE_BACKOFF * (1 << confirmer.failures.min(DOUBLINGS_MAX));
@@ -103,8 +107,8 @@ impl Confirmation {
         &self.asked
     }
 
-    /// Takes a follower's answer or the leader's unconfirmed one. It gives back any other, which ends
-    /// the copy as it would any.
+    /// Consumes a follower's response or the leader's unconfirmed read. It returns any other
+    /// response, which ends the attempt in the usual way.
     pub fn on_response(
         &mut self,
         now: Instant,
@@ -123,7 +127,7 @@ impl Confirmation {
         None
     }
 
-    /// A follower that knows of a later term than the leader's, and so perhaps of its successor.
+    /// Returns a follower whose term is later than the leader's, and which may know the new leader.
     pub fn follower_with_higher_term(&self) -> Option<NodeId> {
         let (read, _) = self.read.as_ref()?;
         self.reports.iter().find(|it| it.term > read.leader.term).map(|it| it.node)

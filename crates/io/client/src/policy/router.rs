@@ -1,6 +1,6 @@
-//! Who is believed to lead each group, and which nodes seem to be gone.
+//! The client's cache of each Raft group's leader, and of which nodes seem to be down.
 //!
-//! All of it is hearsay. A wrong belief costs a refusal or a wait, and never a wrong answer.
+//! Any of it may be stale. A wrong entry costs a refusal or a wait, but never a wrong result.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,11 +9,12 @@ use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId};
 use kore_wire::{ClusterDescription, Leadership};
 
+/// The cluster map, with the presumed leaders and the suspected nodes.
 #[derive(Debug)]
 pub struct Router {
     map: Arc<ClusterMap>,
     control: Route,
-    /// By partition, once the partitions have been placed.
+    /// Indexed by partition. Empty until the partitions have been placed.
     partitions: Vec<Route>,
     health: BTreeMap<NodeId, NodeHealth>,
 }
@@ -21,16 +22,16 @@ pub struct Router {
 #[derive(Clone, Copy, Debug)]
 struct Route {
     leader: Option<NodeId>,
-    /// The highest term in which a leader is known of.
+    /// The highest term in which a leader is known.
     term: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct NodeHealth {
     last_heard: Instant,
-    /// It fell silent or its connection failed, and it has not been heard since.
+    /// The node went silent or its connection failed, and it has not responded since.
     suspect: bool,
-    /// When the first call since it was last heard was sent. That call may have expired since.
+    /// When the first call since its last response was sent. That call may have expired since.
     awaiting_response_since: Option<Instant>,
 }
 
@@ -51,14 +52,15 @@ impl Router {
         &self.map
     }
 
-    /// The group's leader, if it is worth sending to.
+    /// Returns the group's leader, unless it is unknown, retired or suspected.
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
         let leader = self.route(group)?.leader?;
         let is_member = self.map.members.get(&leader).is_some_and(|member| !member.is_retired());
         (is_member && !self.is_suspect(leader)).then_some(leader)
     }
 
-    /// The nodes to ask about the group: its replicas, or anyone if those are all gone.
+    /// Returns the nodes to ask about the group: its replicas, or all nodes if every replica is
+    /// suspected.
     pub fn nodes_to_ask(&self, group: GroupId) -> Vec<NodeId> {
         match self.map.placement(group).map(|placement| &placement.replicas) {
             Some(replicas) if replicas.iter().any(|&node| !self.is_suspect(node)) => {
@@ -81,7 +83,7 @@ impl Router {
         (health.suspect, health.awaiting_response_since) = (true, None);
     }
 
-    /// Notes that a call goes to the node. Returns since when it has owed an answer.
+    /// Records that a call is sent to the node. Returns since when a response from it has been due.
     pub fn expect_response(&mut self, now: Instant, node: NodeId) -> Instant {
         *self.health.entry(node).or_default().awaiting_response_since.get_or_insert(now)
     }
@@ -90,20 +92,21 @@ impl Router {
         self.health.get(&node)?.awaiting_response_since
     }
 
-    /// Returns whether that cleared the node of suspicion.
+    /// Records a response from the node. Returns whether the node had been suspected.
     pub fn note_response(&mut self, now: Instant, node: NodeId) -> bool {
         let before =
             self.health.insert(node, NodeHealth { last_heard: now, ..NodeHealth::default() });
         before.is_some_and(|health| health.suspect)
     }
 
-    /// `node` says that it does not lead. Returns whether it was believed to.
+    /// Handles `node`'s response that it does not lead the group. Returns whether it was the cached
+    /// leader.
     pub fn redirect(&mut self, node: NodeId, group: GroupId, hint: Option<NodeId>) -> bool {
         let route = self.route_mut(group).filter(|route| route.leader == Some(node));
         route.map(|route| route.leader = hint.filter(|&hint| hint != node)).is_some()
     }
 
-    /// A node that has just won an election is worth trying, whatever it did before.
+    /// Applies newer leaderships. A node that has just won an election is no longer suspected.
     pub fn apply_leader_updates(&mut self, reporter: NodeId, updates: Vec<Leadership>) {
         for leadership in updates {
             if self.route(leadership.group).is_some_and(|route| leadership.term > route.term) {
@@ -121,7 +124,8 @@ impl Router {
             self.partitions.extend(newly_placed.map(|placement| Route::guess(&placement.replicas)));
             self.map = map;
         }
-        // Calls that wait for the latest map get no refusal from a node that has left the group.
+        // A call that waits for the latest map is never redirected by a node that has left the
+        // control group, so that case is detected here.
         if !description.leaders.iter().any(|it| it.group == GroupId::Control && it.term > 0) {
             self.redirect(description.node, GroupId::Control, None);
         }
@@ -130,9 +134,11 @@ impl Router {
         }
     }
 
-    /// A follower is believed only about a newer term: it may not know that its leader has died
-    /// or stepped down. A node is believed about itself unless there is a better candidate.
-    /// One that is in the middle of an election is still sent calls, as it will know the winner.
+    /// Applies one node's report of a leader.
+    /// - A follower's report counts only for a newer term, because it may not know that its leader
+    ///   has died or stepped down.
+    /// - A node's report about itself counts unless a better candidate is known.
+    /// - A node that is in an election still gets calls, because it will know the winner.
     fn apply_leadership(
         &mut self,
         reporter: NodeId,

@@ -1,8 +1,9 @@
-//! Refuses calls on the spot that an overloaded node would only have refused later.
+//! Client-side load shedding: fails calls at once that an overloaded node would refuse later.
 //!
-//! A refusal over the network costs both ends a good part of what the call would have. So for each
-//! call that ends busy, a few more of its kind are turned away unsent, until a node refuses only one
-//! in six of those that it gets. Nothing is shed until a caller has been refused anyway.
+//! A refusal over the network costs both ends much of what serving the call would. So for each call
+//! that ends as busy, a few more of its class fail without being sent, until the node refuses only
+//! one in six of those that it gets. Nothing is shed until some caller has been refused anyway. See
+//! `journal/overload.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,28 +11,32 @@ use std::time::Duration;
 use kore_model::{Instant, NodeId, PartitionId};
 use rand::Rng;
 
-/// Percentage points, for a call that ends busy. One that is served takes off one.
+/// How many percentage points a busy response adds to the shed rate. A served call subtracts one.
 const PERCENT_PER_BUSY: u32 = 5;
-/// The rest go through, to find out when the node is well again.
+/// The remaining calls are still sent, to find out when the node recovers.
 const PERCENT_MAX: u32 = 90;
-/// With no refusal for this long, the overload is over.
+/// Shedding stops after this long without a busy response.
 const RESET_AFTER: Duration = Duration::from_secs(2);
 
-/// Calls that share a fate. A client has too few reads to judge each partition's apart.
+/// Calls that are shed at the same rate. Reads are classed by node, because a client has too few of
+/// them to estimate a rate for each partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CallClass {
     ReadAt(NodeId),
     BatchFor(PartitionId),
 }
 
+/// The shed rate of each class of calls that has recently been refused as busy.
 #[derive(Debug, Default)]
 pub struct LoadShedder(BTreeMap<CallClass, Overload>);
 
 #[derive(Clone, Copy, Debug)]
 struct Overload {
+    /// The share of calls to shed.
     percent: u32,
-    /// The last refusal.
+    /// When the last busy response came.
     at: Instant,
+    /// The partition that gave it.
     by: PartitionId,
 }
 
@@ -54,7 +59,8 @@ impl LoadShedder {
 
     pub fn note_busy(&mut self, now: Instant, class: CallClass, by: PartitionId) {
         let overload = self.0.entry(class).or_insert(Overload { percent: 0, at: now, by });
-        // One hot partition must not cost its neighbours their reads.
+        // Repeated refusals by one hot partition must not shed the reads of the node's other
+        // partitions.
         let rise = if matches!(class, CallClass::ReadAt(_)) && overload.by == by {
             0
         } else {

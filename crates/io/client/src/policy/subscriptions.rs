@@ -1,27 +1,27 @@
-//! Which subscription serves each partition of a tail, and how far each has been read.
+//! Tracks which subscription serves each partition of a tail, and how far each partition has been
+//! read.
 //!
-//! A page is taken only from its partition's own subscription, and only if it begins exactly where
-//! the last one ended. So no failover can skip an event or repeat one.
-//!
-//! A subscription that falls silent may only be slow. It loses a partition once another node leads
-//! that, and not before.
-//!
-//! A partition goes to a follower only when its leader has just referred it there. However that
-//! ends, it goes back to its leader.
+//! - A page is accepted only from its partition's current subscription, and only if it begins
+//!   exactly where the previous page ended. So no failover can skip or repeat an event.
+//! - A silent subscription may only be slow. It loses a partition only once another node leads that
+//!   partition.
+//! - A partition goes to a follower only when its leader has just redirected it there. When that
+//!   subscription ends, for any reason, the partition goes back to its leader.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kore_model::{NodeId, StreamPartition};
 use kore_wire::{Page, ReadPosition, TailRole, Start};
 
-/// Partitions that move to a node get a new subscription, so as not to disturb those already
-/// there. Beyond this many on one node, they are merged.
+/// Partitions that move to a node get a new subscription, so that those already there are not
+/// disturbed. Beyond this many subscriptions on one node, they are merged.
 const PER_NODE_MAX: usize = 4;
 
+/// Identifies one subscription of a tail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SubscriptionId(u64);
 
-/// A subscription to open.
+/// A subscription that the caller must open.
 #[derive(Debug, PartialEq, Eq)]
 pub struct NewSubscription {
     pub id: SubscriptionId,
@@ -30,6 +30,7 @@ pub struct NewSubscription {
     pub from: Vec<ReadPosition>,
 }
 
+/// The subscriptions and read positions of one tail.
 #[derive(Debug)]
 pub struct TailSubscriptions {
     cursors: BTreeMap<StreamPartition, Cursor>,
@@ -55,7 +56,8 @@ impl TailSubscriptions {
         Self { cursors, nodes: BTreeMap::new(), silent: BTreeSet::new(), last_id: 0 }
     }
 
-    /// Gives each partition that lacks a live subscription to its leader, if it has one.
+    /// Assigns each partition that has no live subscription to its preferred follower, or else to
+    /// its leader if one is known. Returns the subscriptions to open.
     pub fn assign(
         &mut self,
         mut leader: impl FnMut(StreamPartition) -> Option<NodeId>,
@@ -85,7 +87,8 @@ impl TailSubscriptions {
             .collect()
     }
 
-    /// Whether the page is the next one of its partition. If not, it must be thrown away.
+    /// Returns whether the page is the next one of its partition. If it is not, the caller must
+    /// discard it.
     pub fn accept_page(&mut self, id: SubscriptionId, page: &Page) -> bool {
         let Some(cursor) = self.cursors.get_mut(&page.partition) else { return false };
         if cursor.server != Some(id) {
@@ -107,7 +110,7 @@ impl TailSubscriptions {
         self.silent.remove(&id);
     }
 
-    /// The subscription has stopped serving the partition.
+    /// Records that the subscription has stopped serving the partition.
     pub fn stop(&mut self, id: SubscriptionId, partition: StreamPartition) {
         if let Some(cursor) = self.cursors.get_mut(&partition) {
             cursor.server.take_if(|server| *server == id);
@@ -117,7 +120,8 @@ impl TailSubscriptions {
         }
     }
 
-    /// The subscription is about to stop serving the partition, which this follower then should.
+    /// Records that this follower should serve the partition, which the subscription is about to
+    /// stop.
     pub fn prefer_follower(
         &mut self,
         id: SubscriptionId,
@@ -136,7 +140,7 @@ impl TailSubscriptions {
         }
     }
 
-    /// `None` once the subscription is of no more use.
+    /// Returns the subscription's node, or `None` once the subscription is no longer needed.
     pub fn node(&self, id: SubscriptionId) -> Option<NodeId> {
         self.nodes.get(&id).map(|&(node, _)| node)
     }

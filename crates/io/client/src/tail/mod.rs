@@ -1,8 +1,8 @@
-//! Reading a stream's events as they commit.
+//! Reads a stream's events as they commit.
 //!
-//! Each partition's events come in order, with none skipped or repeated, whatever fails. A tail
-//! waits for a partition that is down and meanwhile delivers the others. It ends only after an
-//! error that waiting cannot mend, such as a dropped stream.
+//! Each partition's events come in order, and no failure skips or repeats one. A tail waits for a
+//! partition that is down, and meanwhile delivers the others. It ends only after an error that a
+//! retry cannot fix, such as a dropped stream. See `journal/tails.md`.
 
 mod task;
 
@@ -20,24 +20,26 @@ use self::task::TailTask;
 use crate::transport::AbortOnDrop;
 use crate::{Client, Error};
 
-/// Pushes that may wait for the reader. When they fill up, the nodes stop sending.
+/// How many pushes may wait for the reader. When the queue is full, flow control stops the nodes
+/// from sending.
 const PUSHES_MAX: usize = 4;
 
 /// A [`Stream`] of events.
 #[derive(Debug)]
 pub struct Tail {
-    /// `None` after an error, as what followed it would have a gap.
+    /// `None` after an error, because later events would follow a gap.
     pages: Option<Pages>,
     current: Option<(StreamPartition, PageRecords)>,
 }
 
+/// A record, and the stream partition that it came from.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ConsumerRecord {
     pub partition: StreamPartition,
     pub record: Record,
 }
 
-/// A [`Stream`] of pages, for a reader that passes them on undecoded. Some are empty.
+/// A [`Stream`] of pages, for a reader that forwards them undecoded. Some pages are empty.
 #[derive(Debug)]
 pub struct Pages {
     pushes: mpsc::Receiver<Result<Vec<Page>, Error>>,
@@ -64,6 +66,7 @@ impl Client {
         Ok(Tail { pages: Some(self.tail_pages(stream, from).await?), current: None })
     }
 
+    /// Like [`Self::tail_from`], but it yields whole pages.
     pub async fn tail_pages(
         &self,
         stream: impl Into<Name>,
@@ -82,7 +85,8 @@ impl Client {
         Ok(Pages { pushes, current: Default::default(), _task: task })
     }
 
-    /// Left to a subscription, the end would move on if that had to be opened twice.
+    /// Resolves [`Start::End`] to an offset. If a subscription did that, and had to be opened
+    /// again, the end would have moved and events would be skipped.
     async fn pin_end(&self, stream: &Name, from: ReadPosition) -> Result<ReadPosition, Error> {
         if from.start != Start::End {
             return Ok(from);

@@ -1,7 +1,7 @@
-//! The task that keeps a tail subscribed to its partitions' leaders, or to the followers that
-//! those refer it to.
+//! The task that keeps a tail subscribed to its partitions' leaders, or to the followers that the
+//! leaders redirect it to.
 //!
-//! Each subscription has a connection of its own, so a reader that stalls holds up no calls.
+//! Each subscription has its own connection, so a reader that stalls does not delay any calls.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -19,17 +19,20 @@ use crate::policy::{FollowerChoice, NewSubscription, SubscriptionId, TailSubscri
 use crate::transport::{AbortOnDrop, PushReader, ConnectTarget};
 use crate::{Client, Error};
 
-/// After this long without a sign of life, a subscription's partitions look for another leader.
+/// After this long without a push, a subscription's partitions move if they have another leader.
 const SILENCE_TIMEOUT: Duration = KEEP_ALIVE.saturating_mul(4);
-/// After this long its connection is taken for dead. The largest push needs 4 Mbit/s to be in time.
+/// After this long without a push, the connection is closed as dead. The largest push needs 4
+/// Mbit/s to arrive in time.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often partitions that lack a subscription are given one.
 const ASSIGN_GAP: Duration = Duration::from_millis(10);
 
+/// What a subscription's listener reports to the [`TailTask`].
 enum SubscriptionEvent {
     Push(Push),
     Silence,
-    /// A follower has given all that it had, and then nothing for longer than a busy partition takes.
+    /// The reader has caught up with a follower, which has then been silent for longer than is
+    /// normal for a busy partition.
     FollowerStalled {
         had_pushed: bool,
     },
@@ -39,6 +42,7 @@ enum SubscriptionEvent {
 type EventSender = mpsc::Sender<(SubscriptionId, SubscriptionEvent)>;
 type Reader = mpsc::Sender<Result<Vec<Page>, Error>>;
 
+/// Opens and closes one tail's subscriptions, and forwards their pages to the reader.
 pub struct TailTask {
     client: Client,
     name: Name,
@@ -52,12 +56,18 @@ pub struct TailTask {
 
 impl TailTask {
     pub fn new(client: Client, name: Name, stream: StreamInfo, from: Vec<ReadPosition>) -> Self {
-        let (subscriptions, next_assign) = (TailSubscriptions::new(from), Some(Instant::now()));
-        let (listeners, choice) = Default::default();
-        Self { client, name, stream, subscriptions, listeners, next_assign, choice }
+        Self {
+            client,
+            name,
+            stream,
+            subscriptions: TailSubscriptions::new(from),
+            listeners: BTreeMap::new(),
+            next_assign: Some(Instant::now()),
+            choice: FollowerChoice::default(),
+        }
     }
 
-    /// The reader ends this task when it goes, so failures to send to it need no handling.
+    /// Dropping the reader aborts this task, so a failure to send to it needs no handling.
     pub async fn run(mut self, reader: Reader) {
         let Err(error) = self.follow(&reader).await;
         reader.send(Err(error)).await.ok();
@@ -110,7 +120,7 @@ impl TailTask {
         match event {
             SubscriptionEvent::Push(push) => return self.deliver(id, node, push, reader).await,
             SubscriptionEvent::Silence => self.subscriptions.mark_silent(id),
-            // That is too little to suspect the node of anything, and so hold up calls to it.
+            // So short a silence is no reason to suspect the node, which would delay calls to it.
             SubscriptionEvent::FollowerStalled { had_pushed } => {
                 self.choice.note_silence(self.client.driver.now(), node, had_pushed);
                 self.subscriptions.close(id);
@@ -174,7 +184,7 @@ impl TailTask {
             }
             self.subscriptions.stop(id, partition);
         }
-        // The stream has been dropped, or else the node has yet to hear of it.
+        // Either the stream has been dropped, or the node's map does not have it yet.
         if is_stream_unknown
             && let Ok(map) = self.client.describe().await
             && map.catalog.stream(&self.name)?.id != self.stream.id
@@ -184,6 +194,8 @@ impl TailTask {
         Ok(())
     }
 
+    /// Ends the listeners of closed subscriptions, and schedules an assignment if any partition
+    /// lacks a subscription.
     fn drop_unused_listeners(&mut self) {
         self.listeners.retain(|&id, _| self.subscriptions.node(id).is_some());
         if !self.subscriptions.all_are_served() {
@@ -192,8 +204,9 @@ impl TailTask {
     }
 }
 
-/// Passes on pushes until the subscription fails or stays silent. Time spent waiting for the
-/// reader does not count as silence. `stall_timeout` is the timeout of a follower, unless it serves a replay.
+/// Forwards pushes until the subscription fails or stays silent. Time spent waiting for the reader
+/// does not count as silence. `stall_timeout` is set for a follower, and applies only once the
+/// reader has caught up with it.
 async fn listen(
     target: &ConnectTarget,
     request: TailRequest,

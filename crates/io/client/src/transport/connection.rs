@@ -1,4 +1,4 @@
-//! One gRPC connection to one node, in the model's words. It never retries.
+//! One gRPC connection to one node, with the model's types. It never retries.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -26,6 +26,7 @@ use tonic::transport::{Channel, Endpoint, Uri};
 use super::{ConnectTarget, connect, maps};
 use crate::Error;
 
+/// A gRPC client whose methods translate their requests and responses.
 #[derive(Clone, Debug)]
 pub struct GrpcConnection {
     address: Arc<str>,
@@ -60,7 +61,7 @@ impl ConnectTarget {
     }
 }
 
-/// By which gRPC gets its sockets.
+/// The connector through which gRPC opens its sockets.
 impl tower::Service<Uri> for ConnectTarget {
     type Response = TokioIo<MaybeTlsStream>;
     type Error = io::Error;
@@ -149,7 +150,7 @@ impl GrpcConnection {
         self.received(done).map(|pb::Unit {}| ())
     }
 
-    /// Connects, asks one question and disconnects.
+    /// Connects, makes one request and disconnects.
     pub async fn ask<T, F: Future<Output = Result<T, Error>>>(
         target: ConnectTarget,
         timeout: Duration,
@@ -169,7 +170,7 @@ impl GrpcConnection {
         })
     }
 
-    /// A message that makes no sense counts as no answer, never as a refusal.
+    /// Translates a response. An invalid one counts as no response, and never as "not attempted".
     fn translate<M, T>(&self, message: Result<M, Status>) -> Result<T, Error>
     where
         T: TryFrom<M, Error = Invalid>,
@@ -179,7 +180,7 @@ impl GrpcConnection {
     }
 }
 
-/// Names the root cause, as the layers above it say little.
+/// The error names the root cause, because the errors that wrap it say little.
 fn unreachable(address: &str, error: &(dyn std::error::Error + 'static)) -> Error {
     let cause = std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error);
     Error::Unreachable { address: address.into(), why: cause.to_string() }

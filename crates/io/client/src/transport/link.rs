@@ -1,7 +1,9 @@
-//! The dispatcher's connection to one node: a framed pipeline, which carries calls and surveys.
-//! Anything else is rare, and goes by gRPC on a second connection that is opened when needed.
+//! A link is the dispatcher's connection to one node. It is a framed pipeline, which carries calls
+//! and metadata refreshes. Other requests are rare, and use gRPC on a second connection that is
+//! opened when needed.
 //!
-//! A link is never reconnected. Once it has reported its end it must be dropped, and heeded no more.
+//! A link never reconnects. Once it has reported a failure it must be dropped, and its later
+//! reports ignored.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +21,7 @@ use super::{AbortOnDrop, GrpcConnection, ConnectTarget, responses, log_in};
 
 const QUEUED_CHANGES_MAX: usize = 1 << 10;
 
+/// What a link tells the driver. Each case becomes the dispatcher's input of the same name.
 #[derive(Debug)]
 pub enum LinkReport {
     Responded {
@@ -31,14 +34,15 @@ pub enum LinkReport {
     Capacity {
         has_spare: bool,
     },
-    /// What was sent may have arrived.
+    /// The connection failed. What was sent on it may have arrived.
     Broken,
-    /// Nothing was sent.
+    /// The connection was never made, so nothing was sent.
     Unreachable,
-    /// Nothing was sent either.
+    /// The node refused the login, so nothing was sent.
     LoginRefused(NotAttempted),
 }
 
+/// The connections to one node, and the task that serves them.
 #[derive(Debug)]
 pub struct Link {
     is_tls: bool,
@@ -48,7 +52,7 @@ pub struct Link {
     _task: AbortOnDrop,
 }
 
-/// Connects when it is first awaited.
+/// The gRPC connection, which is opened when it is first awaited.
 type Grpc = Shared<BoxFuture<'static, Option<GrpcConnection>>>;
 
 impl Link {
@@ -68,7 +72,7 @@ impl Link {
                 Err(_) => return report(LinkReport::Unreachable),
             };
             let (reader, writer) = socket.into_split();
-            // A task of its own, so that an answer wakes nothing else.
+            // Reading has its own task, so that a response wakes nothing else.
             let _reading = AbortOnDrop::spawn(responses::read(reader, report.clone()));
             tokio::select! {
                 biased;
@@ -80,19 +84,20 @@ impl Link {
         Self { is_tls, grpc, send_queue, changes, _task: task }
     }
 
-    /// Instead of hanging up, a link that is still logging in drops its calls and goes on. Returns
-    /// whether it did. A node that all its clients dial at once is slow to shake hands, and would
-    /// never finish if each gave up and began again. The login has time limits of its own.
+    /// If the link is still logging in, drops its queued calls and returns true, and the caller
+    /// keeps the link. A node that all its clients connect to at once is slow at TLS handshakes,
+    /// and would never finish if each client gave up and began again. The login has its own
+    /// timeouts.
     pub fn keep_logging_in(&self) -> bool {
         self.is_tls && self.send_queue.clear_if_unconnected()
     }
 
-    /// For questions that the dispatcher has no part in.
+    /// Returns the connection for requests that bypass the dispatcher.
     pub fn grpc(&self) -> Grpc {
         self.grpc.clone()
     }
 
-    /// Like those below, returns a report at once if the queue is full.
+    /// Sends a call. Like the methods below, it returns a report at once if the queue is full.
     pub fn call(&self, now: Instant, call: Call<Arc<Request>>) -> Option<LinkReport> {
         let correlation_id = call.correlation_id;
         self.send_queue.send(now, QueuedMessage::Call(call)).err().map(|_| busy(correlation_id))
@@ -127,7 +132,7 @@ fn busy(correlation_id: u64) -> LinkReport {
     LinkReport::Responded { correlation_id, response }
 }
 
-/// Ends when one gets no answer.
+/// Sends metadata changes over gRPC. It ends when one gets no response.
 async fn send_changes(
     grpc: Grpc,
     mut changes: mpsc::Receiver<(u64, AlterCluster)>,

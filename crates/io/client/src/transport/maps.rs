@@ -1,6 +1,7 @@
-//! One copy of each map, however many clients a process has.
+//! Shares one copy of each cluster map among all the clients in a process.
 //!
-//! Every call consults the map, and two maps of one cluster and version are equal.
+//! Every call reads the map, so one copy stays in the CPU's cache. Two maps with the same cluster
+//! and version are equal.
 
 use std::sync::{Arc, Weak};
 
@@ -10,7 +11,7 @@ use parking_lot::Mutex;
 
 static IN_USE: Mutex<Vec<Weak<ClusterMap>>> = Mutex::new(Vec::new());
 
-/// Swaps the description's map for an equal one, if some client has that already.
+/// Replaces the description's map with an equal one, if another client already has it.
 pub fn share(mut description: ClusterDescription) -> ClusterDescription {
     if let Some(map) = &mut description.map {
         let mut in_use = IN_USE.lock();

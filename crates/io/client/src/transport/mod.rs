@@ -1,4 +1,4 @@
-//! How messages reach a node. Nothing outside this module knows of gRPC or frames.
+//! Connections to nodes. Nothing outside this module knows about gRPC or frames.
 
 mod responses;
 mod connection;
@@ -24,9 +24,10 @@ use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-/// Long enough for one lost SYN.
+/// This is long enough for one lost SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// For the TLS handshake, and again for the login. A node is slow when all its clients come at once.
+/// The timeout for the TLS handshake, and again for the login. A node is slow at both when all its
+/// clients connect at once.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Where to connect, and which node must be there.
@@ -38,7 +39,7 @@ pub struct ConnectTarget {
     credentials: Arc<ClientCredentials>,
 }
 
-/// How a client secures its connections, and says who it is. The default does neither.
+/// A client's TLS settings and token. The default has neither.
 #[derive(Clone, Debug, Default)]
 pub struct ClientCredentials {
     pub connector: Connector,
@@ -57,14 +58,15 @@ impl ConnectTarget {
         Self { address: address.into(), destination: None, credentials }
     }
 
-    /// It has no address, and so is unreachable, if the map does not have the node.
+    /// If the map does not have the node, the target has no address and is unreachable.
     pub fn member(map: &ClusterMap, node: NodeId, credentials: Arc<ClientCredentials>) -> Self {
         let address = map.members.get(&node).map(|it| it.address.clone()).unwrap_or_default();
         Self { address, destination: Some(Destination { cluster: map.cluster, node }), credentials }
     }
 }
 
-/// Every connection is made here, and looks the name up afresh.
+/// Opens a connection, and sends the destination and `opening`. Every connection is made here, and
+/// resolves the host's name again.
 async fn connect(target: &ConnectTarget, opening: &[u8]) -> io::Result<MaybeTlsStream> {
     let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&target.address)).await??;
     socket.set_nodelay(true)?;
@@ -75,7 +77,8 @@ async fn connect(target: &ConnectTarget, opening: &[u8]) -> io::Result<MaybeTlsS
     Ok(socket)
 }
 
-/// For the framed protocols, which log in once. gRPC has the token with each request.
+/// Opens a connection for a framed protocol, which logs in once. gRPC sends the token with each
+/// request.
 async fn log_in(
     target: &ConnectTarget,
     opening: &[u8],
@@ -91,7 +94,7 @@ async fn log_in(
     socket.write_all(opening).await.and(Ok(Ok(socket)))
 }
 
-/// A task that ends when its owner does.
+/// A task that is aborted when this handle is dropped.
 #[derive(Debug)]
 pub struct AbortOnDrop(JoinHandle<()>);
 

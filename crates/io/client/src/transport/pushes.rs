@@ -1,4 +1,5 @@
-//! One subscription's connection. Its pages are slices of what was read, and are never copied.
+//! The connection of one tail subscription. Its pages are slices of the read buffer, and are never
+//! copied.
 
 use std::future::poll_fn;
 use std::io;
@@ -11,15 +12,16 @@ use tokio::io::AsyncReadExt;
 use super::{ConnectTarget, log_in};
 
 const BUFFER_BYTES_MIN: usize = 4 << 10;
-/// Larger pushes are many segments, or nearly fill one, and are acknowledged at once anyway.
+/// Larger pushes span many segments, or nearly fill one, so TCP acknowledges them at once anyway.
 #[cfg(target_os = "linux")]
 const DELAYED_ACK_BYTES_MAX: usize = 32 << 10;
 
+/// Reads the pushes of one subscription.
 #[derive(Debug)]
 pub struct PushReader {
     socket: MaybeTlsStream,
     buffer: BytesMut,
-    /// Of the last push, which is the best guess at the next.
+    /// The size of the last push, which is the best estimate of the next.
     usual_bytes: usize,
 }
 
@@ -30,14 +32,14 @@ impl PushReader {
         Ok(Self { socket, buffer: BytesMut::new(), usual_bytes: 0 })
     }
 
-    /// The end of the connection is an error too.
+    /// Returns the next push. The end of the connection is an error.
     pub async fn next(&mut self) -> io::Result<Push> {
         loop {
             if let Some(length) = framed::take(&mut &self.buffer[..])?.map(<[u8]>::len) {
                 return self.take(length);
             }
-            // Room is made only now, so it is memory that another subscription has just had in the
-            // cache, and one that waits holds none.
+            // The buffer is allocated only once data has arrived. So an idle subscription holds no
+            // memory, and a busy one reuses memory that is still in the CPU's cache.
             if !self.socket.has_unread() {
                 poll_fn(|context| self.socket.tcp().poll_read_ready(context)).await?;
             }

@@ -1,7 +1,7 @@
 //! The receiving half of a link.
 //!
-//! Answers are read into a buffer that belongs to the thread, and so is in the cache. A connection
-//! keeps only the start of a message whose end has yet to come.
+//! Responses are read into a thread-local buffer, which stays in the CPU's cache. A connection
+//! keeps only the start of a message that has not fully arrived.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -29,7 +29,8 @@ struct ResponseReader<R> {
     report: R,
 }
 
-/// Reports each answer, until the connection ends or one makes no sense. Then it reports that.
+/// Reports each response until the connection ends or a message is invalid, and then reports the
+/// link as broken.
 pub async fn read(socket: MaybeTlsStream<OwnedReadHalf>, report: impl Fn(LinkReport)) {
     let mut responses = ResponseReader { socket, unfinished: Vec::new(), report };
     let mut poll = |context: &mut Context<'_>| {
@@ -40,7 +41,8 @@ pub async fn read(socket: MaybeTlsStream<OwnedReadHalf>, report: impl Fn(LinkRep
 }
 
 impl<R: Fn(LinkReport)> ResponseReader<R> {
-    /// After a read that did not fill the buffer, Tokio makes no other until there is more.
+    /// Reads once. After a read that did not fill the buffer, Tokio makes no system call until more
+    /// data arrives.
     fn poll_read(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<()>> {
         let mut buffer = ReadBuf::new(buffer);
         ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
@@ -58,7 +60,7 @@ impl<R: Fn(LinkReport)> ResponseReader<R> {
         Poll::Ready(Ok(()))
     }
 
-    /// Reports the answers that are whole, and returns the rest.
+    /// Reports the complete responses in `bytes`, and returns the rest.
     fn take<'a>(&self, mut bytes: &'a [u8]) -> io::Result<&'a [u8]> {
         while let Some(message) = framed::take(&mut bytes)? {
             let message = pb::CallResponse::decode(message)?;

@@ -1,11 +1,11 @@
 //! The sending half of a link.
 //!
-//! A call that comes alone is written to the socket by its caller, at once. One that follows hard
-//! on another is left to the link's task, which runs as soon as the callers pause, and sends all
-//! that has gathered in one write. Nothing waits for company.
+//! The caller writes a lone call to the socket itself, at once. A call that closely follows another
+//! is queued for the link's task, which runs as soon as the callers yield, and sends everything
+//! queued in one write. No message is delayed to wait for others.
 //!
-//! A caller writes only if nothing is queued and the task has not taken the socket, so no message
-//! can overtake another or cut into one.
+//! A caller writes only if nothing is queued and the task has not taken the socket, so messages are
+//! never reordered or interleaved.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -22,18 +22,19 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::Notify;
 
-/// Far more than a node that reads its socket leaves waiting.
+/// This is far more than ever waits for a node that is reading its socket.
 const QUEUED_MAX: usize = 1 << 14;
-/// A message this soon after the last is likely to have others behind it.
+/// A message this soon after the previous one is probably part of a burst.
 const BURST_GAP: Duration = Duration::from_micros(500);
-/// A write is made once it has this much.
+/// The task writes as soon as it has encoded this many bytes.
 const WRITE_BYTES: usize = 64 << 10;
 
 thread_local! {
-    /// One for each connection would be out of the cache whenever it was needed.
+    /// A buffer for each connection would be out of the CPU's cache whenever it was needed.
     static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
+/// A message that has yet to be written.
 #[derive(Debug)]
 pub enum QueuedMessage {
     Call(Call<Arc<Request>>),
@@ -44,13 +45,15 @@ pub enum QueuedMessage {
     RefreshMetadata {
         known_version: u64,
     },
-    /// What the socket did not take of a message.
+    /// The part of a message that the socket did not accept.
     Remainder(Vec<u8>),
 }
 
+/// The error when the queue is full.
 #[derive(Debug)]
 pub struct Full;
 
+/// One link's socket and the messages that wait for it.
 #[derive(Debug, Default)]
 pub struct SendQueue {
     state: Mutex<State>,
@@ -59,7 +62,7 @@ pub struct SendQueue {
 
 #[derive(Debug, Default)]
 struct State {
-    /// Away while the task is writing, and until it has connected.
+    /// `None` until the link has connected, and while the task is writing.
     socket: Option<MaybeTlsStream<OwnedWriteHalf>>,
     has_connected: bool,
     queued: VecDeque<QueuedMessage>,
@@ -89,7 +92,8 @@ impl SendQueue {
         Ok(())
     }
 
-    /// Drops all that is queued, unless any may have been sent. Returns whether it did.
+    /// Drops all queued messages if the link has not yet connected, so that none can have been
+    /// sent. Returns whether it did.
     pub fn clear_if_unconnected(&self) -> bool {
         let mut state = self.state.lock();
         if !state.has_connected {
@@ -98,7 +102,7 @@ impl SendQueue {
         !state.has_connected
     }
 
-    /// The task's part. It ends when the connection fails.
+    /// Writes queued messages until the connection fails. The link's task runs this.
     pub async fn drain(&self, socket: MaybeTlsStream<OwnedWriteHalf>) -> io::Result<Infallible> {
         {
             let mut state = self.state.lock();
@@ -125,8 +129,8 @@ impl SendQueue {
 }
 
 impl QueuedMessage {
-    /// Returns what is left to write. If the socket has failed that is all of it, and the task will
-    /// meet the failure too.
+    /// Writes without blocking, and returns what is left. If the socket has failed, that is the
+    /// whole message, and the task will see the failure too.
     fn try_write(&self, socket: &MaybeTlsStream<OwnedWriteHalf>) -> Option<Self> {
         let mut bytes = BUFFER.take();
         self.encode(&mut bytes);

@@ -119,7 +119,7 @@ fn a_cut_off_leader_that_still_answers_is_left_too() {
     story.put();
     story.elect(B, 2);
     story.beliefs.insert(A, (Some(A), 1));
-    // The silence, and then two of the slowest rounds of surveys, as the first may ask A.
+    // The silence, and then two of the slowest rounds of refreshes, as the first may ask A.
     story.wait_ms(400 + 2 * 200);
     assert_eq!(story.sent_to(), [A, B]);
 }

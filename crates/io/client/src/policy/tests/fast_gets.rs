@@ -1,4 +1,4 @@
-//! A get that the client confirms is never answered by its leader's word alone.
+//! A get that the client confirms never succeeds on the leader's response alone.
 
 use kore_model::{TermReport, UnconfirmedRead};
 

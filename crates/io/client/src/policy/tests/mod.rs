@@ -1,4 +1,4 @@
-//! The policy, told as stories. The test plays the nodes and the clock.
+//! Tests of the policy, written as stories in which the test plays the nodes and the clock.
 
 mod chaos;
 mod unknown_outcomes;
@@ -38,11 +38,11 @@ struct Story {
     now: Instant,
     /// The nodes' map.
     map: ClusterMap,
-    /// How each node answers a survey: who leads every group, and in which term. A node that is
-    /// missing says nothing.
+    /// How each node responds to a metadata refresh: who leads every group, and in which term. A
+    /// node that is missing here does not respond.
     beliefs: BTreeMap<NodeId, (Option<NodeId>, u64)>,
     sent: Vec<(NodeId, Call<Arc<Request>>)>,
-    /// Each with the number of its get.
+    /// Each term request, with the correlation ID of its get.
     asked_terms: Vec<(NodeId, u64)>,
     disconnects: Vec<NodeId>,
     finished: BTreeMap<u32, (Instant, Response)>,
@@ -167,9 +167,11 @@ impl Story {
         self.step(Input::Broken(node));
     }
 
-    /// All the nodes that are up learn of it.
+    /// Makes every running node report this leader.
     fn elect(&mut self, leader: NodeId, term: u64) {
-        self.beliefs.values_mut().for_each(|belief| *belief = (Some(leader), term));
+        for belief in self.beliefs.values_mut() {
+            *belief = (Some(leader), term);
+        }
     }
 
     fn alter_cluster(&mut self, change: MetadataChange) {

@@ -1,4 +1,4 @@
-//! A name is called unknown only on the word of the control group's log.
+//! A name is reported unknown only after a barrier through the control group's log.
 
 use kore_model::{Event, Invalid, Retention};
 

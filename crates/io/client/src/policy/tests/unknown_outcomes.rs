@@ -1,4 +1,4 @@
-//! "Refused" is said exactly when no copy can have been run.
+//! A call is reported as not attempted exactly when none of its copies can have been run.
 
 use kore_model::{Invalid, AbortReason, limits};
 
