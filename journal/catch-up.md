@@ -56,7 +56,7 @@ does, that partition starts again; those already fetched do not.
   replicas committed, so the table is safe. But whole is not the same as having the events. B skips a
   write that C acknowledged, gets its state, and counts again while it has yet to fetch its history.
   If C then skipped without applying and saving that write, its events would be on the leader alone.
-  So the care above stays (`a_skip_keeps_what_was_acknowledged_but_not_applied`). That a follower
+  So the care above stays (`installing_a_snapshot_keeps_what_was_acknowledged_but_not_applied`). That a follower
   finishes one restore before it skips again may be needless now, and has no story of its own.
 
 ## A transfer that nobody serves
