@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Api;
 use crate::fanout::notifier::Bell;
-use crate::fanout::pages::Cursor;
+use crate::fanout::cursor::Cursor;
 use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
 

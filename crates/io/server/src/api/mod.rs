@@ -1,8 +1,8 @@
 //! The gRPC service of `proto/`. Refusals and doubts are answers, and never gRPC errors.
 
 mod activity;
-mod admin;
-mod admission;
+mod status;
+mod acceptor;
 mod calls;
 mod framed;
 mod groups;
@@ -13,8 +13,8 @@ mod http;
 mod kafka;
 mod lag;
 mod pipeline;
-mod service;
-mod stream;
+mod grpc_service;
+mod grpc_pipeline;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -32,12 +32,12 @@ use tonic::transport::Server;
 use tonic_health::pb::health_server::HealthServer;
 use tower::layer::layer_fn;
 
-use self::admission::GrpcArrival;
+use self::acceptor::GrpcArrival;
 use self::grpc_health::HealthService;
 use self::grpc_login::{Authenticated, GrpcSocket};
 use self::grpc_memory::{EvictableSocket, MeteredService};
 use self::lag::LagCache;
-use self::service::Service;
+use self::grpc_service::Service;
 use crate::disk::gauges::ResourceGauges;
 use crate::fanout::Fanout;
 use crate::peer::forwarder::Forwarder;

@@ -14,7 +14,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Fanout;
-use super::pages::Cursor;
+use super::cursor::Cursor;
 use crate::disk::maintenance::is_disk_full_or_halt;
 use crate::shared::node::Node;
 

@@ -8,8 +8,8 @@ use kore_wire::{Fetch, Page};
 use tokio::time::{Instant, timeout_at};
 
 use super::Fanout;
-use super::feed::find_stream;
-use super::pages::Cursor;
+use super::subscription::find_stream;
+use super::cursor::Cursor;
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
 

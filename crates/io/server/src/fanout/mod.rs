@@ -3,12 +3,12 @@
 pub mod backfill;
 pub mod cold_cache;
 pub mod cold_reader;
-pub mod feed;
+pub mod subscription;
 pub mod fetch;
 pub mod follower_reads;
 pub mod notifier;
-pub mod pages;
-pub mod pushes;
+pub mod cursor;
+pub mod framed_tail;
 pub mod remote_read;
 pub mod tail;
 pub mod tail_cache;

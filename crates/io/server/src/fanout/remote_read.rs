@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::Fanout;
-use super::pages::Cursor;
+use super::cursor::Cursor;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a peer that gave no answer is asked last.

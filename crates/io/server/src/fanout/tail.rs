@@ -13,9 +13,9 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
 use super::Fanout;
-use super::feed::{Feed, find_stream};
+use super::subscription::{Feed, find_stream};
 use super::fetch::refusal;
-use super::pages::Cursor;
+use super::cursor::Cursor;
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
 use crate::shared::inbox::BUSY;

@@ -10,7 +10,7 @@ use std::task::Poll;
 
 use tokio::sync::Semaphore;
 
-use super::pending::source;
+use super::pending_logins::source;
 
 /// Addresses are hashed to these, with a key that no stranger knows.
 const QUEUES: usize = 1024;

@@ -7,9 +7,9 @@
 //! - On a node without certificates every check passes at the cost of one branch.
 
 mod audit;
-mod checks;
+mod authorizer;
 mod fair_queue;
-mod pending;
+mod pending_logins;
 mod principal;
 mod quota;
 mod request_ids;
@@ -36,13 +36,13 @@ use tokio::time::timeout;
 use tracing::{info, warn};
 
 use self::audit::AuditLog;
-pub use self::checks::Authorizer;
+pub use self::authorizer::Authorizer;
 use self::fair_queue::FairQueue;
-use self::pending::PendingLogins;
+use self::pending_logins::PendingLogins;
 use self::quota::Usage;
 use crate::Error;
 pub use self::audit::describe;
-pub use self::pending::PendingLogin;
+pub use self::pending_logins::PendingLogin;
 pub use self::principal::{Principal, Protocol};
 
 /// For the TLS handshake and the login together.

@@ -23,7 +23,7 @@ use kore_control::{Permission, Right, Token, TokenHash};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::failure::HttpError;
+use super::error::HttpError;
 use super::{HttpGateway, Shared};
 use crate::security::{Principal, Protocol};
 

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use kore_model::UnknownOutcome;
 
 use super::Shared;
-use super::failure::HttpError;
+use super::error::HttpError;
 use super::guard::HttpConnection;
 
 pub async fn meter(

@@ -6,7 +6,7 @@
 //!   checks of rights and quotas as those of any other protocol.
 
 mod console;
-mod failure;
+mod error;
 mod guard;
 mod listener;
 mod metering;
@@ -30,7 +30,7 @@ use kore_model::{NotAttempted, Timestamp};
 use serde::Serialize;
 
 use self::console::ConsoleCache;
-use self::failure::HttpError;
+use self::error::HttpError;
 use super::Api;
 use crate::Error;
 use crate::os::sockets::DescriptorLimit;

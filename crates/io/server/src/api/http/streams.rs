@@ -21,7 +21,7 @@ use kore_wire::{Fetch, Page, ReadPosition, Push, TailRole, Start, TailRequest};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::failure::{HttpError, malformed};
+use super::error::{HttpError, malformed};
 use super::{Shared, json_response, rfc3339};
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;

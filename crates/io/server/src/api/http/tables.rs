@@ -22,7 +22,7 @@ use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::failure::{HttpError, malformed};
+use super::error::{HttpError, malformed};
 use super::guard::HttpConnection;
 use super::{Shared, json_response, rfc3339};
 use crate::api::Api;

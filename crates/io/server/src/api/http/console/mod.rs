@@ -24,7 +24,7 @@ use tokio::sync::Mutex;
 
 use self::overview::Overview;
 use self::rates::{ClusterRates, Rates};
-use super::failure::HttpError;
+use super::error::HttpError;
 use super::{HttpGateway, Shared, json_response};
 use crate::api::Api;
 use crate::security::Principal;

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use super::Fanout;
 use super::follower_reads::Gait;
 use super::notifier::Bell;
-use super::pages::Cursor;
+use super::cursor::Cursor;
 use crate::shared::inbox::BUSY;
 
 const PUSH_BYTES: usize = 512 << 10;

@@ -17,7 +17,7 @@ use tonic::{Request, Status, Streaming};
 use tracing::warn;
 
 use super::grpc_login::GrpcCaller;
-use super::stream::PipelineStream;
+use super::grpc_pipeline::PipelineStream;
 use super::{Api, Room};
 use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
