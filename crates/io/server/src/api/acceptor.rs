@@ -13,7 +13,7 @@ use crate::shared::client_connection::ClientConnection;
 use crate::shared::inbox::InboxMessage;
 
 /// A connection that is on its way to the gRPC server's runtime.
-pub(super) type GrpcArrival = (MaybeTlsStream<mio::net::TcpStream>, SocketAddr, PendingLogin);
+pub(super) type AcceptedSocket = (MaybeTlsStream<mio::net::TcpStream>, SocketAddr, PendingLogin);
 
 impl ClientAcceptor {
     /// `first_byte` has yet to be read.
@@ -41,16 +41,18 @@ impl ClientAcceptor {
             return Err(ErrorKind::PermissionDenied.into());
         };
         if is_pipeline {
-            let (shards, told) = (node.shards(), node.view.elections());
+            let (shards, elections_sent) = (node.shards(), node.view.elections());
             let shard = &shards[self.admitted.fetch_add(1, Relaxed) % shards.len()];
             shard.post_message(InboxMessage::Client(ClientConnection::new(
                 socket.into_mio()?,
                 principal,
-                told,
+                elections_sent,
                 &self.api.memory,
             )));
         } else {
-            self.api.runtime.spawn(self.api.fanout.clone().push(socket.into_mio()?, principal));
+            self.api
+                .runtime
+                .spawn(self.api.fanout.clone().serve_framed_tail(socket.into_mio()?, principal));
         }
         Ok(())
     }

@@ -12,25 +12,30 @@ use kore_wire::{
     AlterCluster, CallResponse, Call, GroupCall, GroupList, NativeGroupRequest, CallOptions,
 };
 
-use super::{Api, Room};
+use super::{Api, TaskPermit};
 use crate::metrics::{self, hot_keys};
 use crate::os::clock;
 use crate::peer::forwarder::NEW_NAME_TIMEOUT;
-use crate::security::{Principal, describe};
+use crate::security::{Principal, describe_change};
 use crate::shared::inbox::RequestCost;
 
 impl Api {
-    pub(super) async fn call(&self, principal: &Principal, call: Call, room: Room) -> CallResponse {
-        let Call { correlation_id: number, options, mut request } = call;
+    pub(super) async fn call(
+        &self,
+        principal: &Principal,
+        call: Call,
+        permit: TaskPermit,
+    ) -> CallResponse {
+        let Call { correlation_id, options, mut request } = call;
         let mut generated_id = None;
         let response = async {
             self.node.auth.authorize_request(principal, &request)?;
-            self.node.auth.charge(principal, room.cost.request_bytes())?;
-            self.respond(principal, &mut request, options, &mut generated_id, room.cost).await
+            self.node.auth.charge(principal, permit.cost.request_bytes())?;
+            self.respond(principal, &mut request, options, &mut generated_id, permit.cost).await
         };
         let response =
             response.await.inspect_err(metrics::refused).unwrap_or_else(Response::NotAttempted);
-        CallResponse { correlation_id: number, generated_id, response }
+        CallResponse { correlation_id, generated_id, response }
     }
 
     /// For a request that has been authorized. Its ID becomes private to the `owner`.
@@ -39,26 +44,29 @@ impl Api {
         owner: &Principal,
         request: &mut Request,
         CallOptions { timeout, direct, .. }: CallOptions,
-        minted: &mut Option<RequestId>,
+        generated_id: &mut Option<RequestId>,
         cost: RequestCost,
     ) -> Result<Response, NotAttempted> {
         let deadline = clock::instant() + timeout;
-        let patience = || (deadline - clock::instant()) / 2;
+        let look_up_timeout = || (deadline - clock::instant()) / 2;
         if let Request::Batch(batch @ Batch { id: None, .. }) = request
             && !direct
             && !batch.is_read_only()
         {
-            let home =
-                self.forwarder.look_up(patience(), direct, |map| map.catalog.home(batch)).await?;
-            *minted = Some(RequestId::Generated(GeneratedId::new(
+            let home = self
+                .forwarder
+                .look_up(look_up_timeout(), direct, |map| map.catalog.home(batch))
+                .await?;
+            *generated_id = Some(RequestId::Generated(GeneratedId::new(
                 self.node.view.now(),
                 home,
                 rand::random(),
             )));
-            batch.id.clone_from(minted);
+            batch.id.clone_from(generated_id);
         }
         owner.make_id_private(request);
-        let job = self.forwarder.look_up(patience(), direct, |map| Job::new(map, request)).await?;
+        let job =
+            self.forwarder.look_up(look_up_timeout(), direct, |map| Job::new(map, request)).await?;
         Ok(match self.node.run(job, cost, deadline).await {
             Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
                 self.forwarder.client().call(request.clone(), deadline - clock::instant()).await
@@ -79,11 +87,11 @@ impl Api {
         self.node.auth.charge(principal, 0)?;
         let group = call.group.clone();
         if matches!(call.request, NativeGroupRequest::Delete) {
-            return self.delete_group(principal, &group, self.ask_coordinator(call, from)).await;
+            return self.delete_group(principal, &group, self.call_coordinator(call, from)).await;
         }
         let request = call.request.clone().into();
         self.node.auth.authorize_group(principal, &group, &request).map_err(NotAttempted::from)?;
-        self.ask_coordinator(call, from).await
+        self.call_coordinator(call, from).await
     }
 
     /// Runs `deletion` as an admin's act.
@@ -102,7 +110,7 @@ impl Api {
         reply.map_err(NotAttempted::from)?
     }
 
-    async fn ask_coordinator(&self, mut call: GroupCall, from: Option<SocketAddr>) -> GroupResult {
+    async fn call_coordinator(&self, mut call: GroupCall, from: Option<SocketAddr>) -> GroupResult {
         let CallOptions { timeout, direct, .. } = call.options;
         let mut streams = BTreeSet::new();
         match &mut call.request {
@@ -112,8 +120,8 @@ impl Api {
                 }
                 streams.insert(&beat.subscription.stream);
             }
-            NativeGroupRequest::ResetOffsets(positions) => {
-                streams.extend(positions.iter().map(|it| &it.0.stream))
+            NativeGroupRequest::ResetOffsets(offsets) => {
+                streams.extend(offsets.iter().map(|it| &it.0.stream))
             }
             _ => {}
         }
@@ -122,7 +130,7 @@ impl Api {
             streams.iter().try_for_each(|it| map.catalog.stream(it).map(drop))
         };
         self.forwarder.look_up(timeout / 2, false, find).await?;
-        match self.groups.ask(call.group.clone(), call.request.clone().into()).await {
+        match self.groups.request(call.group.clone(), call.request.clone().into()).await {
             Err(GroupError::NotAttempted(NotAttempted::NotLeader { .. })) if !direct => {
                 self.forwarder
                     .client()
@@ -156,13 +164,13 @@ impl Api {
         GroupList { groups: groups.concat(), partitions }
     }
 
-    pub(super) async fn amend(
+    pub(super) async fn alter_cluster(
         &self,
         principal: &Principal,
-        amend: AlterCluster,
+        request: AlterCluster,
         cost: RequestCost,
     ) -> Response {
-        let change = amend.proposal.change.clone();
+        let change = request.proposal.change.clone();
         let outcome = |response: &Response| match response {
             Response::Changed { .. } => "done".into(),
             Response::NotAttempted(why) => format!("refused: {why}"),
@@ -171,21 +179,21 @@ impl Api {
         let response = async {
             self.node.auth.check_token(principal)?;
             self.node.auth.charge(principal, cost.request_bytes())?;
-            let proposal = self.propose(amend, cost);
+            let proposal = self.propose(request, cost);
             let Some(needed) = Permission::for_change(&change) else {
                 return Ok(proposal.await);
             };
             Ok(self
                 .node
                 .auth
-                .audited(principal, needed, describe(&change), proposal, outcome)
+                .audited(principal, needed, describe_change(&change), proposal, outcome)
                 .await?)
         };
         response.await.unwrap_or_else(Response::NotAttempted)
     }
 
-    async fn propose(&self, amend: AlterCluster, cost: RequestCost) -> Response {
-        let AlterCluster { mut proposal, options: CallOptions { timeout, direct, .. } } = amend;
+    async fn propose(&self, request: AlterCluster, cost: RequestCost) -> Response {
+        let AlterCluster { mut proposal, options: CallOptions { timeout, direct, .. } } = request;
         let deadline = clock::instant() + timeout;
         if proposal.token == 0 {
             proposal.token = rand::random_range(1..=u64::MAX);

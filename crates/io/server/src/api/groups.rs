@@ -28,17 +28,17 @@ use crate::shared::node::Node;
 const CALLERS_MAX: usize = 1 << 16;
 /// About what one row adds to a coordinator's batch.
 const PART_BYTES: usize = 64;
-const SHARE_BYTES_MIN: usize = 32 << 20;
-const SHARE_BYTES_MAX: usize = 2 << 30;
+const POOL_BYTES_MIN: usize = 32 << 20;
+const POOL_BYTES_MAX: usize = 2 << 30;
 /// A longer note on a position counts as data, and is refused near the memory limit.
-const SHORT_NOTE_BYTES: usize = 256;
+const SHORT_METADATA_BYTES: usize = 256;
 
-pub struct Groups {
+pub struct GroupService {
     node: Arc<Node>,
     gauges: Arc<ResourceGauges>,
     runtime: Handle,
     state: Mutex<State>,
-    myself: Weak<Self>,
+    this: Weak<Self>,
 }
 
 struct State {
@@ -48,7 +48,7 @@ struct State {
 }
 
 /// A node answers only for the groups that it coordinates. A call that is dropped still runs.
-impl Groups {
+impl GroupService {
     pub fn new(
         node: Arc<Node>,
         gauges: Arc<ResourceGauges>,
@@ -56,15 +56,15 @@ impl Groups {
         memory: &ClientMemory,
     ) -> Arc<Self> {
         // Half a share, since a group is kept both by its coordinator and as a row on each replica.
-        let bytes_max = memory.pool_bytes(SHARE_BYTES_MIN, SHARE_BYTES_MAX) / 2;
+        let bytes_max = memory.pool_bytes(POOL_BYTES_MIN, POOL_BYTES_MAX) / 2;
         let coordinator = GroupCoordinator::new(rand::random()).with_bytes_max(bytes_max);
         let state = Mutex::new(State { coordinator, callers: Slab::new(), is_ticking: false });
-        Arc::new_cyclic(|myself| Self { node, gauges, runtime, state, myself: myself.clone() })
+        Arc::new_cyclic(|this| Self { node, gauges, runtime, state, this: this.clone() })
     }
 
-    pub async fn ask(&self, group: Name, request: GroupRequest) -> GroupResult {
+    pub async fn request(&self, group: Name, request: GroupRequest) -> GroupResult {
         if let GroupRequest::CommitOffsets { offsets, .. } = &request
-            && offsets.iter().any(|(_, saved)| saved.metadata.len() > SHORT_NOTE_BYTES)
+            && offsets.iter().any(|(_, committed)| committed.metadata.len() > SHORT_METADATA_BYTES)
             && self.gauges.read().memory.is_near
         {
             return Err(
@@ -105,16 +105,16 @@ impl Groups {
         let view =
             CoordinatorView { map: &map, term_led: &|partition| self.node.term_led(partition) };
         state.coordinator.step(&view, input, &mut effects);
-        let myself = || self.myself.upgrade().expect("it is in use");
+        let this = || self.this.upgrade().expect("it is in use");
         for effect in effects {
             match effect {
                 Effect::Reply(to, reply) => _ = state.callers.remove(to.0 as usize).send(reply),
-                Effect::RunBatch(tag, batch) => drop(self.runtime.spawn(myself().run(tag, batch))),
+                Effect::RunBatch(tag, batch) => drop(self.runtime.spawn(this().run(tag, batch))),
             }
         }
         if !state.is_ticking && !state.coordinator.is_idle() {
             state.is_ticking = true;
-            self.runtime.spawn(myself().tick());
+            self.runtime.spawn(this().tick());
         }
     }
 

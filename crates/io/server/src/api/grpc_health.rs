@@ -15,7 +15,7 @@ use super::Api;
 use super::http::readiness;
 
 /// Well within the time for which a stopping node goes on answering.
-const WATCH_EVERY: Duration = Duration::from_millis(250);
+const WATCH_PERIOD: Duration = Duration::from_millis(250);
 
 pub struct HealthService(pub Arc<Api>);
 
@@ -49,14 +49,14 @@ impl Health for HealthService {
         let permit = self.0.fanout.subscriptions.clone().try_acquire_owned();
         let permit = permit.map_err(|_| Status::resource_exhausted("too many subscriptions"))?;
         let watch = (self.0.clone(), request.into_inner().service, permit);
-        let changes = stream::unfold((watch, None), async |(watch, told)| {
+        let changes = stream::unfold((watch, None), async |(watch, last_sent)| {
             loop {
                 let status = status(&watch.0, &watch.1);
-                if Some(status) != told {
+                if Some(status) != last_sent {
                     let response = HealthCheckResponse { status: status.into() };
                     return Some((Ok(response), (watch, Some(status))));
                 }
-                tokio::time::sleep(WATCH_EVERY).await;
+                tokio::time::sleep(WATCH_PERIOD).await;
             }
         });
         Ok(Response::new(changes.boxed()))

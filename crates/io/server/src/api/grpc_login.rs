@@ -37,7 +37,7 @@ const ANONYMOUS_REQUESTS_MAX: usize = 32;
 /// A client's connection, as the gRPC server reads and writes it.
 pub struct GrpcSocket {
     stream: MaybeTlsStream,
-    caller: GrpcCaller,
+    connection: GrpcConnection,
     /// Ends when the connection must. `None` where there is no security.
     expiry: Option<BoxFuture<'static, ()>>,
     anonymous_bytes: usize,
@@ -45,14 +45,14 @@ pub struct GrpcSocket {
 
 /// What each request knows of its connection.
 #[derive(Clone)]
-pub struct GrpcCaller {
+pub struct GrpcConnection {
     pub from: SocketAddr,
     is_node: bool,
-    owner: Arc<Owner>,
+    owner: Arc<ConnectionOwner>,
 }
 
 #[derive(Default)]
-struct Owner {
+struct ConnectionOwner {
     principal: SetOnce<Principal>,
     /// So that requests which come together count their connection once.
     claiming: Mutex<()>,
@@ -80,8 +80,10 @@ impl GrpcSocket {
         mut login: PendingLogin,
         node: Arc<Node>,
     ) -> Self {
-        let caller = GrpcCaller { from, is_node: stream.is_from_node(), owner: Arc::default() };
-        let (owner, can_expire) = (caller.owner.clone(), node.security.is_on() && !caller.is_node);
+        let connection =
+            GrpcConnection { from, is_node: stream.is_from_node(), owner: Arc::default() };
+        let (owner, can_expire) =
+            (connection.owner.clone(), node.security.is_on() && !connection.is_node);
         let expiry = async move {
             let principal = login.run(owner.principal.wait()).await;
             drop(login);
@@ -89,7 +91,7 @@ impl GrpcSocket {
                 node.auth.revocation(principal).await;
             }
         };
-        Self { stream, caller, expiry: can_expire.then(|| expiry.boxed()), anonymous_bytes: 0 }
+        Self { stream, connection, expiry: can_expire.then(|| expiry.boxed()), anonymous_bytes: 0 }
     }
 
     fn stream(&mut self, cx: &mut Context<'_>) -> io::Result<Pin<&mut MaybeTlsStream>> {
@@ -103,7 +105,7 @@ impl GrpcSocket {
     }
 }
 
-impl GrpcCaller {
+impl GrpcConnection {
     async fn log_in(&self, node: &Node, headers: &HeaderMap) -> Result<Principal, NotAttempted> {
         if self.is_node {
             return Ok(Principal::node(self.from, Protocol::Grpc));
@@ -171,8 +173,9 @@ where
         Box::pin(async move {
             let (mut head, body) = request.into_parts();
             let principal = async {
-                let caller = head.extensions.get::<GrpcCaller>().ok_or(Invalid::Unauthenticated)?;
-                let principal = caller.log_in(&node, &head.headers).await?;
+                let connection =
+                    head.extensions.get::<GrpcConnection>().ok_or(Invalid::Unauthenticated)?;
+                let principal = connection.log_in(&node, &head.headers).await?;
                 if let Some(right) = cluster_right(head.uri.path()) {
                     node.auth.authorize(&principal, Permission::cluster(right))?;
                     node.auth.charge(&principal, 0)?;
@@ -181,7 +184,7 @@ where
             };
             match principal.await {
                 Ok(principal) => _ = head.extensions.insert(principal),
-                Err(refusal) => return Ok(kore_wire::login::to_status(refusal).into_http()),
+                Err(why) => return Ok(kore_wire::login::to_status(why).into_http()),
             }
             inner.call(Request::from_parts(head, body)).await
         })
@@ -193,10 +196,10 @@ impl<S: NamedService> NamedService for Authenticated<S> {
 }
 
 impl Connected for GrpcSocket {
-    type ConnectInfo = GrpcCaller;
+    type ConnectInfo = GrpcConnection;
 
-    fn connect_info(&self) -> GrpcCaller {
-        self.caller.clone()
+    fn connect_info(&self) -> GrpcConnection {
+        self.connection.clone()
     }
 }
 
@@ -209,7 +212,7 @@ impl AsyncRead for GrpcSocket {
         let this = self.get_mut();
         // This also has the task woken by a login.
         this.stream(cx)?;
-        let is_anonymous = this.expiry.is_some() && !this.caller.owner.principal.initialized();
+        let is_anonymous = this.expiry.is_some() && !this.connection.owner.principal.initialized();
         if is_anonymous && this.anonymous_bytes >= ANONYMOUS_BYTES_MAX {
             return Poll::Pending;
         }

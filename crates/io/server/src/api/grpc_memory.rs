@@ -145,11 +145,13 @@ where
         let of_socket = extensions.remove::<Extensions>().expect("every socket is evictable");
         extensions.extend(of_socket);
         let evictor = extensions.get().expect("the socket has put it there");
-        let (claim, answers) =
+        let (claim, response_claim) =
             (self.memory.requests.claim(evictor), self.memory.responses.claim(evictor));
         let response =
             self.inner.call(request.map(|inner| Body::new(RequestBody::new(inner, claim))));
-        Box::pin(async move { Ok(response.await?.map(|body| ResponseBody::meter(body, answers))) })
+        Box::pin(async move {
+            Ok(response.await?.map(|body| ResponseBody::meter(body, response_claim)))
+        })
     }
 }
 

@@ -16,23 +16,24 @@ use prost::Message;
 use tonic::{Request, Status, Streaming};
 use tracing::warn;
 
-use super::grpc_login::GrpcCaller;
+use super::grpc_login::GrpcConnection;
 use super::grpc_pipeline::PipelineStream;
-use super::{Api, Room};
+use super::{Api, TaskPermit};
 use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
 
 type Reply<T> = Result<tonic::Response<T>, Status>;
 
-pub struct Service(pub(super) Arc<Api>);
+pub struct GrpcService(pub(super) Arc<Api>);
 
-impl Service {
-    fn admit<M: Message, T>(&self, message: M) -> Result<(T, Room), NotAttempted>
+impl GrpcService {
+    fn admit<M: Message, T>(&self, message: M) -> Result<(T, TaskPermit), NotAttempted>
     where
         T: TryFrom<M, Error: Into<NotAttempted>>,
     {
-        let room = self.0.make_room(RequestCost::of(message.encoded_len()));
-        let admitted = room.and_then(|room| Ok((T::try_from(message).map_err(Into::into)?, room)));
+        let permit = self.0.reserve_task(RequestCost::of(message.encoded_len()));
+        let admitted =
+            permit.and_then(|permit| Ok((T::try_from(message).map_err(Into::into)?, permit)));
         admitted.inspect_err(crate::metrics::refused)
     }
 
@@ -46,18 +47,18 @@ impl Service {
     }
 
     /// Does something to this node alone, and records it in the audit log.
-    async fn admin_act(
+    async fn audited_action(
         &self,
         request: &Request<impl Sync>,
         action: &str,
-        act: impl FnOnce(),
+        run: impl FnOnce(),
     ) -> Reply<pb::Unit> {
         let (principal, needed) = (self.principal(request)?, Permission::cluster(Right::Admin));
         let done = self
             .0
             .node
             .auth
-            .audited(&principal, needed, action, async { act() }, |()| "done".into());
+            .audited(&principal, needed, action, async { run() }, |()| "done".into());
         done.await.map_err(|why| to_status(why.into()))?;
         reply(pb::Unit {})
     }
@@ -65,16 +66,16 @@ impl Service {
     async fn call(&self, request: Request<impl Into<pb::Call>>) -> Reply<pb::CallResponse> {
         let principal = self.principal(&request)?;
         match self.admit::<pb::Call, Call>(request.into_inner().into()) {
-            Ok((call, room)) => {
-                reply(self.0.node.network_delay.around(self.0.call(&principal, call, room)).await)
+            Ok((call, permit)) => {
+                reply(self.0.node.network_delay.around(self.0.call(&principal, call, permit)).await)
             }
-            Err(refusal) => answer(Response::NotAttempted(refusal)),
+            Err(why) => unary_response(Response::NotAttempted(why)),
         }
     }
 }
 
 #[tonic::async_trait]
-impl Kore for Service {
+impl Kore for GrpcService {
     type PipelineStream = BoxStream<'static, Result<pb::CallResponse, Status>>;
     type TailStream = BoxStream<'static, Result<pb::Push, Status>>;
 
@@ -91,19 +92,19 @@ impl Kore for Service {
     }
 
     async fn pipeline(&self, calls: Request<Streaming<pb::Call>>) -> Reply<Self::PipelineStream> {
-        let answers = PipelineStream::new(self.0.clone(), self.principal(&calls)?, calls);
-        reply(self.0.node.network_delay.responses(answers.boxed()))
+        let responses = PipelineStream::new(self.0.clone(), self.principal(&calls)?, calls);
+        reply(self.0.node.network_delay.responses(responses.boxed()))
     }
 
     async fn fetch(&self, request: Request<pb::FetchRequest>) -> Reply<pb::FetchResponse> {
         let (principal, decoded) = (self.principal(&request)?, request.get_ref().decoded);
         let page = match self.admit::<_, Fetch>(request.into_inner()) {
-            Ok((fetch, _room)) => self.0.fanout.fetch(&principal, fetch).await,
-            Err(refusal) => Err(refusal),
+            Ok((fetch, _permit)) => self.0.fanout.fetch(&principal, fetch).await,
+            Err(why) => Err(why),
         };
         match page {
             Ok(page) => reply(Ok(render(page, decoded)?)),
-            Err(refusal) => reply(Err(refusal)),
+            Err(why) => reply(Err(why)),
         }
     }
 
@@ -123,10 +124,10 @@ impl Kore for Service {
 
     async fn group(&self, request: Request<pb::GroupRequest>) -> Reply<pb::GroupResponse> {
         let principal = self.principal(&request)?;
-        let from = request.extensions().get::<GrpcCaller>().map(|caller| caller.from);
+        let from = request.extensions().get::<GrpcConnection>().map(|connection| connection.from);
         reply(match self.admit::<_, GroupCall>(request.into_inner()) {
-            Ok((call, _room)) => self.0.group(&principal, call, from).await,
-            Err(refusal) => Err(refusal.into()),
+            Ok((call, _permit)) => self.0.group(&principal, call, from).await,
+            Err(why) => Err(why.into()),
         })
     }
 
@@ -141,9 +142,9 @@ impl Kore for Service {
         request: Request<pb::AlterClusterRequest>,
     ) -> Reply<pb::CallResponse> {
         let principal = self.principal(&request)?;
-        answer(match self.admit::<_, AlterCluster>(request.into_inner()) {
-            Ok((amend, room)) => self.0.amend(&principal, amend, room.cost).await,
-            Err(refusal) => Response::NotAttempted(refusal),
+        unary_response(match self.admit::<_, AlterCluster>(request.into_inner()) {
+            Ok((request, permit)) => self.0.alter_cluster(&principal, request, permit.cost).await,
+            Err(why) => Response::NotAttempted(why),
         })
     }
 
@@ -167,7 +168,7 @@ impl Kore for Service {
     }
 
     async fn trust_disk(&self, request: Request<pb::Unit>) -> Reply<pb::Unit> {
-        self.admin_act(&request, "trust disk", || {
+        self.audited_action(&request, "trust disk", || {
             warn!("an operator vouches that this disk has forgotten nothing");
             self.0.node.inbox(WorkerId::SYSTEM).post([Input::TrustDisk]);
         })
@@ -175,7 +176,7 @@ impl Kore for Service {
     }
 
     async fn accept_clocks(&self, request: Request<pb::Unit>) -> Reply<pb::Unit> {
-        self.admin_act(&request, "accept clocks", || {
+        self.audited_action(&request, "accept clocks", || {
             let ahead_ms = self.0.node.view.clocks().median_ahead_ms;
             warn!(ahead_ms, "an operator vouches that the wall clocks are right");
             self.0.node.inbox(WorkerId::SYSTEM).post([Input::AcceptClocks]);
@@ -188,7 +189,7 @@ fn reply<T>(value: impl Into<T>) -> Reply<T> {
     Ok(tonic::Response::new(value.into()))
 }
 
-fn answer(response: Response) -> Reply<pb::CallResponse> {
+fn unary_response(response: Response) -> Reply<pb::CallResponse> {
     reply(CallResponse { correlation_id: 0, generated_id: None, response })
 }
 

@@ -16,19 +16,19 @@ use kore_wire::{AlterCluster, Leadership, CallOptions, Page, Start};
 use tokio::time::{sleep, timeout};
 
 use super::Api;
-use crate::fanout::notifier::Bell;
-use crate::fanout::cursor::Cursor;
+use crate::fanout::notifier::Watcher;
+use crate::fanout::cursor::ReadCursor;
 use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
 
 /// For a question to another node. Kafka's clients would rather have an old answer than a late one.
-const PATIENCE: Duration = Duration::from_millis(500);
+const PEER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The node, and the user for whom one connection asks things of it.
-pub struct KafkaHost(pub Arc<Api>, pub Principal);
+pub struct KafkaBackend(pub Arc<Api>, pub Principal);
 
-impl BrokerBackend for KafkaHost {
-    type Watcher = Bell;
+impl BrokerBackend for KafkaBackend {
+    type Watcher = Watcher;
 
     fn id(&self) -> NodeId {
         self.0.node.id
@@ -67,7 +67,7 @@ impl BrokerBackend for KafkaHost {
     }
 
     async fn latest_map(&self) -> Option<Arc<ClusterMap>> {
-        timeout(PATIENCE, self.0.forwarder.latest_map(PATIENCE)).await.ok()?
+        timeout(PEER_TIMEOUT, self.0.forwarder.latest_map(PEER_TIMEOUT)).await.ok()?
     }
 
     fn leader(&self, partition: PartitionId) -> Option<NodeId> {
@@ -78,7 +78,7 @@ impl BrokerBackend for KafkaHost {
         if of == self.id() {
             return Some(self.0.node.view.leaders());
         }
-        let (map, client) = (self.map(), self.0.forwarder.client().with_timeout(PATIENCE));
+        let (map, client) = (self.map(), self.0.forwarder.client().with_timeout(PEER_TIMEOUT));
         client.leaders_at(&map.members.get(&of)?.address).await.ok()
     }
 
@@ -112,7 +112,7 @@ impl BrokerBackend for KafkaHost {
             MetadataProposal { token: 0, change },
             CallOptions { timeout, direct: false, coordinator: None, unconfirmed: false },
         );
-        self.0.amend(&self.1, AlterCluster { proposal, options }, RequestCost::of(0)).await
+        self.0.alter_cluster(&self.1, AlterCluster { proposal, options }, RequestCost::of(0)).await
     }
 
     async fn call_coordinator(
@@ -123,11 +123,11 @@ impl BrokerBackend for KafkaHost {
         let Self(api, principal) = self;
         if request == kore_model::group::GroupRequest::Delete {
             return api
-                .delete_group(principal, &group, api.groups.ask(group.clone(), request))
+                .delete_group(principal, &group, api.groups.request(group.clone(), request))
                 .await;
         }
         api.node.auth.authorize_group(principal, &group, &request).map_err(NotAttempted::from)?;
-        api.groups.ask(group, request).await
+        api.groups.request(group, request).await
     }
 
     async fn groups(&self) -> Option<Vec<GroupSummary>> {
@@ -139,48 +139,52 @@ impl BrokerBackend for KafkaHost {
         is_whole.then(|| listed.into_values().flatten().filter(is_shown).collect())
     }
 
-    fn retained_offsets(&self, place: &TopicPartition) -> Range<Offset> {
-        self.0.node.events.retained_offsets(place.stream, place.raft_partition)
+    fn retained_offsets(&self, partition: &TopicPartition) -> Range<Offset> {
+        self.0.node.events.retained_offsets(partition.stream, partition.raft_partition)
     }
 
-    async fn earliest(&self, place: &TopicPartition) -> Result<Offset, NotAttempted> {
-        while let Some(hole) = self.0.node.events.leading_hole(place.stream, place.raft_partition) {
-            match self.read(place, Start::Offset(hole.offsets.start), 0).await {
+    async fn earliest(&self, partition: &TopicPartition) -> Result<Offset, NotAttempted> {
+        while let Some(hole) =
+            self.0.node.events.leading_hole(partition.stream, partition.raft_partition)
+        {
+            match self.read(partition, Start::Offset(hole.offsets.start), 0).await {
                 Ok(_) => break,
                 // The read has moved the start on.
                 Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. }))
                     if first > hole.offsets.start => {}
-                Err(refusal) => return Err(refusal),
+                Err(why) => return Err(why),
             }
         }
-        Ok(self.retained_offsets(place).start)
+        Ok(self.retained_offsets(partition).start)
     }
 
     async fn skip_older(
         &self,
-        place: &TopicPartition,
+        partition: &TopicPartition,
         from: Offset,
         timestamp: Timestamp,
     ) -> Offset {
-        let (node, stream, carrier) = (self.0.node.clone(), place.stream, place.raft_partition);
-        let skip = move || node.events.skip_older(stream, carrier, from, timestamp);
-        self.0.fanout.archive.search(skip).await
+        let (node, stream, raft_partition) =
+            (self.0.node.clone(), partition.stream, partition.raft_partition);
+        let skip = move || node.events.skip_older(stream, raft_partition, from, timestamp);
+        self.0.fanout.cold_reader.search(skip).await
     }
 
     async fn read(
         &self,
-        place: &TopicPartition,
+        partition: &TopicPartition,
         from: Start,
         max_bytes: usize,
     ) -> Result<Page, NotAttempted> {
-        let mut cursor = cursor(place, from);
+        let mut cursor = cursor(partition, from);
         if let Some(page) = cursor.next_page(&self.0.fanout, max_bytes).await? {
             return Ok(page);
         }
-        let (page, events) = (self.0.fanout.borrow(&cursor, max_bytes).await, &self.0.node.events);
+        let (page, events) =
+            (self.0.fanout.remote_read(&cursor, max_bytes).await, &self.0.node.events);
         // Clients go by the start that every response gives, so it must follow at once.
         if let Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. })) = page
-            && let Some(mut hole) = events.leading_hole(place.stream, place.raft_partition)
+            && let Some(mut hole) = events.leading_hole(partition.stream, partition.raft_partition)
         {
             events.skip_dropped(&mut hole, first);
         }
@@ -189,22 +193,22 @@ impl BrokerBackend for KafkaHost {
 
     fn cached_page(
         &self,
-        bell: &Bell,
+        watcher: &Watcher,
         nth: usize,
-        place: &TopicPartition,
+        partition: &TopicPartition,
         from: Offset,
     ) -> Option<Page> {
-        cursor(place, Start::Offset(from)).posted_page(&self.0.node, bell.board(nth))
+        cursor(partition, Start::Offset(from)).cached_page(&self.0.node, watcher.tail_cache(nth))
     }
 
-    fn watch(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Bell {
-        self.0.fanout.notifier.hang(stream, partitions)
+    fn watch(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Watcher {
+        self.0.fanout.notifier.watch(stream, partitions)
     }
 }
 
-impl kore_kafka::PartitionWatcher for Bell {
+impl kore_kafka::PartitionWatcher for Watcher {
     async fn changed(&self) {
-        self.rung().await;
+        self.woken().await;
     }
 
     fn take_changed(&self, nth: usize) -> bool {
@@ -212,7 +216,7 @@ impl kore_kafka::PartitionWatcher for Bell {
     }
 }
 
-fn cursor(place: &TopicPartition, at: Start) -> Cursor {
-    let TopicPartition { name, stream, partition, raft_partition: carrier } = place.clone();
-    Cursor { name, stream, partition, carrier, at }
+fn cursor(partition: &TopicPartition, at: Start) -> ReadCursor {
+    let TopicPartition { name, stream, partition, raft_partition } = partition.clone();
+    ReadCursor { name, stream, partition, raft_partition, at }
 }

@@ -18,9 +18,9 @@ use super::Api;
 use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
 
-const KEEP_MIN: Duration = Duration::from_secs(1);
+const CACHE_TIME_MIN: Duration = Duration::from_secs(1);
 /// At most 200 reads a second, on average.
-const KEEP_PER_READ: Duration = Duration::from_millis(5);
+const CACHE_TIME_PER_READ: Duration = Duration::from_millis(5);
 const READS_IN_FLIGHT: usize = 256;
 /// For each of the two steps. What has not answered by then is left out.
 const STEP_TIMEOUT: Duration = Duration::from_millis(750);
@@ -47,8 +47,8 @@ impl Api {
             return lags.clone();
         }
         let (lags, reads) = self.measure_lags().await;
-        let keep = KEEP_MIN.max(KEEP_PER_READ * reads as u32);
-        cache.insert((Instant::now() + keep, lags.into())).1.clone()
+        let cache_time = CACHE_TIME_MIN.max(CACHE_TIME_PER_READ * reads as u32);
+        cache.insert((Instant::now() + cache_time, lags.into())).1.clone()
     }
 
     async fn measure_lags(&self) -> (Vec<GroupLag>, usize) {
@@ -58,16 +58,16 @@ impl Api {
         let committed: Vec<_> = gather(committed).await;
 
         // After the offsets, so that no end is older than an offset that it is compared with.
-        let lanes: BTreeSet<StreamPartitionRef> =
+        let partitions: BTreeSet<StreamPartitionRef> =
             committed.iter().flat_map(|(_, offsets)| offsets.keys().cloned()).collect();
-        let reads = lanes.len();
-        let ends: BTreeMap<_, _> = gather(stream::iter(lanes).map(|it| self.end_of(it))).await;
+        let reads = partitions.len();
+        let ends: BTreeMap<_, _> = gather(stream::iter(partitions).map(|it| self.end_of(it))).await;
 
         let mut lags = Vec::<GroupLag>::new();
         for (GroupSummary { group, members, .. }, offsets) in committed {
-            for (lane, offset) in offsets {
-                if lags.last().is_none_or(|it| it.group != group || it.stream != lane.stream) {
-                    let (group, stream) = (group.clone(), lane.stream.clone());
+            for (partition, offset) in offsets {
+                if lags.last().is_none_or(|it| it.group != group || it.stream != partition.stream) {
+                    let (group, stream) = (group.clone(), partition.stream.clone());
                     lags.push(GroupLag {
                         group,
                         stream,
@@ -77,7 +77,7 @@ impl Api {
                     });
                 }
                 let lag = lags.last_mut().expect("it was just pushed");
-                match ends.get(&lane) {
+                match ends.get(&partition) {
                     Some(end) => lag.events += end.0.saturating_sub(offset.0),
                     None => lag.partitions_unanswered += 1,
                 }
@@ -91,22 +91,26 @@ impl Api {
         &self,
         group: GroupSummary,
     ) -> Option<(GroupSummary, BTreeMap<StreamPartitionRef, Offset>)> {
-        let ask = |request| self.groups.ask(group.group.clone(), request);
+        let ask = |request| self.groups.request(group.group.clone(), request);
         let Ok(GroupResponse::Described(description)) = ask(GroupRequest::Describe).await else {
             return None;
         };
-        let Ok(GroupResponse::Offsets(saved)) = ask(GroupRequest::FetchOffsets(None)).await else {
+        let Ok(GroupResponse::Offsets(committed)) = ask(GroupRequest::FetchOffsets(None)).await
+        else {
             return None;
         };
-        let held = description.members.into_iter().flat_map(|member| member.partitions);
-        let mut offsets: BTreeMap<_, _> = held.map(|lane| (lane, Offset(0))).collect();
-        offsets.extend(saved.into_iter().map(|(lane, saved)| (lane, saved.offset)));
+        let assigned = description.members.into_iter().flat_map(|member| member.partitions);
+        let mut offsets: BTreeMap<_, _> =
+            assigned.map(|partition| (partition, Offset(0))).collect();
+        offsets.extend(
+            committed.into_iter().map(|(partition, committed)| (partition, committed.offset)),
+        );
         Some((group, offsets))
     }
 
-    async fn end_of(&self, lane: StreamPartitionRef) -> Option<(StreamPartitionRef, Offset)> {
+    async fn end_of(&self, partition: StreamPartitionRef) -> Option<(StreamPartitionRef, Offset)> {
         let mut request =
-            Request::EndOffset { stream: lane.stream.clone(), partition: lane.partition };
+            Request::EndOffset { stream: partition.stream.clone(), partition: partition.partition };
         let options = CallOptions {
             timeout: STEP_TIMEOUT,
             direct: false,
@@ -117,7 +121,7 @@ impl Api {
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, RequestCost::of(0))
             .await
         {
-            Ok(Response::Offset(end)) => Some((lane, end)),
+            Ok(Response::Offset(end)) => Some((partition, end)),
             _ => None,
         }
     }
@@ -125,8 +129,8 @@ impl Api {
 
 /// The answers that come within [`STEP_TIMEOUT`].
 async fn gather<T, C: Default + Extend<T>>(
-    questions: impl futures::Stream<Item: Future<Output = Option<T>>>,
+    requests: impl futures::Stream<Item: Future<Output = Option<T>>>,
 ) -> C {
-    let answers = questions.buffer_unordered(READS_IN_FLIGHT).filter_map(std::future::ready);
-    answers.take_until(tokio::time::sleep(STEP_TIMEOUT)).collect().await
+    let responses = requests.buffer_unordered(READS_IN_FLIGHT).filter_map(std::future::ready);
+    responses.take_until(tokio::time::sleep(STEP_TIMEOUT)).collect().await
 }

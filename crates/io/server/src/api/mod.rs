@@ -32,21 +32,21 @@ use tonic::transport::Server;
 use tonic_health::pb::health_server::HealthServer;
 use tower::layer::layer_fn;
 
-use self::acceptor::GrpcArrival;
+use self::acceptor::AcceptedSocket;
 use self::grpc_health::HealthService;
 use self::grpc_login::{Authenticated, GrpcSocket};
 use self::grpc_memory::{EvictableSocket, MeteredService};
 use self::lag::LagCache;
-use self::grpc_service::Service;
+use self::grpc_service::GrpcService;
 use crate::disk::gauges::ResourceGauges;
 use crate::fanout::Fanout;
 use crate::peer::forwarder::Forwarder;
 use crate::shared::inbox::{BUSY, RequestCost};
 use crate::shared::node::Node;
 pub use self::framed::FramedServer;
-pub use self::groups::Groups;
+pub use self::groups::GroupService;
 pub use self::http::{HttpGateway, HttpSettings};
-pub use self::kafka::KafkaHost;
+pub use self::kafka::KafkaBackend;
 
 /// For requests that have a task of their own: all but a pipeline's `direct` calls.
 const TASK_BYTES_MAX: usize = 64 << 20;
@@ -57,16 +57,16 @@ const EXPIRY_PERIOD: Duration = Duration::from_secs(1);
 /// On one connection.
 const STREAMS_MAX: u32 = 1024;
 /// Beyond this, the door waits.
-const ARRIVALS_MAX: usize = 1024;
+const ACCEPT_QUEUE_MAX: usize = 1024;
 
 pub struct Api {
     node: Arc<Node>,
     runtime: Handle,
-    room: Arc<Semaphore>,
+    task_bytes: Arc<Semaphore>,
     pub memory: ClientMemory,
     /// For answers that were copied from another node, on their way to their connections.
-    copies: Arc<Semaphore>,
-    pub groups: Arc<Groups>,
+    forwarded_bytes: Arc<Semaphore>,
+    pub groups: Arc<GroupService>,
     forwarder: Arc<Forwarder>,
     pub fanout: Arc<Fanout>,
     pub gauges: Arc<ResourceGauges>,
@@ -74,7 +74,7 @@ pub struct Api {
 }
 
 /// A request's part of [`TASK_BYTES_MAX`], for as long as it is kept.
-struct Room {
+struct TaskPermit {
     cost: RequestCost,
     _permit: OwnedSemaphorePermit,
 }
@@ -83,7 +83,7 @@ struct Room {
 pub struct ClientAcceptor {
     api: Arc<Api>,
     admitted: AtomicUsize,
-    grpc: mpsc::Sender<GrpcArrival>,
+    grpc: mpsc::Sender<AcceptedSocket>,
 }
 
 impl Api {
@@ -95,16 +95,17 @@ impl Api {
         runtime: Handle,
         memory: ClientMemory,
     ) -> Arc<Self> {
-        let room = Arc::new(Semaphore::new(memory.pool_bytes(TASK_BYTES_MIN, TASK_BYTES_MAX)));
-        let copies = Arc::new(Semaphore::new(memory.responses.limit()));
-        let groups = Groups::new(node.clone(), gauges.clone(), runtime.clone(), &memory);
+        let task_bytes =
+            Arc::new(Semaphore::new(memory.pool_bytes(TASK_BYTES_MIN, TASK_BYTES_MAX)));
+        let forwarded_bytes = Arc::new(Semaphore::new(memory.responses.limit()));
+        let groups = GroupService::new(node.clone(), gauges.clone(), runtime.clone(), &memory);
         let lags = LagCache::default();
         Arc::new(Self {
             node,
             runtime,
-            room,
+            task_bytes,
             memory,
-            copies,
+            forwarded_bytes,
             groups,
             forwarder,
             fanout,
@@ -116,15 +117,15 @@ impl Api {
     /// Serves every connection that comes to the entrance.
     pub fn open(self: Arc<Self>) -> ClientAcceptor {
         let service =
-            KoreServer::new(Service(self.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
+            KoreServer::new(GrpcService(self.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
         let node = self.node.clone();
         let services = self.standard_services().add_service(Authenticated::new(&node, service));
-        let (grpc, mut arrivals) = mpsc::channel::<GrpcArrival>(ARRIVALS_MAX);
+        let (grpc, mut accepted) = mpsc::channel::<AcceptedSocket>(ACCEPT_QUEUE_MAX);
         let sockets = futures::stream::poll_fn(move |cx| {
-            let open = |(socket, from, login): GrpcArrival| {
+            let open = |(socket, from, login): AcceptedSocket| {
                 socket.into_tokio().map(|it| GrpcSocket::new(it, from, login, node.clone()))
             };
-            arrivals.poll_recv(cx).map(|arrival| arrival.map(open))
+            accepted.poll_recv(cx).map(|arrival| arrival.map(open))
         });
         let memory = self.memory.clone();
         let sockets = sockets.try_filter_map(move |socket| {
@@ -159,9 +160,10 @@ impl Api {
             .add_service(Authenticated::new(node, reflection().build_v1alpha().expect(VALID)))
     }
 
-    fn make_room(&self, cost: RequestCost) -> Result<Room, NotAttempted> {
-        let permit = self.room.clone().try_acquire_many_owned(cost.0 as u32).map_err(|_| BUSY)?;
-        Ok(Room { cost, _permit: permit })
+    fn reserve_task(&self, cost: RequestCost) -> Result<TaskPermit, NotAttempted> {
+        let permit =
+            self.task_bytes.clone().try_acquire_many_owned(cost.0 as u32).map_err(|_| BUSY)?;
+        Ok(TaskPermit { cost, _permit: permit })
     }
 }
 

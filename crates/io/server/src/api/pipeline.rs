@@ -8,7 +8,7 @@ use kore_model::{UnknownOutcome, Instant, NotAttempted, Request, Response};
 use kore_node::Job;
 use kore_wire::{CallResponse, Call, DEFAULT_TIMEOUT, PipelineRequest};
 
-use super::{Api, Room};
+use super::{Api, TaskPermit};
 use crate::metrics::{self, hot_keys};
 use crate::peer::forwarder::may_be_new_name;
 use crate::security::Principal;
@@ -23,7 +23,7 @@ const UNCOUNTED_BYTES: usize = 1 << 10;
 
 enum Route {
     Worker { job: Job, deadline: Instant },
-    Task(Call, Room),
+    Task(Call, TaskPermit),
 }
 
 impl Api {
@@ -31,79 +31,80 @@ impl Api {
     pub(super) fn begin(
         self: &Arc<Self>,
         principal: &Principal,
-        inquiry: PipelineRequest,
+        request: PipelineRequest,
         cost: RequestCost,
         unanswered: usize,
         now: Instant,
         sink: ResponseSink,
     ) -> Option<Submission> {
-        let (number, route) = match inquiry {
+        let (correlation_id, route) = match request {
             PipelineRequest::Call(call) if unanswered >= UNANSWERED_MAX => {
                 (call.correlation_id, Err(BUSY))
             }
             PipelineRequest::Call(call) => {
                 (call.correlation_id, self.route(principal, call, cost, now))
             }
-            PipelineRequest::Term { correlation_id: number, .. }
-                if unanswered >= UNANSWERED_MAX =>
-            {
-                (number, Err(BUSY))
+            PipelineRequest::Term { correlation_id, .. } if unanswered >= UNANSWERED_MAX => {
+                (correlation_id, Err(BUSY))
             }
             // The get that it confirms has been charged to the quota.
-            PipelineRequest::Term { correlation_id: number, partition } => {
+            PipelineRequest::Term { correlation_id, partition } => {
                 let job = self
                     .node
                     .auth
                     .check_token(principal)
                     .and_then(|()| Job::term(&self.node.view.borrow_map(), partition));
                 let deadline = now + DEFAULT_TIMEOUT;
-                (number, job.map(|job| Route::Worker { job, deadline }).map_err(Into::into))
+                (correlation_id, job.map(|job| Route::Worker { job, deadline }).map_err(Into::into))
             }
-            PipelineRequest::Invalid { correlation_id: number, why } => (number, Err(why.into())),
+            PipelineRequest::Invalid { correlation_id, why } => (correlation_id, Err(why.into())),
             // No quota applies, or a client that is over its own could not find its leaders.
-            PipelineRequest::Describe { correlation_id: number, known_version } => {
+            PipelineRequest::Describe { correlation_id, known_version } => {
                 match self.node.auth.check_token(principal) {
                     Ok(()) => {
-                        sink.deliver(PendingResponse::Description { number, known_version });
+                        sink.deliver(PendingResponse::Description {
+                            correlation_id,
+                            known_version,
+                        });
                         return None;
                     }
-                    Err(why) => (number, Err(why.into())),
+                    Err(why) => (correlation_id, Err(why.into())),
                 }
             }
         };
         match route {
             Ok(Route::Worker { job, deadline }) => {
-                let reply_to = ReplyTo::Pipeline { sink, number };
+                let reply_to = ReplyTo::Pipeline { sink, correlation_id };
                 return Some(Submission { job, cost, deadline, reply_to });
             }
-            Ok(Route::Task(call, room)) => {
+            Ok(Route::Task(call, permit)) => {
                 let (api, principal) = (self.clone(), principal.clone());
                 self.runtime.spawn(async move {
                     let is_read = is_plain_read(&call.request);
-                    let answer = api.call(&principal, call, room).await;
-                    sink.deliver(api.count_copy(answer, is_read));
+                    let reply = api.call(&principal, call, permit).await;
+                    sink.deliver(api.count_forwarded(reply, is_read));
                 });
             }
-            Err(refusal) => {
-                metrics::refused(&refusal);
-                sink.deliver(PendingResponse::new(number, Response::NotAttempted(refusal)));
+            Err(why) => {
+                metrics::refused(&why);
+                sink.deliver(PendingResponse::new(correlation_id, Response::NotAttempted(why)));
             }
         }
         None
     }
 
     /// A forwarded call of a few bytes can bring back megabytes, faster than they are passed on.
-    fn count_copy(&self, mut answer: CallResponse, is_read: bool) -> PendingResponse {
-        let bytes = copied_bytes(&answer.response);
+    fn count_forwarded(&self, mut reply: CallResponse, is_read: bool) -> PendingResponse {
+        let bytes = copied_bytes(&reply.response);
         if bytes > UNCOUNTED_BYTES {
-            match self.copies.clone().try_acquire_many_owned(bytes as u32) {
-                Ok(permit) => return PendingResponse::Copied(Box::new((answer, permit))),
-                Err(_) if is_read => answer.response = Response::NotAttempted(BUSY),
+            match self.forwarded_bytes.clone().try_acquire_many_owned(bytes as u32) {
+                Ok(permit) => return PendingResponse::Copied(Box::new((reply, permit))),
+                Err(_) if is_read => reply.response = Response::NotAttempted(BUSY),
                 // It has run, and a retry gets its answer.
-                Err(_) => answer.response = Response::Unknown(UnknownOutcome::Interrupted),
+                Err(_) => reply.response = Response::Unknown(UnknownOutcome::Interrupted),
             }
         }
-        PendingResponse::Call(answer)
+        PendingResponse::Call(reply)
     }
 
     fn route(
@@ -133,7 +134,7 @@ impl Api {
                 batch.id = Some(id);
             }
         }
-        Ok(Route::Task(call, self.make_room(cost)?))
+        Ok(Route::Task(call, self.reserve_task(cost)?))
     }
 }
 

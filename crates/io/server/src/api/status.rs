@@ -17,7 +17,7 @@ impl Api {
         let statuses = join_all(node.inboxes.iter().map(|inbox| inbox.status())).await;
         // Second, so that a replica that is no longer restoring has its holes counted.
         let missing = node.events.missing_events();
-        let intakes: Vec<_> = statuses.iter().map(|status| status.transfer_stats).collect();
+        let transfers: Vec<_> = statuses.iter().map(|status| status.transfer_stats).collect();
         let any = |holds: fn(&WorkerStatus) -> bool| statuses.iter().any(holds);
         let (disk_is_hung, disk_is_full, is_stopping) =
             (any(|it| it.disk_is_hung), any(|it| it.disk_is_full), any(|it| it.is_stopping));
@@ -39,9 +39,9 @@ impl Api {
             memory: gauges.memory,
             disk: gauges.disk,
             clocks: node.view.clocks(),
-            transferred_bytes: intakes.iter().map(|intake| intake.bytes).sum(),
-            transfers_finished: intakes.iter().map(|intake| intake.finished).sum(),
-            transfers_restarted: intakes.iter().map(|intake| intake.restarted).sum(),
+            transferred_bytes: transfers.iter().map(|transfer| transfer.bytes).sum(),
+            transfers_finished: transfers.iter().map(|transfer| transfer.finished).sum(),
+            transfers_restarted: transfers.iter().map(|transfer| transfer.restarted).sum(),
             disk_is_hung,
             disk_is_full,
             is_stopping,

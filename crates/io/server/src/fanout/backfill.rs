@@ -14,29 +14,29 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Fanout;
-use super::cursor::Cursor;
+use super::cursor::ReadCursor;
 use crate::disk::maintenance::is_disk_full_or_halt;
 use crate::shared::node::Node;
 
 /// So that round trips, and a peer that is slow, do not set the pace.
 const HOLES_AT_ONCE: usize = 4;
 const PAGE_BYTES: usize = 1 << 20;
-const PAUSE: Duration = Duration::from_millis(250);
+const SCAN_PERIOD: Duration = Duration::from_millis(250);
 
 impl Fanout {
-    pub async fn mend(self: Arc<Self>, bytes_per_second: u64) {
+    pub async fn backfill(self: Arc<Self>, bytes_per_second: u64) {
         let seconds_per_byte = HOLES_AT_ONCE as f64 / bytes_per_second as f64;
         loop {
             let holes = self.off_thread(|node| node.events.holes()).await;
             let fill = async |hole| _ = self.fill(hole, seconds_per_byte).await;
             stream::iter(holes).for_each_concurrent(HOLES_AT_ONCE, fill).await;
-            sleep(PAUSE).await;
+            sleep(SCAN_PERIOD).await;
         }
     }
 
     /// `None` if it can get no further for now.
     async fn fill(&self, mut hole: Hole, seconds_per_byte: f64) -> Option<()> {
-        let mut cursor = Cursor::at_hole(&self.node.view.map(), &hole)?;
+        let mut cursor = ReadCursor::at_hole(&self.node.view.map(), &hole)?;
         // The last of the disk is for the write-ahead log.
         let is_full = || self.node.is_disk_full.load(Relaxed) || self.gauges.read().at_disk_limit;
         while !hole.offsets.is_empty() && !is_full() {
@@ -45,7 +45,7 @@ impl Fanout {
             // Most of a damaged segment can still be read here.
             let page = match cursor.next_page(self, PAGE_BYTES).await.transpose() {
                 Some(salvaged) => salvaged,
-                None => self.borrow(&cursor, PAGE_BYTES).await,
+                None => self.remote_read(&cursor, PAGE_BYTES).await,
             };
             match page {
                 Ok(Page { batches, .. }) => {

@@ -18,13 +18,13 @@ const PAGE_BYTES_MIN: usize = 128 << 10;
 const LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
-pub struct Shelf {
+pub struct ColdCache {
     /// Oldest first.
     pages: VecDeque<(Instant, StreamId, Page)>,
     bytes: usize,
 }
 
-impl Shelf {
+impl ColdCache {
     /// One that has the event at `offset`.
     pub fn find(
         &self,
@@ -33,10 +33,13 @@ impl Shelf {
         offset: Offset,
         now: Instant,
     ) -> Option<Page> {
-        let mut fresh = self.pages.iter().rev().take_while(|(put, ..)| now < *put + LIFETIME);
-        let has_it =
+        let mut fresh =
+            self.pages.iter().rev().take_while(|(cached_at, ..)| now < *cached_at + LIFETIME);
+        let has_offset =
             |page: &Page| page.partition == partition && (page.first..page.next).contains(&offset);
-        fresh.find(|(_, of, page)| *of == stream && has_it(page)).map(|(.., page)| page.clone())
+        fresh
+            .find(|(_, its_stream, page)| *its_stream == stream && has_offset(page))
+            .map(|(.., page)| page.clone())
     }
 
     pub fn put(&mut self, stream: StreamId, page: &Page, now: Instant) {
@@ -44,8 +47,8 @@ impl Shelf {
             self.bytes += page.batches.len();
             self.pages.push_back((now, stream, page.clone()));
         }
-        while let Some((put, _, oldest)) = self.pages.front()
-            && (self.bytes > BYTES_MAX || now >= *put + LIFETIME)
+        while let Some((cached_at, _, oldest)) = self.pages.front()
+            && (self.bytes > BYTES_MAX || now >= *cached_at + LIFETIME)
         {
             self.bytes -= oldest.batches.len();
             self.pages.pop_front();
@@ -60,14 +63,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_page_is_found_by_any_of_its_events_until_it_is_old_or_crowded_out() {
+    fn a_page_is_found_by_any_of_its_events_until_it_expires_or_is_evicted() {
         let (stream, partition, now) = (StreamId(1), StreamPartition(0), Instant::now());
-        let (mut shelf, batches) = (Shelf::default(), Bytes::from(vec![0; BYTES_MAX / 2]));
+        let (mut cache, batches) = (ColdCache::default(), Bytes::from(vec![0; BYTES_MAX / 2]));
         for [first, next] in [[0, 10], [10, 20], [20, 30]].map(|it| it.map(Offset)) {
             let page = Page { partition, first, next, end: next, batches: batches.clone() };
-            shelf.put(stream, &page, now);
+            cache.put(stream, &page, now);
         }
-        let find = |stream, at, now| Some(shelf.find(stream, partition, Offset(at), now)?.first.0);
+        let find = |stream, at, now| Some(cache.find(stream, partition, Offset(at), now)?.first.0);
         assert_eq!(
             [9, 10, 29, 30].map(|at| find(stream, at, now)),
             [None, Some(10), Some(20), None]

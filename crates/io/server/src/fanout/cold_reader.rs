@@ -15,29 +15,29 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::spawn_blocking;
 
-use super::cold_cache::Shelf;
+use super::cold_cache::ColdCache;
 use crate::shared::batching_delay;
 
 const READS_AT_ONCE: usize = 2;
 /// So on a busy node, old events get half of one thread's time.
-const REST_PER_READ: f64 = 3.0;
+const PAUSE_PER_READ_TIME: f64 = 3.0;
 /// Of the node's busyness, from which on the rest is taken in full.
-const BUSY: f64 = 0.25;
+const FULL_PAUSE_LOAD: f64 = 0.25;
 /// A read that met an accident must not hold up the rest for three times as long.
-const REST_MAX: Duration = Duration::from_millis(50);
+const PAUSE_MAX: Duration = Duration::from_millis(50);
 
-pub struct Archive {
-    turns: Arc<Semaphore>,
-    shelf: Arc<Mutex<Shelf>>,
+pub struct ColdReader {
+    permits: Arc<Semaphore>,
+    cache: Arc<Mutex<ColdCache>>,
 }
 
-impl Archive {
+impl ColdReader {
     pub fn new() -> Self {
-        Self { turns: Arc::new(Semaphore::new(READS_AT_ONCE)), shelf: Arc::default() }
+        Self { permits: Arc::new(Semaphore::new(READS_AT_ONCE)), cache: Arc::default() }
     }
 
     pub async fn search<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> T {
-        run(self.turn().await, read).await
+        run(self.acquire().await, read).await
     }
 
     /// A page that has the event at `offset`: one that another reader has just had, or else `read`'s.
@@ -47,36 +47,37 @@ impl Archive {
         offset: Offset,
         read: impl FnOnce() -> EventLookup<Page> + Send + 'static,
     ) -> EventLookup<Page> {
-        let shelved = || self.shelf.lock().find(stream, partition, offset, Instant::now());
-        if let Some(page) = shelved() {
+        let cached = || self.cache.lock().find(stream, partition, offset, Instant::now());
+        if let Some(page) = cached() {
             return Ok(page);
         }
-        let (turn, shelf) = (self.turn().await, self.shelf.clone());
-        let shelve = move |page: &Page| shelf.lock().put(stream, page, Instant::now());
-        match shelved() {
+        let (permit, cache) = (self.acquire().await, self.cache.clone());
+        let put_in_cache = move |page: &Page| cache.lock().put(stream, page, Instant::now());
+        match cached() {
             Some(page) => Ok(page),
-            None => run(turn, || read().inspect(shelve)).await,
+            None => run(permit, || read().inspect(put_in_cache)).await,
         }
     }
 
     /// Those who wait are bounded as subscriptions and fetches are.
-    async fn turn(&self) -> OwnedSemaphorePermit {
-        self.turns.clone().acquire_owned().await.expect("it is never closed")
+    async fn acquire(&self) -> OwnedSemaphorePermit {
+        self.permits.clone().acquire_owned().await.expect("it is never closed")
     }
 }
 
 /// The reader gets its answer at once, and the turn ends after the rest.
 async fn run<T: Send + 'static>(
-    turn: OwnedSemaphorePermit,
+    permit: OwnedSemaphorePermit,
     read: impl FnOnce() -> T + Send + 'static,
 ) -> T {
     let (sender, result) = oneshot::channel();
     spawn_blocking(move || {
         let began = Instant::now();
         _ = sender.send(read());
-        let rest = REST_PER_READ * (batching_delay::load_level() / BUSY).min(1.0);
-        sleep(began.elapsed().mul_f64(rest).min(REST_MAX));
-        drop(turn);
+        let pause_factor =
+            PAUSE_PER_READ_TIME * (batching_delay::load_level() / FULL_PAUSE_LOAD).min(1.0);
+        sleep(began.elapsed().mul_f64(pause_factor).min(PAUSE_MAX));
+        drop(permit);
     });
     result.await.expect("a panic ends the process")
 }

@@ -7,29 +7,29 @@ use kore_wire::{Page, ReadPosition, Start};
 use tracing::warn;
 
 use super::Fanout;
-use super::tail_cache::Board;
+use super::tail_cache::TailCache;
 use crate::shared::node::Node;
 
 /// Of a page that is posted on a board.
-const POSTED_BYTES: usize = 256 << 10;
+const CACHED_PAGE_BYTES: usize = 256 << 10;
 
 /// A consumer's place in one stream partition.
 #[derive(Clone, Debug)]
-pub struct Cursor {
+pub struct ReadCursor {
     pub name: Name,
     pub stream: StreamId,
     pub partition: StreamPartition,
     /// The cluster's partition that carries it.
-    pub carrier: PartitionId,
+    pub raft_partition: PartitionId,
     /// An offset, from the first page on.
     pub at: Start,
 }
 
-impl Cursor {
+impl ReadCursor {
     pub fn new(map: &ClusterMap, name: &Name, from: ReadPosition) -> Result<Self, Invalid> {
         let (stream, ReadPosition { partition, start }) = (map.catalog.stream(name)?, from);
-        let carrier = map.catalog.raft_partition(stream, partition)?;
-        Ok(Self { name: name.clone(), stream: stream.id, partition, carrier, at: start })
+        let raft_partition = map.catalog.raft_partition(stream, partition)?;
+        Ok(Self { name: name.clone(), stream: stream.id, partition, raft_partition, at: start })
     }
 
     /// `None` if the map does not have its stream.
@@ -42,12 +42,16 @@ impl Cursor {
     }
 
     /// The next page, if the cursor is among the partition's newest events. It does not move on.
-    pub fn posted_page(&self, node: &Node, board: &Board) -> Option<Page> {
+    pub fn cached_page(&self, node: &Node, tail_cache: &TailCache) -> Option<Page> {
         let Start::Offset(first) = self.at else { return None };
-        board.page(first, |first| {
-            let found =
-                node.events.read_from_memory(self.stream, self.carrier, first, POSTED_BYTES);
-            Some(page(self.partition, first, found?.ok()?))
+        tail_cache.page(first, |first| {
+            let found = node.events.read_from_memory(
+                self.stream,
+                self.raft_partition,
+                first,
+                CACHED_PAGE_BYTES,
+            );
+            Some(to_page(self.partition, first, found?.ok()?))
         })
     }
 
@@ -57,22 +61,24 @@ impl Cursor {
         fanout: &Fanout,
         max_bytes: usize,
     ) -> Result<Option<Page>, NotAttempted> {
-        let Self { stream, partition, carrier, at, .. } = *self;
+        let Self { stream, partition, raft_partition, at, .. } = *self;
         let node = &fanout.node;
         loop {
             let first = match at {
                 Start::Offset(offset) => offset,
-                Start::End => node.events.end(stream, carrier),
+                Start::End => node.events.end(stream, raft_partition),
                 Start::Time(time) => {
                     let shared = node.clone();
-                    let find = move || or_missing(shared.events.offset_at(stream, carrier, time));
-                    let Ok(offset) = fanout.archive.search(find).await else { return Ok(None) };
+                    let find =
+                        move || or_missing(shared.events.offset_at(stream, raft_partition, time));
+                    let Ok(offset) = fanout.cold_reader.search(find).await else { return Ok(None) };
                     offset
                 }
             };
-            let found = match node.events.read_from_memory(stream, carrier, first, max_bytes) {
-                Some(found) => found.map(|fetched| page(partition, first, fetched)),
-                None => self.old_page(fanout, first, max_bytes).await,
+            let found = match node.events.read_from_memory(stream, raft_partition, first, max_bytes)
+            {
+                Some(found) => found.map(|fetched| to_page(partition, first, fetched)),
+                None => self.cold_page(fanout, first, max_bytes).await,
             };
             match found {
                 Ok(page) => {
@@ -89,21 +95,21 @@ impl Cursor {
         }
     }
 
-    async fn old_page(
+    async fn cold_page(
         &self,
         fanout: &Fanout,
         first: Offset,
         max_bytes: usize,
     ) -> EventLookup<Page> {
         let node = &fanout.node;
-        let (Self { stream, partition, carrier, .. }, shared) = (self.clone(), node.clone());
+        let (Self { stream, partition, raft_partition, .. }, shared) = (self.clone(), node.clone());
         let read = move || {
-            let found = or_missing(shared.events.read(stream, carrier, first, max_bytes));
-            found.map(|fetched| page(partition, first, fetched))
+            let found = or_missing(shared.events.read(stream, raft_partition, first, max_bytes));
+            found.map(|fetched| to_page(partition, first, fetched))
         };
-        let page = fanout.archive.page((stream, partition), first, read).await?;
+        let page = fanout.cold_reader.page((stream, partition), first, read).await?;
         Ok(Page {
-            end: node.events.end(stream, carrier),
+            end: node.events.end(stream, raft_partition),
             ..page.rest_from(first).within(max_bytes)
         })
     }
@@ -117,7 +123,7 @@ fn or_missing<T>(read: Result<EventLookup<T>, Error>) -> EventLookup<T> {
     })
 }
 
-fn page(partition: StreamPartition, first: Offset, fetched: FetchedEvents) -> Page {
+fn to_page(partition: StreamPartition, first: Offset, fetched: FetchedEvents) -> Page {
     let FetchedEvents { record_batches, next, end } = fetched;
     let batches = match <[_; 1]>::try_from(record_batches) {
         Ok([only]) => only,

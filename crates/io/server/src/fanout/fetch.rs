@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Fanout;
 use super::subscription::find_stream;
-use super::cursor::Cursor;
+use super::cursor::ReadCursor;
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
 
@@ -30,11 +30,11 @@ impl Fanout {
         let node = &self.node;
         let find = |map: &Arc<_>| {
             find_stream(map, &fetch.stream, fetch.stream_id)?;
-            Cursor::new(map, &fetch.stream, fetch.from)
+            ReadCursor::new(map, &fetch.stream, fetch.from)
         };
         let mut cursor = self.forwarder.look_up(LOOK_UP_TIMEOUT, fetch.direct, find).await?;
-        let partition = Some(cursor.carrier);
-        if !node.has_replica(&node.view.map(), cursor.carrier.into()) {
+        let partition = Some(cursor.raft_partition);
+        if !node.has_replica(&node.view.map(), cursor.raft_partition.into()) {
             if fetch.direct {
                 return Err(NotAttempted::NotLeader { partition, leader: None });
             }
@@ -43,23 +43,23 @@ impl Fanout {
                 .client()
                 .fetch(fetch)
                 .await
-                .map_err(|error| refusal(error, partition));
+                .map_err(|error| not_attempted(error, partition));
         }
-        if node.events.epoch(cursor.carrier) < fetch.epoch {
+        if node.events.epoch(cursor.raft_partition) < fetch.epoch {
             return Err(NotAttempted::Unavailable { partition });
         }
-        let give_up = Instant::now() + fetch.wait;
-        let bell = self.notifier.hang(cursor.stream, vec![cursor.carrier]);
+        let deadline = Instant::now() + fetch.wait;
+        let watcher = self.notifier.watch(cursor.stream, vec![cursor.raft_partition]);
         loop {
-            bell.take_mark(0);
+            watcher.take_mark(0);
             let page = match cursor.next_page(self, fetch.max_bytes as usize).await? {
                 Some(page) => page,
                 None if fetch.direct => return Err(NotAttempted::Unavailable { partition }),
-                None => return self.borrow(&cursor, fetch.max_bytes as usize).await,
+                None => return self.remote_read(&cursor, fetch.max_bytes as usize).await,
             };
             if !page.is_empty()
                 || fetch.wait.is_zero()
-                || timeout_at(give_up, bell.rung()).await.is_err()
+                || timeout_at(deadline, watcher.woken()).await.is_err()
             {
                 return Ok(page);
             }
@@ -68,9 +68,9 @@ impl Fanout {
 }
 
 /// A read changes nothing, so whatever became of it counts as a refusal.
-pub fn refusal(error: kore_client::Error, partition: Option<PartitionId>) -> NotAttempted {
+pub fn not_attempted(error: kore_client::Error, partition: Option<PartitionId>) -> NotAttempted {
     match error {
-        kore_client::Error::NotAttempted(refusal) => refusal,
+        kore_client::Error::NotAttempted(why) => why,
         _ => NotAttempted::Unavailable { partition },
     }
 }

@@ -17,7 +17,7 @@ use kore_records::RecordBatch;
 use kore_wire::Page;
 
 /// A leader serves this many readers of one partition by itself.
-const CROWD: usize = 16;
+const LEADER_READERS_MAX: usize = 16;
 /// A partition is busy while it has this many events between reviews, which makes a thousand a
 /// second. It is quiet again at a quarter of that.
 const BUSY_EVENTS: u64 = 100;
@@ -31,27 +31,27 @@ const COOL_REVIEWS: usize = 10;
 const REBALANCE_REVIEWS: u32 = 600;
 /// A leader waits so many reviews to see that it is no burst, but fewer the larger the crowd, which
 /// it may not be able to serve for long.
-const PATIENCE: RangeInclusive<usize> = 2..=10;
+const REDIRECT_AFTER_REVIEWS: RangeInclusive<usize> = 2..=10;
 /// A reader with this many events left is replaying: they are more than a failover leaves waiting.
 const REPLAY_EVENTS: u64 = 100_000;
 /// A follower whose newest events are this old is not keeping up.
-const LATE: Duration = Duration::from_millis(500);
+const FOLLOWER_LAG_MAX: Duration = Duration::from_millis(500);
 
 /// How a reader has been getting on.
 #[derive(Debug, Default)]
-pub struct Gait {
+pub struct ReaderStats {
     /// Since the last review.
-    given: u64,
+    events_sent: u64,
     busy_reviews: usize,
     /// A guest was given nothing before its last review.
     was_idle: bool,
     /// A guest's reviews in a row with few events. `None` until it has had one with very many.
     cool_reviews: Option<usize>,
     /// After its last page. `None` before the first.
-    left: Option<u64>,
+    events_left: Option<u64>,
     has_replayed: bool,
     /// When the events of a guest's last page began.
-    latest: Option<Timestamp>,
+    last_page_time: Option<Timestamp>,
 }
 
 /// Hands each partition's readers to its followers in turn, so that they get equal shares.
@@ -60,66 +60,70 @@ pub struct FollowerRotation(BTreeMap<PartitionId, usize>);
 
 impl FollowerRotation {
     pub fn next(&mut self, partition: PartitionId, followers: &[NodeId]) -> Option<NodeId> {
-        let referred = self.0.entry(partition).or_default();
-        *referred += 1;
-        Some(followers[referred.checked_rem(followers.len())?])
+        let redirected = self.0.entry(partition).or_default();
+        *redirected += 1;
+        Some(followers[redirected.checked_rem(followers.len())?])
     }
 }
 
-impl Gait {
-    pub fn has_begun(&self) -> bool {
-        self.left.is_some()
+impl ReaderStats {
+    pub fn has_sent_page(&self) -> bool {
+        self.events_left.is_some()
     }
 
-    pub fn note(&mut self, page: &Page, is_guest: bool) {
+    pub fn record_page(&mut self, page: &Page, is_at_follower: bool) {
         let Page { first: Offset(first), next: Offset(next), end: Offset(end), .. } = *page;
-        self.given += next - first;
-        self.left = Some(end.saturating_sub(next));
+        self.events_sent += next - first;
+        self.events_left = Some(end.saturating_sub(next));
         self.has_replayed |= self.is_replaying();
-        if is_guest && let Ok(batch) = RecordBatch::peek(&page.batches) {
-            self.latest = Some(batch.time);
+        if is_at_follower && let Ok(batch) = RecordBatch::peek(&page.batches) {
+            self.last_page_time = Some(batch.time);
         }
     }
 
-    /// A leader's review. `crowd` counts those whom it serves the partition to, unless this reader is
+    /// A leader's review. `readers` counts those whom it serves the partition to, unless this reader is
     /// one of its own share of them.
-    pub fn should_refer(
+    pub fn should_redirect(
         &mut self,
-        crowd: impl FnOnce() -> usize,
+        readers: impl FnOnce() -> usize,
         is_hot: impl FnOnce() -> bool,
     ) -> bool {
-        let given = std::mem::take(&mut self.given);
-        let is_busy = given >= BUSY_EVENTS;
+        let events_sent = std::mem::take(&mut self.events_sent);
+        let is_busy = events_sent >= BUSY_EVENTS;
         self.busy_reviews = if is_busy { self.busy_reviews.saturating_add(1) } else { 0 };
-        let waited = self.busy_reviews.min(*PATIENCE.end());
+        let waited = self.busy_reviews.min(*REDIRECT_AFTER_REVIEWS.end());
         self.is_replaying()
-            || (PATIENCE.contains(&waited) && given >= HOT_EVENTS && is_hot())
-            || (PATIENCE.contains(&waited) && crowd() * waited > CROWD * PATIENCE.end())
+            || (REDIRECT_AFTER_REVIEWS.contains(&waited) && events_sent >= HOT_EVENTS && is_hot())
+            || (REDIRECT_AFTER_REVIEWS.contains(&waited)
+                && readers() * waited > LEADER_READERS_MAX * REDIRECT_AFTER_REVIEWS.end())
     }
 
     /// A follower's review of a guest.
     pub fn should_return(&mut self, now: Timestamp) -> bool {
-        let given = std::mem::take(&mut self.given);
-        self.cool_reviews = match given {
+        let events_sent = std::mem::take(&mut self.events_sent);
+        self.cool_reviews = match events_sent {
             HOT_EVENTS.. => Some(0),
-            _ => self.cool_reviews.map(|it| if given < HOT_EVENTS / 2 { it + 1 } else { 0 }),
+            _ => self.cool_reviews.map(|it| if events_sent < HOT_EVENTS / 2 { it + 1 } else { 0 }),
         };
         // A long pause between pushes can leave one review without any, however busy the partition.
-        let is_paused = !std::mem::replace(&mut self.was_idle, given == 0) && given == 0;
+        let is_paused =
+            !std::mem::replace(&mut self.was_idle, events_sent == 0) && events_sent == 0;
         let is_quiet =
-            (given < QUIET_EVENTS && !is_paused) || self.cool_reviews >= Some(COOL_REVIEWS);
-        let is_late = self.latest.is_some_and(|latest| latest + LATE < now);
-        self.left == Some(0) && (self.has_replayed || is_quiet || is_late)
+            (events_sent < QUIET_EVENTS && !is_paused) || self.cool_reviews >= Some(COOL_REVIEWS);
+        let is_late = self
+            .last_page_time
+            .is_some_and(|last_page_time| last_page_time + FOLLOWER_LAG_MAX < now);
+        self.events_left == Some(0) && (self.has_replayed || is_quiet || is_late)
     }
 
     /// Whether a guest goes back to be referred anew, given a fresh random number at each review.
     /// Readers who have left a follower that stalled would otherwise never return to it.
-    pub fn should_rebalance(&self, chance: u32) -> bool {
-        self.left == Some(0) && chance.is_multiple_of(REBALANCE_REVIEWS)
+    pub fn should_rebalance(&self, random: u32) -> bool {
+        self.events_left == Some(0) && random.is_multiple_of(REBALANCE_REVIEWS)
     }
 
     fn is_replaying(&self) -> bool {
-        self.left.is_some_and(|left| left >= REPLAY_EVENTS)
+        self.events_left.is_some_and(|events_left| events_left >= REPLAY_EVENTS)
     }
 }
 
@@ -131,53 +135,54 @@ mod tests {
 
     const NOW: Timestamp = Timestamp(1000);
 
-    fn give(gait: &mut Gait, events: u64, left: u64) {
-        let ([first, next, end], mut batches) = ([0, events, events + left].map(Offset), vec![]);
+    fn send(stats: &mut ReaderStats, events: u64, events_left: u64) {
+        let ([first, next, end], mut batches) =
+            ([0, events, events + events_left].map(Offset), vec![]);
         kore_records::encode(first, NOW, &[Event::default()], &mut batches);
         let (partition, batches) = (StreamPartition(0), batches.into());
-        gait.note(&Page { partition, first, next, end, batches }, true);
+        stats.record_page(&Page { partition, first, next, end, batches }, true);
     }
 
     /// After how many reviews a leader refers a reader who is given so many events before each.
-    fn referred_after(events: &[u64], crowd: usize) -> Option<usize> {
-        let mut gait = Gait::default();
+    fn redirected_after(events: &[u64], readers: usize) -> Option<usize> {
+        let mut stats = ReaderStats::default();
         events.iter().cycle().take(100).position(|&events| {
-            give(&mut gait, events, 0);
-            gait.should_refer(|| crowd, || false)
+            send(&mut stats, events, 0);
+            stats.should_redirect(|| readers, || false)
         })
     }
 
     #[test]
-    fn a_leader_refers_a_crowd_only_while_the_partition_is_steadily_busy() {
-        assert_eq!(referred_after(&[500], 17), Some(9));
-        assert_eq!(referred_after(&[500], 300), Some(1));
-        assert_eq!(referred_after(&[500], 16), None);
-        assert_eq!(referred_after(&[20], 300), None);
-        assert_eq!(referred_after(&[50_000, 0, 0], 300), None);
+    fn a_leader_redirects_many_readers_only_while_the_partition_is_steadily_busy() {
+        assert_eq!(redirected_after(&[500], 17), Some(9));
+        assert_eq!(redirected_after(&[500], 300), Some(1));
+        assert_eq!(redirected_after(&[500], 16), None);
+        assert_eq!(redirected_after(&[20], 300), None);
+        assert_eq!(redirected_after(&[50_000, 0, 0], 300), None);
     }
 
     #[test]
     fn even_one_reader_of_a_hot_partition_goes_to_a_follower_until_that_has_cooled() {
-        let (mut at_leader, mut guest) = (Gait::default(), Gait::default());
-        let is_referred = [5000, 5000, 300].map(|events| {
-            give(&mut at_leader, events, 0);
-            at_leader.should_refer(|| 0, || true)
+        let (mut at_leader, mut at_follower) = (ReaderStats::default(), ReaderStats::default());
+        let is_redirected = [5000, 5000, 300].map(|events| {
+            send(&mut at_leader, events, 0);
+            at_leader.should_redirect(|| 0, || true)
         });
-        assert_eq!(is_referred, [false, true, false]);
+        assert_eq!(is_redirected, [false, true, false]);
         let stall = [5000, 100, 5000];
         let returned_at = stall.into_iter().chain([100; 99]).position(|events| {
-            give(&mut guest, events, 0);
-            guest.should_return(NOW)
+            send(&mut at_follower, events, 0);
+            at_follower.should_return(NOW)
         });
         assert_eq!(returned_at, Some(stall.len() + COOL_REVIEWS - 1));
     }
 
     #[test]
-    fn one_review_without_a_push_does_not_send_a_guest_back() {
-        let mut guest = Gait::default();
+    fn one_review_without_a_push_does_not_send_a_reader_back() {
+        let mut at_follower = ReaderStats::default();
         let returns = [5000, 0, 5000, 0, 0].map(|events| {
-            give(&mut guest, events, 0);
-            guest.should_return(NOW)
+            send(&mut at_follower, events, 0);
+            at_follower.should_return(NOW)
         });
         assert_eq!(returns, [false, false, false, false, true]);
     }
@@ -192,23 +197,27 @@ mod tests {
 
     #[test]
     fn a_replay_goes_to_a_follower_until_it_has_caught_up() {
-        let (mut at_leader, mut guest) = (Gait::default(), Gait::default());
-        assert!(!at_leader.should_refer(|| 1, || false) && !guest.should_return(NOW));
-        give(&mut at_leader, 1000, REPLAY_EVENTS);
-        assert!(at_leader.should_refer(|| 1, || false));
-        give(&mut guest, 1000, REPLAY_EVENTS);
-        assert!(!guest.should_return(NOW) && !guest.should_return(NOW + 9 * LATE));
-        give(&mut guest, REPLAY_EVENTS, 0);
-        assert!(guest.should_return(NOW));
+        let (mut at_leader, mut at_follower) = (ReaderStats::default(), ReaderStats::default());
+        assert!(!at_leader.should_redirect(|| 1, || false) && !at_follower.should_return(NOW));
+        send(&mut at_leader, 1000, REPLAY_EVENTS);
+        assert!(at_leader.should_redirect(|| 1, || false));
+        send(&mut at_follower, 1000, REPLAY_EVENTS);
+        assert!(
+            !at_follower.should_return(NOW)
+                && !at_follower.should_return(NOW + 9 * FOLLOWER_LAG_MAX)
+        );
+        send(&mut at_follower, REPLAY_EVENTS, 0);
+        assert!(at_follower.should_return(NOW));
     }
 
     #[test]
-    fn a_guest_returns_when_its_follower_has_little_news_or_only_old_news() {
-        for (events, now, returns) in [(50, NOW, false), (5, NOW, true), (50, NOW + 2 * LATE, true)]
+    fn a_reader_returns_when_its_follower_has_few_events_or_only_old_ones() {
+        for (events, now, returns) in
+            [(50, NOW, false), (5, NOW, true), (50, NOW + 2 * FOLLOWER_LAG_MAX, true)]
         {
-            let mut guest = Gait::default();
-            give(&mut guest, events, 0);
-            assert_eq!(guest.should_return(now), returns);
+            let mut at_follower = ReaderStats::default();
+            send(&mut at_follower, events, 0);
+            assert_eq!(at_follower.should_return(now), returns);
         }
     }
 }

@@ -18,12 +18,12 @@ use super::Fanout;
 use crate::metrics::{self, SocketKind};
 use crate::security::Principal;
 
-const OPENING_PATIENCE: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Ten times what it takes to name 4,096 partitions.
 const REQUEST_BYTES_MAX: u64 = 1 << 20;
 
 impl Fanout {
-    pub async fn push(
+    pub async fn serve_framed_tail(
         self: Arc<Self>,
         socket: MaybeTlsStream<mio::net::TcpStream>,
         principal: Principal,
@@ -52,8 +52,8 @@ impl Fanout {
         principal: &Principal,
         evictor: &Evictor,
     ) -> io::Result<()> {
-        let opening = read_opening(&mut socket, self.memory.requests.claim(evictor));
-        let subscription = timeout(OPENING_PATIENCE, opening).await??;
+        let request = read_request(&mut socket, self.memory.requests.claim(evictor));
+        let subscription = timeout(REQUEST_TIMEOUT, request).await??;
         let mut pushes = self.tail(principal, subscription).await;
         while let Some(push) = pushes.next().await {
             self.write(&PushFrame::new(push), &mut socket, evictor).await?;
@@ -87,7 +87,7 @@ impl Fanout {
     }
 }
 
-async fn read_opening(
+async fn read_request(
     socket: &mut MaybeTlsStream,
     mut claim: MemoryClaim,
 ) -> io::Result<TailRequest> {

@@ -19,10 +19,10 @@ use kore_budget::ClientMemory;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use self::cold_reader::Archive;
+use self::cold_reader::ColdReader;
 use self::follower_reads::FollowerRotation;
 use self::notifier::Notifier;
-use self::remote_read::Silences;
+use self::remote_read::UnresponsivePeers;
 use crate::disk::gauges::ResourceGauges;
 use crate::peer::forwarder::Forwarder;
 use crate::shared::node::Node;
@@ -37,9 +37,9 @@ pub struct Fanout {
     gauges: Arc<ResourceGauges>,
     memory: ClientMemory,
     pub notifier: Arc<Notifier>,
-    pub archive: Archive,
+    pub cold_reader: ColdReader,
     pub subscriptions: Arc<Semaphore>,
-    silences: Silences,
+    unresponsive_peers: UnresponsivePeers,
     follower_rotation: Mutex<FollowerRotation>,
 }
 
@@ -56,9 +56,9 @@ impl Fanout {
             forwarder,
             gauges,
             memory,
-            archive: Archive::new(),
+            cold_reader: ColdReader::new(),
             subscriptions: Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX)),
-            silences: Silences::default(),
+            unresponsive_peers: UnresponsivePeers::default(),
             follower_rotation: Mutex::default(),
         })
     }

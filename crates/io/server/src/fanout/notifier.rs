@@ -16,18 +16,18 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::tail_cache::Board;
+use super::tail_cache::TailCache;
 use crate::shared::load::{LoadSampler, NodeLoad};
 
 /// The more reading a peal sets off, the longer the pause. An event after a lull does not wait.
 /// Each is some twenty times what a push or a page costs the node.
-const PAUSE_PER_BELL: Duration = Duration::from_micros(200);
-const PAUSE_PER_MARK: Duration = Duration::from_micros(20);
+const PAUSE_PER_PUSH: Duration = Duration::from_micros(200);
+const PAUSE_PER_PAGE: Duration = Duration::from_micros(20);
 /// The longest pause for the sake of CPU, which a longer one would hardly save.
 const CPU_PAUSE_MAX: Duration = Duration::from_millis(16);
 /// Each push is a packet. A node that handles more packets than this pauses for longer in
 /// proportion, up to `PACKET_FACTOR_MAX` times, which leaves it under 2,000 pushes a second.
-const PACKETS_USUAL: f64 = 8_000.0;
+const PACKETS_PER_SECOND_USUAL: f64 = 8_000.0;
 const PACKET_FACTOR_MAX: f64 = 3.0;
 /// The bounds of the longest pause. The target from send to consumer is 50 ms: 20 to commit, 24 here,
 /// and 6 for the read and the network. Where commits are too slow for that, often because the
@@ -39,196 +39,203 @@ const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 
 pub struct Notifier {
     /// For each partition of the cluster, those of its streams that somebody waits for.
-    ropes: Box<[Ropes]>,
+    watch_lists: Box<[PartitionWatchLists]>,
     /// A rope is in it once at most.
-    pulled: Mutex<Vec<(StreamId, PartitionId)>>,
-    was_pulled: Notify,
+    changed: Mutex<Vec<(StreamId, PartitionId)>>,
+    has_changes: Notify,
 }
 
 /// Neighbours belong to different workers, so each has a cache line to itself.
 #[derive(Default)]
 #[repr(align(64))]
-struct Ropes(Mutex<Vec<Rope>>);
+struct PartitionWatchLists(Mutex<Vec<WatchList>>);
 
-struct Rope {
+struct WatchList {
     stream: StreamId,
-    is_pulled: bool,
-    board: Arc<Board>,
+    is_changed: bool,
+    tail_cache: Arc<TailCache>,
     /// Each with the number of this partition's mark. Shared, so as to ring with no lock held.
-    clappers: Arc<Vec<(Arc<Clapper>, usize)>>,
+    watchers: Arc<Vec<(Arc<WatcherState>, usize)>>,
 }
 
-struct Clapper {
+struct WatcherState {
     marks: Box<[AtomicBool]>,
     /// Whether the present peal has set any.
-    is_struck: AtomicBool,
-    rung: Notify,
+    is_waking: AtomicBool,
+    wakeup: Notify,
 }
 
 /// One consumer's bell, for as long as it is kept.
-pub struct Bell {
+pub struct Watcher {
     notifier: Arc<Notifier>,
     stream: StreamId,
     partitions: Vec<PartitionId>,
-    boards: Vec<Arc<Board>>,
-    clapper: Arc<Clapper>,
+    tail_caches: Vec<Arc<TailCache>>,
+    state: Arc<WatcherState>,
 }
 
 impl Notifier {
     pub fn new(partitions: u32) -> Self {
-        let (pulled, was_pulled) = Default::default();
-        Self { ropes: (0..partitions).map(|_| Ropes::default()).collect(), pulled, was_pulled }
+        let (changed, has_changes) = Default::default();
+        Self {
+            watch_lists: (0..partitions).map(|_| PartitionWatchLists::default()).collect(),
+            changed,
+            has_changes,
+        }
     }
 
     /// Every partition starts out marked.
-    pub fn hang(self: &Arc<Self>, stream: StreamId, partitions: Vec<PartitionId>) -> Bell {
+    pub fn watch(self: &Arc<Self>, stream: StreamId, partitions: Vec<PartitionId>) -> Watcher {
         let marks = partitions.iter().map(|_| AtomicBool::new(true)).collect();
-        let clapper = Arc::new(Clapper { marks, is_struck: false.into(), rung: Notify::new() });
-        let tie = |(mark, &partition)| {
-            let mut ropes = self.ropes(partition).lock();
-            let nth = ropes.iter().position(|rope| rope.stream == stream).unwrap_or_else(|| {
-                let (board, clappers) = Default::default();
-                ropes.push(Rope { stream, is_pulled: false, board, clappers });
-                ropes.len() - 1
-            });
-            Arc::make_mut(&mut ropes[nth].clappers).push((clapper.clone(), mark));
-            ropes[nth].board.clone()
+        let state =
+            Arc::new(WatcherState { marks, is_waking: false.into(), wakeup: Notify::new() });
+        let register = |(mark, &partition)| {
+            let mut watch_lists = self.watch_lists(partition).lock();
+            let nth =
+                watch_lists.iter().position(|list| list.stream == stream).unwrap_or_else(|| {
+                    let (tail_cache, watchers) = Default::default();
+                    watch_lists.push(WatchList { stream, is_changed: false, tail_cache, watchers });
+                    watch_lists.len() - 1
+                });
+            Arc::make_mut(&mut watch_lists[nth].watchers).push((state.clone(), mark));
+            watch_lists[nth].tail_cache.clone()
         };
-        let boards = partitions.iter().enumerate().map(tie).collect();
-        Bell { notifier: self.clone(), stream, partitions, boards, clapper }
+        let tail_caches = partitions.iter().enumerate().map(register).collect();
+        Watcher { notifier: self.clone(), stream, partitions, tail_caches, state }
     }
 
     /// Call it once the new events can be read.
-    pub fn pull(&self, stream: StreamId, partition: PartitionId) {
-        let pull = |rope: &mut Rope| std::mem::replace(&mut rope.is_pulled, true);
-        if self.with_rope(stream, partition, pull) == Some(false) {
-            let mut pulled = self.pulled.lock();
-            pulled.push((stream, partition));
-            if pulled.len() == 1 {
-                drop(pulled);
-                self.was_pulled.notify_one();
+    pub fn notify(&self, stream: StreamId, partition: PartitionId) {
+        let set_changed = |list: &mut WatchList| std::mem::replace(&mut list.is_changed, true);
+        if self.with_watch_list(stream, partition, set_changed) == Some(false) {
+            let mut changed = self.changed.lock();
+            changed.push((stream, partition));
+            if changed.len() == 1 {
+                drop(changed);
+                self.has_changes.notify_one();
             }
         }
     }
 
     /// Runs for ever.
-    pub async fn ring(self: Arc<Self>, load: Arc<NodeLoad>) {
+    pub async fn run(self: Arc<Self>, load: Arc<NodeLoad>) {
         loop {
-            self.was_pulled.notified().await;
-            let (notifier, marks) = self.peal();
-            if notifier > 0 {
-                sleep(pause(notifier, marks, load.packets_per_second(), load.commit_time())).await;
+            self.has_changes.notified().await;
+            let (watchers, marks) = self.wake_all();
+            if watchers > 0 {
+                sleep(pause(watchers, marks, load.packets_per_second(), load.commit_time())).await;
             }
         }
     }
 
     /// Likewise. It samples the load too, so that an idle node has one timer fewer.
-    pub async fn sweep_boards(self: Arc<Self>, load: Arc<NodeLoad>) {
-        let (mut boards, mut sampler) = (Vec::new(), LoadSampler::start());
+    pub async fn sweep_tail_caches(self: Arc<Self>, load: Arc<NodeLoad>) {
+        let (mut tail_caches, mut sampler) = (Vec::new(), LoadSampler::start());
         loop {
             sleep(SWEEP_PERIOD).await;
             sampler.sample(&load);
-            for Ropes(ropes) in &self.ropes {
-                boards.extend(ropes.lock().iter().map(|rope| rope.board.clone()));
+            for PartitionWatchLists(watch_lists) in &self.watch_lists {
+                tail_caches.extend(watch_lists.lock().iter().map(|list| list.tail_cache.clone()));
             }
-            boards.drain(..).for_each(|board| board.sweep());
+            tail_caches.drain(..).for_each(|tail_cache| tail_cache.sweep());
         }
     }
 
     /// Returns how many bells it rang and marks it set. It wakes nobody until all of them are.
-    fn peal(&self) -> (u32, u32) {
-        let release = |rope: &mut Rope| {
-            rope.is_pulled = false;
-            rope.board.outdate();
-            rope.clappers.clone()
+    fn wake_all(&self) -> (u32, u32) {
+        let take_watchers = |list: &mut WatchList| {
+            list.is_changed = false;
+            list.tail_cache.mark_stale();
+            list.watchers.clone()
         };
-        let pulled = std::mem::take(&mut *self.pulled.lock());
-        let ropes =
-            pulled.into_iter().filter_map(|(stream, at)| self.with_rope(stream, at, release));
-        let ropes: Vec<_> = ropes.collect();
-        let (mut struck, mut marks) = (Vec::new(), 0);
-        let tied = ropes.iter().flat_map(|clappers| clappers.iter());
-        for (clapper, _) in tied.filter(|(clapper, mark)| clapper.mark(*mark)) {
+        let changed = std::mem::take(&mut *self.changed.lock());
+        let watch_lists = changed
+            .into_iter()
+            .filter_map(|(stream, at)| self.with_watch_list(stream, at, take_watchers));
+        let watch_lists: Vec<_> = watch_lists.collect();
+        let (mut to_wake, mut marks) = (Vec::new(), 0);
+        let registered = watch_lists.iter().flat_map(|watchers| watchers.iter());
+        for (state, _) in registered.filter(|(state, mark)| state.mark(*mark)) {
             marks += 1;
-            if !clapper.is_struck.swap(true, Ordering::Relaxed) {
-                struck.push(clapper);
+            if !state.is_waking.swap(true, Ordering::Relaxed) {
+                to_wake.push(state);
             }
         }
-        for clapper in &struck {
-            clapper.is_struck.store(false, Ordering::Relaxed);
-            clapper.rung.notify_one();
+        for state in &to_wake {
+            state.is_waking.store(false, Ordering::Relaxed);
+            state.wakeup.notify_one();
         }
-        (struck.len() as u32, marks)
+        (to_wake.len() as u32, marks)
     }
 
-    fn ropes(&self, partition: PartitionId) -> &Mutex<Vec<Rope>> {
-        &self.ropes[partition.0 as usize].0
+    fn watch_lists(&self, partition: PartitionId) -> &Mutex<Vec<WatchList>> {
+        &self.watch_lists[partition.0 as usize].0
     }
 
-    fn with_rope<T>(
+    fn with_watch_list<T>(
         &self,
         stream: StreamId,
         partition: PartitionId,
-        act: impl FnOnce(&mut Rope) -> T,
+        action: impl FnOnce(&mut WatchList) -> T,
     ) -> Option<T> {
-        self.ropes(partition).lock().iter_mut().find(|rope| rope.stream == stream).map(act)
+        self.watch_lists(partition).lock().iter_mut().find(|list| list.stream == stream).map(action)
     }
 }
 
 /// How long to wait after waking subscribers for so many `pushes` of so many `pages` in all.
 fn pause(pushes: u32, pages: u32, packets_per_second: u64, commit_time: Duration) -> Duration {
-    let for_cpu = (PAUSE_PER_BELL * pushes + PAUSE_PER_MARK * pages).min(CPU_PAUSE_MAX);
-    let factor = (packets_per_second as f64 / PACKETS_USUAL).min(PACKET_FACTOR_MAX);
+    let for_cpu = (PAUSE_PER_PUSH * pushes + PAUSE_PER_PAGE * pages).min(CPU_PAUSE_MAX);
+    let factor = (packets_per_second as f64 / PACKETS_PER_SECOND_USUAL).min(PACKET_FACTOR_MAX);
     let limit = (2 * commit_time).clamp(PAUSE_LIMIT_MIN, PAUSE_LIMIT_MAX);
-    (PAUSE_PER_BELL * pushes).mul_f64(factor).min(limit).max(for_cpu)
+    (PAUSE_PER_PUSH * pushes).mul_f64(factor).min(limit).max(for_cpu)
 }
 
-impl Clapper {
+impl WatcherState {
     /// Says whether the mark is new.
     fn mark(&self, nth: usize) -> bool {
         !self.marks[nth].swap(true, Ordering::AcqRel)
     }
 }
 
-impl Bell {
-    pub async fn rung(&self) {
-        self.clapper.rung.notified().await;
+impl Watcher {
+    pub async fn woken(&self) {
+        self.state.wakeup.notified().await;
     }
 
     /// For a consumer that has left some of the `nth` partition's events unread.
-    pub fn ring(&self, nth: usize) {
-        if self.clapper.mark(nth) {
-            self.clapper.rung.notify_one();
+    pub fn mark_unread(&self, nth: usize) {
+        if self.state.mark(nth) {
+            self.state.wakeup.notify_one();
         }
     }
 
     /// How many bells hang on the `nth` partition's rope, with this one.
-    pub fn crowd(&self, nth: usize) -> usize {
+    pub fn watcher_count(&self, nth: usize) -> usize {
         self.notifier
-            .with_rope(self.stream, self.partitions[nth], |it| it.clappers.len())
+            .with_watch_list(self.stream, self.partitions[nth], |it| it.watchers.len())
             .unwrap_or(0)
     }
 
-    pub fn board(&self, nth: usize) -> &Board {
-        &self.boards[nth]
+    pub fn tail_cache(&self, nth: usize) -> &TailCache {
+        &self.tail_caches[nth]
     }
 
     /// Clears the mark of the `nth` partition. Read the partition afterwards, not before.
     pub fn take_mark(&self, nth: usize) -> bool {
-        let mark = &self.clapper.marks[nth];
+        let mark = &self.state.marks[nth];
         mark.load(Ordering::Relaxed) && mark.swap(false, Ordering::AcqRel)
     }
 }
 
-impl Drop for Bell {
+impl Drop for Watcher {
     fn drop(&mut self) {
         for &partition in &self.partitions {
-            self.notifier.ropes(partition).lock().retain_mut(|rope| {
-                if rope.stream == self.stream {
-                    let is_another = |(it, _): &(_, _)| !Arc::ptr_eq(it, &self.clapper);
-                    Arc::make_mut(&mut rope.clappers).retain(is_another);
+            self.notifier.watch_lists(partition).lock().retain_mut(|list| {
+                if list.stream == self.stream {
+                    let is_another = |(it, _): &(_, _)| !Arc::ptr_eq(it, &self.state);
+                    Arc::make_mut(&mut list.watchers).retain(is_another);
                 }
-                !rope.clappers.is_empty()
+                !list.watchers.is_empty()
             });
         }
     }
@@ -240,8 +247,8 @@ mod tests {
 
     const STREAM: StreamId = StreamId(1);
 
-    fn marks(bell: &Bell) -> Vec<bool> {
-        (0..bell.partitions.len()).map(|nth| bell.take_mark(nth)).collect()
+    fn marks(watcher: &Watcher) -> Vec<bool> {
+        (0..watcher.partitions.len()).map(|nth| watcher.take_mark(nth)).collect()
     }
 
     #[test]
@@ -254,16 +261,16 @@ mod tests {
     }
 
     #[test]
-    fn a_pull_marks_its_own_stream_and_partition_for_whoever_still_waits() {
+    fn a_change_marks_only_the_live_watchers_of_its_stream_and_partition() {
         let (notifier, both) = (Arc::new(Notifier::new(2)), vec![PartitionId(1), PartitionId(0)]);
-        let [ours, gone, other] =
-            [STREAM, STREAM, StreamId(2)].map(|it| notifier.hang(it, both.clone()));
+        let [ours, dropped, other] =
+            [STREAM, STREAM, StreamId(2)].map(|it| notifier.watch(it, both.clone()));
         assert_eq!([marks(&ours), marks(&other)], [[true; 2]; 2]);
-        drop(gone);
+        drop(dropped);
         for _ in 0..2 {
-            notifier.pull(STREAM, PartitionId(0));
-            notifier.pull(STREAM, PartitionId(0));
-            assert_eq!(notifier.peal(), (1, 1));
+            notifier.notify(STREAM, PartitionId(0));
+            notifier.notify(STREAM, PartitionId(0));
+            assert_eq!(notifier.wake_all(), (1, 1));
             assert_eq!([marks(&ours), marks(&other)], [[false, true], [false, false]]);
         }
     }

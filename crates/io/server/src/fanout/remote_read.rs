@@ -11,52 +11,59 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::Fanout;
-use super::cursor::Cursor;
+use super::cursor::ReadCursor;
 
-const PATIENCE: Duration = Duration::from_secs(3);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a peer that gave no answer is asked last.
-const DISFAVOUR: Duration = Duration::from_secs(10);
+const ASK_LAST_FOR: Duration = Duration::from_secs(10);
 
 /// When each peer last gave no answer.
 #[derive(Default)]
-pub struct Silences(Mutex<BTreeMap<NodeId, Instant>>);
+pub struct UnresponsivePeers(Mutex<BTreeMap<NodeId, Instant>>);
 
 impl Fanout {
     /// The page at the cursor, from the first replica that has it or knows it to be dropped.
-    pub async fn borrow(&self, cursor: &Cursor, max_bytes: usize) -> Result<Page, NotAttempted> {
+    pub async fn remote_read(
+        &self,
+        cursor: &ReadCursor,
+        max_bytes: usize,
+    ) -> Result<Page, NotAttempted> {
         let fetch = Fetch {
             stream_id: Some(cursor.stream),
             max_bytes: max_bytes as u32,
-            epoch: self.node.events.epoch(cursor.carrier),
+            epoch: self.node.events.epoch(cursor.raft_partition),
             ..Fetch::new(cursor.name.clone(), cursor.partition, cursor.at)
         };
         // A replica that lags has nothing to say of what lies beyond its end.
-        let end = self.node.events.end(cursor.stream, cursor.carrier);
-        let is_answer = |page: &Page| {
+        let end = self.node.events.end(cursor.stream, cursor.raft_partition);
+        let is_useful = |page: &Page| {
             !page.is_empty() || (matches!(cursor.at, Start::Time(_)) && page.end >= end)
         };
         let client = self.forwarder.client();
-        for peer in self.lenders(cursor) {
-            match timeout(PATIENCE, client.fetch_from(peer, fetch.clone())).await {
-                Ok(Some(Ok(page))) if is_answer(&page) => return Ok(page),
+        for peer in self.peers_to_ask(cursor) {
+            match timeout(FETCH_TIMEOUT, client.fetch_from(peer, fetch.clone())).await {
+                Ok(Some(Ok(page))) if is_useful(&page) => return Ok(page),
                 Ok(Some(Err(why @ NotAttempted::Invalid(Invalid::OffsetDropped { .. })))) => {
                     return Err(why);
                 }
                 Ok(Some(_lacks_it_too)) => {}
-                Ok(None) | Err(_) => _ = self.silences.0.lock().insert(peer, Instant::now()),
+                Ok(None) | Err(_) => {
+                    _ = self.unresponsive_peers.0.lock().insert(peer, Instant::now())
+                }
             }
         }
-        Err(NotAttempted::Unavailable { partition: Some(cursor.carrier) })
+        Err(NotAttempted::Unavailable { partition: Some(cursor.raft_partition) })
     }
 
     /// Followers come before the leader, which has other work.
-    fn lenders(&self, cursor: &Cursor) -> Vec<NodeId> {
-        let (map, group) = (self.node.view.map(), cursor.carrier.into());
+    fn peers_to_ask(&self, cursor: &ReadCursor) -> Vec<NodeId> {
+        let (map, group) = (self.node.view.map(), cursor.raft_partition.into());
         let holders = map.placement(group).into_iter().flat_map(|placement| placement.holders());
         let mut peers: Vec<_> = holders.filter(|&peer| peer != self.node.id).collect();
-        let (leader, mut silences) = (self.node.view.leader(group), self.silences.0.lock());
-        silences.retain(|_, since| since.elapsed() < DISFAVOUR);
-        peers.sort_by_key(|peer| (silences.contains_key(peer), Some(*peer) == leader));
+        let (leader, mut unresponsive_peers) =
+            (self.node.view.leader(group), self.unresponsive_peers.0.lock());
+        unresponsive_peers.retain(|_, since| since.elapsed() < ASK_LAST_FOR);
+        peers.sort_by_key(|peer| (unresponsive_peers.contains_key(peer), Some(*peer) == leader));
         peers
     }
 }

@@ -14,86 +14,94 @@ use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
 use super::Fanout;
-use super::follower_reads::Gait;
-use super::notifier::Bell;
-use super::cursor::Cursor;
+use super::follower_reads::ReaderStats;
+use super::notifier::Watcher;
+use super::cursor::ReadCursor;
 use crate::shared::inbox::BUSY;
 
 const PUSH_BYTES: usize = 512 << 10;
 /// Each may hold a push's worth of bytes. Further partitions wait their turn.
-const LOANS_MAX: usize = 4;
+const REMOTE_READS_MAX: usize = 4;
 
-pub struct Feed {
+pub struct LocalSubscription {
     fanout: Arc<Fanout>,
     name: Name,
     stream: StreamId,
     role: TailRole,
     /// Whether it is in the share of a crowd that a leader keeps.
-    is_kept: bool,
+    stays_on_leader: bool,
     /// In the order of the bell's marks. `None` once stopped.
-    followed: Vec<Option<Followed>>,
-    bell: Bell,
-    /// Those of `followed` that were marked and have yet to be read. They take turns.
-    due: VecDeque<usize>,
+    partitions: Vec<Option<SubscribedPartition>>,
+    watcher: Watcher,
+    /// Those of `subscribed` that were marked and have yet to be read. They take turns.
+    unread: VecDeque<usize>,
     /// Those that have come to a hole, and the pages that are on their way for them.
-    lacking: VecDeque<usize>,
-    loans: JoinSet<Loan>,
+    in_hole: VecDeque<usize>,
+    remote_reads: JoinSet<RemotePage>,
     next_review: Instant,
     /// The view's count of changes at the last review.
-    reviewed: Option<u64>,
+    view_changes_seen: Option<u64>,
 }
 
-struct Followed {
-    cursor: Cursor,
-    gait: Gait,
-    is_lacking: bool,
+struct SubscribedPartition {
+    cursor: ReadCursor,
+    stats: ReaderStats,
+    is_in_hole: bool,
 }
 
-type Loan = (usize, Result<Page, NotAttempted>);
+type RemotePage = (usize, Result<Page, NotAttempted>);
 
-impl Feed {
+impl LocalSubscription {
     pub fn new(
         fanout: Arc<Fanout>,
         name: Name,
         stream: StreamId,
-        cursors: Vec<Cursor>,
+        cursors: Vec<ReadCursor>,
         role: TailRole,
     ) -> Self {
-        let bell = fanout.notifier.hang(stream, cursors.iter().map(|it| it.carrier).collect());
-        let follow = |cursor| Some(Followed { cursor, gait: Gait::default(), is_lacking: false });
-        let is_kept = rand::random_ratio(1, fanout.node.view.map().settings.replicas);
+        let watcher =
+            fanout.notifier.watch(stream, cursors.iter().map(|it| it.raft_partition).collect());
+        let subscribe = |cursor| {
+            Some(SubscribedPartition { cursor, stats: ReaderStats::default(), is_in_hole: false })
+        };
+        let stays_on_leader = rand::random_ratio(1, fanout.node.view.map().settings.replicas);
         Self {
             fanout,
             name,
             stream,
             role,
-            is_kept,
-            followed: cursors.into_iter().map(follow).collect(),
-            bell,
-            due: VecDeque::new(),
-            lacking: VecDeque::new(),
-            loans: JoinSet::new(),
+            stays_on_leader,
+            partitions: cursors.into_iter().map(subscribe).collect(),
+            watcher,
+            unread: VecDeque::new(),
+            in_hole: VecDeque::new(),
+            remote_reads: JoinSet::new(),
             next_review: Instant::now(),
-            reviewed: None,
+            view_changes_seen: None,
         }
     }
 
     /// `None` once every partition has been stopped.
     pub async fn next(&mut self) -> Option<Push> {
-        while self.followed.iter().any(Option::is_some) {
-            let loan =
-                if self.due.is_empty() { self.wait().await } else { self.loans.try_join_next() };
+        while self.partitions.iter().any(Option::is_some) {
+            let remote = if self.unread.is_empty() {
+                self.wait().await
+            } else {
+                self.remote_reads.try_join_next()
+            };
             let mut push = Push::default();
             if Instant::now() >= self.next_review {
                 self.next_review = Instant::now() + KEEP_ALIVE;
-                self.review(&mut push.stops);
-                self.refer(&mut push.stops);
+                self.stop_unservable(&mut push.stops);
+                self.redirect(&mut push.stops);
             }
-            if let Some((nth, page)) = loan.map(|loan| loan.expect("a panic ends the process")) {
-                self.deliver(nth, page, &mut push);
+            if let Some((nth, page)) =
+                remote.map(|remote| remote.expect("a panic ends the process"))
+            {
+                self.add_to_push(nth, page, &mut push);
             }
             self.read(&mut push).await;
-            self.borrow();
+            self.start_remote_reads();
             if push != Push::default() {
                 return Some(push);
             }
@@ -101,32 +109,32 @@ impl Feed {
         None
     }
 
-    async fn wait(&mut self) -> Option<Result<Loan, JoinError>> {
+    async fn wait(&mut self) -> Option<Result<RemotePage, JoinError>> {
         tokio::select! {
-            () = self.bell.rung() => {}
+            () = self.watcher.woken() => {}
             () = sleep_until(self.next_review) => {}
-            Some(loan) = self.loans.join_next() => return Some(loan),
+            Some(remote) = self.remote_reads.join_next() => return Some(remote),
         }
-        self.due.extend((0..self.followed.len()).filter(|&nth| self.bell.take_mark(nth)));
+        self.unread.extend((0..self.partitions.len()).filter(|&nth| self.watcher.take_mark(nth)));
         None
     }
 
     /// Stops what should be served here no longer. Until then a former leader still has events.
-    fn review(&mut self, stops: &mut Vec<PartitionStop>) {
+    fn stop_unservable(&mut self, stops: &mut Vec<PartitionStop>) {
         let changes = self.fanout.node.view.changes();
-        if self.reviewed.replace(changes) == Some(changes) {
+        if self.view_changes_seen.replace(changes) == Some(changes) {
             return;
         }
         let (node, map) = (&self.fanout.node, self.fanout.node.view.map());
         let dropped = find_stream(&map, &self.name, Some(self.stream)).err();
-        for slot in &mut self.followed {
-            let Some(Followed { cursor, .. }) = slot else { continue };
-            let leader = node.view.leader(cursor.carrier.into());
-            let has_left = !node.has_replica(&map, cursor.carrier.into());
+        for slot in &mut self.partitions {
+            let Some(SubscribedPartition { cursor, .. }) = slot else { continue };
+            let leader = node.view.leader(cursor.raft_partition.into());
+            let has_left = !node.has_replica(&map, cursor.raft_partition.into());
             let why = match dropped.clone() {
                 Some(invalid) => invalid.into(),
                 None if has_left || (self.role == TailRole::Leader && leader != Some(node.id)) => {
-                    NotAttempted::NotLeader { partition: Some(cursor.carrier), leader }
+                    NotAttempted::NotLeader { partition: Some(cursor.raft_partition), leader }
                 }
                 None => continue,
             };
@@ -136,29 +144,35 @@ impl Feed {
     }
 
     /// Stops what another replica would serve better.
-    fn refer(&mut self, stops: &mut Vec<PartitionStop>) {
+    fn redirect(&mut self, stops: &mut Vec<PartitionStop>) {
         let (node, now) = (&self.fanout.node, self.fanout.node.view.now());
-        for (nth, slot) in self.followed.iter_mut().enumerate() {
-            let Some(Followed { cursor, gait, .. }) = slot else { continue };
-            let (partition, carrier) = (cursor.partition, cursor.carrier);
-            let crowd = || if self.is_kept { 0 } else { self.bell.crowd(nth) };
-            let leader = || node.view.leader(carrier.into());
+        for (nth, slot) in self.partitions.iter_mut().enumerate() {
+            let Some(SubscribedPartition { cursor, stats, .. }) = slot else { continue };
+            let (partition, raft_partition) = (cursor.partition, cursor.raft_partition);
+            let readers = || if self.stays_on_leader { 0 } else { self.watcher.watcher_count(nth) };
+            let leader = || node.view.leader(raft_partition.into());
             stops.push(match self.role {
                 TailRole::Leader
-                    if gait.should_refer(crowd, || node.hot_partitions.contains(carrier)) =>
+                    if stats.should_redirect(readers, || {
+                        node.hot_partitions.contains(raft_partition)
+                    }) =>
                 {
-                    let Some(follower) = self.fanout.next_follower(carrier) else { continue };
+                    let Some(follower) = self.fanout.next_follower(raft_partition) else {
+                        continue;
+                    };
                     PartitionStop { partition, reason: BUSY, preferred_follower: Some(follower) }
                 }
                 // A follower that has been elected has its guests come back as a leader's readers.
                 TailRole::Follower
-                    if gait.should_return(now)
-                        || gait.should_rebalance(rand::random())
+                    if stats.should_return(now)
+                        || stats.should_rebalance(rand::random())
                         || leader() == Some(node.id)
-                        || (gait.has_begun() && node.view.is_slow(node.id)) =>
+                        || (stats.has_sent_page() && node.view.is_slow(node.id)) =>
                 {
-                    let why =
-                        NotAttempted::NotLeader { partition: Some(carrier), leader: leader() };
+                    let why = NotAttempted::NotLeader {
+                        partition: Some(raft_partition),
+                        leader: leader(),
+                    };
                     PartitionStop::new(partition, why)
                 }
                 _ => continue,
@@ -168,61 +182,62 @@ impl Feed {
     }
 
     async fn read(&mut self, push: &mut Push) {
-        let mut room = PUSH_BYTES;
-        while room > 0
-            && let Some(nth) = self.due.pop_front()
+        let mut bytes_left = PUSH_BYTES;
+        while bytes_left > 0
+            && let Some(nth) = self.unread.pop_front()
         {
-            let followed = self.followed[nth].as_mut();
-            let Some(followed) = followed.filter(|it| !it.is_lacking) else { continue };
-            let (node, cursor) = (&self.fanout.node, &mut followed.cursor);
-            let page = match cursor.posted_page(node, self.bell.board(nth)) {
+            let subscribed = self.partitions[nth].as_mut();
+            let Some(subscribed) = subscribed.filter(|it| !it.is_in_hole) else { continue };
+            let (node, cursor) = (&self.fanout.node, &mut subscribed.cursor);
+            let page = match cursor.cached_page(node, self.watcher.tail_cache(nth)) {
                 Some(page) => {
                     // It has missed a peal, and the rest is at hand.
-                    if page.next < page.end && page.batches.len() < room && !page.is_empty() {
-                        self.due.push_front(nth);
+                    if page.next < page.end && page.batches.len() < bytes_left && !page.is_empty() {
+                        self.unread.push_front(nth);
                     }
                     Some(Ok(page))
                 }
-                None => cursor.next_page(&self.fanout, room).await.transpose(),
+                None => cursor.next_page(&self.fanout, bytes_left).await.transpose(),
             };
             let Some(page) = page else {
-                followed.is_lacking = true;
-                self.lacking.push_back(nth);
+                subscribed.is_in_hole = true;
+                self.in_hole.push_back(nth);
                 continue;
             };
-            room = room.saturating_sub(page.as_ref().map_or(0, |it| it.batches.len()));
-            self.deliver(nth, page, push);
+            bytes_left = bytes_left.saturating_sub(page.as_ref().map_or(0, |it| it.batches.len()));
+            self.add_to_push(nth, page, push);
         }
     }
 
-    fn borrow(&mut self) {
-        while self.loans.len() < LOANS_MAX
-            && let Some(nth) = self.lacking.pop_front()
+    fn start_remote_reads(&mut self) {
+        while self.remote_reads.len() < REMOTE_READS_MAX
+            && let Some(nth) = self.in_hole.pop_front()
         {
-            let Some(Followed { cursor, .. }) = &self.followed[nth] else { continue };
+            let Some(SubscribedPartition { cursor, .. }) = &self.partitions[nth] else { continue };
             let (fanout, cursor) = (self.fanout.clone(), cursor.clone());
-            self.loans.spawn(async move { (nth, fanout.borrow(&cursor, PUSH_BYTES).await) });
+            self.remote_reads
+                .spawn(async move { (nth, fanout.remote_read(&cursor, PUSH_BYTES).await) });
         }
     }
 
-    fn deliver(&mut self, nth: usize, page: Result<Page, NotAttempted>, push: &mut Push) {
-        let Some(followed) = &mut self.followed[nth] else { return };
+    fn add_to_push(&mut self, nth: usize, page: Result<Page, NotAttempted>, push: &mut Push) {
+        let Some(subscribed) = &mut self.partitions[nth] else { return };
         match page {
             Ok(page) => {
-                followed.cursor.at = Start::Offset(page.next);
+                subscribed.cursor.at = Start::Offset(page.next);
                 // A lender's end says nothing of ours.
-                if std::mem::take(&mut followed.is_lacking) || page.next < page.end {
-                    self.bell.ring(nth);
+                if std::mem::take(&mut subscribed.is_in_hole) || page.next < page.end {
+                    self.watcher.mark_unread(nth);
                 }
-                let is_news = !followed.gait.has_begun() || !page.is_empty();
-                followed.gait.note(&page, self.role == TailRole::Follower);
-                if is_news {
+                let must_send = !subscribed.stats.has_sent_page() || !page.is_empty();
+                subscribed.stats.record_page(&page, self.role == TailRole::Follower);
+                if must_send {
                     push.pages.push(page);
                 }
             }
             Err(why) => {
-                push.stops.push(PartitionStop::new(followed.cursor.partition, why));
-                self.followed[nth] = None;
+                push.stops.push(PartitionStop::new(subscribed.cursor.partition, why));
+                self.partitions[nth] = None;
             }
         }
     }

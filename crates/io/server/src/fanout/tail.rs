@@ -13,9 +13,9 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
 use super::Fanout;
-use super::subscription::{Feed, find_stream};
-use super::fetch::refusal;
-use super::cursor::Cursor;
+use super::subscription::{LocalSubscription, find_stream};
+use super::fetch::not_attempted;
+use super::cursor::ReadCursor;
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
 use crate::shared::inbox::BUSY;
@@ -39,19 +39,21 @@ impl Fanout {
         if let Err(why) = charged.and_then(|()| self.node.auth.count_connection(principal)) {
             return stream::iter([stop_all(&from, why)]).boxed();
         }
-        let guard = principal.user().map(|_| (name.clone(), from.clone()));
+        let to_recheck = principal.user().map(|_| (name.clone(), from.clone()));
         let Ok(permit) = self.subscriptions.clone().try_acquire_owned() else {
             return stream::iter([stop_all(&from, BUSY)]).boxed();
         };
         let find = |map: &Arc<_>| find_stream(map, &name, stream_id).map(|id| (id, map.clone()));
         let (id, map) = match self.forwarder.look_up(LOOK_UP_TIMEOUT, direct, find).await {
             Ok(found) => found,
-            Err(refusal) => return stream::iter([stop_all(&from, refusal)]).boxed(),
+            Err(why) => return stream::iter([stop_all(&from, why)]).boxed(),
         };
         let (mut cursors, mut elsewhere, mut stops) = (Vec::new(), Vec::new(), Vec::new());
         for position in from {
-            match Cursor::new(&map, &name, position) {
-                Ok(cursor) if direct || self.node.has_replica(&map, cursor.carrier.into()) => {
+            match ReadCursor::new(&map, &name, position) {
+                Ok(cursor)
+                    if direct || self.node.has_replica(&map, cursor.raft_partition.into()) =>
+                {
                     cursors.push(cursor);
                 }
                 Ok(_) => elsewhere.push(position),
@@ -60,12 +62,12 @@ impl Fanout {
         }
         let relayed = (!elsewhere.is_empty())
             .then(|| relay(self.forwarder.client(), name.clone(), elsewhere));
-        let local = Feed::new(self.clone(), name, id, cursors, role);
-        let local = stream::unfold(local, async |mut feed| Some((feed.next().await?, feed)));
+        let local = LocalSubscription::new(self.clone(), name, id, cursors, role);
+        let local = stream::unfold(local, async |mut local| Some((local.next().await?, local)));
         let refused = (!stops.is_empty()).then_some(Push { pages: Vec::new(), stops });
         let served = stream::select(local, stream::iter(relayed).flatten());
         let pushes = self.node.network_delay.pushes(stream::iter(refused).chain(served).boxed());
-        let Some((name, from)) = guard else { return keep_alive(pushes, permit) };
+        let Some((name, from)) = to_recheck else { return keep_alive(pushes, permit) };
         let pushes = keep_alive(throttle(self.node.clone(), principal.clone(), pushes), permit);
         while_allowed(self.node.clone(), principal.clone(), name, from, pushes)
     }
@@ -115,7 +117,7 @@ fn relay(client: Client, name: Name, from: Vec<ReadPosition>) -> Pushes {
     let pages = async move { client.tail_pages(name, positions).await };
     let push = move |page: Result<Page, _>| match page {
         Ok(page) => Push { pages: vec![page], stops: Vec::new() },
-        Err(error) => stop_all(&from, refusal(error, None)),
+        Err(error) => stop_all(&from, not_attempted(error, None)),
     };
     pages.try_flatten_stream().map(push).boxed()
 }

@@ -16,13 +16,13 @@ use kore_wire::Page;
 use parking_lot::Mutex;
 
 #[derive(Default)]
-pub struct Board {
-    is_outdated: AtomicBool,
+pub struct TailCache {
+    is_stale: AtomicBool,
     /// Each with whether it has seen a sweep.
     pages: Mutex<VecDeque<(Page, bool)>>,
 }
 
-impl Board {
+impl TailCache {
     /// The page that begins at `first`, which is empty if there is no news. `None` if the reader is
     /// too far behind. `read` gives a page from the event store, if it is in memory.
     pub fn page(&self, first: Offset, read: impl Fn(Offset) -> Option<Page>) -> Option<Page> {
@@ -30,17 +30,17 @@ impl Board {
         if pages.front().is_some_and(|(oldest, _)| first < oldest.first) {
             return None;
         }
-        if pages.is_empty() || self.is_outdated.load(Ordering::Acquire) {
+        if pages.is_empty() || self.is_stale.load(Ordering::Acquire) {
             let read = |from| {
-                self.is_outdated.swap(false, Ordering::AcqRel);
+                self.is_stale.swap(false, Ordering::AcqRel);
                 let page = read(from);
                 if page.as_ref().is_none_or(|page| page.next < page.end) {
-                    self.outdate();
+                    self.mark_stale();
                 }
                 page
             };
-            let sequel = pages.back().and_then(|(last, _)| read(last.next));
-            let page = match sequel {
+            let following = pages.back().and_then(|(last, _)| read(last.next));
+            let page = match following {
                 Some(page) if first < page.next || page.next >= page.end => page,
                 // Whoever posted these is far behind this reader, or gone.
                 _ => {
@@ -59,8 +59,8 @@ impl Board {
         Some(Page { end: last.end, ..page.rest_from(first) })
     }
 
-    pub fn outdate(&self) {
-        self.is_outdated.store(true, Ordering::Release);
+    pub fn mark_stale(&self) {
+        self.is_stale.store(true, Ordering::Release);
     }
 
     pub fn sweep(&self) {
@@ -79,20 +79,20 @@ mod tests {
 
     /// A board before a store whose pages have at most ten events.
     #[derive(Default)]
-    struct Scene {
-        board: Board,
+    struct Fixture {
+        tail_cache: TailCache,
         end: u64,
         reads: Cell<u32>,
     }
 
-    impl Scene {
+    impl Fixture {
         fn append(&mut self, count: u64) {
             self.end += count;
-            self.board.outdate();
+            self.tail_cache.mark_stale();
         }
 
         fn page(&self, first: u64) -> Option<Range<u64>> {
-            let page = self.board.page(Offset(first), |first| Some(self.read(first)))?;
+            let page = self.tail_cache.page(Offset(first), |first| Some(self.read(first)))?;
             let offsets = kore_records::decode(page.batches).map(|record| record.unwrap().offset.0);
             assert!(offsets.eq(page.first.0..page.next.0), "it has exactly its own events");
             Some(page.first.0..page.next.0)
@@ -110,37 +110,43 @@ mod tests {
     }
 
     #[test]
-    fn readers_share_one_read_for_each_peal_and_fall_into_step() {
-        let mut scene = Scene::default();
-        scene.append(3);
-        assert_eq!([0, 0, 3].map(|first| scene.page(first)), [0..3, 0..3, 3..3].map(Some));
-        scene.append(4);
-        assert_eq!([5, 3, 0, 9].map(|first| scene.page(first)), [5..7, 3..7, 0..3, 9..9].map(Some));
-        assert_eq!(scene.reads.get(), 2);
+    fn readers_share_one_read_for_each_wake_up_and_fall_into_step() {
+        let mut fixture = Fixture::default();
+        fixture.append(3);
+        assert_eq!([0, 0, 3].map(|first| fixture.page(first)), [0..3, 0..3, 3..3].map(Some));
+        fixture.append(4);
+        assert_eq!(
+            [5, 3, 0, 9].map(|first| fixture.page(first)),
+            [5..7, 3..7, 0..3, 9..9].map(Some)
+        );
+        assert_eq!(fixture.reads.get(), 2);
     }
 
     #[test]
-    fn a_burst_is_posted_page_by_page_with_no_further_peal() {
-        let mut scene = Scene::default();
-        scene.append(25);
-        assert_eq!([0, 10, 20].map(|first| scene.page(first)), [0..10, 10..20, 20..25].map(Some));
+    fn a_burst_is_cached_page_by_page_with_no_further_wake_up() {
+        let mut fixture = Fixture::default();
+        fixture.append(25);
+        assert_eq!([0, 10, 20].map(|first| fixture.page(first)), [0..10, 10..20, 20..25].map(Some));
     }
 
     #[test]
     fn a_reader_who_is_far_behind_gives_way_to_one_who_is_not() {
-        let mut scene = Scene::default();
-        scene.append(100);
-        assert_eq!([0, 95, 10].map(|first| scene.page(first)), [Some(0..10), Some(95..100), None]);
+        let mut fixture = Fixture::default();
+        fixture.append(100);
+        assert_eq!(
+            [0, 95, 10].map(|first| fixture.page(first)),
+            [Some(0..10), Some(95..100), None]
+        );
     }
 
     #[test]
     fn a_page_outlasts_one_sweep() {
-        let mut scene = Scene::default();
+        let mut fixture = Fixture::default();
         for first in [0, 1] {
-            scene.append(1);
-            assert_eq!([scene.page(first), scene.page(0)], [first..first + 1, 0..1].map(Some));
-            scene.board.sweep();
+            fixture.append(1);
+            assert_eq!([fixture.page(first), fixture.page(0)], [first..first + 1, 0..1].map(Some));
+            fixture.tail_cache.sweep();
         }
-        assert_eq!([scene.page(0), scene.page(1)], [None, Some(1..2)]);
+        assert_eq!([fixture.page(0), fixture.page(1)], [None, Some(1..2)]);
     }
 }

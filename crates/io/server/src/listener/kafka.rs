@@ -12,7 +12,7 @@ use tracing::warn;
 
 use super::native::NativeListener;
 use crate::Error;
-use crate::api::{Api, KafkaHost};
+use crate::api::{Api, KafkaBackend};
 use crate::os::sockets;
 use crate::security::{Principal, Protocol};
 use crate::shared::node::Node;
@@ -65,7 +65,8 @@ impl KafkaListener {
     }
 
     pub async fn accept(self, native: Arc<NativeListener>, node: Arc<Node>, api: Arc<Api>) {
-        let broker = Broker::new(KafkaHost(api.clone(), Principal::UNCHECKED), api.memory.clone());
+        let broker =
+            Broker::new(KafkaBackend(api.clone(), Principal::UNCHECKED), api.memory.clone());
         loop {
             let (socket, caller) = sockets::accept_next(&self.tcp_listener).await;
             if socket
@@ -87,7 +88,7 @@ impl KafkaListener {
 
 /// Logs the client in and serves it, until the connection ends or its token is revoked.
 async fn serve_secured(
-    broker: Arc<Broker<KafkaHost>>,
+    broker: Arc<Broker<KafkaBackend>>,
     node: Arc<Node>,
     api: Arc<Api>,
     socket: TcpStream,
@@ -102,7 +103,7 @@ async fn serve_secured(
         _ => return,
     };
     let (broker, (incoming, outgoing)) =
-        (broker.with_backend(KafkaHost(api, principal.clone())), socket.into_split());
+        (broker.with_backend(KafkaBackend(api, principal.clone())), socket.into_split());
     tokio::select! {
         biased;
         () = node.auth.revocation(&principal) => {}

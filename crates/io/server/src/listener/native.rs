@@ -116,7 +116,7 @@ impl NativeListener {
         let mut pending = self.security.begin_login(from);
         let opened = pending.run(timeout(FIRST_BYTE_TIMEOUT, self.open_stream(socket))).await;
         let opened = opened.ok_or(io::ErrorKind::TimedOut)??;
-        let opened = opened.map_err(|it| self.security.audit_garbage(from, Protocol::Tls, it));
+        let opened = opened.map_err(|it| self.security.audit_malformed(from, Protocol::Tls, it));
         let Some((mut socket, first)) = opened? else { return Ok(()) };
         if first == handshake::MAGIC[0] {
             if self.security.is_on() && !socket.is_from_node() {
@@ -131,7 +131,7 @@ impl NativeListener {
         match self.running.get() {
             Some((_, clients)) if self.descriptors.admits_client(socket.tcp())? => {
                 let admitted = clients.admit(socket, first, from, pending).await;
-                admitted.map_err(|it| self.security.audit_garbage(from, Protocol::Framed, it))
+                admitted.map_err(|it| self.security.audit_malformed(from, Protocol::Framed, it))
             }
             _ => Ok(()),
         }

@@ -21,7 +21,7 @@ use tracing::warn;
 
 use super::Protocol;
 use super::principal::Login;
-use super::quota::Rate;
+use super::quota::TokenBucket;
 use crate::Error;
 use crate::os::clock;
 
@@ -32,17 +32,17 @@ const QUEUED_MAX: usize = 1024;
 const FILE_BYTES_MAX: u64 = 16 << 20;
 const OLD_FILES: u32 = 3;
 /// An admin's act goes ahead after this long, as it may be what mends the disk.
-const WRITE_PATIENCE: Duration = Duration::from_secs(2);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct AuditLog {
-    queue: mpsc::Sender<Line>,
-    refusals: Rate,
+    queue: mpsc::Sender<QueuedEntry>,
+    refusals: TokenBucket,
     /// Refusals that were not written, since the last that was.
     omitted: AtomicU64,
 }
 
 #[derive(Clone, Serialize)]
-pub struct Entry {
+pub struct AuditEntry {
     time: String,
     /// `(node)` for a node. Where a login failed, the user that the token claimed.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -58,14 +58,14 @@ pub struct Entry {
     omitted_before: Option<NonZero<u64>>,
 }
 
-enum Line {
+enum QueuedEntry {
     /// The sender is dropped once the entry is synced.
-    Admin(Entry, oneshot::Sender<()>),
-    Refusal(Entry),
+    Admin(AuditEntry, oneshot::Sender<()>),
+    Refusal(AuditEntry),
 }
 
-impl Entry {
-    pub fn claiming(who: Option<(&str, &TokenHash)>, from: SocketAddr, protocol: Protocol) -> Self {
+impl AuditEntry {
+    pub fn new(who: Option<(&str, &TokenHash)>, from: SocketAddr, protocol: Protocol) -> Self {
         Self {
             time: humantime::format_rfc3339_millis(SystemTime::now().max(SystemTime::UNIX_EPOCH))
                 .to_string(),
@@ -79,8 +79,8 @@ impl Entry {
         }
     }
 
-    pub(super) fn by(login: &Login) -> Self {
-        let entry = Self::claiming(login.identity.user(), login.from, login.protocol);
+    pub(super) fn for_login(login: &Login) -> Self {
+        let entry = Self::new(login.identity.user(), login.from, login.protocol);
         Self { user: entry.user.or_else(|| Some("(node)".into())), ..entry }
     }
 
@@ -107,8 +107,8 @@ impl AuditLog {
         let write = move || {
             while let Some(line) = lines.blocking_recv() {
                 match line {
-                    Line::Admin(entry, _synced) => append(&admin, &entry, true),
-                    Line::Refusal(entry) => append(&refusals, &entry, false),
+                    QueuedEntry::Admin(entry, _synced) => append(&admin, &entry, true),
+                    QueuedEntry::Refusal(entry) => append(&refusals, &entry, false),
                 }
             }
         };
@@ -116,37 +116,37 @@ impl AuditLog {
             .name("kore-audit".into())
             .spawn(write)
             .map_err(Error::Thread)?;
-        Ok(Self { queue, refusals: Rate::default(), omitted: AtomicU64::new(0) })
+        Ok(Self { queue, refusals: TokenBucket::default(), omitted: AtomicU64::new(0) })
     }
 
     /// Returns once the entry is on disk.
-    pub async fn admin(&self, entry: Entry) {
+    pub async fn admin(&self, entry: AuditEntry) {
         let (sender, synced) = oneshot::channel();
         let write = async {
-            _ = self.queue.send(Line::Admin(entry.clone(), sender)).await;
+            _ = self.queue.send(QueuedEntry::Admin(entry.clone(), sender)).await;
             _ = synced.await;
         };
-        if timeout(WRITE_PATIENCE, write).await.is_err() {
+        if timeout(WRITE_TIMEOUT, write).await.is_err() {
             warn!(entry = json(&entry), "the audit log is slow, and may lack this entry");
         }
     }
 
     /// Never blocks.
-    pub fn refusal(&self, entry: impl FnOnce() -> Entry) {
+    pub fn refusal(&self, entry: impl FnOnce() -> AuditEntry) {
         let now = clock::instant();
-        let room = self.refusals.wait(now).is_none().then(|| self.queue.try_reserve().ok());
-        let Some(room) = room.flatten() else {
+        let slot = self.refusals.wait(now).is_none().then(|| self.queue.try_reserve().ok());
+        let Some(slot) = slot.flatten() else {
             self.omitted.fetch_add(1, Relaxed);
             return;
         };
         self.refusals.add(1, REFUSALS_PER_SECOND, now);
         let omitted_before = NonZero::new(self.omitted.swap(0, Relaxed));
-        room.send(Line::Refusal(Entry { omitted_before, ..entry() }));
+        slot.send(QueuedEntry::Refusal(AuditEntry { omitted_before, ..entry() }));
     }
 }
 
 /// An amendment as an entry's action.
-pub fn describe(change: &MetadataChange) -> String {
+pub fn describe_change(change: &MetadataChange) -> String {
     fn list<'a>(grants: impl IntoIterator<Item = &'a Grant>) -> String {
         grants.into_iter().map(Grant::to_string).collect::<Vec<_>>().join(" ")
     }
@@ -172,7 +172,7 @@ pub fn describe(change: &MetadataChange) -> String {
 }
 
 /// The file is opened each time, so that `logrotate` or a shipper may move it away.
-fn append(path: &Path, entry: &Entry, must_sync: bool) {
+fn append(path: &Path, entry: &AuditEntry, must_sync: bool) {
     let line = json(entry);
     let write = || {
         if fs::metadata(path).is_ok_and(|file| file.len() >= FILE_BYTES_MAX) {
@@ -212,7 +212,7 @@ fn open(path: &Path) -> io::Result<File> {
     OpenOptions::new().read(true).append(true).create(true).mode(0o600).open(path)
 }
 
-fn json(entry: &Entry) -> String {
+fn json(entry: &AuditEntry) -> String {
     serde_json::to_string(entry).expect("it is plain data")
 }
 
@@ -222,30 +222,30 @@ mod tests {
 
     use super::*;
 
-    fn entry(action: impl Display) -> Entry {
-        Entry::claiming(None, ([127, 0, 0, 1], 1).into(), Protocol::Grpc).action(action)
+    fn entry(action: impl Display) -> AuditEntry {
+        AuditEntry::new(None, ([127, 0, 0, 1], 1).into(), Protocol::Grpc).action(action)
     }
 
     #[tokio::test]
     async fn a_full_file_is_rotated_and_three_old_ones_are_kept() {
         let dir = tempfile::tempdir().unwrap();
         let (log, path) = (AuditLog::start(dir.path()).unwrap(), dir.path().join("admin.log"));
-        for act in 0..6 {
-            if act > 0 {
+        for action in 0..6 {
+            if action > 0 {
                 open(&path).unwrap().set_len(FILE_BYTES_MAX).unwrap();
             }
             // Not `admin`, which would stop waiting for a slow disk.
             let (sender, synced) = oneshot::channel();
-            assert!(log.queue.send(Line::Admin(entry(act), sender)).await.is_ok());
+            assert!(log.queue.send(QueuedEntry::Admin(entry(action), sender)).await.is_ok());
             _ = synced.await;
         }
         assert_eq!(fs::read_dir(&dir).unwrap().count(), 4);
-        for (suffix, act) in [("", 5), (".1", 4), (".2", 3), (".3", 2)] {
+        for (suffix, action) in [("", 5), (".1", 4), (".2", 3), (".3", 2)] {
             let path = dir.path().join(format!("admin.log{suffix}"));
             let text = fs::read_to_string(&path).unwrap();
             let first: serde_json::Value =
                 serde_json::from_str(text.lines().next().unwrap()).unwrap();
-            assert_eq!(first["action"], act.to_string());
+            assert_eq!(first["action"], action.to_string());
             assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0);
         }
     }

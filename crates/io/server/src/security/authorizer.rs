@@ -10,23 +10,23 @@ use kore_model::group::{GroupRequest};
 use kore_model::{Invalid, Name, NotAttempted, Request};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::audit::Entry;
-use super::principal::{Identity, Login};
-use super::quota::Usage;
-use super::{Principal, Protocol, Secured, Security};
+use super::audit::AuditEntry;
+use super::principal::{CallerIdentity, Login};
+use super::quota::QuotaUsage;
+use super::{Principal, Protocol, SecuredState, Security};
 use crate::cluster::view::LocalView;
 use crate::os::clock;
 
 /// How long a token that was just made may take to reach this node.
-const NEW_TOKEN_PATIENCE: Duration = Duration::from_millis(500);
+const NEW_TOKEN_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a login waits for a node that has just started to learn of the current users.
-const START_PATIENCE: Duration = Duration::from_secs(3);
+const CURRENT_USERS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a principal whose token is valid has in one map.
 enum Rights<'a> {
     Node,
     Root,
-    User(&'a User, &'a Usage),
+    User(&'a User, &'a QuotaUsage),
 }
 
 impl Rights<'_> {
@@ -39,12 +39,12 @@ impl Rights<'_> {
     }
 }
 
-impl Secured {
+impl SecuredState {
     fn rights<'a>(&self, map: &'a ClusterMap, login: &'a Login) -> Result<Rights<'a>, Invalid> {
         let rights = match &login.identity {
-            Identity::Node => Some(Rights::Node),
-            Identity::Root(token) => self.is_root(token).then_some(Rights::Root),
-            Identity::User { name, token, usage } => {
+            CallerIdentity::Node => Some(Rights::Node),
+            CallerIdentity::Root(token) => self.is_root(token).then_some(Rights::Root),
+            CallerIdentity::User { name, token, usage } => {
                 let user = map.users.get(name).filter(|user| user.has_token(token));
                 user.map(|user| Rights::User(user, usage))
             }
@@ -57,7 +57,7 @@ impl Secured {
     }
 
     fn refuse<E: Display>(&self, login: &Login, why: E) -> E {
-        self.audit.refusal(|| Entry::by(login).outcome(&why));
+        self.audit.refusal(|| AuditEntry::for_login(login).outcome(&why));
         why
     }
 }
@@ -86,11 +86,11 @@ impl Authorizer {
         let (user, hash) = (token.user(), token.hash());
         let identity = match user {
             None => None,
-            Some(ROOT) => secured.is_root(&hash).then_some(Identity::Root(hash)),
+            Some(ROOT) => secured.is_root(&hash).then_some(CallerIdentity::Root(hash)),
             Some(name) => self.find_user(secured, name, hash).await?,
         };
         let Some(identity) = identity else {
-            let entry = || Entry::claiming(user.map(|name| (name, &hash)), from, protocol);
+            let entry = || AuditEntry::new(user.map(|name| (name, &hash)), from, protocol);
             secured.audit.refusal(|| entry().outcome(&Invalid::Unauthenticated));
             return Err(Invalid::Unauthenticated.into());
         };
@@ -100,21 +100,21 @@ impl Authorizer {
     /// A wrong token takes as long whether or not its user exists.
     async fn find_user(
         &self,
-        secured: &Secured,
+        secured: &SecuredState,
         name: &str,
         token: TokenHash,
-    ) -> Result<Option<Identity>, NotAttempted> {
-        let started = timeout(START_PATIENCE, secured.has_current_users.wait()).await;
+    ) -> Result<Option<CallerIdentity>, NotAttempted> {
+        let started = timeout(CURRENT_USERS_TIMEOUT, secured.has_current_users.wait()).await;
         started.map_err(|_| NotAttempted::Unavailable { partition: None })?;
-        let (mut map, give_up) = (self.view.map(), Instant::now() + NEW_TOKEN_PATIENCE);
+        let (mut map, deadline) = (self.view.map(), Instant::now() + NEW_TOKEN_TIMEOUT);
         while !map.users.get(name).is_some_and(|user| user.has_token(&token)) {
-            match timeout_at(give_up, self.view.map_after(map.version)).await {
+            match timeout_at(deadline, self.view.map_after(map.version)).await {
                 Ok(newer) => map = newer,
                 Err(_) => return Ok(None),
             }
         }
         let usage = secured.usage.lock().entry(name.into()).or_default().clone();
-        Ok(Some(Identity::User { name: name.into(), token, usage }))
+        Ok(Some(CallerIdentity::User { name: name.into(), token, usage }))
     }
 
     /// Counts a connection against the user's quota, for as long as a clone of `principal` lives.
@@ -226,14 +226,14 @@ impl Authorizer {
         principal: &Principal,
         needed: Permission<'_>,
         action: impl Display,
-        act: impl Future<Output = T>,
+        run: impl Future<Output = T>,
         outcome: impl FnOnce(&T) -> String,
     ) -> Result<T, Invalid> {
         self.authorize(principal, needed)?;
-        let Some((secured, login)) = self.checked(principal) else { return Ok(act.await) };
-        let entry = Entry::by(login).action(action);
+        let Some((secured, login)) = self.checked(principal) else { return Ok(run.await) };
+        let entry = AuditEntry::for_login(login).action(action);
         secured.audit.admin(entry.clone().outcome("begun")).await;
-        let done = act.await;
+        let done = run.await;
         secured.audit.admin(entry.outcome(outcome(&done))).await;
         Ok(done)
     }
@@ -257,7 +257,7 @@ impl Authorizer {
         }
     }
 
-    fn checked<'a>(&'a self, principal: &'a Principal) -> Option<(&'a Secured, &'a Login)> {
+    fn checked<'a>(&'a self, principal: &'a Principal) -> Option<(&'a SecuredState, &'a Login)> {
         let login = principal.0.as_deref()?;
         Some((self.security.secured.as_ref()?, login))
     }
@@ -283,9 +283,9 @@ impl Authorizer {
     fn with_quotas<T>(
         &self,
         principal: &Principal,
-        action: impl FnOnce(&User, &Usage) -> Option<T>,
+        action: impl FnOnce(&User, &QuotaUsage) -> Option<T>,
     ) -> Option<T> {
-        let Identity::User { name, usage, .. } = &principal.0.as_deref()?.identity else {
+        let CallerIdentity::User { name, usage, .. } = &principal.0.as_deref()?.identity else {
             return None;
         };
         action(self.view.borrow_map().users.get(name)?, usage)
@@ -296,7 +296,7 @@ impl Security {
     /// For a caller that is turned away before it has shown a token.
     pub fn audit_refusal(&self, from: SocketAddr, protocol: Protocol, why: impl Display) {
         if let Some(secured) = &self.secured {
-            secured.audit.refusal(|| Entry::claiming(None, from, protocol).outcome(why));
+            secured.audit.refusal(|| AuditEntry::new(None, from, protocol).outcome(why));
         }
     }
 }

@@ -15,17 +15,17 @@ use super::pending_logins::source;
 /// Addresses are hashed to these, with a key that no stranger knows.
 const QUEUES: usize = 1024;
 /// How many steps of one address may be running or ready to run.
-const STEPS_MAX: usize = 4;
+const POLLS_MAX: usize = 4;
 
 /// One queue for each source address, of which only the first few are given to the runtime.
-pub struct FairQueue {
+pub struct HandshakeQueue {
     queues: Vec<Semaphore>,
     hasher: RandomState,
 }
 
-impl FairQueue {
+impl HandshakeQueue {
     pub fn new() -> Self {
-        let queues = (0..QUEUES).map(|_| Semaphore::new(STEPS_MAX)).collect();
+        let queues = (0..QUEUES).map(|_| Semaphore::new(POLLS_MAX)).collect();
         Self { queues, hasher: RandomState::new() }
     }
 
@@ -33,13 +33,13 @@ impl FairQueue {
     pub async fn run<T>(&self, from: IpAddr, work: impl Future<Output = T>) -> T {
         let (queue, mut work) = (self.queue(from), pin!(work));
         loop {
-            let turn = queue.acquire().await;
+            let permit = queue.acquire().await;
             // Or the turn would be over before another task could find it taken.
             tokio::task::yield_now().await;
             if let Poll::Ready(done) = futures::poll!(&mut work) {
                 return done;
             }
-            drop(turn);
+            drop(permit);
             futures::pending!();
         }
     }
@@ -58,10 +58,10 @@ mod tests {
 
     #[tokio::test]
     async fn neither_a_flood_nor_stalled_callers_hold_another_address_up() {
-        let (fair, done) = (Arc::new(FairQueue::new()), Arc::new(AtomicUsize::new(0)));
+        let (fair, done) = (Arc::new(HandshakeQueue::new()), Arc::new(AtomicUsize::new(0)));
         let mut hosts = (1..=255).map(|host| IpAddr::from([10, 0, 0, host]));
-        let stranger = hosts.next().unwrap();
-        let peer = hosts.find(|&it| !std::ptr::eq(fair.queue(it), fair.queue(stranger))).unwrap();
+        let attacker = hosts.next().unwrap();
+        let peer = hosts.find(|&it| !std::ptr::eq(fair.queue(it), fair.queue(attacker))).unwrap();
         let spawn = |from, is_stalled| {
             let (fair, done) = (fair.clone(), done.clone());
             let work = async move {
@@ -72,8 +72,8 @@ mod tests {
             };
             tokio::spawn(async move { fair.run(from, work).await })
         };
-        let _stalled: Vec<_> = (0..2 * STEPS_MAX).map(|_| spawn(peer, true)).collect();
-        let flood: Vec<_> = (0..2000).map(|_| spawn(stranger, false)).collect();
+        let _stalled: Vec<_> = (0..2 * POLLS_MAX).map(|_| spawn(peer, true)).collect();
+        let flood: Vec<_> = (0..2000).map(|_| spawn(attacker, false)).collect();
         let ahead = spawn(peer, false).await.unwrap();
         assert!(ahead < 200, "{ahead} went first");
         futures::future::try_join_all(flood).await.unwrap();

@@ -37,19 +37,19 @@ use tracing::{info, warn};
 
 use self::audit::AuditLog;
 pub use self::authorizer::Authorizer;
-use self::fair_queue::FairQueue;
+use self::fair_queue::HandshakeQueue;
 use self::pending_logins::PendingLogins;
-use self::quota::Usage;
+use self::quota::QuotaUsage;
 use crate::Error;
-pub use self::audit::describe;
+pub use self::audit::describe_change;
 pub use self::pending_logins::PendingLogin;
 pub use self::principal::{Principal, Protocol};
 
 /// For the TLS handshake and the login together.
-const LOGIN_TIME_MAX: Duration = Duration::from_secs(10);
-const RELOAD_EVERY: Duration = Duration::from_secs(1);
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
+const RELOAD_PERIOD: Duration = Duration::from_secs(1);
 const WARN_BEFORE_EXPIRY: Duration = Duration::from_secs(30 * 24 * 3600);
-const WARN_EVERY: Duration = Duration::from_secs(3600);
+const WARN_PERIOD: Duration = Duration::from_secs(3600);
 
 /// The flags that concern security.
 pub struct SecuritySettings<'a> {
@@ -63,7 +63,7 @@ pub struct SecuritySettings<'a> {
 /// A node's security settings and state. The default is none, on loopback only.
 #[derive(Default)]
 pub struct Security {
-    secured: Option<Secured>,
+    secured: Option<SecuredState>,
     /// Whether the operator lets it listen anywhere without security.
     is_insecure: bool,
     /// Rises whenever a token may have been revoked.
@@ -71,17 +71,17 @@ pub struct Security {
     revised: Notify,
 }
 
-struct Secured {
+struct SecuredState {
     dir: PathBuf,
     certificates: NodeCertificates,
     root: ArcSwapOption<TokenHash>,
     /// Handshakes cost much and anyone can ask for one, so they have threads of their own.
     handshakes: Handle,
-    handshake_queue: FairQueue,
+    handshake_queue: HandshakeQueue,
     pending: Arc<PendingLogins>,
     /// Set once this node's map is known not to be an old one from its disk.
     has_current_users: SetOnce<()>,
-    usage: Mutex<HashMap<Name, Arc<Usage>>>,
+    usage: Mutex<HashMap<Name, Arc<QuotaUsage>>>,
     audit: AuditLog,
 }
 
@@ -94,12 +94,12 @@ impl Security {
         let Some(dir) = settings.certs else {
             return Ok(Arc::new(Self { is_insecure: settings.insecure, ..Self::default() }));
         };
-        let secured = Secured {
+        let secured = SecuredState {
             dir: dir.into(),
             certificates: NodeCertificates::load(dir)?,
             root: ArcSwapOption::from_pointee(read_root(dir)?),
             handshakes: handshakes()?,
-            handshake_queue: FairQueue::new(),
+            handshake_queue: HandshakeQueue::new(),
             pending: Arc::new(PendingLogins::new(settings.memory_limit)),
             has_current_users: SetOnce::new(),
             usage: Mutex::default(),
@@ -108,7 +108,7 @@ impl Security {
         let security = Arc::new(Self { secured: Some(secured), ..Self::default() });
         let (thread, own) =
             (std::thread::Builder::new().name("kore-certs".into()), security.clone());
-        thread.spawn(move || own.reload_for_ever()).map_err(Error::Thread)?;
+        thread.spawn(move || own.reload_forever()).map_err(Error::Thread)?;
         Ok(security)
     }
 
@@ -138,11 +138,16 @@ impl Security {
 
     /// For an error before a login. What a stranger sends goes to the audit log, which samples it,
     /// so that it cannot fill the node's own log with warnings.
-    pub fn audit_garbage(&self, from: SocketAddr, by: Protocol, error: io::Error) -> io::Error {
+    pub fn audit_malformed(
+        &self,
+        from: SocketAddr,
+        protocol: Protocol,
+        error: io::Error,
+    ) -> io::Error {
         if !self.is_on() || error.kind() != io::ErrorKind::InvalidData {
             return error;
         }
-        self.audit_refusal(from, by, &error);
+        self.audit_refusal(from, protocol, &error);
         io::Error::other(error)
     }
 
@@ -156,7 +161,7 @@ impl Security {
         let handshake = async move {
             let secured = security.secured.as_ref().expect("it never changes");
             let accept = secured.certificates.accept(socket, serves_grpc);
-            timeout(LOGIN_TIME_MAX, secured.handshake_queue.run(from, accept)).await?
+            timeout(LOGIN_TIMEOUT, secured.handshake_queue.run(from, accept)).await?
         };
         // So that a caller who gives up also closes the socket.
         let mut task = tokio::task::JoinSet::new();
@@ -167,7 +172,7 @@ impl Security {
     /// Keep the result until the connection has logged in, and close that if it expires.
     pub fn begin_login(&self, from: SocketAddr) -> PendingLogin {
         match &self.secured {
-            Some(secured) => secured.pending.enter(from.ip(), LOGIN_TIME_MAX),
+            Some(secured) => secured.pending.enter(from.ip(), LOGIN_TIMEOUT),
             None => PendingLogin::default(),
         }
     }
@@ -197,7 +202,7 @@ impl Security {
         self.revised.notify_waiters();
     }
 
-    fn reload_for_ever(&self) {
+    fn reload_forever(&self) {
         let secured = self.secured.as_ref().expect("only a secured node reloads");
         let mut last_warning: Option<(String, Instant)> = None;
         loop {
@@ -209,7 +214,9 @@ impl Security {
                 info!("reloaded the certificates");
             }
             let warned = |why: &str| {
-                last_warning.as_ref().is_some_and(|(it, at)| it == why && at.elapsed() < WARN_EVERY)
+                last_warning
+                    .as_ref()
+                    .is_some_and(|(it, at)| it == why && at.elapsed() < WARN_PERIOD)
             };
             let expiry = || {
                 let valid = secured.certificates.check_valid_in(WARN_BEFORE_EXPIRY);
@@ -221,12 +228,12 @@ impl Security {
                 warn!("{why}");
                 last_warning = Some((why, Instant::now()));
             }
-            std::thread::sleep(RELOAD_EVERY);
+            std::thread::sleep(RELOAD_PERIOD);
         }
     }
 
     /// A file that makes no sense revokes the token, as whoever changed it meant to.
-    fn reload_root(&self, secured: &Secured) -> Result<(), String> {
+    fn reload_root(&self, secured: &SecuredState) -> Result<(), String> {
         let read = read_root(&secured.dir);
         let root = read.as_ref().ok().copied().flatten();
         if secured.root.load().as_deref() != root.as_ref() {

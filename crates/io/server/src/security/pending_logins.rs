@@ -19,7 +19,7 @@ const PENDING_MAX: u64 = 8192;
 const CONNECTION_BYTES: u64 = 128 << 10;
 
 pub struct PendingLogins {
-    most: usize,
+    limit: usize,
     state: Mutex<State>,
 }
 
@@ -33,9 +33,9 @@ struct State {
 
 /// One connection that has yet to log in. The default one never expires.
 #[derive(Default)]
-pub struct PendingLogin(Option<Ticket>);
+pub struct PendingLogin(Option<Registration>);
 
-struct Ticket {
+struct Registration {
     logins: Arc<PendingLogins>,
     address: IpAddr,
     serial: u64,
@@ -47,16 +47,16 @@ impl PendingLogins {
     /// They may take a quarter of the file descriptors, and an eighth of the memory.
     pub fn new(memory_limit: u64) -> Self {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let most = PENDING_MAX.min(descriptors / 4).min(memory_limit / 8 / CONNECTION_BYTES);
-        Self { most: most.max(1) as usize, state: Mutex::default() }
+        let limit = PENDING_MAX.min(descriptors / 4).min(memory_limit / 8 / CONNECTION_BYTES);
+        Self { limit: limit.max(1) as usize, state: Mutex::default() }
     }
 
     pub fn enter(self: &Arc<Self>, address: IpAddr, time: Duration) -> PendingLogin {
         let (address, mut state) = (source(address), self.state.lock());
-        if state.count >= self.most {
-            let greediest = state.by_address.iter().max_by_key(|(_, theirs)| theirs.len());
-            if let Some((address, oldest)) =
-                greediest.and_then(|(address, theirs)| Some((*address, *theirs.keys().next()?)))
+        if state.count >= self.limit {
+            let busiest = state.by_address.iter().max_by_key(|(_, connections)| connections.len());
+            if let Some((address, oldest)) = busiest
+                .and_then(|(address, connections)| Some((*address, *connections.keys().next()?)))
             {
                 state.remove(address, oldest);
             }
@@ -65,7 +65,13 @@ impl PendingLogins {
         let ((sender, evicted), serial) = (oneshot::channel(), state.last_serial);
         state.by_address.entry(address).or_default().insert(serial, sender);
         let deadline = Instant::now() + time;
-        PendingLogin(Some(Ticket { logins: self.clone(), address, serial, deadline, evicted }))
+        PendingLogin(Some(Registration {
+            logins: self.clone(),
+            address,
+            serial,
+            deadline,
+            evicted,
+        }))
     }
 }
 
@@ -79,9 +85,9 @@ pub fn source(address: IpAddr) -> IpAddr {
 
 impl State {
     fn remove(&mut self, address: IpAddr, serial: u64) {
-        let Some(theirs) = self.by_address.get_mut(&address) else { return };
-        self.count -= usize::from(theirs.remove(&serial).is_some());
-        if theirs.is_empty() {
+        let Some(connections) = self.by_address.get_mut(&address) else { return };
+        self.count -= usize::from(connections.remove(&serial).is_some());
+        if connections.is_empty() {
             self.by_address.remove(&address);
         }
     }
@@ -98,7 +104,7 @@ impl PendingLogin {
     }
 }
 
-impl Drop for Ticket {
+impl Drop for Registration {
     fn drop(&mut self) {
         self.logins.state.lock().remove(self.address, self.serial);
     }
@@ -112,7 +118,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_flood_from_one_address_evicts_only_its_own() {
-        let logins = Arc::new(PendingLogins { most: 4, state: Mutex::default() });
+        let logins = Arc::new(PendingLogins { limit: 4, state: Mutex::default() });
         let enter = |host| logins.enter([10, 0, 0, host].into(), Duration::from_secs(3600));
         let mut all = [1, 2, 2, 2, 2, 2].map(enter);
         let is_evicted =
@@ -124,7 +130,7 @@ mod tests {
 
     #[tokio::test]
     async fn all_the_addresses_of_one_ipv6_network_count_as_one() {
-        let logins = Arc::new(PendingLogins { most: 5, state: Mutex::default() });
+        let logins = Arc::new(PendingLogins { limit: 5, state: Mutex::default() });
         let enter = |host: &str| logins.enter(host.parse().unwrap(), Duration::from_secs(3600));
         let mut users = ["::ffff:10.0.0.1"; 2].map(enter);
         let _flood: Vec<_> = (1..20).map(|host| enter(&format!("2001:db8::{host}"))).collect();

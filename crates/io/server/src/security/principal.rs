@@ -7,7 +7,7 @@ use kore_control::{ROOT, TokenHash};
 use kore_model::Name;
 use serde::Serialize;
 
-use super::quota::{ConnectionSlot, Usage};
+use super::quota::{ConnectionPermit, QuotaUsage};
 
 /// A caller who has proved who it is. It holds no rights: those are looked up for each request.
 #[derive(Clone)]
@@ -27,29 +27,29 @@ pub enum Protocol {
 }
 
 pub(super) struct Login {
-    pub identity: Identity,
+    pub identity: CallerIdentity,
     pub from: SocketAddr,
     pub protocol: Protocol,
-    pub connection: OnceLock<ConnectionSlot>,
+    pub connection: OnceLock<ConnectionPermit>,
 }
 
-pub(super) enum Identity {
+pub(super) enum CallerIdentity {
     Node,
     Root(TokenHash),
-    User { name: Name, token: TokenHash, usage: Arc<Usage> },
+    User { name: Name, token: TokenHash, usage: Arc<QuotaUsage> },
 }
 
 impl Principal {
     /// Anyone, on a node without security. Or this node itself, for what it has checked already.
     pub const UNCHECKED: Self = Self(None);
 
-    pub(super) fn new(identity: Identity, from: SocketAddr, protocol: Protocol) -> Self {
+    pub(super) fn new(identity: CallerIdentity, from: SocketAddr, protocol: Protocol) -> Self {
         Self(Some(Arc::new(Login { identity, from, protocol, connection: OnceLock::new() })))
     }
 
     /// A caller that has shown a node's certificate.
     pub fn node(from: SocketAddr, protocol: Protocol) -> Self {
-        Self::new(Identity::Node, from, protocol)
+        Self::new(CallerIdentity::Node, from, protocol)
     }
 
     /// `None` for a node, and where there is no security.
@@ -58,7 +58,7 @@ impl Principal {
     }
 }
 
-impl Identity {
+impl CallerIdentity {
     pub fn user(&self) -> Option<(&str, &TokenHash)> {
         match self {
             Self::Node => None,

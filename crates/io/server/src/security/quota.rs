@@ -16,25 +16,25 @@ const DEBT_MAX: Duration = Duration::from_secs(60);
 const RECONNECT_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Usage {
+pub struct QuotaUsage {
     connections: Arc<AtomicU64>,
-    requests: Rate,
-    bytes: Rate,
+    requests: TokenBucket,
+    bytes: TokenBucket,
 }
 
 /// One connection's place in its user's quota.
-pub struct ConnectionSlot(Arc<AtomicU64>);
+pub struct ConnectionPermit(Arc<AtomicU64>);
 
 /// A token bucket, kept as the time in nanoseconds at which it will be full again (GCRA).
 #[derive(Default)]
-pub struct Rate(AtomicU64);
+pub struct TokenBucket(AtomicU64);
 
-impl Usage {
-    pub fn connect(&self, quotas: &Quotas) -> Result<ConnectionSlot, NotAttempted> {
-        let most = quotas.connections.map_or(u64::MAX, NonZero::get);
-        let taken = self.connections.fetch_update(Relaxed, Relaxed, |n| (n < most).then(|| n + 1));
+impl QuotaUsage {
+    pub fn connect(&self, quotas: &Quotas) -> Result<ConnectionPermit, NotAttempted> {
+        let limit = quotas.connections.map_or(u64::MAX, NonZero::get);
+        let taken = self.connections.fetch_update(Relaxed, Relaxed, |n| (n < limit).then(|| n + 1));
         taken.map_err(|_| NotAttempted::Busy { retry_after: RECONNECT_AFTER })?;
-        Ok(ConnectionSlot(self.connections.clone()))
+        Ok(ConnectionPermit(self.connections.clone()))
     }
 
     /// Counts a request, or says how long it must wait. A user with no quota costs no clock.
@@ -51,11 +51,12 @@ impl Usage {
         let now = now();
         let rates =
             [(&self.requests, requests_per_second, 1), (&self.bytes, bytes_per_second, bytes)];
-        let rates = rates.into_iter().filter_map(|(rate, most, count)| Some((rate, most?, count)));
+        let rates =
+            rates.into_iter().filter_map(|(rate, limit, count)| Some((rate, limit?, count)));
         if let Some(wait) = rates.clone().filter_map(|(rate, ..)| rate.wait(now)).max() {
             return Err(wait);
         }
-        rates.for_each(|(rate, most, count)| rate.add(count, most, now));
+        rates.for_each(|(rate, limit, count)| rate.add(count, limit, now));
         Ok(())
     }
 
@@ -66,19 +67,19 @@ impl Usage {
         bytes: usize,
         now: impl FnOnce() -> Instant,
     ) -> Option<Duration> {
-        let (most, now) = (quotas.bytes_per_second?, now());
-        self.bytes.add(bytes, most, now);
+        let (limit, now) = (quotas.bytes_per_second?, now());
+        self.bytes.add(bytes, limit, now);
         self.bytes.wait(now)
     }
 }
 
-impl Drop for ConnectionSlot {
+impl Drop for ConnectionPermit {
     fn drop(&mut self) {
         self.0.fetch_sub(1, Relaxed);
     }
 }
 
-impl Rate {
+impl TokenBucket {
     /// `None` unless the bucket is empty. So a request larger than a burst can pass, into debt.
     pub fn wait(&self, now: Instant) -> Option<Duration> {
         let debt = Duration::from_nanos(self.0.load(Relaxed)).checked_sub(now - Instant(0) + BURST);
@@ -101,7 +102,7 @@ mod tests {
     #[test]
     fn a_user_gets_one_burst_and_then_its_rate() {
         let quotas = Quotas { requests_per_second: NonZero::new(100), ..Quotas::default() };
-        let usage = Usage::default();
+        let usage = QuotaUsage::default();
         let admitted = |millis: u64| {
             let now = Instant(0) + Duration::from_millis(millis);
             (0..1000).filter(|_| usage.admit(&quotas, 1, || now).is_ok()).count()
@@ -112,7 +113,7 @@ mod tests {
     #[test]
     fn a_large_request_passes_and_is_paid_for_afterwards() {
         let quotas = Quotas { bytes_per_second: NonZero::new(1000), ..Quotas::default() };
-        let (usage, now) = (Usage::default(), || Instant(0));
+        let (usage, now) = (QuotaUsage::default(), || Instant(0));
         assert_eq!(usage.admit(&quotas, 4000, now), Ok(()));
         assert_eq!(usage.admit(&quotas, 1, now), Err(Duration::from_secs(3)));
         assert_eq!(usage.add_read(&quotas, 1000, now), Some(Duration::from_secs(4)));

@@ -30,12 +30,12 @@ fn private(user: &str, id: &RequestId) -> Option<RequestId> {
     match id {
         // Its time and its partition stay. To meet a given ID of another user takes 2^64 tries,
         // within the minute for which that is remembered.
-        RequestId::Generated(minted) => {
+        RequestId::Generated(generated) => {
             let hash = hasher.update(&id.digest().to_be_bytes()).finalize();
             let random = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32"));
             Some(RequestId::Generated(GeneratedId::new(
-                minted.created(),
-                minted.partition(),
+                generated.created(),
+                generated.partition(),
                 random,
             )))
         }
@@ -66,11 +66,11 @@ mod tests {
     #[test]
     fn an_id_differs_by_user_and_keeps_its_partition() {
         let chosen = |name: &'static [u8]| RequestId::chosen(name.into(), Duration::from_secs(1));
-        let minted = RequestId::Generated(GeneratedId::new(Timestamp(9), PartitionId(7), 1));
+        let generated = RequestId::Generated(GeneratedId::new(Timestamp(9), PartitionId(7), 1));
         let (name, routing_key) = ("pay/7".into(), Some("m9".into()));
         let routed = RequestId::Chosen { name, routing_key, keep: Duration::from_secs(1) };
         let catalog = Catalog::new(512);
-        for id in [minted, chosen(b"pay/7"), routed] {
+        for id in [generated, chosen(b"pay/7"), routed] {
             let [a, again, b] = ["a", "a", "b"].map(|user| private(user, &id).unwrap());
             assert!(a == again && a.digest() != b.digest() && a.digest() != id.digest());
             assert_eq!(catalog.partition_of_id(&a), catalog.partition_of_id(&id));

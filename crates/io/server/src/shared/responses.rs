@@ -13,7 +13,7 @@ use super::response_queue::GrpcResponseQueue;
 
 /// Who waits for a job's response: one call of a pipeline, or a task.
 pub enum ReplyTo {
-    Pipeline { sink: ResponseSink, number: u64 },
+    Pipeline { sink: ResponseSink, correlation_id: u64 },
     Task(oneshot::Sender<Response>),
 }
 
@@ -32,7 +32,7 @@ pub enum PendingResponse {
     /// it.
     Copied(Box<(CallResponse, OwnedSemaphorePermit)>),
     Description {
-        number: u64,
+        correlation_id: u64,
         known_version: u64,
     },
 }
@@ -50,7 +50,9 @@ type ForWorker = (&'static Inbox, Vec<(ConnectionId, PendingResponse)>);
 impl ReplyTo {
     pub fn deliver(self, response: Response) {
         match self {
-            Self::Pipeline { sink, number } => sink.deliver(PendingResponse::new(number, response)),
+            Self::Pipeline { sink, correlation_id } => {
+                sink.deliver(PendingResponse::new(correlation_id, response))
+            }
             Self::Task(sender) => _ = sender.send(response),
         }
     }
@@ -66,8 +68,8 @@ impl ResponseSink {
 }
 
 impl PendingResponse {
-    pub fn new(number: u64, response: Response) -> Self {
-        Self::Call(CallResponse { correlation_id: number, generated_id: None, response })
+    pub fn new(correlation_id: u64, response: Response) -> Self {
+        Self::Call(CallResponse { correlation_id, generated_id: None, response })
     }
 
     pub fn without_permit(self) -> Self {
@@ -81,10 +83,10 @@ impl PendingResponse {
         match self {
             Self::Call(call) => call.into(),
             Self::Copied(copied) => copied.0.into(),
-            Self::Description { number, known_version } => {
+            Self::Description { correlation_id, known_version } => {
                 let description = Box::new(node.describe(known_version).into());
                 let response = Some(pb::call_response::Response::Description(description));
-                pb::CallResponse { correlation_id: number, response, ..Default::default() }
+                pb::CallResponse { correlation_id, response, ..Default::default() }
             }
         }
     }
@@ -92,14 +94,16 @@ impl PendingResponse {
 
 impl ResponseBatch {
     pub fn put(&mut self, to: ReplyTo, response: Response) {
-        let ReplyTo::Pipeline { sink: ResponseSink::Framed(inbox, connection), number } = to else {
+        let ReplyTo::Pipeline { sink: ResponseSink::Framed(inbox, connection), correlation_id } =
+            to
+        else {
             return self.for_tasks.push((to, response));
         };
         if self.for_workers.len() <= inbox.worker.0 {
             self.for_workers.resize_with(inbox.worker.0 + 1, || None);
         }
         let (_, responses) = self.for_workers[inbox.worker.0].get_or_insert((inbox, Vec::new()));
-        responses.push((connection, PendingResponse::new(number, response)));
+        responses.push((connection, PendingResponse::new(correlation_id, response)));
     }
 
     pub fn send(&mut self, clients: &tokio::runtime::Handle) {

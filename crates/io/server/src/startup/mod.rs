@@ -203,11 +203,11 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         http.open(api.clone());
     }
     // Backfill gets half of the rate, because old events are the less urgent part of catching up.
-    runtimes.clients.spawn(fanout.clone().mend(options.catch_up_bytes_per_second / 2));
+    runtimes.clients.spawn(fanout.clone().backfill(options.catch_up_bytes_per_second / 2));
     listener.open(peers, api.clone().open());
 
-    runtimes.clients.spawn(fanout.notifier.clone().ring(node.load.clone()));
-    runtimes.clients.spawn(fanout.notifier.clone().sweep_boards(node.load.clone()));
+    runtimes.clients.spawn(fanout.notifier.clone().run(node.load.clone()));
+    runtimes.clients.spawn(fanout.notifier.clone().sweep_tail_caches(node.load.clone()));
     runtimes.clients.spawn(planner::run(node.clone()));
     runtimes.clients.spawn(outage_log::run(node.clone(), api.clone()));
     runtimes.clients.spawn(packet_loss::run(node.clone()));

@@ -113,6 +113,6 @@ impl OutputBuffers {
         self.replies.send(&self.clients);
         self.published
             .drain(..)
-            .for_each(|(stream, raft_partition)| self.notifier.pull(stream, raft_partition));
+            .for_each(|(stream, raft_partition)| self.notifier.notify(stream, raft_partition));
     }
 }

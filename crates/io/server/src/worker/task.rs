@@ -76,7 +76,7 @@ impl WorkerTask {
         if self.is_readable {
             self.inbox.poll(&mut self.events);
             for event in self.events.iter().filter(|event| !self.inbound.on_event(event)) {
-                self.framed.note(event);
+                self.framed.on_event(event);
             }
             self.is_readable = self.events.iter().count() == EVENTS_PER_ITERATION;
         }
@@ -141,6 +141,6 @@ impl WorkerTask {
     /// Writes the responses that wait for this worker's clients.
     pub fn send_responses(&mut self) {
         self.inbox.take_responses(&mut self.responses);
-        self.framed.answer(&mut self.responses);
+        self.framed.send_responses(&mut self.responses);
     }
 }

@@ -28,11 +28,11 @@ use crate::shared::responses::PendingResponse;
 /// Answers are gathered into one write until they are this many bytes.
 const WRITE_BYTES: usize = 64 << 10;
 
-pub enum State {
+pub enum ConnectionState {
     /// For its socket, or for an answer.
     Waiting,
     Ready,
-    Over,
+    Closed,
 }
 
 impl ClientConnection {
@@ -40,7 +40,7 @@ impl ClientConnection {
         &mut self.socket
     }
 
-    pub(super) fn note(&mut self, event: &Event) {
+    pub(super) fn on_event(&mut self, event: &Event) {
         self.is_closing |= event.is_read_closed() || event.is_error();
         self.is_readable |= event.is_readable() || self.is_closing;
         self.is_writable |= event.is_writable() || event.is_write_closed() || event.is_error();
@@ -55,13 +55,15 @@ impl ClientConnection {
         self.evictor.is_evicted()
     }
 
-    pub(super) fn state(&self) -> State {
+    pub(super) fn state(&self) -> ConnectionState {
         match self.phase {
-            _ if self.is_behind() && self.is_writable => State::Ready,
-            _ if self.is_behind() => State::Waiting,
-            ConnectionPhase::Draining if self.unanswered == 0 => State::Over,
-            _ if self.is_readable && self.phase != ConnectionPhase::Draining => State::Ready,
-            _ => State::Waiting,
+            _ if self.has_backlog() && self.is_writable => ConnectionState::Ready,
+            _ if self.has_backlog() => ConnectionState::Waiting,
+            ConnectionPhase::Draining if self.unanswered == 0 => ConnectionState::Closed,
+            _ if self.is_readable && self.phase != ConnectionPhase::Draining => {
+                ConnectionState::Ready
+            }
+            _ => ConnectionState::Waiting,
         }
     }
 
@@ -71,7 +73,7 @@ impl ClientConnection {
         buffer: &mut [u8],
         begin: impl FnMut(&Principal, PipelineRequest, RequestCost, usize),
     ) -> io::Result<()> {
-        if !self.is_readable || self.is_behind() || self.phase == ConnectionPhase::Draining {
+        if !self.is_readable || self.has_backlog() || self.phase == ConnectionPhase::Draining {
             return Ok(());
         }
         match unless_blocked(self.socket.read(buffer))? {
@@ -108,10 +110,10 @@ impl ClientConnection {
         Ok(())
     }
 
-    /// Sends a write's worth of what is due, which now includes `fresh`.
+    /// Sends a write's worth of what is due, which now includes `new_responses`.
     pub(super) fn write(
         &mut self,
-        mut fresh: impl Iterator<Item = PendingResponse>,
+        mut new_responses: impl Iterator<Item = PendingResponse>,
         node: &Node,
         buffer: &mut Vec<u8>,
     ) -> io::Result<()> {
@@ -132,7 +134,7 @@ impl ClientConnection {
         buffer.clear();
         while self.is_writable
             && buffer.len() < WRITE_BYTES
-            && let Some(pending) = self.responses.pop().or_else(|| fresh.next())
+            && let Some(pending) = self.responses.pop().or_else(|| new_responses.next())
         {
             if let Some(leaders) = node.view.leader_updates_since(&mut self.elections_sent) {
                 framed::put_leader_updates(leaders, buffer);
@@ -142,14 +144,14 @@ impl ClientConnection {
                 framed::put_hot_partitions(hot, buffer);
             }
             let has_spare = node.load.has_spare_capacity();
-            let is_news = self.spare_capacity_sent.replace(has_spare) != Some(has_spare);
+            let has_changed = self.spare_capacity_sent.replace(has_spare) != Some(has_spare);
             match pending {
-                pending if is_news => {
-                    let mut answer = pending.into_proto(node);
-                    answer.has_spare_capacity = Some(has_spare);
-                    framed::put_message(&answer, buffer);
+                pending if has_changed => {
+                    let mut response = pending.into_proto(node);
+                    response.has_spare_capacity = Some(has_spare);
+                    framed::put_message(&response, buffer);
                 }
-                PendingResponse::Call(answer) => framed::put_response(answer, buffer),
+                PendingResponse::Call(response) => framed::put_response(response, buffer),
                 other => framed::put_message(&other.into_proto(node), buffer),
             }
             self.unanswered -= 1;
@@ -158,10 +160,10 @@ impl ClientConnection {
             self.unsent_claim.set(rest.len())?;
             self.unsent = Bytes::copy_from_slice(rest);
         }
-        Ok(fresh.try_for_each(|pending| self.responses.push(pending))?)
+        Ok(new_responses.try_for_each(|pending| self.responses.push(pending))?)
     }
 
-    fn is_behind(&self) -> bool {
+    fn has_backlog(&self) -> bool {
         !self.unsent.is_empty() || !self.responses.is_empty()
     }
 
@@ -179,10 +181,10 @@ impl ClientConnection {
             }
         }
         while let Some(message) = framed::take(&mut bytes)? {
-            let inquiry = codec::decode_pipeline_request(Bytes::copy_from_slice(message));
+            let request = codec::decode_pipeline_request(Bytes::copy_from_slice(message));
             begin(
                 &self.principal,
-                inquiry.map_err(io::Error::other)?,
+                request.map_err(io::Error::other)?,
                 RequestCost::of(message.len()),
                 self.unanswered,
             );

@@ -19,7 +19,7 @@ use mio::{Interest, Token};
 use slotmap::{Key, KeyData, SlotMap};
 use tracing::debug;
 
-use self::connection::State;
+use self::connection::ConnectionState;
 use super::Api;
 use crate::os::clock;
 use crate::shared::client_connection::{ClientConnection, ConnectionId};
@@ -46,9 +46,9 @@ pub struct FramedServer {
     outgoing: Vec<u8>,
     delayed: DelayQueue<(ConnectionId, PendingResponse)>,
     /// The revision of the users against which the connections were last checked.
-    checked: u64,
+    checked_revision: u64,
     /// The node's count of evictions when ours were last looked for, and the time.
-    swept: (u64, Instant),
+    last_sweep: (u64, Instant),
 }
 
 impl FramedServer {
@@ -63,8 +63,8 @@ impl FramedServer {
             ready: Vec::new(),
             incoming: vec![0; READ_BYTES].into(),
             outgoing: Vec::new(),
-            checked: 0,
-            swept: Default::default(),
+            checked_revision: 0,
+            last_sweep: Default::default(),
         }
     }
 
@@ -76,18 +76,18 @@ impl FramedServer {
         let (socket, token) = (self.connections[id].socket(), Token(id.data().as_ffi() as usize));
         let both_ways = Interest::READABLE | Interest::WRITABLE;
         let registered = self.inbox.registry.register(socket, token, both_ways);
-        self.review(id, registered);
+        self.update_state(id, registered);
     }
 
     /// Gives so many connections to a thread that has more time for them, or stops doing so.
-    pub fn shed_to(&mut self, idler: Option<(&'static Inbox, u32)>) {
-        self.shedding = idler;
+    pub fn shed_to(&mut self, target: Option<(&'static Inbox, u32)>) {
+        self.shedding = target;
     }
 
-    pub fn note(&mut self, event: &Event) {
+    pub fn on_event(&mut self, event: &Event) {
         let id = KeyData::from_ffi(event.token().0 as u64).into();
         if let Some(connection) = self.connections.get_mut(id) {
-            connection.note(event);
+            connection.on_event(event);
             self.ready.push(id);
         }
     }
@@ -96,7 +96,7 @@ impl FramedServer {
         !self.ready.is_empty()
     }
 
-    /// When [`Self::answer`] next has a delayed answer to send.
+    /// When [`Self::send_responses`] next has a delayed answer to send.
     pub fn next_due(&self) -> Option<std::time::Instant> {
         self.delayed.next_due()
     }
@@ -112,16 +112,16 @@ impl FramedServer {
             let Self { api, inbox, submissions, incoming, outgoing, .. } = self;
             let id = self.ready[nth];
             let Some(connection) = self.connections.get_mut(id) else { continue };
-            let begin = |principal: &_, inquiry, cost, unanswered| {
+            let begin = |principal: &_, request, cost, unanswered| {
                 let sink = ResponseSink::Framed(inbox, id);
-                if let Some(submission) = api.begin(principal, inquiry, cost, unanswered, now, sink)
+                if let Some(submission) = api.begin(principal, request, cost, unanswered, now, sink)
                 {
                     submissions[api.node.worker_of(submission.job.group()).0].push(submission);
                 }
             };
             let served = connection.write(std::iter::empty(), &api.node, outgoing);
             let served = served.and_then(|()| connection.read(incoming, begin));
-            self.review(id, served);
+            self.update_state(id, served);
         }
         self.ready.drain(..count);
         for (inbox, submissions) in self.api.node.inboxes.iter().zip(&mut self.submissions) {
@@ -133,7 +133,7 @@ impl FramedServer {
     }
 
     /// A connection's answers leave in one write.
-    pub fn answer(&mut self, responses: &mut Vec<(ConnectionId, PendingResponse)>) {
+    pub fn send_responses(&mut self, responses: &mut Vec<(ConnectionId, PendingResponse)>) {
         self.delayed.exchange(responses);
         responses.sort_by_cached_key(|&(id, _)| id);
         let mut responses = responses.drain(..).peekable();
@@ -141,7 +141,7 @@ impl FramedServer {
             let mut own = std::iter::from_fn(|| Some(responses.next_if(|(to, _)| *to == id)?.1));
             if let Some(connection) = self.connections.get_mut(id) {
                 let written = connection.write(&mut own, &self.api.node, &mut self.outgoing);
-                self.review(id, written);
+                self.update_state(id, written);
                 self.shed(id);
             }
             own.for_each(drop);
@@ -151,15 +151,15 @@ impl FramedServer {
     /// Their calls are refused in any case. This frees their sockets and their users' quotas.
     fn close_revoked(&mut self) {
         let (node, revision) = (&self.api.node, self.api.node.security.revision());
-        if std::mem::replace(&mut self.checked, revision) != revision {
+        if std::mem::replace(&mut self.checked_revision, revision) != revision {
             self.connections.retain(|_, connection| !node.auth.is_revoked(&connection.principal));
         }
     }
 
     fn close_evicted(&mut self, now: Instant) {
         let evictions = self.api.memory.evictions();
-        if evictions != self.swept.0 && now - self.swept.1 >= SWEEP_PERIOD {
-            self.swept = (evictions, now);
+        if evictions != self.last_sweep.0 && now - self.last_sweep.1 >= SWEEP_PERIOD {
+            self.last_sweep = (evictions, now);
             self.connections.retain(|_, connection| !connection.is_evicted());
         }
     }
@@ -177,12 +177,12 @@ impl FramedServer {
         }
     }
 
-    fn review(&mut self, id: ConnectionId, served: io::Result<()>) {
+    fn update_state(&mut self, id: ConnectionId, served: io::Result<()>) {
         let served = served.inspect_err(|error| debug!(%error, "lost a client's connection"));
-        match served.map_or(State::Over, |()| self.connections[id].state()) {
-            State::Waiting => {}
-            State::Ready => self.ready.push(id),
-            State::Over => drop(self.connections.remove(id)),
+        match served.map_or(ConnectionState::Closed, |()| self.connections[id].state()) {
+            ConnectionState::Waiting => {}
+            ConnectionState::Ready => self.ready.push(id),
+            ConnectionState::Closed => drop(self.connections.remove(id)),
         }
     }
 }

@@ -51,9 +51,9 @@ impl HttpError {
 }
 
 impl From<AbortReason> for HttpError {
-    fn from(rejection: AbortReason) -> Self {
-        let because = |reason| Self::new(StatusCode::CONFLICT, "rejected", reason, &rejection);
-        match rejection.clone() {
+    fn from(abort: AbortReason) -> Self {
+        let because = |reason| Self::new(StatusCode::CONFLICT, "rejected", reason, &abort);
+        match abort.clone() {
             AbortReason::ConditionFailed { condition, found } => {
                 let found = match found {
                     FoundState::Absent => Value::Null,
@@ -80,8 +80,8 @@ impl From<AbortReason> for HttpError {
 }
 
 impl From<NotAttempted> for HttpError {
-    fn from(refusal: NotAttempted) -> Self {
-        let (status, retry_after) = match refusal {
+    fn from(why: NotAttempted) -> Self {
+        let (status, retry_after) = match why {
             NotAttempted::Invalid(invalid) => return invalid.into(),
             NotAttempted::Busy { retry_after } => {
                 (StatusCode::TOO_MANY_REQUESTS, Some(retry_after))
@@ -91,7 +91,7 @@ impl From<NotAttempted> for HttpError {
             }
             _ => (StatusCode::SERVICE_UNAVAILABLE, Some(Duration::ZERO)),
         };
-        let refused = Self::refused(status, metrics::reason(&refusal), &refusal);
+        let refused = Self::refused(status, metrics::reason(&why), &why);
         Self { retry_after, ..refused.with("retryable", true) }
     }
 }
@@ -116,14 +116,14 @@ impl From<Invalid> for HttpError {
 }
 
 impl From<UnknownOutcome> for HttpError {
-    fn from(doubt: UnknownOutcome) -> Self {
-        let reason = match doubt {
+    fn from(unknown: UnknownOutcome) -> Self {
+        let reason = match unknown {
             UnknownOutcome::TimedOut => "timed_out",
             UnknownOutcome::Interrupted => "interrupted",
             UnknownOutcome::TooOld => "too_old",
         };
-        Self::new(StatusCode::GATEWAY_TIMEOUT, "unknown", reason, doubt)
-            .with("retryable", doubt != UnknownOutcome::TooOld)
+        Self::new(StatusCode::GATEWAY_TIMEOUT, "unknown", reason, unknown)
+            .with("retryable", unknown != UnknownOutcome::TooOld)
     }
 }
 
@@ -131,9 +131,9 @@ impl From<UnknownOutcome> for HttpError {
 impl From<kore_model::Response> for HttpError {
     fn from(response: kore_model::Response) -> Self {
         match response {
-            kore_model::Response::Final(Err(rejection)) => rejection.into(),
-            kore_model::Response::NotAttempted(refusal) => refusal.into(),
-            kore_model::Response::Unknown(doubt) => doubt.into(),
+            kore_model::Response::Final(Err(abort)) => abort.into(),
+            kore_model::Response::NotAttempted(why) => why.into(),
+            kore_model::Response::Unknown(unknown) => unknown.into(),
             _ => UnknownOutcome::Interrupted.into(),
         }
     }

@@ -24,15 +24,15 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::error::HttpError;
-use super::{HttpGateway, Shared};
+use super::{HttpGateway, GatewayState};
 use crate::security::{Principal, Protocol};
 
 const PROBES: [&str; 2] = ["/livez", "/readyz"];
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
-const HEADERS: [(HeaderName, &str); 5] = [
-    (header::CONTENT_SECURITY_POLICY, POLICY),
+const SECURITY_HEADERS: [(HeaderName, &str); 5] = [
+    (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
     (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
     (header::REFERRER_POLICY, "no-referrer"),
     (header::CACHE_CONTROL, "no-store"),
@@ -60,7 +60,7 @@ impl HttpConnection {
     }
 
     /// Returns once the connection has a valid token, or once it has none.
-    pub async fn until_logged_in_is(&self, wanted: bool, gateway: &HttpGateway) {
+    pub async fn wait_for_login_state(&self, wanted: bool, gateway: &HttpGateway) {
         let is_valid = |(_, principal): &(_, Principal)| {
             gateway.api().is_ok_and(|api| !api.node.auth.is_revoked(principal))
         };
@@ -77,7 +77,7 @@ impl HttpConnection {
 
 /// Gives the route a [`Principal`], or refuses the request.
 pub async fn authenticate(
-    State(gateway): Shared,
+    State(gateway): GatewayState,
     Extension(connection): Extension<Arc<HttpConnection>>,
     mut request: Request,
     next: Next,
@@ -94,7 +94,7 @@ pub async fn authenticate(
         }
         Err(error) => error.into_response(),
     };
-    for (name, value) in HEADERS {
+    for (name, value) in SECURITY_HEADERS {
         response.headers_mut().insert(name, HeaderValue::from_static(value));
     }
     response
@@ -102,7 +102,7 @@ pub async fn authenticate(
 
 /// For the routes that describe the cluster, and not a table or a stream.
 pub async fn require_cluster_read(
-    State(gateway): Shared,
+    State(gateway): GatewayState,
     Extension(principal): Extension<Principal>,
     request: Request,
     next: Next,
@@ -121,7 +121,7 @@ async fn log_in(
     headers: &HeaderMap,
 ) -> Result<Principal, HttpError> {
     if !gateway.security.is_on() {
-        if gateway.is_on_loopback && !headers.get(HOST).is_none_or(is_beyond_dns) {
+        if gateway.is_on_loopback && !headers.get(HOST).is_none_or(is_localhost_or_ip) {
             let why = "on loopback and without security, a node answers only to `localhost` or an \
                 IP address";
             return Err(HttpError::refused(StatusCode::MISDIRECTED_REQUEST, "wrong_host", why));
@@ -159,7 +159,7 @@ fn token(headers: &HeaderMap) -> Option<String> {
 }
 
 /// Whether no stranger could have pointed this host's name at us (DNS rebinding).
-fn is_beyond_dns(host: &HeaderValue) -> bool {
+fn is_localhost_or_ip(host: &HeaderValue) -> bool {
     Authority::try_from(host.as_bytes()).is_ok_and(|authority| {
         let host = authority.host().trim_matches(['[', ']']);
         host.eq_ignore_ascii_case("localhost") || host.parse::<IpAddr>().is_ok()

@@ -20,7 +20,7 @@ use super::guard::HttpConnection;
 use crate::Error;
 use crate::os::sockets::{self, DescriptorLimit};
 
-const USUAL_PORT: u16 = 7480;
+const DEFAULT_PORT: u16 = 7480;
 const CONNECTIONS_MIN: u64 = 64;
 const CONNECTIONS_MAX: u64 = 4096;
 /// Of the memory limit, for each connection. Full buffers then take a 32nd of that limit.
@@ -39,7 +39,7 @@ pub async fn bind(
     let wanted = match given {
         Some("off") => return Ok(None),
         Some(address) => address.into(),
-        None => beside(USUAL_PORT),
+        None => beside(DEFAULT_PORT),
     };
     let listening = match sockets::listen(&wanted).await {
         // So that several nodes can share a machine with no word about HTTP.
@@ -114,10 +114,10 @@ async fn serve(
             return std::future::pending().await;
         }
         loop {
-            login.run(connection.until_logged_in_is(true, gateway)).await.ok_or(TimedOut)?;
+            login.run(connection.wait_for_login_state(true, gateway)).await.ok_or(TimedOut)?;
             drop(login);
             let _slot = slots.try_acquire().map_err(io::Error::other)?;
-            connection.until_logged_in_is(false, gateway).await;
+            connection.wait_for_login_state(false, gateway).await;
             login = security.begin_login(caller);
         }
     };

@@ -9,12 +9,12 @@ use axum::response::Response;
 use futures::StreamExt;
 use kore_model::UnknownOutcome;
 
-use super::Shared;
+use super::GatewayState;
 use super::error::HttpError;
 use super::guard::HttpConnection;
 
 pub async fn meter(
-    State(gateway): Shared,
+    State(gateway): GatewayState,
     Extension(connection): Extension<Arc<HttpConnection>>,
     request: Request,
     next: Next,

@@ -56,7 +56,7 @@ pub struct HttpGateway {
     console: ConsoleCache,
 }
 
-type Shared = State<Arc<HttpGateway>>;
+type GatewayState = State<Arc<HttpGateway>>;
 
 impl HttpGateway {
     /// Serves the port on the current runtime. `None` if it is turned off.

@@ -11,7 +11,7 @@ use axum::http::StatusCode;
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use super::Shared;
+use super::GatewayState;
 use crate::api::Api;
 use crate::shared::node::Node;
 
@@ -20,13 +20,13 @@ const WORKER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The Raft groups of which a node has a replica, by who it believes to lead them.
 #[derive(Default)]
-pub struct HeldGroups {
+pub struct RaftGroupCounts {
     pub led: usize,
     pub followed: usize,
     pub leaderless: usize,
 }
 
-impl HeldGroups {
+impl RaftGroupCounts {
     pub fn of(node: &Node) -> Self {
         let (map, mut held) = (node.view.map(), Self::default());
         for (group, _) in map.groups().filter(|(_, placement)| placement.is_held_by(node.id)) {
@@ -41,7 +41,7 @@ impl HeldGroups {
 }
 
 /// A node that is still joining or replaying its log is live: a restart would only begin again.
-pub async fn livez(gateway: Shared) -> (StatusCode, &'static str) {
+pub async fn livez(gateway: GatewayState) -> (StatusCode, &'static str) {
     let inboxes = gateway.api().map_or(&[][..], |api| api.node.inboxes);
     match timeout(WORKER_TIMEOUT, join_all(inboxes.iter().map(|inbox| inbox.status()))).await {
         Ok(_) => (StatusCode::OK, "live\n"),
@@ -49,7 +49,7 @@ pub async fn livez(gateway: Shared) -> (StatusCode, &'static str) {
     }
 }
 
-pub async fn readyz(gateway: Shared) -> (StatusCode, String) {
+pub async fn readyz(gateway: GatewayState) -> (StatusCode, String) {
     match readiness(gateway.api().ok()) {
         Ok(()) => (StatusCode::OK, "ready\n".into()),
         Err(why) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {why}\n")),
@@ -59,7 +59,7 @@ pub async fn readyz(gateway: Shared) -> (StatusCode, String) {
 /// Whether clients should be sent to this node, or why not.
 pub fn readiness(api: Option<&Arc<Api>>) -> Result<(), &'static str> {
     let node = &api.ok_or("it is joining its cluster or replaying its log")?.node;
-    let HeldGroups { led, followed, leaderless } = HeldGroups::of(node);
+    let RaftGroupCounts { led, followed, leaderless } = RaftGroupCounts::of(node);
     if node.is_stopping.load(Relaxed) {
         Err("it is stopping")
     } else if !node.view.map().is_formed() {

@@ -13,7 +13,7 @@ use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::timeout;
 
-use super::{Shared, probes};
+use super::{GatewayState, probes};
 use crate::api::Api;
 use crate::api::lag::GroupLag;
 use crate::metrics::exposition::{self, Exposition};
@@ -26,7 +26,7 @@ use crate::os::clock;
 /// A worker that is stuck must not take the other metrics with it.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub async fn scrape(gateway: Shared) -> impl IntoResponse {
+pub async fn scrape(gateway: GatewayState) -> impl IntoResponse {
     let mut out = Exposition::default();
     out.gauge("kore_build_info", "The version that the node runs.")
         .labelled(&[("version", env!("CARGO_PKG_VERSION"))], 1);
@@ -157,7 +157,7 @@ fn cluster(out: &mut Exposition, api: &Api) {
     out.gauge("kore_cluster_nodes", "Members that are not retired, by this node's map.")
         .labelled(&[("state", "up")], map.nodes().count() - silent)
         .labelled(&[("state", "silent")], silent);
-    let held = probes::HeldGroups::of(node);
+    let held = probes::RaftGroupCounts::of(node);
     out.gauge("kore_raft_groups", "This node's replicas, by who it believes to lead them.")
         .labelled(&[("state", "leader")], held.led)
         .labelled(&[("state", "follower")], held.followed)

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::error::{HttpError, malformed};
-use super::{Shared, json_response, rfc3339};
+use super::{GatewayState, json_response, rfc3339};
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
@@ -82,7 +82,7 @@ struct TailEncoder {
 
 /// The streams that the caller may read, by this node's map.
 pub async fn list(
-    State(gateway): Shared,
+    State(gateway): GatewayState,
     Extension(principal): Extension<Principal>,
 ) -> Result<Response, HttpError> {
     let api = gateway.api()?;
@@ -97,7 +97,7 @@ pub async fn list(
 }
 
 pub async fn page(
-    State(gateway): Shared,
+    State(gateway): GatewayState,
     Extension(principal): Extension<Principal>,
     path: Result<Path<(Name, StreamPartition)>, PathRejection>,
     parameters: Result<Query<PageParameters>, QueryRejection>,
@@ -114,7 +114,7 @@ pub async fn page(
     let Query(PageParameters { from, limit, wait }) = parameters?;
     let start = parse_start(from.as_deref().unwrap_or("oldest"))?;
     let wait = wait.unwrap_or_default().min(limits::TIMEOUT);
-    let _room = api.make_room(RequestCost::of(stream.len()))?;
+    let _permit = api.reserve_task(RequestCost::of(stream.len()))?;
     let page = api
         .fanout
         .fetch(&principal, Fetch { wait, ..Fetch::new(stream, partition, start) })
@@ -127,7 +127,7 @@ pub async fn page(
 }
 
 pub async fn tail(
-    State(gateway): Shared,
+    State(gateway): GatewayState,
     Extension(principal): Extension<Principal>,
     path: Result<Path<Name>, PathRejection>,
     parameters: Result<Query<TailParameters>, QueryRejection>,

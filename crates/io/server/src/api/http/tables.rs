@@ -24,7 +24,7 @@ use serde_json::{Value, json};
 
 use super::error::{HttpError, malformed};
 use super::guard::HttpConnection;
-use super::{Shared, json_response, rfc3339};
+use super::{GatewayState, json_response, rfc3339};
 use crate::api::Api;
 use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost};
@@ -48,7 +48,7 @@ pub struct GetParameters {
 }
 
 pub async fn batch(
-    State(gateway): Shared,
+    State(gateway): GatewayState,
     Extension(principal): Extension<Principal>,
     Extension(connection): Extension<Arc<HttpConnection>>,
     parameters: Result<Query<BatchParameters>, QueryRejection>,
@@ -70,7 +70,7 @@ pub async fn batch(
 }
 
 pub async fn get(
-    State(gateway): Shared,
+    State(gateway): GatewayState,
     Extension(principal): Extension<Principal>,
     parameters: Result<Query<GetParameters>, QueryRejection>,
     uri: Uri,
@@ -93,7 +93,7 @@ pub async fn get(
 
 /// The tables that the caller may read, by this node's map.
 pub async fn list(
-    State(gateway): Shared,
+    State(gateway): GatewayState,
     Extension(principal): Extension<Principal>,
 ) -> Result<HttpResponse, HttpError> {
     let api = gateway.api()?;
@@ -113,14 +113,14 @@ async fn call(
     size: usize,
     timeout: Option<Duration>,
 ) -> Result<CallResponse, HttpError> {
-    let room = api.make_room(RequestCost::of(size)).inspect_err(crate::metrics::refused)?;
+    let permit = api.reserve_task(RequestCost::of(size)).inspect_err(crate::metrics::refused)?;
     let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT);
     let call = Call {
         correlation_id: 0,
         options: CallOptions { timeout, direct: false, coordinator: None, unconfirmed: false },
         request,
     };
-    Ok(api.call(principal, call, room).await)
+    Ok(api.call(principal, call, permit).await)
 }
 
 /// This also keeps other web pages from sending batches: see [`super::guard`].
@@ -144,7 +144,7 @@ fn request_id(headers: &HeaderMap) -> Result<Option<RequestId>, HttpError> {
         }
         (Some(_), Some(_)) => Err(malformed("send Idempotency-Key or Kore-Request-Id, not both")),
         (None, _) if keep.is_some() => Err(malformed("Idempotency-Keep needs an Idempotency-Key")),
-        (None, minted) => Ok(minted.map(str::parse).transpose()?.map(RequestId::Generated)),
+        (None, generated) => Ok(generated.map(str::parse).transpose()?.map(RequestId::Generated)),
     }
 }
 

@@ -22,10 +22,10 @@ use kore_model::NodeId;
 use kore_wire::pb::NodeActivity;
 use tokio::sync::Mutex;
 
-use self::overview::Overview;
-use self::rates::{ClusterRates, Rates};
+use self::overview::ConsoleOverview;
+use self::rates::{ClusterRates, RequestRates};
 use super::error::HttpError;
-use super::{HttpGateway, Shared, json_response};
+use super::{HttpGateway, GatewayState, json_response};
 use crate::api::Api;
 use crate::security::Principal;
 
@@ -51,7 +51,7 @@ const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// What the console last learned of the cluster.
 #[derive(Default)]
-pub struct ConsoleCache(Mutex<Option<(ClusterSample, Arc<Overview>)>>);
+pub struct ConsoleCache(Mutex<Option<(ClusterSample, Arc<ConsoleOverview>)>>);
 
 /// What every node said of itself at about one moment.
 struct ClusterSample {
@@ -71,11 +71,11 @@ pub fn routes() -> Router<Arc<HttpGateway>> {
 
 /// Keys and groups are shown only to those who may read them.
 async fn overview(
-    State(gateway): Shared,
+    State(gateway): GatewayState,
     Extension(principal): Extension<Principal>,
 ) -> Result<Response, HttpError> {
     let api = gateway.api()?;
-    let mut overview = Overview::clone(&*gateway.console.overview(api).await);
+    let mut overview = ConsoleOverview::clone(&*gateway.console.overview(api).await);
     overview.hot_keys.retain(|it| {
         let permission = if it.is_event { Permission::stream } else { Permission::table };
         api.node.auth.allows(&principal, permission(Right::Read, &it.name))
@@ -87,7 +87,7 @@ async fn overview(
 }
 
 impl ConsoleCache {
-    async fn overview(&self, api: &Api) -> Arc<Overview> {
+    async fn overview(&self, api: &Api) -> Arc<ConsoleOverview> {
         let mut cache = self.0.lock().await;
         if let Some((sample, overview)) = &*cache {
             let refresh = REFRESH_MIN.max(REFRESH_PER_NODE * sample.status.members.len() as u32);
@@ -102,8 +102,9 @@ impl ConsoleCache {
         let earlier = earlier.filter(|it| sample.began - it.began < RATE_SPAN_MAX);
         let rates = earlier.map(|earlier| ClusterRates::between(earlier, &sample));
         history.extend(rates.as_ref().map(|rates| rates.total.clone()));
-        history.retain(|point: &Rates| point.age() < HISTORY);
-        let overview = Overview::new(api.node.id, &sample, &rates.unwrap_or_default(), history);
+        history.retain(|point: &RequestRates| point.age() < HISTORY);
+        let overview =
+            ConsoleOverview::new(api.node.id, &sample, &rates.unwrap_or_default(), history);
         cache.insert((sample, Arc::new(overview))).1.clone()
     }
 }

@@ -13,21 +13,21 @@ use kore_wire::{ResourceUsage, NodeStatus, ReplicaStatus};
 use serde::Serialize;
 
 use super::ClusterSample;
-use super::rates::{ClusterRates, Rates, statuses};
+use super::rates::{ClusterRates, RequestRates, statuses};
 
 /// Younger intents are just batches in flight.
 const UNDECIDED_AGE_MIN: Duration = Duration::from_millis(500);
 const HOT_KEYS_MAX: usize = 40;
 
 #[derive(Clone, Serialize)]
-pub struct Overview {
+pub struct ConsoleOverview {
     #[serde(skip)]
     pub(super) made: Instant,
     cluster: String,
     served_by: NodeId,
     healthy: bool,
     problems: Vec<ProblemLine>,
-    pub(super) history: VecDeque<Rates>,
+    pub(super) history: VecDeque<RequestRates>,
     nodes: Vec<NodeRow>,
     partitions: Vec<PartitionTile>,
     pub hot_keys: Vec<HotKeyRow>,
@@ -107,7 +107,7 @@ struct CatchUpRow {
 }
 
 /// A sample, arranged for the rows that are made of it.
-struct Findings<'a> {
+struct SampleIndex<'a> {
     sample: &'a ClusterSample,
     map: &'a ClusterMap,
     rates: &'a ClusterRates,
@@ -119,35 +119,35 @@ struct Findings<'a> {
     behind: BTreeMap<NodeId, BTreeSet<PartitionId>>,
 }
 
-impl Overview {
+impl ConsoleOverview {
     pub(super) fn new(
         served_by: NodeId,
         sample: &ClusterSample,
         rates: &ClusterRates,
-        history: VecDeque<Rates>,
+        history: VecDeque<RequestRates>,
     ) -> Self {
-        let findings = Findings::new(sample, rates);
-        let problems = findings.health.problems.iter();
+        let index = SampleIndex::new(sample, rates);
+        let problems = index.health.problems.iter();
         let problems =
             problems.map(|it| ProblemLine { text: it.to_string(), is_fault: it.is_fault() });
         Self {
             made: Instant::now(),
-            cluster: findings.map.cluster.to_string(),
+            cluster: index.map.cluster.to_string(),
             served_by,
-            healthy: findings.health.is_healthy(),
+            healthy: index.health.is_healthy(),
             problems: problems.collect(),
             history,
-            nodes: findings.nodes(),
-            partitions: findings.partitions(),
-            hot_keys: findings.hot_keys(),
-            groups: findings.groups(),
-            undecided: findings.undecided(),
-            catching_up: statuses(sample).filter_map(|it| findings.catch_up(it)).collect(),
+            nodes: index.nodes(),
+            partitions: index.partitions(),
+            hot_keys: index.hot_keys(),
+            groups: index.groups(),
+            undecided: index.undecided(),
+            catching_up: statuses(sample).filter_map(|it| index.catch_up(it)).collect(),
         }
     }
 }
 
-impl<'a> Findings<'a> {
+impl<'a> SampleIndex<'a> {
     fn new(sample: &'a ClusterSample, rates: &'a ClusterRates) -> Self {
         let health = sample.status.health();
         let mut freshest = BTreeMap::new();

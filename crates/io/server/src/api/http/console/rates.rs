@@ -14,7 +14,7 @@ use crate::os::clock;
 
 /// What a node or the whole cluster did each second.
 #[derive(Clone, Default, Serialize)]
-pub struct Rates {
+pub struct RequestRates {
     /// By the steady clock of the node that serves the console.
     time_ms: u64,
     pub committed: f64,
@@ -30,8 +30,8 @@ pub struct Rates {
 /// It leaves out the nodes that missed either sample, or restarted between them.
 #[derive(Default)]
 pub struct ClusterRates {
-    pub total: Rates,
-    pub nodes: BTreeMap<NodeId, Rates>,
+    pub total: RequestRates,
+    pub nodes: BTreeMap<NodeId, RequestRates>,
     pub cpu_cores: BTreeMap<NodeId, f64>,
     pub snapshot_bytes: BTreeMap<NodeId, f64>,
     pub requests: BTreeMap<PartitionId, f64>,
@@ -48,7 +48,7 @@ impl ClusterRates {
             for (sum, count) in durations.iter_mut().zip(&own_durations) {
                 *sum += count;
             }
-            let own = Rates::between(old, new, &own_durations);
+            let own = RequestRates::between(old, new, &own_durations);
             rates.total.add(&own);
             rates.nodes.insert(node, own);
         }
@@ -83,7 +83,7 @@ impl ClusterRates {
     }
 }
 
-impl Rates {
+impl RequestRates {
     fn between(old: &NodeActivity, new: &NodeActivity, durations: &[u64]) -> Self {
         let seconds = (new.uptime_us - old.uptime_us) as f64 / 1e6;
         let rate = |of: fn(&NodeActivity) -> u64| of(new).saturating_sub(of(old)) as f64 / seconds;
