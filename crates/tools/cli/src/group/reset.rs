@@ -45,7 +45,8 @@ struct Moves {
     outcome: &'static str,
     group: Name,
     stream: Name,
-    positions: Vec<Move>,
+    #[serde(rename = "positions")]
+    moves: Vec<Move>,
 }
 
 #[derive(Serialize)]
@@ -74,9 +75,9 @@ impl Reset {
                 before.get(&StreamPartitionRef { stream: stream.clone(), partition }).copied();
             Move { partition, from, to }
         };
-        let positions = offsets.into_iter().map(moved).collect();
+        let moves = offsets.into_iter().map(moved).collect();
         let outcome = if self.dry_run { "planned" } else { "reset" };
-        Ok(output.print(&Moves { outcome, group, stream, positions })?)
+        Ok(output.print(&Moves { outcome, group, stream, moves })?)
     }
 }
 
@@ -98,13 +99,13 @@ fn explain(error: Error) -> Failure {
 
 impl fmt::Display for Moves {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { outcome, group, stream, positions } = self;
+        let Self { outcome, group, stream, moves } = self;
         writeln!(
             f,
             "{outcome} {} of group {group} in {stream}",
-            count(positions.len(), "position")
+            count(moves.len(), "committed offset")
         )?;
         let row = |it: &Move| [it.partition.to_string(), or_dash(it.from), it.to.to_string()];
-        columns(f, ["PARTITION", "FROM", "TO"], positions.iter().map(row))
+        columns(f, ["PARTITION", "FROM", "TO"], moves.iter().map(row))
     }
 }

@@ -49,7 +49,8 @@ struct Member {
 struct Partition {
     stream: Name,
     partition: StreamPartition,
-    position: Option<Offset>,
+    #[serde(rename = "position")]
+    committed: Option<Offset>,
     end: Option<Offset>,
     lag: Option<u64>,
     member: Option<Name>,
@@ -87,9 +88,8 @@ impl From<GroupStatus> for Described {
         };
         let partition =
             |(StreamPartitionRef { stream, partition }, status): (_, GroupPartitionStatus)| {
-                let (lag, GroupPartitionStatus { committed: position, end, member }) =
-                    (status.lag(), status);
-                Partition { stream, partition, position, end, lag, member }
+                let (lag, GroupPartitionStatus { committed, end, member }) = (status.lag(), status);
+                Partition { stream, partition, committed, end, lag, member }
             };
         let members = description.members.into_iter().map(member).collect();
         let (generation, partitions) =
@@ -126,18 +126,18 @@ impl fmt::Display for Described {
             columns(f, ["MEMBER", "CLIENT", "HOST", "PARTITIONS"], members.iter().map(row))?;
         }
         if !partitions.is_empty() {
-            let row = |Partition { stream, partition, position, end, lag, member }: &Partition| {
+            let row = |Partition { stream, partition, committed, end, lag, member }: &Partition| {
                 let (stream, partition) = (stream.to_string(), partition.to_string());
                 [
                     stream,
                     partition,
-                    or_dash(*position),
+                    or_dash(*committed),
                     or_dash(*end),
                     or_dash(*lag),
                     or_dash(member.as_ref()),
                 ]
             };
-            let heading = ["STREAM", "PARTITION", "POSITION", "END", "LAG", "MEMBER"];
+            let heading = ["STREAM", "PARTITION", "COMMITTED", "END", "LAG", "MEMBER"];
             writeln!(f)?;
             columns(f, heading, partitions.iter().map(row))?;
         }
