@@ -5,8 +5,9 @@ info:
   summary: Atomic batches, gets and tails, over HTTP and JSON.
   description: |
     Any node takes any request, and forwards it if it must. A batch has one of four outcomes:
-    committed (200), rejected (409), unknown (504) or refused (any other error with a body from Kore).
-    If no answer from Kore comes at all, the outcome is unknown.
+    committed (200), aborted (409), unknown (504) or not attempted (any other error with a body from
+    Kore). The field `outcome` spells aborted as `rejected`, and not attempted as `refused`.
+    If no response from Kore comes at all, the outcome is unknown.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: http://127.0.0.1:7480
@@ -18,11 +19,11 @@ paths:
   /v1/batch:
     post:
       operationId: commitBatch
-      summary: Commits a batch, whole or not at all.
+      summary: Commits a batch atomically.
       parameters:
         - name: Idempotency-Key
           in: header
-          description: The batch is applied at most once under this key, and a retry gets the first answer.
+          description: The batch is applied at most once under this key, and a retry gets the first final outcome.
           schema: { type: string, minLength: 1, maxLength: 256 }
         - name: Idempotency-Keep
           in: header
@@ -30,7 +31,7 @@ paths:
           schema: { type: string, default: 24h }
         - name: Kore-Request-Id
           in: header
-          description: To retry a batch that was sent without a key, the `request_id` of its answer.
+          description: To retry a batch that was sent without a key, the `request_id` of its response.
           schema: { type: string, pattern: "^[0-9a-f]{32}$" }
         - $ref: "#/components/parameters/timeout"
       requestBody:
@@ -50,12 +51,12 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Receipt" }
         "409":
-          description: Rejected. Nothing was written, and nothing ever will be under this ID.
+          description: Aborted. Nothing was written, and nothing ever will be under this ID.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Error" }
         "504": { $ref: "#/components/responses/Unknown" }
-        default: { $ref: "#/components/responses/Refused" }
+        default: { $ref: "#/components/responses/NotAttempted" }
   /v1/tables:
     get:
       operationId: listTables
@@ -76,7 +77,7 @@ paths:
                       required: [name]
                       properties:
                         name: { type: string }
-        default: { $ref: "#/components/responses/Refused" }
+        default: { $ref: "#/components/responses/NotAttempted" }
   /v1/tables/{table}/keys/{key}:
     get:
       operationId: getKey
@@ -102,7 +103,7 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Error" }
         "504": { $ref: "#/components/responses/Unknown" }
-        default: { $ref: "#/components/responses/Refused" }
+        default: { $ref: "#/components/responses/NotAttempted" }
   /v1/streams:
     get:
       operationId: listStreams
@@ -124,7 +125,7 @@ paths:
                       properties:
                         name: { type: string }
                         partitions: { type: integer }
-        default: { $ref: "#/components/responses/Refused" }
+        default: { $ref: "#/components/responses/NotAttempted" }
   /v1/streams/{stream}/partitions/{partition}/events:
     get:
       operationId: readEvents
@@ -157,7 +158,7 @@ paths:
                   next_offset: { type: integer, format: int64 }
                   end_offset: { type: integer, format: int64 }
                   events: { type: array, items: { $ref: "#/components/schemas/Event" } }
-        default: { $ref: "#/components/responses/Refused" }
+        default: { $ref: "#/components/responses/NotAttempted" }
   /v1/streams/{stream}/tail:
     get:
       operationId: tailStream
@@ -176,11 +177,11 @@ paths:
         "200":
           description: |
             Each partition has one `start` line and then its events, with no gaps. An empty line is a
-            sign of life, sent after two seconds without any other. An `error` line is the last.
+            keep-alive, sent after two seconds without any other. An `error` line is the last.
           content:
             application/x-ndjson:
               schema: { $ref: "#/components/schemas/TailLine" }
-        default: { $ref: "#/components/responses/Refused" }
+        default: { $ref: "#/components/responses/NotAttempted" }
   /livez:
     get:
       operationId: liveness
@@ -223,9 +224,9 @@ components:
       description: Such as `250ms`, and up to `60s`.
       schema: { type: string, default: 5s }
   responses:
-    Refused:
+    NotAttempted:
       description: |
-        Refused. This attempt changed nothing, which says nothing of earlier attempts with the same ID.
+        Not attempted. This attempt changed nothing, which says nothing about earlier attempts with the same ID.
         400, 404, 410, 413, 415 and 422 are the caller's mistakes. 401 and 403 are about its token.
         429 (busy), 503 (unavailable) and 507 (near a limit) may succeed later.
       content:
@@ -262,7 +263,7 @@ components:
       properties:
         parts: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Part" } }
         home:
-          description: The partition that coordinates the batch. It affects speed alone.
+          description: The partition that decides the batch. The choice affects only speed.
           type: [integer, "null"]
     Part:
       description: One condition, read, write or event. A field that is not known is an error.
@@ -345,7 +346,7 @@ components:
         writes:
           type: array
           items:
-            description: An add with a floor or a ceiling learns its sum. Any other add learns nothing.
+            description: An add with a floor or a ceiling returns its sum. Any other add returns nothing.
             type: object
             properties:
               version: { type: integer, format: int64 }
@@ -388,7 +389,7 @@ components:
         message: { type: string, description: For people. }
         retryable: { type: boolean, description: Whether sending the same request again may help. }
         request_id: { type: [string, "null"] }
-        condition: { type: integer, description: "The one that failed, counting conditions from 0." }
+        condition: { type: integer, description: "The index of the condition that failed, counting from 0." }
         found:
           description: What that condition saw instead. Null if the key is absent.
           type: [object, "null"]
@@ -397,6 +398,6 @@ components:
             value: { $ref: "#/components/schemas/OptionalBytes" }
             next_offset: { type: integer, format: int64 }
         write: { type: integer, description: "The add that failed, counting writes from 0." }
-        current: { type: integer, format: int64, description: Its counter. }
-        partition: { type: integer, description: The one that ended a tail. }
-        first_offset: { type: integer, format: int64, description: The oldest that is still kept. }
+        current: { type: integer, format: int64, description: That add's counter before the batch. }
+        partition: { type: integer, description: The partition that ended a tail. }
+        first_offset: { type: integer, format: int64, description: The oldest offset that is still retained. }
