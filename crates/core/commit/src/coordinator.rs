@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use kore_model::{UnknownOutcome, Instant, NodeId, PartitionId, NotAttempted, Response, Timestamp};
+use kore_model::{
+    Term, UnknownOutcome, Instant, NodeId, PartitionId, NotAttempted, Response, Timestamp,
+};
 use kore_partition::{
     Attempt, RequestIdPart, Priority, TxnRecord, DecideResult, SessionId, Unordered, Vote, rare,
 };
@@ -30,7 +32,7 @@ pub(crate) const INTERRUPTED: Response = Response::Unknown(UnknownOutcome::Inter
 /// The coordinator's role in two-phase commit. `C` identifies a caller.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Coordinator<C> {
-    term: u64,
+    term: Term,
     last_sequence: u64,
     /// The batches in flight, by the sequence number of their latest attempt.
     batches: BTreeMap<u64, Box<InflightBatch<C>>>,
@@ -65,7 +67,7 @@ fn identity(id: &RequestIdPart) -> BatchIdentity {
 }
 
 impl<C> Coordinator<C> {
-    pub fn new(term: u64) -> Self {
+    pub fn new(term: Term) -> Self {
         Self {
             term,
             last_sequence: 0,
@@ -182,7 +184,7 @@ impl<C> Coordinator<C> {
     pub fn on_opened(
         &mut self,
         home: PartitionId,
-        term: u64,
+        term: Term,
         id: Option<SessionId>,
         window: u32,
         cx: &mut TxnContext<C>,

@@ -12,7 +12,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use hashbrown::HashMap;
-use kore_model::PartitionId;
+use kore_model::{PartitionId, Term};
 use kore_partition::{Attempt, PartitionCommand, Decide, DecideResult, SessionId, Unordered, rare};
 
 use crate::{TxnContext, Message};
@@ -29,7 +29,7 @@ const DECIDING_MAX: usize = 2 * WINDOW_TOTAL;
 /// Admits remote coordinators' Decides to home's log, for one term.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct DecideGate {
-    term: u64,
+    term: Term,
     /// The latest session of each coordinator's partition. Its earlier sessions are closed.
     sessions: Unordered<HashMap<PartitionId, RemoteSession>>,
     /// The number of Decides that are proposed and not yet applied, over all sessions.
@@ -41,7 +41,7 @@ pub(crate) struct DecideGate {
 struct RemoteSession {
     id: SessionId,
     /// The coordinator's term in its own partition.
-    term: u64,
+    term: Term,
     serials: ReplayWindow,
     /// No Decide is admitted for a sequence number below `floor`, or for one in `aborted`.
     floor: u64,
@@ -60,13 +60,13 @@ struct ReplayWindow {
 }
 
 impl DecideGate {
-    pub fn new(term: u64) -> Self {
+    pub fn new(term: Term) -> Self {
         Self { term, sessions: Unordered::default(), deciding: 0 }
     }
 
     /// Opens a session for the leader that `from` has in `coordinator_term`, or confirms the one
     /// that it has.
-    pub fn open<C>(&mut self, from: PartitionId, coordinator_term: u64, cx: &mut TxnContext<C>) {
+    pub fn open<C>(&mut self, from: PartitionId, coordinator_term: Term, cx: &mut TxnContext<C>) {
         let id = match self.sessions.get(&from) {
             Some(known) if known.term > coordinator_term => return,
             Some(known) if known.term == coordinator_term => Some(known.id),
@@ -154,7 +154,7 @@ impl DecideGate {
 }
 
 impl RemoteSession {
-    fn new(id: SessionId, term: u64, deciding: VecDeque<Attempt>) -> Self {
+    fn new(id: SessionId, term: Term, deciding: VecDeque<Attempt>) -> Self {
         Self {
             id,
             term,

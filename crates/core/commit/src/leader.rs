@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kore_model::{Instant, NodeId, PartitionId, Timestamp};
+use kore_model::{Term, Instant, NodeId, PartitionId, Timestamp};
 use kore_partition::{Attempt, Decision, ApplyOutput, ApplyPosition, DecideResult, Vote, rare};
 
 use crate::coordinator::{Coordinator, Submission};
@@ -14,7 +14,7 @@ use crate::{TxnContext, Message, BatchPlan};
 /// What a partition's leader does for the commit protocol during one term. `C` identifies a caller.
 #[derive(Clone, Debug, Hash)]
 pub struct TxnLeader<C> {
-    term: u64,
+    term: Term,
     /// Gathers votes for batches, and proposes or sends their Decides.
     coordinator: Coordinator<C>,
     /// Sends decisions to participants.
@@ -28,7 +28,7 @@ pub struct TxnLeader<C> {
 impl<C> TxnLeader<C> {
     /// Call this once the leader has applied an entry of its own `term`. It then has every
     /// transaction record that an earlier leader could have made, and takes over resolving them.
-    pub fn new(term: u64, cx: &mut TxnContext<C>) -> Self {
+    pub fn new(term: Term, cx: &mut TxnContext<C>) -> Self {
         let mut resolver = Resolver::default();
         for attempt in cx.partition.recorded() {
             rare!("a new leader took over a record");

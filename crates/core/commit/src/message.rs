@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_model::{Instant, PartitionId, Response};
+use kore_model::{Term, Instant, PartitionId, Response};
 use kore_partition::{
     Ack, Attempt, PartitionCommand, Decide, Decision, Partition, ApplyPosition, Priority,
     DecideResult, SessionId, SubBatch, Vote,
@@ -24,10 +24,10 @@ pub enum Message {
     /// Asks home for the decision on an old intent. If there is one yet, the answer is a Resolve.
     Inquire { attempt: Attempt, position: ApplyPosition },
     /// Asks a home for a session. `term` is the remote coordinator's term in its own partition.
-    Open { term: u64 },
+    Open { term: Term },
     /// The answer to an Open. If there is no session, the coordinator's batches must go to their
     /// home.
-    Opened { coordinator_term: u64, term: u64, session: Option<SessionId>, window: u32 },
+    Opened { coordinator_term: Term, term: Term, session: Option<SessionId>, window: u32 },
     /// Asks home to propose this Decide. `serial` numbers the session's Decides. The coordinator
     /// has finished with every attempt whose sequence number is below `floor`.
     Decide { decide: Box<Decide>, serial: u64, floor: u64 },

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
 
-use kore_model::{Instant, PartitionId, NotAttempted, Response};
+use kore_model::{Term, Instant, PartitionId, NotAttempted, Response};
 use kore_partition::{Attempt, Decide, SessionId, rare};
 
 use crate::coordinator::{BUSY, Submission};
@@ -32,7 +32,7 @@ const OVERLOAD_COOLDOWN: Duration = Duration::from_secs(1);
 pub(crate) struct Session<C> {
     home: PartitionId,
     /// Home's term, and its ID for this session. `None` until home has first answered.
-    opened: Option<(u64, SessionId)>,
+    opened: Option<(Term, SessionId)>,
     /// How many batches may run at once, and how many do.
     window: u32,
     pub running: u32,
@@ -68,7 +68,7 @@ impl<C> Session<C> {
     }
 
     /// Queues a batch. `term` is the coordinator's term in its own partition.
-    pub fn enqueue(&mut self, submission: Submission<C>, term: u64, cx: &mut TxnContext<C>) {
+    pub fn enqueue(&mut self, submission: Submission<C>, term: Term, cx: &mut TxnContext<C>) {
         if self.is_idle() {
             self.next_probe = cx.now + 2 * PROBE_PERIOD;
             if self.opened.is_none() {
@@ -84,7 +84,7 @@ impl<C> Session<C> {
     }
 
     /// Handles home's answer to an Open. Returns whether that ends an earlier session.
-    pub fn open(&mut self, term: u64, session: SessionId, window: u32, now: Instant) -> bool {
+    pub fn open(&mut self, term: Term, session: SessionId, window: u32, now: Instant) -> bool {
         let (old, new) = (self.opened, Some((term, session)));
         if new >= old {
             self.opened = new;
@@ -108,7 +108,7 @@ impl<C> Session<C> {
     }
 
     /// Sends an Open. If the session is already open, home only confirms it.
-    pub fn probe(&self, term: u64, is_resend: bool, cx: &mut TxnContext<C>) {
+    pub fn probe(&self, term: Term, is_resend: bool, cx: &mut TxnContext<C>) {
         cx.actions.push(TxnAction::Send {
             to: self.home,
             message: Message::Open { term },
@@ -117,7 +117,7 @@ impl<C> Session<C> {
     }
 
     /// Refuses the batches that cannot wait any longer. Returns how many there were, and their bytes.
-    pub fn tick(&mut self, term: u64, cx: &mut TxnContext<C>) -> (usize, usize) {
+    pub fn tick(&mut self, term: Term, cx: &mut TxnContext<C>) -> (usize, usize) {
         let now = cx.now;
         if !self.is_idle() && now >= self.next_probe {
             rare!("a remote coordinator probed a silent home");

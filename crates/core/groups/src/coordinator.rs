@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use kore_model::group::{GroupRequest};
-use kore_model::{Name, PartitionId, NotAttempted};
+use kore_model::{Term, Name, PartitionId, NotAttempted};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -127,7 +127,7 @@ impl LoadedPartitions {
         view: &CoordinatorView,
         partition: PartitionId,
         cx: &mut CoordinatorContext,
-    ) -> Result<u64, NotAttempted> {
+    ) -> Result<Term, NotAttempted> {
         let led = (view.term_led)(partition);
         if self.loaded.get(&partition).is_some_and(|coordinator| Ok(coordinator.term) != led) {
             let reason = led

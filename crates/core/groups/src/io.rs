@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kore_control::ClusterMap;
 use kore_model::group::{StreamPartitionRef, GroupResult, GroupRequest};
-use kore_model::{Batch, Name, PartitionId, NotAttempted, Response};
+use kore_model::{Term, Batch, Name, PartitionId, NotAttempted, Response};
 
 /// The period of [`Input::Tick`]. The coordinator counts time in ticks, so a node that was frozen
 /// does not wake up and expire every member's session.
@@ -22,7 +22,7 @@ pub struct CoordinatorView<'a> {
     pub map: &'a ClusterMap,
     /// The term in which this node leads the partition, or else an error that names the leader. A
     /// stale answer is safe.
-    pub term_led: &'a dyn Fn(PartitionId) -> Result<u64, NotAttempted>,
+    pub term_led: &'a dyn Fn(PartitionId) -> Result<Term, NotAttempted>,
 }
 
 /// An input to [`crate::GroupCoordinator::step`].

@@ -13,8 +13,8 @@ use std::mem::take;
 use kore_control::ClusterMap;
 use kore_model::group::{GroupResponse, GroupError, GroupResult, GroupRequest};
 use kore_model::{
-    Batch, Expect, GroupTable, Invalid, Key, Name, PartitionId, Receipt, NotAttempted, Response,
-    CommittedOffset, Version, WriteResult,
+    Term, Batch, Expect, GroupTable, Invalid, Key, Name, PartitionId, Receipt, NotAttempted,
+    Response, CommittedOffset, Version, WriteResult,
 };
 use rand_chacha::ChaCha8Rng;
 
@@ -26,7 +26,7 @@ use crate::{GroupCaller, GroupBatchTag, Effect, footprint, limits};
 /// Coordinates the groups whose rows are on one partition.
 #[derive(Debug)]
 pub struct PartitionCoordinator {
-    pub term: u64,
+    pub term: Term,
     /// Distinguishes it from this node's other loads of the partition.
     pub incarnation: u64,
     partition: PartitionId,
@@ -70,7 +70,7 @@ fn slots(map: &ClusterMap) -> std::ops::Range<u32> {
 impl PartitionCoordinator {
     pub fn load(
         partition: PartitionId,
-        term: u64,
+        term: Term,
         incarnation: u64,
         cx: &mut CoordinatorContext,
     ) -> Self {

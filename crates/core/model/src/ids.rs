@@ -25,6 +25,17 @@ number! {
 }
 
 number! {
+    /// A Raft term. A partition has at most one leader in each term.
+    Term(u64)
+}
+
+number! {
+    /// An entry's place in a Raft log, counted from 1. Unlike an [`Offset`], it also counts entries
+    /// that consumers never see.
+    LogIndex(u64)
+}
+
+number! {
     /// A table's ID. It is never used again after a drop, though the table's name may be.
     TableId(u32)
 }
@@ -54,4 +65,19 @@ number! {
 number! {
     /// A consumer group's generation, which rises when its assignment of partitions changes.
     Generation(u32)
+}
+
+impl LogIndex {
+    /// An index beyond every entry.
+    pub const MAX: Self = Self(u64::MAX);
+
+    /// The index of the entry after this one.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    /// By how many entries this index is ahead of `other`, or 0 if it is not.
+    pub fn ahead_of(self, other: Self) -> u64 {
+        self.0.saturating_sub(other.0)
+    }
 }

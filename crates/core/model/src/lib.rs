@@ -19,7 +19,10 @@ mod time;
 
 pub use batch::{Add, Append, Batch, Mutation, Condition, Event, Expect, Header, Key, Write};
 pub use catalog::{Catalog, Collection, Name, PRODUCERS, Retention, StreamInfo};
-pub use ids::{Generation, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Version};
+pub use ids::{
+    LogIndex, Term, Generation, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId,
+    Version,
+};
 pub use outcome::{
     UnknownOutcome, FoundState, Invalid, Outcome, EventOffset, Receipt, NotAttempted, AbortReason,
     Resource, Row, FinalOutcome, WriteResult,

@@ -16,7 +16,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Row};
+use crate::{Term, NodeId, Row};
 
 /// A row that a leader has read without checking that it is still the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ pub struct UnconfirmedRead {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TermReport {
     pub node: NodeId,
-    pub term: u64,
+    pub term: Term,
     /// This node's own incarnation, and the one that it has accepted of each other node in the
     /// group.
     pub incarnations: Vec<NodeIncarnation>,
@@ -63,7 +63,7 @@ impl UnconfirmedRead {
 impl TermReport {
     /// Returns a report that lists the nodes but not yet their incarnations, which a worker does
     /// not know. [`Self::set_incarnations`] must fill them in before the report leaves the node.
-    pub fn new(node: NodeId, term: u64, others: impl IntoIterator<Item = NodeId>) -> Self {
+    pub fn new(node: NodeId, term: Term, others: impl IntoIterator<Item = NodeId>) -> Self {
         let nodes = others.into_iter().filter(|&it| it != node).chain([node]);
         Self {
             node,
@@ -96,9 +96,9 @@ impl TermReport {
 mod tests {
     use super::*;
 
-    const TERM: u64 = 7;
+    const TERM: Term = Term(7);
 
-    fn report(node: u32, term: u64) -> TermReport {
+    fn report(node: u32, term: Term) -> TermReport {
         let mut report = TermReport::new(NodeId(node), term, (1..=5).map(NodeId));
         report.set_incarnations(|node| Some(node.0.into()));
         report
@@ -134,7 +134,7 @@ mod tests {
     #[test]
     fn only_a_later_term_disagrees() {
         let confirms = |term| read(&[1, 2, 3], &[]).is_confirmed_by(&[report(2, term)]);
-        assert_eq!([TERM - 1, TERM, TERM + 1].map(confirms), [true, true, false]);
+        assert_eq!([TERM.0 - 1, TERM.0, TERM.0 + 1].map(Term).map(confirms), [true, true, false]);
     }
 
     #[test]

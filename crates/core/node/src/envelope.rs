@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use derive_more::From;
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Collection, Instant, NodeId, PartitionId, Resource};
+use kore_model::{Term, Collection, Instant, NodeId, PartitionId, Resource};
 use serde::{Deserialize, Serialize};
 
 use crate::shard::TransferMessage;
 use crate::system::NodeHeartbeat;
-use crate::{Corrupt, CheckpointCursor, replica};
+use crate::{WalPosition, Corrupt, CheckpointCursor, replica};
 
 /// A message from one node to another, with the Raft group that it concerns. The driver delivers it
 /// to that group's worker.
@@ -35,7 +35,7 @@ pub(crate) enum PeerMessage {
     Map(Arc<ClusterMap>),
     /// The position up to which the sender has synced its log. Drivers exchange it on the system
     /// workers' connections: see [`crate::LinkEvent::Ended`].
-    Flushed(u64),
+    Flushed(WalPosition),
     /// Tells the control group that the partition's log has the drops of these tables and streams.
     Dropped(PartitionId, Vec<Collection>),
     /// Tells every other node that the sender is near this limit, or is no longer near any.
@@ -47,7 +47,7 @@ pub(crate) enum PeerMessage {
     /// Measures the round trip of the shards' connection. Only drivers read it.
     RttProbe(RttProbe),
     /// Announces a busy partition's new leader to the nodes that have no replica of it.
-    Elected { term: u64 },
+    Elected { term: Term },
 }
 
 /// A two-phase commit message, with what is needed to route its answer.
@@ -76,11 +76,11 @@ impl Envelope {
     pub const BYTES_MAX: usize = 32 << 20;
 
     /// Says that the sender has synced its log as far as the chunk at `position`.
-    pub fn of_flush(position: u64) -> Self {
+    pub fn of_flush(position: WalPosition) -> Self {
         Self { group: GroupId::Control, body: PeerMessage::Flushed(position) }
     }
 
-    pub fn flushed(&self) -> Option<u64> {
+    pub fn flushed(&self) -> Option<WalPosition> {
         if let PeerMessage::Flushed(position) = self.body { Some(position) } else { None }
     }
 

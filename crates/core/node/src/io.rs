@@ -8,12 +8,12 @@ use bytes::Bytes;
 use derive_more::Display;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
-    ClockStatus, Event, Instant, NodeId, Offset, PartitionId, Resource, Response, SkippedTime,
-    StreamId, Timestamp,
+    Term, ClockStatus, Event, Instant, NodeId, Offset, PartitionId, Resource, Response,
+    SkippedTime, StreamId, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, Job, LocalEnvelope, Migration, WorkerStatus, WorkerId};
+use crate::{WalPosition, Envelope, Job, LocalEnvelope, Migration, WorkerStatus, WorkerId};
 
 /// The current time, as the driver gives it to a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,7 +37,7 @@ pub struct Incarnation(pub u64);
 /// positions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WalSpan {
-    pub position: u64,
+    pub position: WalPosition,
     pub len: u32,
 }
 
@@ -74,7 +74,7 @@ pub enum Input {
     /// Tells the system worker what has happened to a connection with a peer.
     Link { peer: NodeId, link: LinkEvent },
     /// The chunk of this worker's oldest unanswered [`Effect::Write`] is synced, at `position`.
-    Written { position: u64 },
+    Written { position: WalPosition },
     /// The bytes of each span of an [`Effect::Read`], or none if any could not be read.
     Read { group: GroupId, ticket: u64, spans: Vec<Bytes> },
     /// Tells every worker that the write-ahead log has grown by `bytes`, to `end`. It comes at the
@@ -83,7 +83,7 @@ pub enum Input {
     ///
     /// A log that is found damaged counts as having grown by its whole budget. Everything in it is
     /// then old, and is checkpointed or written again from memory.
-    LogGrew { bytes: u64, end: u64 },
+    LogGrew { bytes: u64, end: WalPosition },
     /// The partition's [`Effect::WriteCheckpoint`] is done.
     CheckpointWritten { partition: PartitionId },
     /// Answers an [`Effect::ReadCheckpoint`]. `None` if that file is gone or damaged.
@@ -154,7 +154,7 @@ pub enum LinkEvent {
     ///
     /// No worker of that incarnation was told that a chunk after `flushed` was [`Input::Written`],
     /// because a driver first announces each flush on its system worker's connections.
-    Ended { incarnation: Incarnation, flushed: u64 },
+    Ended { incarnation: Incarnation, flushed: WalPosition },
     /// That connection ended in any other way.
     Broken(Incarnation),
     /// Our system worker sent to the peer, and the peer's machine answered at once that nothing
@@ -218,7 +218,7 @@ pub enum Effect {
     /// what no worker needs. Until its first `Trim`, a worker needs everything. A later `Trim` may
     /// go back, but only to a position that another worker still needs.
     Trim {
-        before: u64,
+        before: WalPosition,
     },
     /// Append these blocks to the partition's checkpoint file. If `fresh`, start a new file, which
     /// replaces the old one when its first checkpoint is complete.
@@ -297,14 +297,14 @@ pub enum Effect {
     Leader {
         group: GroupId,
         leader: Option<NodeId>,
-        term: u64,
+        term: Term,
     },
     /// A partition that has no replica here has a new leader, which clients should hear of. These
     /// may come out of order, or not at all.
     LeaderElsewhere {
         partition: PartitionId,
         leader: NodeId,
-        term: u64,
+        term: Term,
     },
     /// This node leads a partition that is home to so many batches that clients should send them to
     /// remote coordinators. It repeats about once a second while that lasts. See

@@ -43,5 +43,5 @@ pub use rare::RARE_PATHS;
 pub use shard::Migration;
 pub use status::{TransferStats, LocalReplicaStatus, WorkerStatus};
 pub use urgency::Urgency;
-pub use wal::Corrupt;
+pub use wal::{Corrupt, WalPosition};
 pub use worker::Worker;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::{NodeId, Slowness};
+use kore_model::{Term, LogIndex, NodeId, Slowness};
 
 use crate::context::Context;
 
@@ -51,9 +51,9 @@ pub struct TransferStats {
 pub struct LocalReplicaStatus {
     pub group: GroupId,
     pub leader: Option<NodeId>,
-    pub term: u64,
-    pub last_index: u64,
-    pub applied_index: u64,
+    pub term: Term,
+    pub last_index: LogIndex,
+    pub applied_index: LogIndex,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
     /// The replica takes no part in its group until it has heard from these nodes, because its disk

@@ -7,6 +7,7 @@
 //! See `journal/write-ahead-log.md`.
 
 use std::collections::VecDeque;
+use std::ops::Add;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,6 +30,13 @@ pub(crate) const REWRITE_AGE: f64 = 0.5;
 const PADDING_BYTES_MAX: u64 = 4096;
 /// Each record begins with its length and its CRC-32C.
 const HEADER_BYTES: usize = 4 + 4;
+
+/// A byte's place in the node's WAL. Positions only rise, but there are gaps between chunks.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(transparent)]
+pub struct WalPosition(pub u64);
 
 /// The error for bytes from a disk or a peer that cannot be decoded.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -71,7 +79,7 @@ pub(crate) enum WalLocation {
     InChunk { chunk: ChunkId, offset: u32, len: u32 },
     /// Valid for any worker. `total_bytes` is how much the node had written when the record was
     /// synced.
-    Absolute { position: u64, total_bytes: u64, len: u32 },
+    Absolute { position: WalPosition, total_bytes: u64, len: u32 },
 }
 
 /// One worker's view of the WAL: the chunk that it is filling, and where its earlier chunks are.
@@ -80,13 +88,13 @@ pub(crate) struct WorkerWal {
     /// How many chunks have been trimmed.
     trimmed: usize,
     /// The position of each later chunk that is synced, and `total_bytes` at the time.
-    synced: VecDeque<(u64, u64)>,
+    synced: VecDeque<(WalPosition, u64)>,
     /// How many bytes the whole node has written to the WAL.
     total_bytes: u64,
     /// The position that those bytes reach.
-    end: u64,
+    end: WalPosition,
     /// The position in the last [`Effect::Trim`].
-    needed_from: u64,
+    needed_from: WalPosition,
     /// For each unsynced chunk, when it was given to the driver, and the groups that wrote to it.
     unsynced: VecDeque<(Instant, Vec<GroupId>)>,
     /// How many bytes this worker has given to the driver.
@@ -94,6 +102,14 @@ pub(crate) struct WorkerWal {
     /// The chunk that is being filled, and the groups that have written to it.
     open: Vec<u8>,
     open_groups: Vec<GroupId>,
+}
+
+impl Add<u64> for WalPosition {
+    type Output = Self;
+
+    fn add(self, bytes: u64) -> Self {
+        Self(self.0 + bytes)
+    }
 }
 
 impl Corrupt {
@@ -157,7 +173,7 @@ impl WorkerWal {
 
     /// Records that the oldest unsynced chunk is now synced at `position`. Returns that chunk, and
     /// the groups that wrote to it.
-    pub fn synced(&mut self, position: u64) -> (ChunkId, Vec<GroupId>) {
+    pub fn synced(&mut self, position: WalPosition) -> (ChunkId, Vec<GroupId>) {
         let (_, groups) = self.unsynced.pop_front().expect("a write was asked for");
         let chunk = self.next_synced();
         self.synced.push_back((position, self.total_bytes));
@@ -168,12 +184,12 @@ impl WorkerWal {
         self.written
     }
 
-    pub fn note_growth(&mut self, bytes: u64, end: u64) {
+    pub fn note_growth(&mut self, bytes: u64, end: WalPosition) {
         (self.total_bytes, self.end) = (self.total_bytes + bytes, end);
     }
 
     /// Whatever is not yet synced will lie past this position.
-    pub fn end(&self) -> u64 {
+    pub fn end(&self) -> WalPosition {
         self.end
     }
 
@@ -185,14 +201,14 @@ impl WorkerWal {
 
     /// The position from which the WAL must be kept for the record. For a location that is relative
     /// to a chunk, this is the start of the chunk. It is `None` until the record is synced.
-    pub fn position(&self, location: WalLocation) -> Option<u64> {
+    pub fn position(&self, location: WalLocation) -> Option<WalPosition> {
         let offset = if let WalLocation::InChunk { offset, .. } = location { offset } else { 0 };
-        self.span(location).map(|span| span.position - u64::from(offset))
+        self.span(location).map(|span| WalPosition(span.position.0 - u64::from(offset)))
     }
 
     /// Lets the driver drop all that lies before the least of `needs`.
-    pub fn trim(&mut self, needs: impl Iterator<Item = u64>, effects: &mut Vec<Effect>) {
-        let before = needs.fold(self.end, u64::min);
+    pub fn trim(&mut self, needs: impl Iterator<Item = WalPosition>, effects: &mut Vec<Effect>) {
+        let before = needs.fold(self.end, WalPosition::min);
         if before > self.needed_from {
             let chunks = self.synced.partition_point(|&(position, _)| position < before);
             self.synced.drain(..chunks);
@@ -202,7 +218,7 @@ impl WorkerWal {
     }
 
     /// Keeps the WAL from `before` on, for a replica that has migrated here from another worker.
-    pub fn keep_from(&mut self, before: u64, effects: &mut Vec<Effect>) {
+    pub fn keep_from(&mut self, before: WalPosition, effects: &mut Vec<Effect>) {
         if before < self.needed_from {
             self.needed_from = before;
             effects.push(Effect::Trim { before });
@@ -227,11 +243,11 @@ impl WorkerWal {
     /// `ours`.
     pub fn replay(
         &mut self,
-        position: u64,
+        position: WalPosition,
         bytes: &[u8],
         ours: impl Fn(GroupId) -> bool,
     ) -> Result<Vec<(GroupId, WalRecord, WalLocation)>, Corrupt> {
-        self.total_bytes += (position - self.end).min(PADDING_BYTES_MAX);
+        self.total_bytes += (position.0 - self.end.0).min(PADDING_BYTES_MAX);
         let chunk = self.next_synced();
         let mut records = Vec::new();
         let mut rest = bytes;
@@ -300,9 +316,9 @@ mod tests {
         let Some(Effect::Write(chunk)) = effects.pop() else { panic!("nothing was written") };
 
         let mut wal = WorkerWal::default();
-        let (.., first) = wal.replay(0, &chunk, |_| true).unwrap().remove(0);
+        let (.., first) = wal.replay(WalPosition(0), &chunk, |_| true).unwrap().remove(0);
         for flush in 1..=100 {
-            wal.replay(flush * 512, &chunk, |_| true).unwrap();
+            wal.replay(WalPosition(flush * 512), &chunk, |_| true).unwrap();
         }
         assert_eq!(wal.age(first), 100 * 512 + chunk.len() as u64);
     }

@@ -9,7 +9,7 @@ use kore_model::PartitionId;
 use crate::shard::Shard;
 use crate::system::SystemWorker;
 use crate::context::{WorkerState, Context};
-use crate::{NodeConfig, Corrupt, Effect, Input, Now, WorkerId};
+use crate::{WalPosition, NodeConfig, Corrupt, Effect, Input, Now, WorkerId};
 
 /// One single-threaded state machine of a node: the system worker or a shard.
 ///
@@ -60,7 +60,7 @@ impl Worker {
     /// workers' groups. The only effects are those on the stored events.
     pub fn replay(
         &mut self,
-        position: u64,
+        position: WalPosition,
         chunk: &[u8],
         effects: &mut Vec<Effect>,
     ) -> Result<(), Corrupt> {

@@ -13,7 +13,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use kore_model::{Offset, PartitionId, StreamId, TableId};
+use kore_model::{LogIndex, Term, Offset, PartitionId, StreamId, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::intent::{Intent, Intents};
@@ -48,8 +48,8 @@ enum Item<'a> {
 /// dirty.
 #[derive(Debug, Serialize, Deserialize)]
 struct CheckpointEnd {
-    index: u64,
-    term: u64,
+    index: LogIndex,
+    term: Term,
     time_bounds: TimeBounds,
     position: ApplyPosition,
     tables: BTreeSet<TableId>,
@@ -201,7 +201,7 @@ impl CheckpointLoader {
     }
 
     /// The log index of the state loaded so far, or `None` in the middle of a checkpoint.
-    pub fn index(&self) -> Option<u64> {
+    pub fn index(&self) -> Option<LogIndex> {
         self.is_complete.then_some(self.partition.index)
     }
 

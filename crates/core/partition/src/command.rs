@@ -5,7 +5,7 @@
 use std::fmt;
 
 use derive_more::Display;
-use kore_model::{PartitionId, Receipt, AbortReason, Timestamp};
+use kore_model::{Term, PartitionId, Receipt, AbortReason, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Collection, Participants, PartResults, SubBatch};
@@ -26,7 +26,7 @@ pub struct TimeBounds {
 #[display("{home}.{term}.{session}{sequence}")]
 pub struct Attempt {
     pub home: PartitionId,
-    pub term: u64,
+    pub term: Term,
     pub session: SessionId,
     /// The coordinator numbers its attempts from 1.
     pub sequence: u64,

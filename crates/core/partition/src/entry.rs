@@ -1,7 +1,7 @@
 //! Encoding and applying a log entry, which is a [`TimeBounds`] followed by commands.
 
 use bytes::Bytes;
-use kore_model::Timestamp;
+use kore_model::{Timestamp, Term};
 
 use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
@@ -43,20 +43,20 @@ impl EntryBuilder {
 
 impl Partition {
     /// Applies an entry with no commands, such as the one that a new leader appends.
-    pub fn apply_empty(&mut self, term: u64) {
+    pub fn apply_empty(&mut self, term: Term) {
         if epoch(term) > epoch(self.term) {
             // Entries may have been lost before a new epoch. Clients may still hold the versions
             // that they gave out, so skip past any such version.
-            self.position.0 = self.position.0.max(term);
+            self.position.0 = self.position.0.max(term.0);
         }
-        (self.index, self.term) = (self.index + 1, term);
+        (self.index, self.term) = (self.index.next(), term);
     }
 
     /// Applies the next committed entry. `observe` gets each command's outputs before the next
     /// command is applied. Intents and events keep slices of `entry`, and copy nothing.
     pub fn apply(
         &mut self,
-        term: u64,
+        term: Term,
         entry: &Bytes,
         mut observe: impl FnMut(ApplyOutput, &Self),
     ) -> postcard::Result<()> {

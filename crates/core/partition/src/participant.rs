@@ -1,7 +1,7 @@
 //! Applying a Prepare and a Resolve at a participant, which is any partition of a batch other than
 //! its home.
 
-use kore_model::FinalOutcome;
+use kore_model::{FinalOutcome};
 
 use crate::evaluate::EvalError;
 use crate::intent::{Intent, IntentState, WaitDie};
@@ -179,6 +179,7 @@ impl Partition {
 
 #[cfg(test)]
 mod tests {
+    use kore_model::Term;
     use kore_model::{PartitionId, TableId, Timestamp};
 
     use super::*;
@@ -197,8 +198,12 @@ mod tests {
         let sub_batch = SubBatch::new(header, &[(0, BatchPart::Expect(key, ExpectRef::Present))]);
 
         let mut partition = Partition::new(PartitionId(1), Default::default());
-        let attempt =
-            Attempt { home: PartitionId(0), term: 1, session: crate::SessionId::HOME, sequence: 1 };
+        let attempt = Attempt {
+            home: PartitionId(0),
+            term: Term(1),
+            session: crate::SessionId::HOME,
+            sequence: 1,
+        };
         let priority = Priority { arrived: Timestamp(0), first: attempt };
         let vote = partition.prepare(attempt, priority, &sub_batch.open());
         assert!(matches!(vote, Some(Vote::No { .. })));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use kore_model::{Event, Offset, PartitionId, Row, StreamId, TableId, Timestamp};
+use kore_model::{Term, LogIndex, Event, Offset, PartitionId, Row, StreamId, TableId, Timestamp};
 
 use crate::intent::Intents;
 use crate::locks::Locks;
@@ -21,8 +21,8 @@ use crate::{
 pub struct Partition {
     pub(crate) id: PartitionId,
     /// The index and term of the entry being applied, or of the last one.
-    pub(crate) index: u64,
-    pub(crate) term: u64,
+    pub(crate) index: LogIndex,
+    pub(crate) term: Term,
     /// That entry's time bounds, except that `earliest` never decreases.
     pub(crate) time_bounds: TimeBounds,
     /// The last position given out, to an intent or as a row's version.
@@ -58,8 +58,8 @@ impl Partition {
     pub fn new(id: PartitionId, id_window: Duration) -> Self {
         Self {
             id,
-            index: 0,
-            term: 0,
+            index: LogIndex(0),
+            term: Term(0),
             time_bounds: TimeBounds::default(),
             position: ApplyPosition::default(),
             tables: BTreeMap::new(),
@@ -79,12 +79,12 @@ impl Partition {
     }
 
     /// The index of the last entry applied.
-    pub fn index(&self) -> u64 {
+    pub fn index(&self) -> LogIndex {
         self.index
     }
 
     /// The term of the last entry applied.
-    pub fn term(&self) -> u64 {
+    pub fn term(&self) -> Term {
         self.term
     }
 

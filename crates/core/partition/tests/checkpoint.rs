@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Mutation, PartitionId, TableId, Timestamp};
+use kore_model::{Term, Mutation, PartitionId, TableId, Timestamp};
 use kore_partition::{
     Attempt, PartitionCommand, Decide, EntryBuilder, SubBatchHeader, IdLifetime, RequestIdPart,
     CheckpointLoader, LocalRead, BatchPart, Participants, Partition, ApplyPosition, Priority,
@@ -42,7 +42,8 @@ fn row_key(key: u8) -> RowKey {
 }
 
 fn write(sequence: u64, key: u8, change: Mutation, id: RequestIdPart) -> PartitionCommand {
-    let attempt = Attempt { home: ID, term: 1, session: kore_partition::SessionId::HOME, sequence };
+    let attempt =
+        Attempt { home: ID, term: Term(1), session: kore_partition::SessionId::HOME, sequence };
     let (header, key) = (SubBatchHeader { id: Some(id), read_limit: None }, row_key(key));
     let sub_batch =
         SubBatch::new(header, &[(0, BatchPart::Write((&key).into(), (&change).into()))]);
@@ -118,7 +119,7 @@ proptest! {
                 }
             };
             let entry = EntryBuilder::new(&command).finish(TimeBounds { earliest: now, latest: now });
-            partition.apply(1, &entry.into(), |_, _| {}).unwrap();
+            partition.apply(Term(1), &entry.into(), |_, _| {}).unwrap();
             for (&key, expected) in &lasting {
                 prop_assert!(expected.as_ref().is_none_or(|it| *it == value(&partition, key)));
             }

@@ -309,7 +309,7 @@ impl<'a> StatusIndex<'a> {
         let own = replica_cause(self.map, node, replica).filter(|cause| !is_expected(cause));
         own.or_else(|| {
             let leader = leader?;
-            let lag = leader.applied_index.saturating_sub(replica.applied_index);
+            let lag = leader.applied_index.ahead_of(replica.applied_index);
             let is_behind = lag > LAG_ENTRIES_MAX || !leader.voters.contains(&node);
             // The replica's own report is newer than its leader's view of it, which may be a second
             // old.

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{MetadataChange, ClusterId, ClusterMap, ReplicaReport, GroupId, MetadataProposal};
-use kore_model::{Bottleneck, ClockState, ClockStatus, Invalid, NodeId, Slowness, Timestamp, limits};
+use kore_model::{
+    LogIndex, Term, Bottleneck, ClockState, ClockStatus, Invalid, NodeId, Slowness, Timestamp,
+    limits,
+};
 use prost::Message;
 use serde::Serialize;
 
@@ -43,7 +46,7 @@ pub struct ClusterDescription {
 pub struct Leadership {
     pub group: GroupId,
     pub leader: Option<NodeId>,
-    pub term: u64,
+    pub term: Term,
 }
 
 /// The state of one node and of its replicas.
@@ -89,9 +92,9 @@ pub struct ResourceUsage {
 pub struct ReplicaStatus {
     pub group: GroupId,
     pub leader: Option<NodeId>,
-    pub term: u64,
-    pub last_index: u64,
-    pub applied_index: u64,
+    pub term: Term,
+    pub last_index: LogIndex,
+    pub applied_index: LogIndex,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
     /// The replica's disk may be an old copy, so it takes no part in Raft until it has heard from
@@ -246,13 +249,13 @@ impl TryFrom<pb::ClusterDescription> for ClusterDescription {
 
 impl From<Leadership> for pb::Leadership {
     fn from(Leadership { group, leader, term }: Leadership) -> Self {
-        Self { partition: group_number(group), leader: leader.map(|node| node.0), term }
+        Self { partition: group_number(group), leader: leader.map(|node| node.0), term: term.0 }
     }
 }
 
 impl From<pb::Leadership> for Leadership {
     fn from(pb::Leadership { partition, leader, term }: pb::Leadership) -> Self {
-        Self { group: group(partition), leader: leader.map(NodeId), term }
+        Self { group: group(partition), leader: leader.map(NodeId), term: Term(term) }
     }
 }
 
@@ -371,9 +374,9 @@ impl From<ReplicaStatus> for pb::ReplicaStatus {
         Self {
             partition: group_number(replica.group),
             leader: replica.leader.map(|node| node.0),
-            term: replica.term,
-            last_index: replica.last_index,
-            applied_index: replica.applied_index,
+            term: replica.term.0,
+            last_index: replica.last_index.0,
+            applied_index: replica.applied_index.0,
             voters: node_numbers(&replica.voters),
             learners: node_numbers(&replica.learners),
             waiting_for: node_numbers(&replica.waiting_for),
@@ -400,9 +403,9 @@ impl From<pb::ReplicaStatus> for ReplicaStatus {
         Self {
             group: group(replica.partition),
             leader: replica.leader.map(NodeId),
-            term: replica.term,
-            last_index: replica.last_index,
-            applied_index: replica.applied_index,
+            term: Term(replica.term),
+            last_index: LogIndex(replica.last_index),
+            applied_index: LogIndex(replica.applied_index),
             voters: nodes(replica.voters),
             learners: nodes(replica.learners),
             waiting_for: nodes(replica.waiting_for),

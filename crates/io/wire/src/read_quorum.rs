@@ -1,6 +1,6 @@
 //! Translates the two responses with which a client confirms a get.
 
-use kore_model::{Invalid, NodeId, NodeIncarnation, TermReport, UnconfirmedRead};
+use kore_model::{Term, Invalid, NodeId, NodeIncarnation, TermReport, UnconfirmedRead};
 
 use crate::field::required;
 use crate::pb;
@@ -33,7 +33,7 @@ impl From<TermReport> for pb::TermReport {
         };
         Self {
             node: node.0,
-            term,
+            term: term.0,
             incarnations: incarnations.into_iter().map(to_incarnation).collect(),
         }
     }
@@ -47,7 +47,7 @@ impl From<pb::TermReport> for TermReport {
         };
         Self {
             node: NodeId(node),
-            term,
+            term: Term(term),
             incarnations: processes.into_iter().map(to_incarnation).collect(),
         }
     }

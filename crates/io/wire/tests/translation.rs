@@ -177,7 +177,7 @@ fn description() -> ClusterDescription {
     let mut map = ClusterMap::bootstrap(ClusterId(1), settings, members.collect());
     proposals().for_each(|proposal| map.apply(proposal).unwrap());
     let leaders = [GroupId::Control, PartitionId(0).into()]
-        .map(|group| Leadership { group, leader: Some(NodeId(2)), term: 3 })
+        .map(|group| Leadership { group, leader: Some(NodeId(2)), term: Term(3) })
         .into();
     ClusterDescription {
         cluster: map.cluster,

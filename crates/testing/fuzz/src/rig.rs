@@ -12,8 +12,8 @@ use kore_model::{
     Event, Instant, NodeId, Offset, PartitionId, Request, Response, Retention, StreamId, Timestamp,
 };
 use kore_node::{
-    Caller, NodeConfig, DiskState, Effect, Envelope, Incarnation, Input, Job, Now, TICK, Worker,
-    WorkerId,
+    WalPosition, Caller, NodeConfig, DiskState, Effect, Envelope, Incarnation, Input, Job, Now,
+    TICK, Worker, WorkerId,
 };
 
 pub const PARTITIONS: u32 = 3;
@@ -181,12 +181,13 @@ impl Rig {
                 worker.load(partition, blocks.iter().cloned(), effects).expect("it wrote them");
             }
             for (&position, chunk) in &node.log {
-                let replay = |worker: &mut Worker| worker.replay(position, chunk, effects);
+                let replay =
+                    |worker: &mut Worker| worker.replay(WalPosition(position), chunk, effects);
                 node.workers.iter_mut().try_for_each(replay).expect("it wrote the chunk");
             }
             let end = node.end();
             self.tell_all(index, || Input::Start);
-            self.tell_all(index, || Input::LogGrew { bytes: 0, end });
+            self.tell_all(index, || Input::LogGrew { bytes: 0, end: WalPosition(end) });
         }
         let leaders = |rig: &Self| rig.nodes.iter().map(|node| node.leaders).sum::<usize>();
         self.wait_until("every group has a leader", |rig| leaders(rig) > PARTITIONS as usize);
@@ -231,8 +232,15 @@ impl Rig {
             Effect::Write(chunk) => {
                 let (position, bytes) = (node.end(), chunk.len() as u64);
                 node.log.insert(position, chunk);
-                self.mail.push_back((index, worker, Input::Written { position }));
-                self.tell_all(index, || Input::LogGrew { bytes, end: position + bytes });
+                self.mail.push_back((
+                    index,
+                    worker,
+                    Input::Written { position: WalPosition(position) },
+                ));
+                self.tell_all(index, || Input::LogGrew {
+                    bytes,
+                    end: WalPosition(position + bytes),
+                });
             }
             Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets: seal } => {
                 let file = node.unsealed.entry(partition).or_default();

@@ -3,7 +3,7 @@
 
 use kore_control::DiskId;
 use kore_model::{NodeId, PartitionId};
-use kore_node::{DiskState, Incarnation};
+use kore_node::{WalPosition, DiskState, Incarnation};
 use kore_partition::{PartitionCommand, CheckpointLoader};
 use kore_server::formats::Identity;
 
@@ -37,6 +37,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
 
 fn replay(chunk: &[u8]) {
     for mut worker in workers(NodeId(1), 3, Incarnation(1), DiskState::Intact) {
-        _ = worker.replay(0, chunk, &mut Vec::new());
+        _ = worker.replay(WalPosition(0), chunk, &mut Vec::new());
     }
 }

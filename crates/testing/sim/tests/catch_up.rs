@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Batch, Catalog, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_model::{LogIndex, Batch, Catalog, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::{CheckpointCursor, LocalReplicaStatus};
 use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, Packet, Shape, TABLE, World};
 
@@ -170,7 +170,10 @@ fn a_replica_that_died_while_restoring_lets_the_other_install_a_snapshot() -> Ju
     story.world.cluster.kill(story.b);
     story.world.cluster.network.heal();
     story.world.run_for(10 * A_MOMENT)?;
-    assert!(story.replica(story.c).last_index >= ROWS as u64, "C has installed no snapshot");
+    assert!(
+        story.replica(story.c).last_index >= LogIndex(ROWS as u64),
+        "C has installed no snapshot"
+    );
 
     story.run_until("C is whole", |story| story.replica(story.c).keys as usize == ROWS)?;
     story.write(1)?;
@@ -185,7 +188,7 @@ fn a_replica_that_cannot_finish_restoring_lets_the_other_install_a_snapshot_in_t
     story.world.cluster.set_at_disk_limit(story.b, true);
     story.world.cluster.network.heal();
     story.world.run_for(10 * A_MOMENT)?;
-    assert!(story.replica(story.c).last_index < ROWS as u64, "C should first wait for B");
+    assert!(story.replica(story.c).last_index < LogIndex(ROWS as u64), "C should first wait for B");
 
     story.run_until("C is whole", |story| story.replica(story.c).keys as usize == ROWS)?;
     story.write(1)?;

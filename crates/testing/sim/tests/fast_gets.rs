@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
+use kore_model::{Term, Batch, Key, PartitionId, Request, RequestId, Response};
 use kore_sim::{FOR_EVER, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
@@ -83,7 +83,7 @@ fn wake_a_unconfirmed(world: &mut World, followers: &[HostId]) -> Judgement {
     Ok(())
 }
 
-fn term(world: &mut World, host: HostId) -> u64 {
+fn term(world: &mut World, host: HostId) -> Term {
     let replica = world.cluster.status(host).into_iter().find(|it| it.group == P0);
     replica.expect("every host has a replica").term
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kore_control::{MetadataChange, GroupId, NodeState};
-use kore_model::{Batch, Event, Key, PartitionId, Request, RequestId, Response, Row};
+use kore_model::{Term, Batch, Event, Key, PartitionId, Request, RequestId, Response, Row};
 
 use kore_sim::{DiskCopy, FOR_EVER, HostId, Judgement, CALL_TIMEOUT, STREAM, Shape, TABLE, World};
 
@@ -414,12 +414,12 @@ fn create(world: &mut World, name: &str) -> Judgement {
     Ok(())
 }
 
-fn term(world: &mut World, host: HostId) -> u64 {
+fn term(world: &mut World, host: HostId) -> Term {
     let mut replicas = world.cluster.status(host).into_iter();
     replicas.find(|replica| replica.group == GROUP).expect("every node has one").term
 }
 
 /// The high bits of the term.
 fn epoch(world: &mut World, host: HostId) -> u64 {
-    term(world, host) >> 20
+    term(world, host).0 >> 20
 }

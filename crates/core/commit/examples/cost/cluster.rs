@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_commit::{TxnAction, TxnContext, TxnLeader, Message, BatchPlan};
-use kore_model::{Batch, Instant, PartitionId, Response, Timestamp};
+use kore_model::{Term, Batch, Instant, PartitionId, Response, Timestamp};
 use kore_partition::{PartitionCommand, EntryBuilder, Partition, TimeBounds};
 
 use crate::orders::{CATALOG, hot_partition};
 use crate::{Account, Accounts, LIFETIME, PARTITIONS, ROUND};
 
-const TERM: u64 = 1;
+const TERM: Term = Term(1);
 const TIMEOUT: Duration = Duration::from_secs(5);
 const ROUNDS_PER_TICK: usize = 25;
 const ROUNDS_PER_SWEEP: usize = 250;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_commit::{TxnAction, TxnContext, TxnLeader, Message, BatchPlan};
-use kore_model::{Event, Instant, Offset, PartitionId, Response, Timestamp};
+use kore_model::{Term, Event, Instant, Offset, PartitionId, Response, Timestamp};
 use kore_partition::{
     PartitionCommand, Decision, EntryBuilder, ApplyOutput, Partition, PartResults, TimeBounds,
 };
@@ -151,7 +151,7 @@ impl Cluster {
     }
 
     fn open_term(&mut self, mut partition: Partition) {
-        let (id, term) = (partition.id(), partition.term() + 1);
+        let (id, term) = (partition.id(), Term(partition.term().0 + 1));
         partition.apply_empty(term);
         let (now, mut actions) = (self.instant(), Vec::new());
         let leader = TxnLeader::new(

@@ -21,7 +21,8 @@
 
 use std::cmp::Ordering;
 
-use kore_partition::{epoch, first_term, rare};
+use kore_model::{LogIndex, Term};
+use kore_partition::{first_term, rare};
 use raft::eraftpb::HardState;
 use raft::{INVALID_ID, StateRole};
 use serde::{Deserialize, Serialize};
@@ -41,10 +42,19 @@ pub(crate) struct EpochGap {
     /// The last entry before the gap.
     pub after: LogId,
     /// The term of the first entry after the gap.
-    pub next_term: u64,
+    pub(super) next_term: u64,
+}
+
+/// The epoch of a term in the library's own form.
+pub(super) fn epoch(term: u64) -> u64 {
+    kore_partition::epoch(Term(term))
 }
 
 impl EpochGap {
+    pub fn next_term(&self) -> Term {
+        Term(self.next_term)
+    }
+
     fn contains(&self, entry: LogId) -> bool {
         // `after` may never have committed, so an entry of an earlier term can have taken its place.
         let is_beyond =
@@ -138,7 +148,7 @@ impl RaftGroup {
 
     /// Discards everything but the term and the vote. This breaks no promise to a leader of the new
     /// epoch, because we have acknowledged nothing to one.
-    pub fn discard_diverged(&mut self, checkpoint_index: u64, cx: &mut Context) {
+    pub fn discard_diverged(&mut self, checkpoint_index: LogIndex, cx: &mut Context) {
         rare!("a replica that had diverged started over");
         let gap = self.diverged.expect("only a replica that has diverged starts over");
         warn!(
@@ -163,7 +173,7 @@ impl RaftGroup {
         rare!("a replica began a new epoch");
         let next = (epoch(self.raft.term) + 1).max(cx.now.wall.0 / 1000);
         let offset = cx.state.config.incarnation.0 % FIRST_TERMS;
-        self.raft.become_follower(first_term(next) + offset, INVALID_ID);
+        self.raft.become_follower(first_term(next).0 + offset, INVALID_ID);
     }
 
     /// The term history of our whole log, committed or not. It is empty if the log has no gap.
@@ -220,9 +230,9 @@ mod tests {
     /// in figure 8 of the Raft paper.
     #[test]
     fn a_gap_has_the_entries_of_earlier_terms_that_its_log_has_no_place_for() {
-        let gap = EpochGap { after: LogId { term: 5, index: 50 }, next_term: first_term(1) };
+        let gap = EpochGap { after: LogId { term: 5, index: 50 }, next_term: first_term(1).0 };
         let has = |(term, index)| gap.contains(LogId { term, index });
         assert_eq!([(3, 50), (3, 70), (5, 51), (6, 40)].map(has), [true; 4]);
-        assert_eq!([(3, 49), (5, 49), (5, 50), (first_term(1), 51)].map(has), [false; 4]);
+        assert_eq!([(3, 49), (5, 49), (5, 50), (first_term(1).0, 51)].map(has), [false; 4]);
     }
 }

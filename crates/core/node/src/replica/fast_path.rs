@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::NodeId;
+use kore_model::{NodeId};
 use kore_partition::rare;
 use raft::eraftpb::{self, Entry, MessageType};
 use raft::StateRole;
@@ -158,6 +158,7 @@ impl RaftGroup {
 
 #[cfg(test)]
 mod tests {
+    use kore_model::LogIndex;
     use std::sync::Arc;
 
     use kore_control::{ClusterId, ClusterMap, DiskId, GroupId, ClusterMember, ClusterSettings};
@@ -194,7 +195,7 @@ mod tests {
         let now = Now { instant: Default::default(), wall: Default::default() };
         let node = &mut WorkerState::new(&config, WorkerId::SYSTEM, map);
         let cx = &mut Context { now, state: node, effects: &mut Vec::new() };
-        let mut follower = RaftGroup::new(GroupId::Control, LogStorage::default(), 0, cx);
+        let mut follower = RaftGroup::new(GroupId::Control, LogStorage::default(), LogIndex(0), cx);
         assert!(follower.advance(cx).is_none() && follower.is_proven());
 
         let stale = LogId { term: 1, index: 1 };

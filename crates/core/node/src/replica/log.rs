@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use kore_partition::rare;
+use kore_model::{LogIndex, Term};
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
@@ -22,8 +23,18 @@ use crate::wal::{WalLocation, WalRecord};
 /// more up to date, as Raft defines that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct LogId {
-    pub term: u64,
-    pub index: u64,
+    pub(super) term: u64,
+    pub(super) index: u64,
+}
+
+impl LogId {
+    pub fn new(term: Term, index: LogIndex) -> Self {
+        Self { term: term.0, index: index.0 }
+    }
+
+    pub fn index(self) -> LogIndex {
+        LogIndex(self.index)
+    }
 }
 
 /// The library's [`Storage`] for one replica. It also rebuilds itself from the WAL after a restart.
@@ -74,7 +85,7 @@ pub(crate) struct ReplayedRecord {
     /// The entries that the record shows to be committed. Earlier entries may be missing.
     pub committed: Vec<LogEntry>,
     /// If the record is a truncation point, its index and the state that it carries.
-    pub truncated_at: Option<(u64, Bytes)>,
+    pub truncated_at: Option<(LogIndex, Bytes)>,
 }
 
 impl LogStorage {
@@ -253,7 +264,7 @@ impl LogStorage {
                     self.is_missing_base = false;
                 }
                 (self.truncation, self.replayed_base) = (Some((base.index, at)), base);
-                replayed.truncated_at = Some((base.index, meta.state.clone()));
+                replayed.truncated_at = Some((LogIndex(base.index), meta.state.clone()));
                 self.restore_meta(meta);
             }
             WalRecord::Discard | WalRecord::Map(_) | WalRecord::Mark(_) | WalRecord::Time(_) => {}

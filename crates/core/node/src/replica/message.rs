@@ -2,7 +2,7 @@
 //! library's Protobuf parser must not see bytes from the network (RUSTSEC-2024-0437).
 
 use bytes::Bytes;
-use kore_model::NodeId;
+use kore_model::{LogIndex, NodeId, Term};
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -30,8 +30,8 @@ pub(crate) enum Message {
 /// One entry of a group's Raft log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LogEntry {
-    pub term: u64,
-    pub index: u64,
+    pub(super) term: u64,
+    pub(super) index: u64,
     /// Whether the payload is a [`super::Membership`]. Otherwise it holds the group's commands.
     pub is_membership: bool,
     pub payload: Bytes,
@@ -98,12 +98,13 @@ pub(super) fn is_response(kind: MessageType) -> bool {
 
 impl Message {
     /// The leader's commit index, if this is an append.
-    pub fn append_commit(&self) -> Option<u64> {
-        match self {
+    pub fn append_commit(&self) -> Option<LogIndex> {
+        let commit = match self {
             Self::Raft(message) => (message.kind == MessageKind::Append).then_some(message.commit),
             Self::FastAppend(append) => Some(append.commit),
             _ => None,
-        }
+        };
+        commit.map(LogIndex)
     }
 
     pub fn urgency(&self) -> Urgency {
@@ -123,6 +124,14 @@ impl Message {
 }
 
 impl LogEntry {
+    pub fn term(&self) -> Term {
+        Term(self.term)
+    }
+
+    pub fn index(&self) -> LogIndex {
+        LogIndex(self.index)
+    }
+
     /// The entry's commands, unless it is a change of membership or is empty.
     pub fn command_bytes(&self) -> Option<&[u8]> {
         (!self.is_membership && !self.payload.is_empty()).then_some(&self.payload)

@@ -8,6 +8,9 @@
 //! - Compaction: `truncation` lets old entries go, and `snapshot` serves followers that need them.
 //! - Disks that may have lost data: `probation`, `recovery_round` and `divergence`.
 //!
+//! Terms and indexes are plain integers in here, as they are in the library. Everywhere else they are
+//! a [`Term`] or a [`LogIndex`].
+//!
 //! See `journal/consensus-library.md`.
 
 mod snapshot;
@@ -35,7 +38,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::NodeId;
+use kore_model::{Term, NodeId, LogIndex};
 use kore_partition::rare;
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
@@ -62,7 +65,7 @@ use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
 use crate::context::{Interval, Context};
 use crate::wal::ChunkId;
-use crate::{Effect, LocalReplicaStatus};
+use crate::{WalPosition, Effect, LocalReplicaStatus};
 
 /// One node's replica of one Raft group: the library's state machine, and what Kore adds to it.
 pub(crate) struct RaftGroup {
@@ -92,7 +95,7 @@ pub(crate) struct RaftGroup {
     deferred_commit_bytes: usize,
     /// The followers for which old entries are being read from the WAL, each with the value that
     /// `needs_from` had when its read began.
-    reading_for: BTreeMap<u64, u64>,
+    reading_for: BTreeMap<u64, WalPosition>,
     /// Entries before this index may lie in a damaged part of the WAL.
     readable_from: u64,
     restoring_peers: BTreeMap<NodeId, RestoringPeer>,
@@ -107,20 +110,26 @@ pub(crate) struct RaftGroup {
     /// The index that the group's checkpoint on this disk reaches.
     checkpoint_index: u64,
     /// The WAL position before which we need nothing, apart from reads under way.
-    needs_from: u64,
+    needs_from: WalPosition,
     /// The applied index at the last tick. A follower that has matched it is up to date.
     applied_by_last_tick: u64,
     /// The leader and the term that we last reported in an [`Effect::Leader`].
-    announced: (Option<NodeId>, u64),
+    announced: (Option<NodeId>, Term),
 }
 
 /// What a group has ready to apply. The caller must apply it before it uses the group again.
 pub(crate) struct CommittedEntries {
     /// The index of a snapshot that has just been installed, and the state that came with it. Only
     /// the control group's state is small enough to come with a snapshot.
-    pub snapshot: Option<(u64, Bytes)>,
+    pub snapshot: Option<(LogIndex, Bytes)>,
+    indexes: Range<u64>,
+}
+
+impl CommittedEntries {
     /// The indexes of the entries, which [`RaftGroup::entry`] returns.
-    pub indexes: Range<u64>,
+    pub fn indexes(&self) -> impl Iterator<Item = LogIndex> + use<> {
+        self.indexes.clone().map(LogIndex)
+    }
 }
 
 fn node_id(raft_id: u64) -> NodeId {
@@ -129,7 +138,12 @@ fn node_id(raft_id: u64) -> NodeId {
 
 impl RaftGroup {
     /// Opens a replica on a replayed or empty log. It starts on probation.
-    pub fn new(group: GroupId, mut log: LogStorage, checkpoint_index: u64, cx: &Context) -> Self {
+    pub fn new(
+        group: GroupId,
+        mut log: LogStorage,
+        checkpoint_index: LogIndex,
+        cx: &Context,
+    ) -> Self {
         let placement = cx.state.map.placement(group).expect("the group is placed");
         let is_newcomer = log.end_replay() || (log.is_blank() && placement.moves > 0);
         log.membership.get_or_insert_with(|| Membership::of(&placement.founders));
@@ -171,10 +185,10 @@ impl RaftGroup {
             state_membership: None,
             diverged: None,
             applies_only_synced: false,
-            checkpoint_index,
-            needs_from: 0,
+            checkpoint_index: checkpoint_index.0,
+            needs_from: WalPosition(0),
             applied_by_last_tick: 0,
-            announced: (None, 0),
+            announced: (None, Term(0)),
         }
     }
 
@@ -192,15 +206,19 @@ impl RaftGroup {
     }
 
     /// Our term, if we lead and have applied an entry of this term, and so every earlier entry.
-    pub fn established_term(&self) -> Option<u64> {
-        (self.is_leader() && self.raft.apply_to_current_term()).then_some(self.raft.term)
+    pub fn established_term(&self) -> Option<Term> {
+        (self.is_leader() && self.raft.apply_to_current_term()).then_some(self.term())
     }
 
-    pub fn term(&self) -> u64 {
-        self.raft.term
+    pub fn term(&self) -> Term {
+        Term(self.raft.term)
     }
 
-    pub fn applied(&self) -> u64 {
+    pub fn applied_index(&self) -> LogIndex {
+        LogIndex(self.applied())
+    }
+
+    fn applied(&self) -> u64 {
         self.raft.store().applied
     }
 
@@ -214,8 +232,8 @@ impl RaftGroup {
     }
 
     /// Returns an entry that [`Self::advance`] has just reported as committed.
-    pub fn entry(&self, index: u64) -> &LogEntry {
-        self.raft.store().in_memory(index)
+    pub fn entry(&self, index: LogIndex) -> &LogEntry {
+        self.raft.store().in_memory(index.0)
     }
 
     /// Handles a message from another replica of the group.
@@ -287,7 +305,7 @@ impl RaftGroup {
             return None;
         }
         for index in committed.clone() {
-            let &LogEntry { term, is_membership, ref payload, .. } = self.entry(index);
+            let &LogEntry { term, is_membership, ref payload, .. } = self.entry(LogIndex(index));
             if is_membership {
                 let old = self.membership().clone();
                 self.apply_membership(postcard::from_bytes(payload).expect("a leader wrote it"));
@@ -300,7 +318,7 @@ impl RaftGroup {
         }
         self.report_applied();
         Some(CommittedEntries {
-            snapshot: snapshot.map(|it| (it.applied.index, it.state)),
+            snapshot: snapshot.map(|it| (it.applied.index(), it.state)),
             indexes: committed,
         })
     }
@@ -311,9 +329,9 @@ impl RaftGroup {
         LocalReplicaStatus {
             group: self.group,
             leader: self.leader(),
-            term: self.raft.term,
-            last_index: self.last_log_id().index,
-            applied_index: self.applied(),
+            term: self.term(),
+            last_index: self.last_log_id().index(),
+            applied_index: self.applied_index(),
             voters,
             learners,
             waiting_for: self.waiting_for(cx),
@@ -446,7 +464,7 @@ impl RaftGroup {
         // announced until it has applied every earlier entry.
         let is_early =
             self.group == GroupId::Control && self.is_leader() && self.established_term().is_none();
-        let (leader, term) = (self.leader().filter(|_| !is_early), self.raft.term);
+        let (leader, term) = (self.leader().filter(|_| !is_early), self.term());
         if std::mem::replace(&mut self.announced, (leader, term)) != (leader, term) {
             cx.effects.push(Effect::Leader { group: self.group, leader, term });
             if let Some((partition, leader)) = self.group.partition().zip(leader) {
@@ -469,7 +487,7 @@ impl RaftGroup {
         let nodes = cx.state.map.nodes().map(|(node, _)| node);
         let others: Vec<_> = nodes.filter(|&node| !cx.is_holder(node, self.group)).collect();
         for node in others {
-            cx.send(node, self.group, PeerMessage::Elected { term: self.raft.term });
+            cx.send(node, self.group, PeerMessage::Elected { term: self.term() });
         }
     }
 
@@ -509,7 +527,7 @@ mod tests {
     fn votes_for(candidate: u64, commit: u64) -> bool {
         let node = &mut worker_state(WorkerId::SYSTEM);
         let cx = &mut Context { now: NOW, state: node, effects: &mut Vec::new() };
-        let mut voter = RaftGroup::new(GroupId::Control, LogStorage::default(), 0, cx);
+        let mut voter = RaftGroup::new(GroupId::Control, LogStorage::default(), LogIndex(0), cx);
         assert!(voter.advance(cx).is_none() && voter.is_proven());
         let request = eraftpb::Message {
             msg_type: MessageType::MsgRequestVote,

@@ -9,7 +9,7 @@
 //!
 //! See `journal/usual-journey.md`.
 
-use kore_model::NodeId;
+use kore_model::{NodeId, LogIndex};
 use kore_partition::rare;
 use raft::eraftpb::{HardState, Message, MessageType};
 
@@ -61,9 +61,9 @@ impl RaftGroup {
     /// A follower at its disk's limit takes none, and falls behind. The exception is one that has
     /// kept up with a group that refuses new data. The entries are then deletes and elections,
     /// which may need this follower in order to commit.
-    pub fn has_room(&self, commit: u64, cx: &Context) -> bool {
+    pub fn has_room(&self, commit: LogIndex, cx: &Context) -> bool {
         !cx.state.is_at_disk_limit
-            || (cx.limiting_node(self.group).is_some() && commit <= self.last_log_id().index)
+            || (cx.limiting_node(self.group).is_some() && commit <= self.last_log_id().index())
     }
 
     /// Whether Raft has anything to write or send. If not, our storage holds its whole log.
@@ -184,8 +184,8 @@ impl RaftGroup {
     }
 
     /// Whether a state that has applied up to `index` holds an entry that we have yet to sync.
-    pub fn is_state_ahead_of_disk(&self, index: u64) -> bool {
-        index.min(self.applied()) > self.raft.raft_log.persisted
+    pub fn is_state_ahead_of_disk(&self, index: LogIndex) -> bool {
+        index.0.min(self.applied()) > self.raft.raft_log.persisted
     }
 
     /// Whether we have a snapshot that is not yet written, or have applied anything that is not yet

@@ -24,7 +24,7 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::NodeId;
+use kore_model::{NodeId, Term};
 use kore_partition::rare;
 use raft::INVALID_ID;
 use serde::{Deserialize, Serialize};
@@ -250,7 +250,7 @@ impl RaftGroup {
     /// cannot win once a quorum without `asker` holds an entry that it was never sent.
     fn is_stable_leader_without(&self, asker: NodeId) -> bool {
         let (raft, membership) = (&self.raft, self.membership());
-        let Some(term) = self.established_term() else { return false };
+        let Some(Term(term)) = self.established_term() else { return false };
         let is_past = |voter: &NodeId| {
             let index = raft.prs().get(voter.0.into()).map_or(0, |progress| progress.matched);
             raft.raft_log.match_term(index, term)

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use kore_model::{Instant, NodeId, Row, TermReport, UnconfirmedRead};
+use kore_model::{Term, LogIndex, Instant, NodeId, Row, TermReport, UnconfirmedRead};
 use kore_partition::rare;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,7 @@ const RETRY_PERIOD: Duration = Duration::from_millis(50);
 /// Identifies one round of ReadIndex. The acknowledgement echoes it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ReadIndexId {
-    term: u64,
+    term: Term,
     round: u64,
 }
 
@@ -34,7 +34,7 @@ pub(crate) struct ReadIndexId {
 pub(super) struct ReadIndexState {
     request: ReadIndexId,
     /// The commit index when the round began. It is `None` once the result has been taken.
-    index: Option<u64>,
+    index: Option<LogIndex>,
     /// The voters that have acknowledged the round, including this one.
     acked: Vec<NodeId>,
     retry_at: Instant,
@@ -66,8 +66,7 @@ impl RaftGroup {
         let request = ReadIndexId { term, round: self.read_index.request.round + 1 };
         self.send_read_index(request, asked.drain(..), cx);
         asked.push(cx.id());
-        let (index, retry_at) =
-            (self.raft.raft_log.committed, cx.now.instant + FIRST_ANSWER_TIMEOUT);
+        let (index, retry_at) = (self.commit_index(), cx.now.instant + FIRST_ANSWER_TIMEOUT);
         self.read_index = ReadIndexState {
             request,
             index: Some(index),
@@ -79,9 +78,9 @@ impl RaftGroup {
 
     /// Once a quorum has acknowledged the round, returns the index that must be applied before its
     /// reads are served.
-    pub fn take_read_index(&mut self) -> Option<u64> {
+    pub fn take_read_index(&mut self) -> Option<LogIndex> {
         let ReadIndexState { request, index, acked, .. } = &self.read_index;
-        index.filter(|_| request.term == self.raft.term && self.membership().has_quorum(acked))?;
+        index.filter(|_| request.term == self.term() && self.membership().has_quorum(acked))?;
         self.read_index.index.take()
     }
 
@@ -101,7 +100,7 @@ impl RaftGroup {
     /// Acknowledges a round, unless we are in a later term. A replica in the first stage of
     /// probation does not answer, because it may have forgotten a later term.
     pub fn answer_read_index(&self, leader: NodeId, request: ReadIndexId, cx: &mut Context) {
-        if self.knows_its_term() && self.raft.term <= request.term {
+        if self.knows_its_term() && self.term() <= request.term {
             self.send(leader, Message::ReadIndexAck(request), cx);
         }
     }
@@ -111,7 +110,7 @@ impl RaftGroup {
         if !self.knows_its_term() {
             return None;
         }
-        Some(TermReport::new(cx.id(), self.raft.term, self.membership().all_voters()))
+        Some(TermReport::new(cx.id(), self.term(), self.membership().all_voters()))
     }
 
     /// Wraps a row that this leader has read with what a client needs to confirm the read.
@@ -127,8 +126,8 @@ impl RaftGroup {
         }
     }
 
-    pub fn commit_index(&self) -> u64 {
-        self.raft.raft_log.committed
+    pub fn commit_index(&self) -> LogIndex {
+        LogIndex(self.raft.raft_log.committed)
     }
 
     pub(super) fn note_read_index_ack(&mut self, follower: NodeId, request: ReadIndexId) {

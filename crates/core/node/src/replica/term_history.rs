@@ -6,11 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use kore_partition::epoch;
 use serde::{Deserialize, Serialize};
 
 use super::LogId;
-use super::divergence::EpochGap;
+use super::divergence::{EpochGap, epoch};
 
 /// How many terms are kept. A follower that has missed more than this learns nothing from them.
 const TERMS_MAX: usize = 64;

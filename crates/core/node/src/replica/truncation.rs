@@ -10,11 +10,13 @@
 
 use std::collections::VecDeque;
 
+use kore_model::LogIndex;
 use kore_partition::rare;
 use raft::eraftpb::HardState;
 use serde::{Deserialize, Serialize};
 
 use super::{LogEntry, LogId, RaftGroup, SnapshotMeta};
+use crate::WalPosition;
 use crate::context::Context;
 use crate::wal::{ChunkId, WalLocation, WalRecord, REWRITE_AGE};
 
@@ -34,12 +36,12 @@ pub(crate) struct TruncationPoint {
 
 impl RaftGroup {
     /// The index that the group's checkpoint on this disk reaches.
-    pub fn checkpoint_index(&self) -> u64 {
-        self.checkpoint_index
+    pub fn checkpoint_index(&self) -> LogIndex {
+        LogIndex(self.checkpoint_index)
     }
 
-    pub fn set_checkpoint_index(&mut self, index: u64) {
-        self.checkpoint_index = index;
+    pub fn set_checkpoint_index(&mut self, index: LogIndex) {
+        self.checkpoint_index = index.0;
     }
 
     /// The age of the first entry that no checkpoint covers.
@@ -56,8 +58,8 @@ impl RaftGroup {
     }
 
     /// The position before which the WAL has nothing that this replica needs.
-    pub fn needs_from(&self) -> u64 {
-        self.reading_for.values().copied().fold(self.needs_from, u64::min)
+    pub fn needs_from(&self) -> WalPosition {
+        self.reading_for.values().copied().fold(self.needs_from, WalPosition::min)
     }
 
     /// Prepares the replica to migrate to another worker. All that it has written must be synced.
@@ -79,7 +81,7 @@ impl RaftGroup {
         self.forget_old_entries(cx);
         let log = self.raft.store();
         let first = log.location(log.first()).and_then(|first| cx.state.wal.position(first));
-        self.needs_from = position.min(first.unwrap_or(u64::MAX));
+        self.needs_from = first.map_or(position, |first| first.min(position));
         if self.is_quiescent() {
             self.renew_truncation_point(truncation, cx);
         }
@@ -110,15 +112,15 @@ impl RaftGroup {
     }
 
     /// The ID of the committed entry at `index`, which must still be in the log.
-    pub fn committed_log_id(&self, index: u64) -> LogId {
-        self.raft.store().log_id_at(index).expect("the entry is still in the log")
+    pub fn committed_log_id(&self, index: LogIndex) -> LogId {
+        self.raft.store().log_id_at(index.0).expect("the entry is still in the log")
     }
 
     fn forget_old_entries(&mut self, cx: &Context) {
         let covered = self.raft.store().first()..=self.truncation_index();
         if let Some(last) = covered.take_while(|&index| self.age(index, cx) > RETAIN_AGE_MAX).last()
         {
-            let base = self.committed_log_id(last);
+            let base = self.committed_log_id(LogIndex(last));
             self.raft.mut_store().forget(base);
         }
     }
@@ -139,7 +141,7 @@ impl RaftGroup {
     /// Writes all the entries after the truncation point to the WAL again. The caller provides
     /// those that are `applied`, because they may have left memory.
     fn rewrite_entries(&mut self, mut applied: Vec<LogEntry>, cx: &mut Context) {
-        let base = self.committed_log_id(self.truncation_index());
+        let base = self.committed_log_id(LogIndex(self.truncation_index()));
         self.truncate_at(base.index, true, cx);
         applied.extend(self.raft.store().unapplied().cloned());
         self.raft.mut_store().restart(base);
@@ -166,7 +168,7 @@ impl RaftGroup {
 
     fn truncate_at(&mut self, index: u64, discards_suffix: bool, cx: &mut Context) {
         let log = self.raft.store();
-        let base = self.committed_log_id(index);
+        let base = self.committed_log_id(LogIndex(index));
         self.write_truncation_point(
             TruncationPoint { base, discards_suffix, meta: log.snapshot_meta() },
             cx,

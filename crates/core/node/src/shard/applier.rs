@@ -10,6 +10,7 @@
 
 use std::collections::VecDeque;
 
+use kore_model::{Term, LogIndex};
 use kore_partition::{ApplyOutput, Partition, epoch};
 
 use super::entry;
@@ -39,15 +40,15 @@ impl Applier {
     }
 
     pub fn last_applied_of(partition: &Partition) -> LogId {
-        LogId { term: partition.term(), index: partition.index() }
+        LogId::new(partition.term(), partition.index())
     }
 
     /// The index that a snapshot must reach to close the gap between the state and the backlog, if
     /// there is a gap. `applied` is the last index that Raft has handed over.
-    pub fn gap(&self, applied: u64) -> Option<u64> {
+    pub fn gap(&self, applied: LogIndex) -> Option<LogIndex> {
         let backlog = self.backlog.front().zip(self.backlog.back());
-        let backlog = backlog.filter(|(_, last)| last.index == applied);
-        let needed = backlog.map_or(applied, |(first, _)| first.index - 1);
+        let backlog = backlog.filter(|(_, last)| last.index() == applied);
+        let needed = backlog.map_or(applied, |(first, _)| LogIndex(first.index().0 - 1));
         (self.partition.index() < needed).then_some(needed)
     }
 
@@ -64,17 +65,17 @@ impl Applier {
         observe: impl FnMut(ApplyOutput, &Partition),
     ) -> Result<(), Corrupt> {
         // Replay also meets the entries of a diverged log that was later discarded.
-        if entry.term < self.partition.term() {
+        if entry.term() < self.partition.term() {
             return Ok(());
         }
-        if self.backlog.back().is_some_and(|last| last.index + 1 != entry.index) {
-            self.drop_backlog_through(u64::MAX);
+        if self.backlog.back().is_some_and(|last| last.index().next() != entry.index()) {
+            self.drop_backlog_through(LogIndex::MAX);
         }
-        if entry.index == self.partition.index() + 1 {
-            self.enter_term(entry.term, effects);
+        if entry.index() == self.partition.index().next() {
+            self.enter_term(entry.term(), effects);
             entry::apply(entry, &mut self.partition, effects, observe)?;
-            assert_eq!(self.partition.index(), entry.index, "an entry advances the state by one");
-        } else if entry.index > self.partition.index() {
+            assert_eq!(self.partition.index(), entry.index(), "an entry advances the state by one");
+        } else if entry.index() > self.partition.index() {
             self.backlog_bytes += entry.payload.len();
             self.backlog.push_back(entry.clone());
         }
@@ -83,7 +84,7 @@ impl Applier {
 
     /// Truncates the stored events if `term` begins a new epoch. Call it before the state enters
     /// that term.
-    pub fn enter_term(&self, term: u64, effects: &mut Vec<Effect>) {
+    pub fn enter_term(&self, term: Term, effects: &mut Vec<Effect>) {
         if epoch(term) > epoch(self.partition.term()) {
             self.truncate_events(effects);
             self.announce_epoch(term, effects);
@@ -98,19 +99,19 @@ impl Applier {
         empty: Partition,
         effects: &mut Vec<Effect>,
     ) -> bool {
-        self.drop_backlog_through(u64::MAX);
-        let has_diverged = self.partition.term() < gap.next_term;
+        self.drop_backlog_through(LogIndex::MAX);
+        let has_diverged = self.partition.term() < gap.next_term();
         if has_diverged {
             self.partition = empty;
             self.truncate_events(effects);
-            self.announce_epoch(0, effects);
+            self.announce_epoch(Term(0), effects);
         }
         has_diverged
     }
 
     /// Drops the backlog up to `index`.
-    pub fn drop_backlog_through(&mut self, index: u64) {
-        let passed = self.backlog.partition_point(|entry| entry.index <= index);
+    pub fn drop_backlog_through(&mut self, index: LogIndex) {
+        let passed = self.backlog.partition_point(|entry| entry.index() <= index);
         let bytes = self.backlog.drain(..passed).map(|entry| entry.payload.len());
         self.backlog_bytes -= bytes.sum::<usize>();
     }
@@ -125,7 +126,7 @@ impl Applier {
         }
     }
 
-    fn announce_epoch(&self, term: u64, effects: &mut Vec<Effect>) {
+    fn announce_epoch(&self, term: Term, effects: &mut Vec<Effect>) {
         effects.push(Effect::EventsEpoch { partition: self.partition.id(), epoch: epoch(term) });
     }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::Instant;
+use kore_model::{Instant, LogIndex};
 use kore_partition::{Partition, rare};
 use rand::Rng;
 
@@ -51,7 +51,7 @@ struct InProgress {
     /// How many changes remained after the last slice.
     unsaved: usize,
     /// The checkpoint's log index, if the last slice completed it.
-    end_index: Option<u64>,
+    end_index: Option<LogIndex>,
 }
 
 impl CheckpointScheduler {

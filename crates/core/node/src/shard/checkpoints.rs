@@ -1,7 +1,7 @@
 //! A replica's work on checkpoints: writing its own, serving it to peers as a snapshot, and
 //! fetching and installing theirs. See `journal/catch-up.md`.
 
-use kore_model::NodeId;
+use kore_model::{NodeId, LogIndex};
 use kore_partition::rare;
 
 use super::partition_replica::PartitionReplica;
@@ -71,7 +71,7 @@ impl PartitionReplica {
         permits: &mut CheckpointPermits,
         cx: &Context,
     ) -> bool {
-        let has_backlog = self.gap().is_some_and(|index| index < self.raft.applied());
+        let has_backlog = self.gap().is_some_and(|index| index < self.raft.applied_index());
         if !self.raft.commit_covered_entries(snapshot) || has_backlog || cx.state.is_at_disk_limit {
             return false;
         }
@@ -121,7 +121,7 @@ impl PartitionReplica {
         rare!("a checkpoint was found damaged");
         self.checkpoints.invalidate_file();
         self.checkpoints.make_due();
-        self.raft.set_checkpoint_index(0);
+        self.raft.set_checkpoint_index(LogIndex(0));
     }
 
     /// Serves a peer's request for a chunk, or takes the answer to ours. Once the whole snapshot
@@ -138,7 +138,7 @@ impl PartitionReplica {
         }
         if let TransferMessage::Fetch { min_entry, from } = message {
             self.raft.learn_committed(min_entry);
-            return self.serve_snapshot(peer, min_entry.index, from, cx);
+            return self.serve_snapshot(peer, min_entry.index(), from, cx);
         }
         let gap = self.gap();
         let Some((transfer, index)) = self.transfer.as_mut().zip(gap) else { return };
@@ -183,7 +183,7 @@ impl PartitionReplica {
     fn serve_snapshot(
         &mut self,
         to: NodeId,
-        index: u64,
+        index: LogIndex,
         from: Option<TransferCursor>,
         cx: &mut Context,
     ) {
@@ -204,7 +204,7 @@ impl PartitionReplica {
         cx.send(to, partition.into(), PeerMessage::Transfer(answer));
     }
 
-    fn gap(&self) -> Option<u64> {
-        self.applier.gap(self.raft.applied())
+    fn gap(&self) -> Option<LogIndex> {
+        self.applier.gap(self.raft.applied_index())
     }
 }

@@ -72,14 +72,14 @@ pub(super) fn apply(
     mut observe: impl FnMut(ApplyOutput, &Partition),
 ) -> Result<(), Corrupt> {
     if entry.command_bytes().is_none() {
-        partition.apply_empty(entry.term);
+        partition.apply_empty(entry.term());
         if entry.is_membership {
             partition.set_membership(&entry.payload);
         }
         return Ok(());
     }
     let earlier = effects.len();
-    Ok(partition.apply(entry.term, &entry.payload, |output, partition| {
+    Ok(partition.apply(entry.term(), &entry.payload, |output, partition| {
         if let Some(other) = publish(output, partition.id(), effects, earlier) {
             observe(other, partition);
         }

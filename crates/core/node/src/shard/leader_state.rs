@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kore_commit::{TxnAction, TxnContext, TxnLeader, Message, BatchPlan};
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Instant, NodeId, PartitionId, NotAttempted, Response};
+use kore_model::{Term, Instant, NodeId, PartitionId, NotAttempted, Response};
 use kore_partition::{Collection, PartitionCommand, IdLifetime, ApplyOutput, Partition, TimeBounds};
 
 use super::entry::PendingEntries;
@@ -32,7 +32,7 @@ pub(super) const BUSY: NotAttempted = NotAttempted::Busy { retry_after: Duration
 
 /// A leader's batches in flight, pending reads and pending entries.
 pub(super) struct LeaderState {
-    pub term: u64,
+    pub term: Term,
     entries: PendingEntries,
     pub reads: ReadQueue,
     txn_leader: TxnLeader<Requester>,
@@ -51,7 +51,7 @@ enum Requester {
 }
 
 impl LeaderState {
-    pub fn new(term: u64, partition: &Partition, now: Instant) -> Self {
+    pub fn new(term: Term, partition: &Partition, now: Instant) -> Self {
         let mut actions = Vec::new();
         let txn_leader =
             TxnLeader::new(term, &mut TxnContext { now, partition, actions: &mut actions });

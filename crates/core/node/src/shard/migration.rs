@@ -21,7 +21,7 @@ use super::partition_replica::PartitionReplica;
 use super::replica_table::PartitionSlot;
 use crate::local_message::LocalMessage;
 use crate::context::Context;
-use crate::{Effect, LocalReplicaStatus, WorkerId};
+use crate::{WalPosition, Effect, LocalReplicaStatus, WorkerId};
 
 /// A partition's replica, on its way from one shard to another.
 pub struct Migration {
@@ -33,7 +33,7 @@ pub struct Migration {
 
 /// What the source shard keeps of a replica until the target confirms the migration.
 pub(super) struct MigratingReplica {
-    pub needs_from: u64,
+    pub needs_from: WalPosition,
     pub status: LocalReplicaStatus,
 }
 

@@ -34,7 +34,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{NodeId, PartitionId, NotAttempted, Response};
+use kore_model::{Term, LogIndex, NodeId, PartitionId, NotAttempted, Response};
 use kore_partition::{CheckpointLoader, Partition, rare};
 use rand::Rng;
 
@@ -55,7 +55,7 @@ use crate::local_message::LocalMessage;
 use crate::replica::{self, LogStorage, RAFT_TICK};
 use crate::context::{Interval, WorkerState, Context};
 use crate::wal::{WalLocation, WalRecord};
-use crate::{Corrupt, Effect, Envelope, Input, Job, WorkerStatus, WorkerId};
+use crate::{WalPosition, Corrupt, Effect, Envelope, Input, Job, WorkerStatus, WorkerId};
 
 /// The state of one shard.
 #[derive(Default)]
@@ -88,7 +88,7 @@ struct RecoveredPartition {
     applier: Applier,
     log: LogStorage,
     /// The checkpoint's log index, and the size of its blocks.
-    checkpoint: Option<(u64, usize)>,
+    checkpoint: Option<(LogIndex, usize)>,
 }
 
 impl RecoveredPartition {
@@ -402,7 +402,9 @@ impl Shard {
             self.replicas.iter().any(|replica| replica.is_fetching_snapshot());
         let needs = self.replicas.iter().map(|replica| replica.raft.needs_from());
         let needs = needs.chain(self.migrating.values().map(|migrating| migrating.needs_from));
-        cx.state.wal.trim(needs.chain((!self.recovered.is_empty()).then_some(0)), cx.effects);
+        cx.state
+            .wal
+            .trim(needs.chain((!self.recovered.is_empty()).then_some(WalPosition(0))), cx.effects);
     }
 
     /// Opens and discards replicas to match the cluster map.
@@ -441,7 +443,7 @@ impl Shard {
         cx.state.wal.append(id.into(), &WalRecord::Discard);
         cx.effects.push(Effect::Discard { partition: id });
         cx.send_to_shards(&LocalMessage::Leaderless(id));
-        cx.effects.push(Effect::Leader { group: id.into(), leader: None, term: 0 });
+        cx.effects.push(Effect::Leader { group: id.into(), leader: None, term: Term(0) });
     }
 
     /// Acts on the group's replica, if this shard has one, and marks it as ready.

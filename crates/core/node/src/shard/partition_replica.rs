@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kore_model::{Instant, NodeId, PartitionId, NotAttempted};
+use kore_model::{LogIndex, Instant, NodeId, PartitionId, NotAttempted};
 use kore_partition::Partition;
 
 use super::RecoveredPartition;
@@ -55,7 +55,7 @@ impl PartitionReplica {
         cx: &mut Context,
     ) -> Self {
         let id = applier.partition.id();
-        let saved = checkpoint.map_or(0, |(index, _)| index);
+        let saved = checkpoint.map_or(LogIndex(0), |(index, _)| index);
         let mut raft = RaftGroup::new(id.into(), log, saved, cx);
         raft.set_state_membership(applier.partition.membership());
         Self {
@@ -200,7 +200,7 @@ impl PartitionReplica {
             if let Some((index, _)) = ready.snapshot {
                 self.applier.drop_backlog_through(index);
             }
-            for entry in ready.indexes.map(|index| self.raft.entry(index)) {
+            for entry in ready.indexes().map(|index| self.raft.entry(index)) {
                 self.load += entry.payload.len();
                 let observe = |output, partition: &Partition| {
                     if let Some(leader_state) = &mut self.leader_state {
@@ -256,7 +256,7 @@ impl PartitionReplica {
             self.checkpoints.begin(&mut self.applier.partition, cx);
             return false;
         }
-        self.raft.discard_diverged(0, cx);
+        self.raft.discard_diverged(LogIndex(0), cx);
         cx.effects.push(Effect::Discard { partition: self.id() });
         true
     }

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use kore_commit::BatchPlan;
-use kore_model::{Instant, Invalid, NotAttempted, Response};
+use kore_model::{LogIndex, Instant, Invalid, NotAttempted, Response};
 use kore_partition::{LocalRead, Partition, ApplyPosition, rare};
 
 use super::leader_state::BUSY;
@@ -43,7 +43,7 @@ pub(super) struct ReadQueue {
     current_round: Vec<PendingRead>,
     is_round_open: bool,
     /// The confirmed reads, with the index that must be applied before they are served.
-    confirmed: VecDeque<(u64, Vec<PendingRead>)>,
+    confirmed: VecDeque<(LogIndex, Vec<PendingRead>)>,
     /// The reads that wait only for intents, which were made by the given position.
     waiting: Vec<(ApplyPosition, PendingRead)>,
 }
@@ -95,7 +95,7 @@ impl ReadQueue {
         raft: &RaftGroup,
         cx: &mut Context,
     ) -> Vec<(Caller, BatchPlan, Instant)> {
-        while self.confirmed.front().is_some_and(|(index, _)| *index <= raft.applied()) {
+        while self.confirmed.front().is_some_and(|(index, _)| *index <= raft.applied_index()) {
             let (_, reads) = self.confirmed.pop_front().expect("it is there");
             self.waiting.extend(reads.into_iter().map(|read| (partition.position(), read)));
         }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Instant, NodeId, PartitionId};
+use kore_model::{LogIndex, Instant, NodeId, PartitionId};
 use kore_partition::{CheckpointLoader, Partition, rare};
 use serde::{Deserialize, Serialize};
 
@@ -140,7 +140,7 @@ impl SnapshotTransfer {
         &mut self,
         sender: NodeId,
         message: TransferMessage,
-        index: u64,
+        index: LogIndex,
         throttle: &mut TransferThrottle,
         cx: &mut Context,
     ) -> Option<Partition> {

@@ -23,7 +23,7 @@ use kore_partition::rare;
 use serde::{Deserialize, Serialize};
 
 use super::designation::Designation;
-use crate::Incarnation;
+use crate::{Incarnation, WalPosition};
 
 /// The longest gap that an attestor may leave in its watch of a peer's address.
 pub(super) const WATCH_GAP_MAX: Duration = Duration::from_secs(1);
@@ -62,7 +62,7 @@ pub(crate) struct WalMark {
 pub(super) struct Attestation {
     pub to: Incarnation,
     mark: WalMark,
-    flushed: u64,
+    flushed: WalPosition,
 }
 
 /// This node's state as an attestor of one peer.
@@ -74,7 +74,7 @@ pub(super) enum Attestor {
     /// The peer was running at `seen`, by our clock.
     Running { mark: WalMark, seen: Instant },
     /// Its process has ended, and no other had taken its place by `seen`.
-    Ended { mark: WalMark, flushed: u64, seen: Instant },
+    Ended { mark: WalMark, flushed: WalPosition, seen: Instant },
     /// We have met its next incarnation, without a gap in our watch.
     Attesting(Attestation),
 }
@@ -94,7 +94,7 @@ impl Attestation {
 
     /// Whether a WAL whose last mark is `last`, and whose chunks end at `end`, holds all that is
     /// attested.
-    pub fn fits(self, last: WalMark, end: u64) -> bool {
+    pub fn fits(self, last: WalMark, end: WalPosition) -> bool {
         last.reaches(self.mark) && end > self.flushed
     }
 }
@@ -118,7 +118,7 @@ impl Attestor {
     }
 
     /// Handles the orderly end of an incarnation's connection.
-    pub fn note_end(&mut self, incarnation: Incarnation, flushed: u64, now: Instant) {
+    pub fn note_end(&mut self, incarnation: Incarnation, flushed: WalPosition, now: Instant) {
         *self = match *self {
             Self::Running { mark, seen }
                 if mark.incarnation == incarnation && now - seen <= WATCH_GAP_MAX =>

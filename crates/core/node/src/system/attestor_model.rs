@@ -13,7 +13,7 @@ use kore_model::Instant;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::attestor::{WATCH_GAP_MAX, NOTICE_WAIT, WalMark, Attestor};
-use crate::Incarnation;
+use crate::{Incarnation, WalPosition};
 
 const TICK: Duration = Duration::from_millis(500);
 const HORIZON: Duration = Duration::from_secs(3);
@@ -202,7 +202,7 @@ impl Model for AttestorModel {
                     }
                 }
                 (_, Observation::Ended { incarnation, flushed }) => {
-                    attestor.note_end(incarnation, flushed, *now)
+                    attestor.note_end(incarnation, WalPosition(flushed), *now)
                 }
                 (dialled, Observation::Refused) => {
                     let is_undated = self.flaw == Some(Flaw::RefusalUndated);
@@ -236,7 +236,7 @@ impl State {
             (self.process.filter(|process| !process.mark.proven)?, self.attestor.attestation()?);
         let Disk { mark, end, has_write } = process.disk_at_start;
         let is_accepted =
-            attestation.to == process.mark.incarnation && attestation.fits(mark?, end);
+            attestation.to == process.mark.incarnation && attestation.fits(mark?, WalPosition(end));
         is_accepted.then_some(if self.has_written && !has_write { LOSS } else { SOUND })
     }
 }

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kore_control::{MetadataChange, ClusterMap, GroupId, MetadataProposal};
-use kore_model::{Collection, UnknownOutcome, Instant, Name, PartitionId, NotAttempted, Response};
+use kore_model::{
+    LogIndex, Term, Collection, UnknownOutcome, Instant, Name, PartitionId, NotAttempted, Response,
+};
 use kore_partition::epoch;
 use rand::Rng;
 
@@ -24,7 +26,7 @@ pub(super) struct ControlReplica {
     /// The map as of the last applied entry. The node may have got a newer one from a neighbour.
     pub map: ClusterMap,
     /// The index of that entry.
-    index: u64,
+    index: LogIndex,
     pub replica: Option<RaftGroup>,
     /// The log from the WAL, until a replica is opened on it.
     replayed: LogStorage,
@@ -33,7 +35,7 @@ pub(super) struct ControlReplica {
     /// the drop.
     drops: BTreeMap<Collection, BTreeSet<PartitionId>>,
     /// The term and the version of the last [`MetadataChange::Restore`] that we proposed.
-    restored: (u64, u64),
+    restored: (Term, u64),
 }
 
 /// A proposed change whose caller is waiting for the result.
@@ -51,12 +53,12 @@ impl ControlReplica {
     pub fn new(first: ClusterMap) -> Self {
         Self {
             map: first,
-            index: 0,
+            index: LogIndex(0),
             replica: None,
             replayed: LogStorage::default(),
             waiting: VecDeque::new(),
             drops: BTreeMap::new(),
-            restored: (0, 0),
+            restored: (Term(0), 0),
         }
     }
 
@@ -81,11 +83,11 @@ impl ControlReplica {
                 let log = std::mem::take(&mut self.replayed);
                 let arrival = log.unapplied().filter_map(arrival).max();
                 let replica =
-                    self.replica.insert(RaftGroup::new(GroupId::Control, log, u64::MAX, cx));
+                    self.replica.insert(RaftGroup::new(GroupId::Control, log, LogIndex::MAX, cx));
                 replica.note_arrival(arrival);
                 // Damage to the WAL may have made replay discard the log.
-                if replica.applied() != self.index {
-                    (self.map, self.index) = (self.map.first(), 0);
+                if replica.applied_index() != self.index {
+                    (self.map, self.index) = (self.map.first(), LogIndex(0));
                 }
                 self.update_snapshot_state();
             }
@@ -93,7 +95,11 @@ impl ControlReplica {
                 let waiting = std::mem::take(&mut self.waiting);
                 *self = Self { waiting, ..Self::new(self.map.first()) };
                 cx.state.wal.append(GroupId::Control, &WalRecord::Discard);
-                cx.effects.push(Effect::Leader { group: GroupId::Control, leader: None, term: 0 });
+                cx.effects.push(Effect::Leader {
+                    group: GroupId::Control,
+                    leader: None,
+                    term: Term(0),
+                });
             }
             _ => {}
         }
@@ -155,8 +161,8 @@ impl ControlReplica {
     pub fn process_ready(&mut self, cx: &mut Context) -> Vec<(Caller, Response)> {
         let mut replies = Vec::new();
         if let Some(replica) = self.replica.as_mut().filter(|it| it.has_diverged()) {
-            replica.discard_diverged(u64::MAX, cx);
-            (self.map, self.index) = (self.map.first(), 0);
+            replica.discard_diverged(LogIndex::MAX, cx);
+            (self.map, self.index) = (self.map.first(), LogIndex(0));
             self.update_snapshot_state();
         }
         self.restore_newer_map(cx);
@@ -164,7 +170,7 @@ impl ControlReplica {
             if let Some((_, state)) = &ready.snapshot {
                 self.restore_state(state).expect("a leader wrote it");
             }
-            for index in ready.indexes {
+            for index in ready.indexes() {
                 let entry = self.replica.as_ref().expect("it has advanced").entry(index).clone();
                 let Some((token, result)) = self.apply(&entry).expect("a leader wrote it") else {
                     continue;
@@ -215,13 +221,13 @@ impl ControlReplica {
     fn apply(&mut self, entry: &LogEntry) -> Result<Option<Applied>, Corrupt> {
         // If earlier entries were trimmed, a truncation point that is still to be replayed covers
         // this one.
-        if entry.index != self.index + 1 {
+        if entry.index() != self.index.next() {
             return Ok(None);
         }
-        self.index = entry.index;
+        self.index = entry.index();
         let proposal =
             entry.command_bytes().map(postcard::from_bytes::<MetadataProposal>).transpose()?;
-        Ok(proposal.map(|proposal| (proposal.token, self.apply_change(proposal, entry.term))))
+        Ok(proposal.map(|proposal| (proposal.token, self.apply_change(proposal, entry.term()))))
     }
 
     /// Applies a change to the map.
@@ -229,15 +235,15 @@ impl ControlReplica {
     /// Entries that were lost with a trusted disk may have made later versions of the map, which
     /// some node still has. So the first change in a new epoch takes its term as the map's version,
     /// which is above all of those.
-    fn apply_change(&mut self, proposal: MetadataProposal, term: u64) -> Result<(), NotAttempted> {
+    fn apply_change(&mut self, proposal: MetadataProposal, term: Term) -> Result<(), NotAttempted> {
         let is_restore = matches!(proposal.change, MetadataChange::Restore(_));
-        if is_restore || epoch(term) <= epoch(self.map.version) {
+        if is_restore || epoch(term) <= epoch(Term(self.map.version)) {
             return self.map.apply(proposal);
         }
         let mut map = self.map.clone();
-        map.skip_to_version(term);
+        map.skip_to_version(term.0);
         map.apply(proposal)?;
-        if map.version > term {
+        if map.version > term.0 {
             self.map = map;
         }
         Ok(())

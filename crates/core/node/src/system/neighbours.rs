@@ -17,7 +17,7 @@ use super::cluster_time::{TimeEstimate, PeerClocks, TimeReport};
 use super::designation::{AttestorId, Designation, Designations};
 use super::slow_node::SpeedReport;
 use super::attestor::{WATCH_GAP_MAX, WalMark, Attestation, Attestor};
-use crate::Incarnation;
+use crate::{Incarnation, WalPosition};
 use crate::envelope::PeerMessage;
 use crate::context::{Interval, Context};
 
@@ -118,7 +118,13 @@ impl Neighbours {
         &mut self.peers.entry(peer).or_default().attestor
     }
 
-    pub fn note_end(&mut self, peer: NodeId, incarnation: Incarnation, flushed: u64, now: Instant) {
+    pub fn note_end(
+        &mut self,
+        peer: NodeId,
+        incarnation: Incarnation,
+        flushed: WalPosition,
+        now: Instant,
+    ) {
         self.attestor(peer).note_end(incarnation, flushed, now);
         self.designations.note_end(peer, incarnation, now);
     }

@@ -14,7 +14,7 @@ use kore_model::{Instant, NodeId};
 use super::announce;
 use super::designation::AttestorId;
 use super::attestor::{NOTICE_WAIT, WalMark, Attestation};
-use crate::DiskState;
+use crate::{DiskState, WalPosition};
 use crate::local_message::LocalMessage;
 use crate::context::Context;
 
@@ -24,7 +24,7 @@ pub(super) struct PreviousIncarnation {
     /// The last mark that an earlier incarnation left.
     pub mark: Option<WalMark>,
     /// The position at which the replayed WAL ended.
-    end: u64,
+    end: WalPosition,
     /// When this incarnation started.
     started: Instant,
     attestors: BTreeSet<NodeId>,

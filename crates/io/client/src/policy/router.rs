@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Instant, NodeId};
+use kore_model::{Term, Instant, NodeId};
 use kore_wire::{ClusterDescription, Leadership};
 
 /// The cluster map, with the presumed leaders and the suspected nodes.
@@ -23,7 +23,7 @@ pub struct Router {
 struct Route {
     leader: Option<NodeId>,
     /// The highest term in which a leader is known.
-    term: u64,
+    term: Term,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,7 +37,7 @@ struct NodeHealth {
 
 impl Route {
     fn guess(replicas: &[NodeId]) -> Self {
-        Self { leader: replicas.first().copied(), term: 0 }
+        Self { leader: replicas.first().copied(), term: Term(0) }
     }
 }
 
@@ -126,7 +126,7 @@ impl Router {
         }
         // A call that waits for the latest map is never redirected by a node that has left the
         // control group, so that case is detected here.
-        if !description.leaders.iter().any(|it| it.group == GroupId::Control && it.term > 0) {
+        if !description.leaders.iter().any(|it| it.group == GroupId::Control && it.term > Term(0)) {
             self.redirect(description.node, GroupId::Control, None);
         }
         for leadership in description.leaders {

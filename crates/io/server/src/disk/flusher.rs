@@ -15,7 +15,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use kore_node::{Input, WorkerId};
+use kore_node::{WalPosition, Input, WorkerId};
 use kore_storage::{Error, Flush, Wal};
 
 use super::flush_queue::{FlushQueue, FlusherWork};
@@ -173,7 +173,7 @@ impl Flusher {
             self.attestors.announce_flush(last);
         }
         for (writer, position) in writers.into_iter().zip(positions) {
-            self.by_worker[writer.0].push(Input::Written { position });
+            self.by_worker[writer.0].push(Input::Written { position: WalPosition(position) });
         }
         let (grown, end, has_read_failure) =
             (self.wal.bytes_written(), self.wal.end(), self.wal.take_read_failure());
@@ -184,7 +184,7 @@ impl Flusher {
             // Reporting a whole log's worth makes every checkpoint due, so the damage is trimmed.
             let bytes = if has_read_failure { self.log_bytes } else { bytes };
             for inputs in &mut self.by_worker {
-                inputs.push(Input::LogGrew { bytes, end });
+                inputs.push(Input::LogGrew { bytes, end: WalPosition(end) });
             }
         }
         for (inbox, inputs) in self.node.inboxes.iter().zip(&mut self.by_worker) {
@@ -273,7 +273,7 @@ mod tests {
         let fixture = Fixture::start();
         for _ in 0..20 {
             let Input::Written { position } = fixture.write()[0] else { panic!("not written") };
-            assert_eq!(fixture.peers.attestors.last_announced(), position);
+            assert_eq!(fixture.peers.attestors.last_announced(), position.0);
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, MetadataProposal};
-use kore_node::{Envelope, EpochOrder, Incarnation, Input, Job, LinkEvent, WorkerId};
+use kore_node::{WalPosition, Envelope, EpochOrder, Incarnation, Input, Job, LinkEvent, WorkerId};
 use kore_tls::MaybeTlsStream;
 use tracing::warn;
 
@@ -180,7 +180,7 @@ async fn read_system_connection(
     socket: &mut MaybeTlsStream,
     DialerInfo { node: from, epoch, .. }: DialerInfo,
     peers: &Peers,
-) -> io::Result<Option<u64>> {
+) -> io::Result<Option<WalPosition>> {
     let (mut had_heartbeat, mut flushed) = (false, None);
     let mut frames = FrameReader::new(Envelope::BYTES_MAX);
     while frames.fill(socket).await? {

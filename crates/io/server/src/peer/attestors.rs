@@ -9,7 +9,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
-use kore_node::Envelope;
+use kore_node::{Envelope, WalPosition};
 use parking_lot::Mutex;
 
 use super::system::SystemConnection;
@@ -48,7 +48,7 @@ impl Attestors {
     pub(super) fn flush_frame(&self) -> Vec<u8> {
         let mut frame = Vec::new();
         peer_frames::put(&mut frame, |out| {
-            Envelope::of_flush(self.flushed.load(SeqCst)).encode(out)
+            Envelope::of_flush(WalPosition(self.flushed.load(SeqCst))).encode(out)
         });
         frame
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use kore_control::DiskId;
 use kore_model::NodeId;
-use kore_node::{Envelope, Epoch, Incarnation, Input, WorkerId};
+use kore_node::{WalPosition, Envelope, Epoch, Incarnation, Input, WorkerId};
 use kore_storage::MemoryDisk;
 use mio::Events;
 use tokio::runtime::Handle;
@@ -52,7 +52,7 @@ impl End {
     fn send(&mut self, numbers: impl IntoIterator<Item = u64>) {
         let peer = NodeId(3 - self.peers.node.id.0);
         for number in numbers {
-            self.outbox.put(peer, &Envelope::of_flush(number));
+            self.outbox.put(peer, &Envelope::of_flush(WalPosition(number)));
         }
         self.outbox.send();
     }
@@ -70,7 +70,9 @@ impl End {
             let mut batch = InboxBatch::default();
             inbox.take(&mut batch);
             let mut bytes = &batch.envelopes[..];
-            self.received.extend(std::iter::from_fn(|| Envelope::take(&mut bytes).ok()?.flushed()));
+            self.received.extend(
+                std::iter::from_fn(|| Envelope::take(&mut bytes).ok()?.flushed()).map(|it| it.0),
+            );
             for messages in batch.messages {
                 match messages {
                     InboxMessage::Peer(connection) => {

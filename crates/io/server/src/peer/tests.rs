@@ -7,7 +7,8 @@ use kore_budget::ClientMemory;
 use kore_control::{ClusterId, ClusterMap, DiskId, ClusterMember, ClusterSettings};
 use kore_model::{NodeId, Timestamp};
 use kore_node::{
-    NodeConfig, DiskState, Effect, Envelope, Epoch, Incarnation, Input, LinkEvent, Worker, WorkerId,
+    WalPosition, NodeConfig, DiskState, Effect, Envelope, Epoch, Incarnation, Input, LinkEvent,
+    Worker, WorkerId,
 };
 use kore_storage::{Checkpoints, EventStore, EventStoreConfig, MemoryDisk, RealDisk};
 use kore_tls::MaybeTlsStream;
@@ -124,7 +125,7 @@ fn heartbeat() -> Envelope {
         for effect in effects.drain(..) {
             match effect {
                 Effect::Send { envelope, .. } => return envelope,
-                Effect::Write(_) => input = Input::Written { position: 0 },
+                Effect::Write(_) => input = Input::Written { position: WalPosition(0) },
                 _ => {}
             }
         }
@@ -191,14 +192,18 @@ async fn dial_as_system_worker(address: &str) -> MaybeTlsStream {
 async fn only_an_orderly_end_between_frames_makes_an_attestor() {
     let (attestor, address) = attestor().await;
     let mut whole = Vec::new();
-    peer_frames::put(&mut whole, |out| Envelope::of_flush(9).encode(out));
+    peer_frames::put(&mut whole, |out| Envelope::of_flush(WalPosition(9)).encode(out));
     let only_a_flush = whole.clone();
     peer_frames::put(&mut whole, |out| heartbeat().encode(out));
     let mut garbage = Vec::new();
     peer_frames::put(&mut garbage, |out| out.extend([0xff; 9]));
 
     for (bytes, reset, expected) in [
-        (&whole[..], false, (1, LinkEvent::Ended { incarnation: INCARNATION, flushed: 9 })),
+        (
+            &whole[..],
+            false,
+            (1, LinkEvent::Ended { incarnation: INCARNATION, flushed: WalPosition(9) }),
+        ),
         (&whole[..whole.len() - 1], false, (0, LinkEvent::Broken(INCARNATION))),
         (&only_a_flush[..], false, (0, LinkEvent::Broken(INCARNATION))),
         (&garbage[..], false, (0, LinkEvent::Broken(INCARNATION))),
@@ -233,7 +238,10 @@ async fn an_attestor_learns_of_the_last_flush_though_nothing_is_sent_after_it() 
         block_in_place(|| drop(process));
         drop(outbox);
         let flushed = after.unwrap_or(before);
-        assert_eq!(next_link(&attestor).1, LinkEvent::Ended { incarnation: INCARNATION, flushed });
+        assert_eq!(
+            next_link(&attestor).1,
+            LinkEvent::Ended { incarnation: INCARNATION, flushed: WalPosition(flushed) }
+        );
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Instant, NodeId, PartitionId, NotAttempted, Response};
+use kore_model::{Term, Instant, NodeId, PartitionId, NotAttempted, Response};
 use kore_node::{NodeConfig, Job, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
 use kore_wire::ClusterDescription;
@@ -114,7 +114,7 @@ impl Node {
     }
 
     /// The term in which this node believes that it leads the partition.
-    pub fn term_led(&self, partition: PartitionId) -> Result<u64, NotAttempted> {
+    pub fn term_led(&self, partition: PartitionId) -> Result<Term, NotAttempted> {
         match self.view.leadership(partition.into()) {
             Some(known) if known.leader == Some(self.id) => Ok(known.term),
             other => {

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{Instant, NodeId, PartitionId, Response};
 use kore_node::{
-    Caller, Effect, Envelope, Input, JobKind, Now, WalSpan, WorkerStatus, Worker, WorkerId,
+    WalPosition, Caller, Effect, Envelope, Input, JobKind, Now, WalSpan, WorkerStatus, Worker,
+    WorkerId,
 };
 use kore_storage::WalReader;
 use kore_wire::Leadership;
@@ -91,7 +92,8 @@ impl WorkerDriver {
 
     pub fn replay(&mut self, chunks: &[(u64, Bytes)], out: &mut OutputBuffers) {
         for &(position, ref chunk) in chunks {
-            if let Err(cause) = self.worker.replay(position, chunk, &mut self.effects) {
+            if let Err(cause) = self.worker.replay(WalPosition(position), chunk, &mut self.effects)
+            {
                 halt(Error::Replay { position, cause });
             }
             self.carry_out_effects(out);
@@ -183,7 +185,7 @@ impl WorkerDriver {
                 out.write(self.id, chunk);
             }
             Effect::Read { group, ticket, spans } => self.read(group, ticket, spans),
-            Effect::Trim { before } => self.disks.trim_points.set(self.id, before),
+            Effect::Trim { before } => self.disks.trim_points.set(self.id, before.0),
             Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets } => {
                 self.disks
                     .checkpointer
@@ -244,7 +246,7 @@ impl WorkerDriver {
     fn read(&self, group: GroupId, ticket: u64, spans: Vec<WalSpan>) {
         let (id, node, log) = (self.id, self.node.clone(), self.disks.log.clone());
         self.runtimes.peers.spawn_blocking(move || {
-            let spans = log.read(spans.iter().map(|span| (span.position, span.len)));
+            let spans = log.read(spans.iter().map(|span| (span.position.0, span.len)));
             let spans = spans.inspect_err(wal_scrub::report).unwrap_or_default();
             node.inbox(id).post([Input::Read { group, ticket, spans }]);
         });

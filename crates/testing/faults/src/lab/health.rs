@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
 use kore_control::{ClusterMap, GroupId};
 use kore_local::Cluster;
-use kore_model::NodeId;
+use kore_model::{NodeId, LogIndex};
 use kore_wire::{NodeStatus, ReplicaStatus};
 use tokio::time::{sleep, timeout};
 
@@ -49,7 +49,10 @@ impl Lab {
                 let now = groups(nodes).await?;
                 first.iter().try_for_each(|(group, then)| {
                     let target = then.values().map(|replica| replica.applied_index).max();
-                    is_whole(now.get(group).unwrap_or(&BTreeMap::new()), target.unwrap_or(0))
+                    is_whole(
+                        now.get(group).unwrap_or(&BTreeMap::new()),
+                        target.unwrap_or(LogIndex(0)).0,
+                    )
                 })
             })
             .await
@@ -129,7 +132,7 @@ fn is_whole(replicas: &BTreeMap<NodeId, ReplicaStatus>, target: u64) -> Result<(
             && !replica.restoring
             && replica.missing_events == 0
             && replica.leader.is_some()
-            && replica.applied_index >= target;
+            && replica.applied_index >= LogIndex(target);
         ensure!(
             is_sound,
             "member {node}, of {holders:?}, has yet to settle at {target}: {replica:?}"

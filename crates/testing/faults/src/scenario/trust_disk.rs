@@ -152,7 +152,7 @@ async fn record_replicas(clients: &Clients) -> Result<()> {
             clients.recorder.write(&Record::Replica(Replica {
                 node: node.address.as_str().into(),
                 partition: carrier.0,
-                applied: replica.applied_index,
+                applied: replica.applied_index.0,
                 keys: replica.keys,
                 bytes: replica.bytes,
                 logs: vec![(transcribe::log(&STREAM.into(), partition), events)],

@@ -9,8 +9,8 @@ use kore_groups::{GroupCaller, GroupCoordinator, Effect, Input, CoordinatorView}
 use kore_model::group::{GroupError, GroupResult, GroupSummary};
 use kore_kafka::{PartitionWatcher, BrokerBackend, TopicPartition};
 use kore_model::{
-    GeneratedId, Name, NodeId, Offset, PartitionId, NotAttempted, Request, RequestId, Response,
-    StreamId, Timestamp,
+    Term, GeneratedId, Name, NodeId, Offset, PartitionId, NotAttempted, Request, RequestId,
+    Response, StreamId, Timestamp,
 };
 use kore_node::Job;
 use kore_wire::{Leadership, Page, Start};
@@ -115,7 +115,7 @@ impl BrokerBackend for RigHost {
         while let Some(input) = inputs.pop().or_else(|| ticks.next().filter(|_| reply.is_none())) {
             let mut effects = Vec::new();
             coordinator.step(
-                &CoordinatorView { map: &map, term_led: &|_| Ok(1) },
+                &CoordinatorView { map: &map, term_led: &|_| Ok(Term(1)) },
                 input,
                 &mut effects,
             );

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_node::{DiskState, Input, WalSpan, WorkerId};
+use kore_node::{WalPosition, DiskState, Input, WalSpan, WorkerId};
 use kore_storage::{Error, WalHealth, Wal, WalConfig};
 use tracing::info;
 
@@ -84,7 +84,7 @@ impl Cluster {
     pub(super) fn read(&mut self, host: HostId, group: GroupId, ticket: u64, spans: &[WalSpan]) {
         let delay = self.sync_time(host);
         let log = self.running(host).log.wal.reader();
-        let spans = log.read(spans.iter().map(|span| (span.position, span.len)));
+        let spans = log.read(spans.iter().map(|span| (span.position.0, span.len)));
         let spans = spans
             .inspect_err(|error| info!("{host} cannot read back: {error}"))
             .unwrap_or_default();
@@ -148,7 +148,7 @@ impl Cluster {
         let writers: Vec<WorkerId> = log.writers.drain(..count).collect();
         log.flushed = positions.last().copied().unwrap_or(log.flushed);
         for (writer, position) in writers.into_iter().zip(positions) {
-            self.post(host, writer, Input::Written { position });
+            self.post(host, writer, Input::Written { position: WalPosition(position) });
         }
         self.report_growth(host);
         let log = &mut self.running(host).log;
@@ -185,9 +185,9 @@ impl Cluster {
         if has_decayed || process.log.told.is_none_or(|told| grown - told >= budget / 16) {
             let bytes = grown - process.log.told.replace(grown).unwrap_or(0);
             let bytes = if has_decayed { budget } else { bytes };
-            process
-                .workers()
-                .for_each(|worker| self.post(host, worker, Input::LogGrew { bytes, end }));
+            process.workers().for_each(|worker| {
+                self.post(host, worker, Input::LogGrew { bytes, end: WalPosition(end) })
+            });
         }
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use derive_more::From;
 use kore_model::NodeId;
-use kore_node::{Envelope, Incarnation, Input, LinkEvent, Urgency, WorkerId};
+use kore_node::{WalPosition, Envelope, Incarnation, Input, LinkEvent, Urgency, WorkerId};
 use tracing::trace;
 
 use super::host::HostState;
@@ -280,7 +280,7 @@ impl Cluster {
                 let arrival = self.now() + self.network.conditions.delay(&mut self.rng);
                 let link = LinkEvent::Ended {
                     incarnation: process.incarnation,
-                    flushed: process.log.flushed,
+                    flushed: WalPosition(process.log.flushed),
                 };
                 self.report_link_event(
                     peer,

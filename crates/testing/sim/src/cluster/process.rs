@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{ClockStatus, NodeId, Resource, Slowness, Timestamp};
+use kore_model::{Term, ClockStatus, NodeId, Resource, Slowness, Timestamp};
 use kore_node::{
-    Caller, NodeConfig, DiskState, Effect, Epoch, Incarnation, Input, LocalReplicaStatus,
-    WorkerStatus, Worker, WorkerId,
+    WalPosition, Caller, NodeConfig, DiskState, Effect, Epoch, Incarnation, Input,
+    LocalReplicaStatus, WorkerStatus, Worker, WorkerId,
 };
 use kore_storage::EventStore;
 use kore_wire::{ClusterDescription, Leadership};
@@ -58,7 +58,7 @@ struct Thread {
 }
 
 impl Process {
-    pub fn term_led(&self, group: GroupId) -> Option<u64> {
+    pub fn term_led(&self, group: GroupId) -> Option<Term> {
         let belief = self.leaders.get(&group)?;
         (belief.leader == Some(self.node)).then_some(belief.term)
     }
@@ -217,7 +217,9 @@ impl Cluster {
         }
         let threads = workers.into_iter().map(|mut worker| {
             for (position, chunk) in &chunks {
-                worker.replay(*position, chunk, &mut effects).expect("the log verified the chunk");
+                worker
+                    .replay(WalPosition(*position), chunk, &mut effects)
+                    .expect("the log verified the chunk");
             }
             Thread {
                 worker,
@@ -349,7 +351,7 @@ impl Cluster {
                 Effect::Forward { to, input } => self.post(host, to, *input),
                 Effect::Write(chunk) => self.write(host, worker, chunk),
                 Effect::Read { group, ticket, spans } => self.read(host, group, ticket, &spans),
-                Effect::Trim { before } => process.log.needs[worker.0] = before,
+                Effect::Trim { before } => process.log.needs[worker.0] = before.0,
                 Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets } => {
                     self.queue(host, partition, Task::Write { fresh, blocks, end_offsets });
                 }

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use kore_model::LogIndex;
 use kore_control::GroupId;
 use kore_node::Incarnation;
 use tracing::info;
@@ -24,7 +25,7 @@ pub struct DataLoss {
 
 struct Loss {
     /// The end of each group's longest log at the time.
-    log_ends: BTreeMap<GroupId, u64>,
+    log_ends: BTreeMap<GroupId, LogIndex>,
     /// The process that is still running, and has not yet read the damaged data.
     unnoticed_by: Option<Incarnation>,
     /// The process that has caught up, and its count of heartbeats when it had.
@@ -202,7 +203,7 @@ impl Loss {
     fn of_now(cluster: &mut Cluster) -> Self {
         let mut log_ends = BTreeMap::new();
         for replica in cluster.hosts().flat_map(|host| cluster.status(host)) {
-            let log_end: &mut u64 = log_ends.entry(replica.group).or_default();
+            let log_end: &mut LogIndex = log_ends.entry(replica.group).or_default();
             *log_end = replica.last_index.max(*log_end);
         }
         Self { log_ends, unnoticed_by: None, caught_up: None }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
+use kore_model::Term;
 use kore_client::{Client, ClusterStatus, NodeStatus};
 use kore_control::GroupId;
 use rustix::time::{ClockId, clock_gettime};
@@ -16,7 +17,7 @@ pub struct Meter {
     /// Those of them that are not asked.
     down: BTreeSet<String>,
     /// The highest that any node has given.
-    terms: BTreeMap<GroupId, u64>,
+    terms: BTreeMap<GroupId, Term>,
     /// `None` once a node has failed to answer, as the sum would be too low.
     used: Option<Usage>,
 }
@@ -91,7 +92,7 @@ impl Meter {
         self.used = self.used.map(|used| Usage {
             cpu: used.cpu + spent,
             peak_rss_bytes: used.peak_rss_bytes.max(status.peak_rss_bytes),
-            elections: self.terms.values().sum(),
+            elections: self.terms.values().map(|term| term.0).sum(),
         });
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use kore_model::{Instant, NodeId};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::Incarnation;
+use crate::{Incarnation, WalPosition};
 use crate::system::designation::{AttestorId, Designations};
 use crate::system::attestor::{WalMark, Attestation, Attestor};
 
@@ -106,7 +106,7 @@ impl TwoCopies {
             let is_admitted = mark.designation.admits(from, attestation.designation())
                 || self.has(Flaw::AnyAttestor)
                 || self.has(Flaw::DiskUnchecked);
-            attestation.fits(*mark, mark.count + 1) && is_admitted
+            attestation.fits(*mark, WalPosition(mark.count + 1)) && is_admitted
         })
     }
 
@@ -212,7 +212,7 @@ impl Model for TwoCopies {
                 state.send_last_mark(last_reached);
                 let flushed = state.marks.last()?.count - u64::from(!has_told);
                 for peer in &mut state.peers {
-                    peer.attestor.note_end(INCARNATION, flushed, now);
+                    peer.attestor.note_end(INCARNATION, WalPosition(flushed), now);
                 }
                 (state.is_killed, state.designations) = (true, Designations::default());
                 state.marks.retain(|mark| mark.count >= flushed);

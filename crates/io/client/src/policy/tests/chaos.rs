@@ -52,7 +52,7 @@ impl Chaos {
             }
             _ => {
                 let leader = NodeId(self.rng.random_range(1..=3));
-                self.story.beliefs.insert(node, (Some(leader), turn / 20));
+                self.story.beliefs.insert(node, (Some(leader), Term(turn / 20)));
             }
         }
     }

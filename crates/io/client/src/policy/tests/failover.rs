@@ -14,7 +14,7 @@ fn the_first_guess_is_the_first_replica() {
 fn a_hint_is_followed_at_once_and_remembered() {
     let mut story = Story::new();
     story.put();
-    story.elect(C, 2);
+    story.elect(C, Term(2));
     story.answer(not_leader(Some(C)));
     story.put();
     assert_eq!(story.sent_to(), [A, C, C]);
@@ -26,7 +26,7 @@ fn a_leader_update_moves_a_call_from_a_frozen_leader_with_no_refresh() {
     let mut story = Story::new();
     story.freeze(A);
     story.put();
-    story.send_leader_update(B, C, 2);
+    story.send_leader_update(B, C, Term(2));
     story.wait_ms(1);
     assert_eq!(story.sent_to(), [A, C]);
     assert_eq!(story.dispatcher.stats().metadata_refreshes, 0);
@@ -39,7 +39,7 @@ fn a_backlog_is_spread_out_after_a_leader_update_and_fresh_calls_go_first() {
     (0..100).for_each(|_| _ = story.put());
     story.wait_ms(200);
     story.sent.clear();
-    story.send_leader_update(B, B, 2);
+    story.send_leader_update(B, B, Term(2));
     story.put();
     assert_eq!(story.sent_to(), [B]);
     story.wait_ms(200);
@@ -52,7 +52,7 @@ fn a_backlog_is_spread_out_after_a_leader_update_and_fresh_calls_go_first() {
 fn a_node_that_was_gone_is_tried_as_soon_as_it_wins_an_election() {
     let mut story = Story::new();
     story.step(Input::Broken(C));
-    story.send_leader_update(A, C, 2);
+    story.send_leader_update(A, C, Term(2));
     story.put();
     assert_eq!(story.sent_to(), [C]);
 }
@@ -61,7 +61,7 @@ fn a_node_that_was_gone_is_tried_as_soon_as_it_wins_an_election() {
 fn a_client_that_misses_a_dead_leader_only_later_asks_for_its_successor_at_once() {
     let mut story = Story::new();
     story.kill(A);
-    story.elect(B, 2);
+    story.elect(B, Term(2));
     story.wait_ms(1000);
     story.put();
     story.wait_ms(5);
@@ -79,7 +79,7 @@ fn a_backlog_waits_for_the_election_and_is_then_sent_once() {
     assert_eq!(story.sent_to(), [], "the survivors still name the dead leader");
     assert!(story.dispatcher.stats().metadata_refreshes < 15);
 
-    story.elect(B, 2);
+    story.elect(B, Term(2));
     story.wait_ms(200);
     assert_eq!(story.sent_to(), [B; 1000]);
 }
@@ -89,7 +89,7 @@ fn a_backlog_waits_out_a_new_leader_that_is_busy() {
     let mut story = Story::new();
     story.kill(A);
     (0..1000).for_each(|_| _ = story.put());
-    story.elect(B, 2);
+    story.elect(B, Term(2));
     story.wait_ms(200);
     (0..1000).for_each(|copy| story.answer_copy(copy, busy(20)));
     story.wait_ms(100);
@@ -105,7 +105,7 @@ fn a_frozen_leader_is_left_soon_after_it_is_replaced() {
     story.put();
     assert_eq!(story.sent_to(), [A], "nothing more goes to a silent node");
 
-    story.elect(B, 2);
+    story.elect(B, Term(2));
     story.wait_ms(200);
     assert_eq!(story.sent_to(), [A, B, B]);
     assert_eq!(story.id(0), story.id(1));
@@ -117,8 +117,8 @@ fn a_frozen_leader_is_left_soon_after_it_is_replaced() {
 fn a_cut_off_leader_that_still_answers_is_left_too() {
     let mut story = Story::new();
     story.put();
-    story.elect(B, 2);
-    story.beliefs.insert(A, (Some(A), 1));
+    story.elect(B, Term(2));
+    story.beliefs.insert(A, (Some(A), Term(1)));
     // The silence, and then two of the slowest rounds of refreshes, as the first may ask A.
     story.wait_ms(400 + 2 * 200);
     assert_eq!(story.sent_to(), [A, B]);
@@ -128,7 +128,7 @@ fn a_cut_off_leader_that_still_answers_is_left_too() {
 fn a_follower_is_not_believed_over_a_leader_that_has_stepped_down() {
     let mut story = Story::new();
     story.put();
-    story.beliefs.insert(A, (None, 1));
+    story.beliefs.insert(A, (None, Term(1)));
     story.answer(not_leader(None));
     story.wait_ms(1000);
     assert_eq!(story.sent_to(), [A]);
@@ -140,7 +140,7 @@ fn a_connection_that_has_gone_dead_is_replaced() {
     story.freeze(A);
     story.put();
     story.wait_ms(2300);
-    story.beliefs.insert(A, (Some(A), 1));
+    story.beliefs.insert(A, (Some(A), Term(1)));
     story.wait_ms(600);
     assert_eq!(story.disconnects, [A]);
     assert_eq!(story.sent_to(), [A, A]);
@@ -151,7 +151,7 @@ fn another_cluster_at_the_same_address_is_not_believed() {
     let mut story = Story::new();
     story.step(Input::Broken(A));
     story.map.cluster = ClusterId(2);
-    story.elect(B, 9);
+    story.elect(B, Term(9));
     story.put();
     story.wait_ms(1000);
     assert_eq!(story.sent_to(), []);
@@ -163,7 +163,7 @@ fn a_quiet_client_with_a_short_timeout_comes_to_suspect_a_frozen_leader() {
         let mut story = Story::new();
         story.timeout = Duration::from_millis(timeout_ms);
         story.freeze(A);
-        story.elect(B, 2);
+        story.elect(B, Term(2));
         for _ in 0..(1000 / gap_ms).max(2) {
             story.put();
             story.wait_ms(gap_ms);

@@ -1,6 +1,6 @@
 //! A get that the client confirms never succeeds on the leader's response alone.
 
-use kore_model::{TermReport, UnconfirmedRead};
+use kore_model::{Term, TermReport, UnconfirmedRead};
 
 use super::*;
 
@@ -12,12 +12,12 @@ fn invited() -> Story {
     story
 }
 
-fn report(node: NodeId, term: u64) -> TermReport {
+fn report(node: NodeId, term: Term) -> TermReport {
     TermReport::new(node, term, [A, B, C])
 }
 
 fn unconfirmed() -> Response {
-    let (leader, voters) = (report(A, 1), vec![A, B, C]);
+    let (leader, voters) = (report(A, Term(1)), vec![A, B, C]);
     Response::Unconfirmed(UnconfirmedRead { row: None, leader, voters, outgoing: vec![] }.into())
 }
 
@@ -27,7 +27,7 @@ impl Story {
     }
 
     /// Answers the latest question about a term.
-    fn report_term(&mut self, term: u64) {
+    fn report_term(&mut self, term: Term) {
         let &(node, correlation_id) = self.asked_terms.last().expect("a follower was asked");
         self.step(Input::Responded {
             node,
@@ -47,11 +47,11 @@ fn it_takes_both_answers_in_either_order() {
     let call = story.get();
     story.answer(unconfirmed());
     assert_eq!(story.response(call), None);
-    story.report_term(1);
+    story.report_term(Term(1));
     assert_eq!(story.response(call), Some(ROW));
 
     let call = story.get();
-    story.report_term(1);
+    story.report_term(Term(1));
     story.wait_ms(100);
     story.answer(unconfirmed());
     assert_eq!((story.response(call), story.unconfirmed_copies()), (Some(ROW), vec![true; 2]));
@@ -67,7 +67,7 @@ fn a_report_for_an_earlier_get_confirms_nothing() {
     story.step(Input::Responded {
         node,
         correlation_id,
-        response: Response::Term(report(node, 1).into()),
+        response: Response::Term(report(node, Term(1)).into()),
     });
     assert_eq!(story.response(call), None);
 }
@@ -79,12 +79,13 @@ fn a_later_term_or_a_refusal_leaves_it_to_the_leader_at_once() {
         let call = story.get();
         story.answer(unconfirmed());
         let (node, correlation_id) = story.asked_terms[0];
-        let response = if is_refusal { busy(0) } else { Response::Term(report(node, 2).into()) };
+        let response =
+            if is_refusal { busy(0) } else { Response::Term(report(node, Term(2)).into()) };
         story.step(Input::Responded { node, correlation_id, response });
         story.step(Input::Responded {
             node,
             correlation_id,
-            response: Response::Term(report(node, 1).into()),
+            response: Response::Term(report(node, Term(1)).into()),
         });
         assert_eq!((story.response(call), story.unconfirmed_copies()), (None, vec![true, false]));
         story.answer(ROW);

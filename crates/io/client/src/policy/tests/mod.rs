@@ -19,7 +19,7 @@ use kore_control::{
     ClusterSettings,
 };
 use kore_model::{
-    Batch, UnknownOutcome, Instant, Key, NodeId, PartitionId, Receipt, NotAttempted, Request,
+    Term, Batch, UnknownOutcome, Instant, Key, NodeId, PartitionId, Receipt, NotAttempted, Request,
     RequestId, Response, Timestamp,
 };
 use kore_wire::{Call, ClusterDescription, Leadership};
@@ -40,7 +40,7 @@ struct Story {
     map: ClusterMap,
     /// How each node responds to a metadata refresh: who leads every group, and in which term. A
     /// node that is missing here does not respond.
-    beliefs: BTreeMap<NodeId, (Option<NodeId>, u64)>,
+    beliefs: BTreeMap<NodeId, (Option<NodeId>, Term)>,
     sent: Vec<(NodeId, Call<Arc<Request>>)>,
     /// Each term request, with the correlation ID of its get.
     asked_terms: Vec<(NodeId, u64)>,
@@ -66,7 +66,7 @@ impl Story {
             dispatcher: Dispatcher::new(Arc::new(map.clone()), seed),
             now: Instant(1_000_000),
             map,
-            beliefs: [A, B, C].map(|node| (node, (Some(A), 1))).into(),
+            beliefs: [A, B, C].map(|node| (node, (Some(A), Term(1)))).into(),
             sent: Vec::new(),
             asked_terms: Vec::new(),
             disconnects: Vec::new(),
@@ -118,7 +118,7 @@ impl Story {
         Some(ClusterDescription { cluster: self.map.cluster, node, map, leaders, time: self.time })
     }
 
-    fn send_leader_update(&mut self, node: NodeId, leader: NodeId, term: u64) {
+    fn send_leader_update(&mut self, node: NodeId, leader: NodeId, term: Term) {
         let leaders = vec![Leadership { group: P0.into(), leader: Some(leader), term }];
         self.step(Input::LeaderUpdates { node, leaders });
     }
@@ -168,7 +168,7 @@ impl Story {
     }
 
     /// Makes every running node report this leader.
-    fn elect(&mut self, leader: NodeId, term: u64) {
+    fn elect(&mut self, leader: NodeId, term: Term) {
         for belief in self.beliefs.values_mut() {
             *belief = (Some(leader), term);
         }

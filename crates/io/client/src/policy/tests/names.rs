@@ -38,7 +38,7 @@ fn a_stream_is_not_reported_unknown_while_the_control_group_has_no_leader() {
     let call = story.commit(append());
     story.wait_ms(1000);
     assert_eq!(story.response(call), None);
-    story.elect(B, 2);
+    story.elect(B, Term(2));
     story.wait_ms(1000);
     assert_eq!(
         story.response(call),
@@ -49,7 +49,7 @@ fn a_stream_is_not_reported_unknown_while_the_control_group_has_no_leader() {
 #[test]
 fn a_deposed_leader_cannot_make_a_stream_be_reported_unknown() {
     let mut story = Story::new();
-    story.beliefs.extend([B, C].map(|node| (node, (None, 2))));
+    story.beliefs.extend([B, C].map(|node| (node, (None, Term(2)))));
     let call = story.commit(append());
     story.wait_ms(1000);
     assert_eq!(story.response(call), None);

@@ -45,7 +45,7 @@ fn a_copy_left_on_a_frozen_node_makes_the_outcome_unknown() {
     let mut story = Story::new();
     let call = story.put();
     story.freeze(A);
-    story.elect(B, 2);
+    story.elect(B, Term(2));
     story.wait_ms(500);
     story.answer(busy(60_000));
     assert_eq!(story.response(call), Some(unknown(UnknownOutcome::Interrupted)));

@@ -190,7 +190,7 @@ fn replicas(out: &mut Exposition, status: &NodeStatus) {
     out.gauge("kore_oldest_intent_age_seconds", "The age of the oldest of those, or 0.")
         .value(oldest.unwrap_or_default().as_secs_f64());
     out.gauge("kore_unapplied_entries", "Entries that are in the Raft logs and not yet applied.")
-        .value(sum(|it| it.last_index.saturating_sub(it.applied_index)));
+        .value(sum(|it| it.last_index.ahead_of(it.applied_index)));
     out.gauge("kore_replicas_recovering", "Replicas that do not yet count as a full copy.")
         .labelled(&[("step", "probation")], sum(|it| (!it.waiting_for.is_empty()).into()))
         .labelled(&[("step", "snapshot")], sum(|it| it.restoring.into()))

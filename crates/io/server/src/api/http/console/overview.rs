@@ -329,7 +329,7 @@ impl<'a> SampleIndex<'a> {
         let behind = self.behind.get(&status.node)?;
         let late = || partitions_of(status).filter(|(partition, _)| behind.contains(partition));
         let entries = late().map(|(partition, replica)| {
-            self.freshest[&partition].applied_index.saturating_sub(replica.applied_index)
+            self.freshest[&partition].applied_index.ahead_of(replica.applied_index)
         });
         Some(CatchUpRow {
             node: status.node,
