@@ -59,9 +59,9 @@ func (c *Cluster) renew(ctx context.Context) error {
 		return err
 	}
 	c.addresses, c.daemons = addresses[:members], nil
-	var roster []string
+	var initialCluster []string
 	for i, address := range addresses[members:] {
-		roster = append(roster, fmt.Sprintf("%d=http://%s", i, address))
+		initialCluster = append(initialCluster, fmt.Sprintf("%d=http://%s", i, address))
 	}
 	for i := range members {
 		data := filepath.Join(c.dir, fmt.Sprint(i))
@@ -70,7 +70,7 @@ func (c *Cluster) renew(ctx context.Context) error {
 		}
 		clients, peers := "http://"+addresses[i], "http://"+addresses[members+i]
 		member := exec.Command(c.binary, slices.Concat(settings, []string{
-			fmt.Sprint("--name=", i), "--data-dir=" + data, "--initial-cluster=" + strings.Join(roster, ","),
+			fmt.Sprint("--name=", i), "--data-dir=" + data, "--initial-cluster=" + strings.Join(initialCluster, ","),
 			"--listen-client-urls=" + clients, "--advertise-client-urls=" + clients,
 			"--listen-peer-urls=" + peers, "--initial-advertise-peer-urls=" + peers,
 		})...)

@@ -152,11 +152,11 @@ func (c *Cluster) failOver(ctx context.Context) error {
 		c.servers[0], c.servers[1] = c.servers[1], c.servers[0]
 		c.daemons[0], c.daemons[1] = c.daemons[1], c.daemons[0]
 	}
-	heir, other := c.servers[0], c.servers[1]
-	follow := fmt.Sprintf("ALTER SYSTEM SET primary_conninfo = '%s'", heir.url())
+	promoted, other := c.servers[0], c.servers[1]
+	follow := fmt.Sprintf("ALTER SYSTEM SET primary_conninfo = '%s'", promoted.url())
 	return errors.Join(
-		heir.ask(ctx, "SELECT pg_promote(wait => false)", nil),
-		c.await(ctx, heir, "SELECT NOT pg_is_in_recovery()"),
+		promoted.ask(ctx, "SELECT pg_promote(wait => false)", nil),
+		c.await(ctx, promoted, "SELECT NOT pg_is_in_recovery()"),
 		other.do(ctx, follow, "SELECT pg_reload_conf()"),
 	)
 }

@@ -29,8 +29,8 @@ const (
 const (
 	// FaultAfter is counted from the start of the measurement.
 	FaultAfter = 2 * time.Second
-	// patience is for what is outstanding at the end. It outlasts any pause that a fault causes.
-	patience = 30 * time.Second
+	// drainTimeout is for what is outstanding at the end. It outlasts any pause that a fault causes.
+	drainTimeout = 30 * time.Second
 	// A store is swamped when this long's worth of updates wait for it.
 	swampedBy  = 500 * time.Millisecond
 	retryAfter = 50 * time.Millisecond
@@ -67,7 +67,7 @@ func Run(ctx context.Context, cluster job.Cluster, plan Plan) (Figures, error) {
 	if err := t.run(ctx); err != nil {
 		return Figures{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	contents, err := store.Contents(ctx)
 	if err != nil {
@@ -90,7 +90,7 @@ func (t *trial) run(ctx context.Context) error {
 	}
 	others.Go(func() error { return t.strike(running) })
 	t.offer(running)
-	for until := t.now() + patience; running.Err() == nil && t.now() < until && !t.ledger.isAllDelivered(); {
+	for until := t.now() + drainTimeout; running.Err() == nil && t.now() < until && !t.ledger.isAllDelivered(); {
 		time.Sleep(50 * time.Millisecond)
 	}
 	stop()
@@ -100,7 +100,7 @@ func (t *trial) run(ctx context.Context) error {
 // offer begins each update when it is due, and waits for them all. It gives up on a swamped store.
 func (t *trial) offer(ctx context.Context) {
 	var updates sync.WaitGroup
-	ctx, giveUp := context.WithTimeout(ctx, t.WarmUp+t.Duration+patience)
+	ctx, giveUp := context.WithTimeout(ctx, t.WarmUp+t.Duration+drainTimeout)
 	defer giveUp()
 	defer updates.Wait()
 	for number := range t.ledger.entries {

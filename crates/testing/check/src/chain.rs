@@ -14,6 +14,7 @@ use crate::record::{Answer, Change, Condition, Micros, AbortReason, Terms};
 use crate::report::{Findings, found};
 use crate::timing;
 
+/// One key's states, in the order of their versions.
 pub struct Chain<'k, 'h> {
     pub key: &'k Key<'h>,
     /// Oldest first, from the absence before the first write.
@@ -21,6 +22,7 @@ pub struct Chain<'k, 'h> {
     pub adrift: Vec<Write<'h>>,
 }
 
+/// One state of a key, with the operation that wrote it and those that read it.
 pub struct Link<'h> {
     pub state: State<'h>,
     pub version: Option<u64>,

@@ -20,18 +20,20 @@ pub const NEVER: Micros = Micros::MAX;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct OpId(pub u32);
 
+/// What the history shows to have become of an operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
     /// A batch that was answered "committed", or a read that was answered.
     Done,
     /// Never answered, but some part of it showed.
     Seen,
-    Rejected,
+    Aborted,
     /// Every call was refused.
     Refused,
     Unknown,
 }
 
+/// All the calls that share a request ID and a body.
 pub struct Operation<'h> {
     pub calls: Vec<&'h Call>,
     /// The first call to get a final answer.
@@ -145,7 +147,7 @@ impl<'h> Operations<'h> {
     fn note_seen(&mut self, id: OpId, at: Micros, part: &str, findings: &Findings) {
         let op = &mut self.all[id.0 as usize];
         match op.fate {
-            Fate::Rejected | Fate::Refused => {
+            Fate::Aborted | Fate::Refused => {
                 return found!(findings, RolledBack, "{part} was seen at {at}, of {op}");
             }
             _ if at < op.sent => {
@@ -172,7 +174,7 @@ impl<'h> Operation<'h> {
         let sent = calls.iter().filter(|call| !refused(call)).map(|call| call.sent).min();
         let final_call = calls.iter().copied().filter(|c| is_final(c)).min_by_key(|c| c.answered);
         let fate = match final_call.map(|call| &call.answer) {
-            Some(Answer::Aborted(_)) => Fate::Rejected,
+            Some(Answer::Aborted(_)) => Fate::Aborted,
             Some(_) => Fate::Done,
             None if sent.is_none() => Fate::Refused,
             None => Fate::Unknown,

@@ -8,6 +8,7 @@ pub type Text = smol_str::SmolStr;
 /// A span of microseconds, or a time as the span since the Unix epoch.
 pub type Micros = u64;
 
+/// One line of a history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Record {
@@ -55,6 +56,7 @@ pub struct Placed {
     pub event: Event,
 }
 
+/// The settings and tolerances under which a history was recorded.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Terms {
     /// How far this recorder's clock may be from the true time.
@@ -65,6 +67,7 @@ pub struct Terms {
     pub id_window: Micros,
 }
 
+/// One request and its answer, with the times at which the client sent and got them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Call {
     pub client: Text,
@@ -268,6 +271,7 @@ pub struct Fault {
     pub what: Text,
 }
 
+/// A span of time, and the partitions that it concerns.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Spell {
     pub from: Micros,

@@ -85,6 +85,7 @@ pub struct Violation {
     pub examples: Vec<String>,
 }
 
+/// The violations in a history, and counts of what it held.
 #[derive(Clone, Debug)]
 pub struct Report {
     pub violations: BTreeMap<Anomaly, Violation>,
@@ -162,7 +163,7 @@ impl Tally {
         Self {
             calls: history.calls.len(),
             committed: fated(Fate::Done),
-            rejected: fated(Fate::Rejected),
+            rejected: fated(Fate::Aborted),
             refused: fated(Fate::Refused),
             seen: fated(Fate::Seen),
             unknown: fated(Fate::Unknown),

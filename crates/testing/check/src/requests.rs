@@ -32,7 +32,7 @@ pub fn check(history: &History, operations: &Operations, findings: &Findings) {
 }
 
 fn is_decided(op: &Operation) -> bool {
-    op.happened() || op.fate == Fate::Rejected
+    op.happened() || op.fate == Fate::Aborted
 }
 
 fn check_window(op: &Operation, closes: Micros, history: &History, findings: &Findings) {

@@ -14,6 +14,7 @@ pub struct Logs<'h> {
     offsets: HashMap<&'h str, u64>,
 }
 
+/// One log, as its readers saw it.
 #[derive(Default)]
 pub struct Rebuilt<'h> {
     /// By offset, with the time of first delivery.

@@ -43,6 +43,7 @@ pub struct Naming {
     pub clock_error: Duration,
 }
 
+/// Whether a request goes through the client library, or straight to one node.
 #[derive(Clone, Copy, Debug)]
 pub enum Route {
     Library(usize),
@@ -62,6 +63,7 @@ pub struct Names {
     pub ledger: Name,
 }
 
+/// The run's connections to the cluster, and the recorder of all that passes through them.
 pub struct Clients {
     pub recorder: Recorder,
     pub names: Names,

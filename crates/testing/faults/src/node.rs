@@ -18,6 +18,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// An event, after its offset and its timestamp.
 pub type Stamped = (u64, u64, Event);
 
+/// A plain gRPC connection to one node.
 pub struct Node {
     pub address: String,
     settings: ClientBuilder,

@@ -21,11 +21,11 @@ use crate::{audit, verdict};
 /// Short enough that late duplicates fall on both sides of it.
 const ID_WINDOW: Duration = Duration::from_secs(15);
 const CALM: Duration = Duration::from_secs(1);
-/// With the line for each partition that a shard cedes.
+/// With the line for each partition that a shard migrates.
 const NODES_LOG: &str = "info,kore_server::worker::driver=debug";
 const INNER_SEED: &str = "KORE_FAULTS_INNER_SEED";
 
-/// Start a local cluster, harm it under load, and check what its clients saw
+/// Start a local cluster, inject faults under load, and check what its clients saw
 #[derive(clap::Args)]
 pub struct Args {
     /// Start no scenario after this long. Each is played once before any is played again

@@ -39,7 +39,7 @@ fn play(nodes: u32, bytes: &[u8]) -> Rig {
 fn step(rig: &mut Rig, hostile: &mut Hostile) -> Result<()> {
     match hostile.choice(64)? {
         0..32 => rig.call(&hostile.request(rig.wall())?),
-        32..50 => rig.turn(),
+        32..50 => rig.iterate(),
         50..56 => rig.pass(TICK),
         56..60 => rig.pass(Duration::from_millis(100) * hostile.choice(15)?.into()),
         60..63 => rig.alter_cluster(&hostile.proposal()?),

@@ -1,4 +1,4 @@
-//! A sound data directory, harmed as the bytes say, and then opened, read and written to.
+//! A sound data directory, damaged as the bytes say, and then opened, read and written to.
 //!
 //! Besides plain damage, pieces are copied from one place to another and files are renamed. Those
 //! pass a checksum that does not cover where they are.
@@ -27,7 +27,7 @@ static SOUND: LazyLock<MemoryDisk> = LazyLock::new(|| fill().expect("the disk is
 pub fn run(bytes: &[u8]) {
     let (disk, mut choices) = (SOUND.copy(), Unstructured::new(bytes));
     for _ in 0..HARMS_MAX {
-        if choices.is_empty() || harm(&disk, &mut choices).is_none() {
+        if choices.is_empty() || damage(&disk, &mut choices).is_none() {
             break;
         }
     }
@@ -62,7 +62,7 @@ fn fill() -> Result<MemoryDisk> {
     Ok(disk.copy())
 }
 
-fn harm(disk: &MemoryDisk, choices: &mut Unstructured) -> Option<()> {
+fn damage(disk: &MemoryDisk, choices: &mut Unstructured) -> Option<()> {
     let (path, at) = place(disk, choices)?;
     let file = disk.open(&path).ok()?;
     match choices.int_in_range(0..=5).ok()? {

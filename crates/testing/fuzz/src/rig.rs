@@ -136,13 +136,14 @@ impl Rig {
             .for_each(|node| self.offer(node, Job::alter_cluster(proposal.clone())));
     }
 
-    /// Gives each worker that has mail one turn, so that what follows finds work half done.
-    pub fn turn(&mut self) {
-        let mut turns = BTreeMap::<_, Vec<Input>>::new();
+    /// Runs one iteration of each worker that has inputs, so that what follows finds work half
+    /// done.
+    pub fn iterate(&mut self) {
+        let mut inputs_by_worker = BTreeMap::<_, Vec<Input>>::new();
         for (node, worker, input) in self.mail.drain(..) {
-            turns.entry((node, worker)).or_default().push(input);
+            inputs_by_worker.entry((node, worker)).or_default().push(input);
         }
-        for ((node, id), inputs) in turns {
+        for ((node, id), inputs) in inputs_by_worker {
             let (worker, mut effects) = (&mut self.nodes[node].workers[id.0], Vec::new());
             inputs.into_iter().for_each(|input| worker.step(self.now, input, &mut effects));
             worker.finish(self.now, &mut effects);
@@ -155,7 +156,7 @@ impl Rig {
         self.now = Now { instant: self.now.instant + span, wall: self.now.wall + span };
         (0..self.nodes.len()).for_each(|node| self.tell_all(node, || Input::Tick));
         while !self.mail.is_empty() {
-            self.turn();
+            self.iterate();
         }
     }
 

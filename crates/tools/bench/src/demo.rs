@@ -24,6 +24,7 @@ pub struct Demo {
     duration: Duration,
 }
 
+/// The demo's report, which prints as prose.
 #[derive(Clone, Debug, Serialize)]
 #[serde(transparent)]
 pub struct Story {

@@ -32,6 +32,7 @@ pub struct Footprint {
     nodes: NodeFlags,
 }
 
+/// The report of `kore bench footprint`.
 #[derive(Clone, Debug, Serialize)]
 pub struct Costs {
     keys: u64,

@@ -117,7 +117,7 @@ pub struct Orders {
     #[arg(long, conflicts_with_all = ["local", "find_capacity"])]
     expect_faults: bool,
 
-    /// Harm the cluster a third of the way through the measurement
+    /// Inject a fault a third of the way through the measurement
     #[arg(long, conflicts_with_all = ["servers", "find_capacity"], help_heading = "Local cluster")]
     fault: Option<Fault>,
     /// Cause the fault this long into the measurement instead

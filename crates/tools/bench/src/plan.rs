@@ -54,6 +54,7 @@ pub struct Plan {
     pub give_up: GiveUp,
 }
 
+/// Where the cluster under test runs.
 #[derive(Clone, Debug)]
 pub enum Place {
     Local(Local),

@@ -68,6 +68,7 @@ pub struct Report {
     pub(crate) timeline: Vec<Sample>,
 }
 
+/// The flags of a run, as its report repeats them.
 #[derive(Clone, Debug, Serialize)]
 pub struct Setting {
     pub rate: u64,
@@ -95,6 +96,7 @@ pub struct Setting {
     pub network_delay_ms: Option<Millis>,
 }
 
+/// What stopped a search from going higher.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Limit {

@@ -21,6 +21,7 @@ use crate::wait;
 const KEEPERS: usize = 3;
 const SESSION: Duration = Duration::from_secs(2);
 
+/// The ledger example's processes, which are the members of its group.
 pub struct Keepers {
     pub tally: Tally,
     client: Client,
@@ -67,7 +68,7 @@ impl Keepers {
     }
 
     /// Waits a little, and then kills or pauses one of them.
-    pub async fn harm(&mut self, rng: &mut StdRng) -> Result<()> {
+    pub async fn inject_faults(&mut self, rng: &mut StdRng) -> Result<()> {
         self.attend(sleep(span(rng, 2000))).await?;
         let victim = rng.random_range(0..KEEPERS);
         if rng.random_ratio(1, 3) {

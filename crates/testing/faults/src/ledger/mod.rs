@@ -27,7 +27,7 @@ const BALANCES: &str = "balances";
 /// Kill and pause the ledger example and its cluster, and check every balance
 #[derive(clap::Args)]
 pub struct Args {
-    /// The harm goes on past this until a member that was paused and replaced has been fenced
+    /// The faults go on past this until a member that was paused and replaced has been fenced
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// Draws the faults
@@ -42,7 +42,7 @@ pub struct Args {
 }
 
 #[derive(Default)]
-struct NodeHarm {
+struct NodeFaults {
     kills: u32,
     pauses: u32,
     /// Of the kills, those of every node at once.
@@ -70,17 +70,18 @@ impl Args {
         let (began, (end, is_over)) = (Instant::now(), watch::channel(false));
         let payer = tokio::spawn(books::pay(client.clone(), self.rate, is_over.clone()));
         let nodes = tokio::task::spawn_blocking(move || {
-            let harm = harm_nodes(&mut cluster, StdRng::seed_from_u64(seed), &is_over);
-            (cluster, harm)
+            let inject_faults =
+                inject_node_faults(&mut cluster, StdRng::seed_from_u64(seed), &is_over);
+            (cluster, inject_faults)
         });
         let mut rng = StdRng::seed_from_u64(!seed);
         while began.elapsed() < self.duration || keepers.tally.fenced_on_waking == 0 {
             ensure!(began.elapsed() < self.duration + WAIT_TIMEOUT, "no member woke to be fenced");
-            keepers.harm(&mut rng).await?;
+            keepers.inject_faults(&mut rng).await?;
         }
         end.send_replace(true);
-        let (mut cluster, harm) = nodes.await?;
-        let (NodeHarm { kills, pauses, blackouts }, paid) = (harm?, payer.await?);
+        let (mut cluster, inject_faults) = nodes.await?;
+        let (NodeFaults { kills, pauses, blackouts }, paid) = (inject_faults?, payer.await?);
 
         let caught_up = wait::until("the ledger has no lag", || async {
             let lag = client.describe_group(GROUP).await?.lag();
@@ -88,7 +89,7 @@ impl Args {
             Ok(())
         });
         keepers.attend(caught_up).await??;
-        println!("harm       for {} s, with seed {seed}", began.elapsed().as_secs());
+        println!("faults     for {} s, with seed {seed}", began.elapsed().as_secs());
         println!("nodes      {kills} kills ({blackouts} of all at once), {pauses} pauses");
         println!("{}", keepers.tally);
         keepers.attend(books::audit(&client, paid)).await??;
@@ -97,34 +98,35 @@ impl Args {
 }
 
 /// Leaves every node running.
-fn harm_nodes(
+fn inject_node_faults(
     cluster: &mut Cluster,
     mut rng: StdRng,
     is_over: &watch::Receiver<bool>,
-) -> Result<NodeHarm> {
-    let mut harm = NodeHarm::default();
+) -> Result<NodeFaults> {
+    let mut inject_faults = NodeFaults::default();
     let pause = |rng: &mut StdRng| std::thread::sleep(span(rng, 4000));
     loop {
         pause(&mut rng);
         cluster.check()?;
         if is_over.has_changed().unwrap_or(true) {
-            return Ok(harm);
+            return Ok(inject_faults);
         }
         let node = rng.random_range(0..cluster.nodes());
         match rng.random_range(0..10) {
             0 => {
-                (harm.kills, harm.blackouts) = (harm.kills + 1, harm.blackouts + 1);
+                (inject_faults.kills, inject_faults.blackouts) =
+                    (inject_faults.kills + 1, inject_faults.blackouts + 1);
                 cluster.kill_all();
                 (0..cluster.nodes()).try_for_each(|node| cluster.restart(node))?;
             }
             1..6 => {
-                harm.kills += 1;
+                inject_faults.kills += 1;
                 cluster.kill(node);
                 pause(&mut rng);
                 cluster.restart(node)?;
             }
             _ => {
-                harm.pauses += 1;
+                inject_faults.pauses += 1;
                 cluster.freeze(node);
                 pause(&mut rng);
                 cluster.thaw(node);

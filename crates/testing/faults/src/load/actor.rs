@@ -20,6 +20,7 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 const TRIES_MAX: usize = 4;
 const KEEP: Duration = Duration::from_secs(24 * 3600);
 
+/// One client, running one workload.
 pub struct Actor {
     pub clients: Arc<Clients>,
     pub rng: StdRng,

@@ -134,9 +134,9 @@ impl Scenario {
     /// Leaves the cluster healed, serving and caught up.
     pub async fn play(self, lab: &mut Lab) -> Result<()> {
         let usual = lab.options().clone();
-        let harmed = self.harm(lab).await;
+        let injected = self.inject_faults(lab).await;
         *lab.options() = usual;
-        harmed?;
+        injected?;
         lab.heal()?;
         if matches!(
             self,
@@ -153,7 +153,7 @@ impl Scenario {
         lab.remap_log_sectors()
     }
 
-    async fn harm(self, lab: &mut Lab) -> Result<()> {
+    async fn inject_faults(self, lab: &mut Lab) -> Result<()> {
         let [a, b, c] = cast(lab);
         match self {
             Self::Kill => lab.kill(a)?,
@@ -276,7 +276,7 @@ async fn restart_in_turn(lab: &mut Lab) -> Result<()> {
     Ok(())
 }
 
-/// Harm that comes faster than recovery from it.
+/// Faults that come faster than recovery from them.
 async fn storm(lab: &mut Lab) -> Result<()> {
     for _ in 0..lab.rng.random_range(10..30) {
         let [a, b, _] = cast(lab);

@@ -50,14 +50,14 @@ pub async fn play(lab: &mut Lab) -> Result<()> {
     let mut writers = JoinSet::new();
     (0..WRITERS).for_each(|_| _ = writers.spawn(write(clients.clone(), progress.clone())));
 
-    let harmed = harm(lab, &progress).await;
+    let injected = inject_faults(lab, &progress).await;
     progress.lock().is_over = true;
     writers.join_all().await;
     lab.heal()?;
     let settled = settle(lab).await;
     // What the replicas hold may explain why they did not settle.
     let read = record_replicas(&clients).await;
-    harmed.and(settled).and(read)?;
+    injected.and(settled).and(read)?;
     let discarded = lab.count_logged("went on from a trusted disk")?;
     say!(lab, "  {discarded} replicas had diverged, and started over");
     ensure!(discarded > 0, "nothing was lost, so nothing was tested");
@@ -65,7 +65,7 @@ pub async fn play(lab: &mut Lab) -> Result<()> {
 }
 
 /// A and B commit what C misses. A forgets it, B goes away, and A and C are trusted. B returns.
-async fn harm(lab: &mut Lab, progress: &Mutex<Progress>) -> Result<()> {
+async fn inject_faults(lab: &mut Lab, progress: &Mutex<Progress>) -> Result<()> {
     let [a, b, c] = cast(lab);
     expect_writes(lab, progress).await?;
     lab.kill(c)?;

@@ -18,6 +18,7 @@ const DELIVERED_MIN: f64 = 0.97;
 /// What the nodes and the generator have used so far, and in what time.
 pub type Readings = (Option<Usage>, Duration, Duration);
 
+/// The figures for one number of readers.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Step {
     readers: usize,

@@ -41,6 +41,7 @@ impl Clock {
     }
 }
 
+/// Sleeps until a moment of the run, to within microseconds.
 #[derive(Debug)]
 pub struct Pacer {
     clock: Clock,

@@ -27,6 +27,7 @@ const IN_FLIGHT_MAX: u64 = 65_536;
 /// share a few packets. These gets are checks, and no part of the job.
 const READ_BACK_GAP: Duration = Duration::from_millis(10);
 
+/// The clients of one executor, which stand for an application's servers.
 #[derive(Debug)]
 pub struct Gateway {
     pub shared: Arc<Shared>,

@@ -57,6 +57,7 @@ const OTHER_FILES: u64 = 256;
 const CONSUMERS_CATCH_UP_WITHIN: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(20);
 
+/// A running load: its gateways, its consumers and their threads.
 #[derive(Debug)]
 pub struct Load {
     pub shared: Arc<Shared>,

@@ -26,6 +26,7 @@ pub enum Plant {
     MissingStatus,
 }
 
+/// Spoils one update, in the way that `--plant` names.
 #[derive(Debug)]
 pub struct Saboteur {
     plant: Option<Plant>,

@@ -67,6 +67,7 @@ impl Fault {
     }
 }
 
+/// When a local fault was injected, and what was measured after it.
 #[derive(Clone, Copy, Debug)]
 pub struct Strike {
     pub at: Instant,
@@ -108,7 +109,7 @@ impl Run<'_> {
         let harm_each = async {
             let mut slowest = None;
             for address in &victims {
-                slowest = slowest.max(self.harm(fault, address, testbed, meter).await?);
+                slowest = slowest.max(self.inject_fault(fault, address, testbed, meter).await?);
             }
             catch_up = slowest;
             if let Some((rejoin, took)) = rejoin.as_mut().zip(catch_up) {
@@ -121,9 +122,9 @@ impl Run<'_> {
             clock.sleep_until(measured.end.min(at + IMPACT_WINDOW)).await;
             (self.load.attempts() - before).per_commit()
         };
-        let (harmed, attempts_per_commit) =
+        let (injected, attempts_per_commit) =
             tokio::join!(timeout(measured.end - at, harm_each), count_attempts);
-        harmed.unwrap_or(Ok(()))?;
+        injected.unwrap_or(Ok(()))?;
         Ok(Strike { at, attempts_per_commit, catch_up, rejoin })
     }
 
@@ -143,7 +144,7 @@ impl Run<'_> {
     }
 
     /// If the node is started again, returns how long it then took to catch up.
-    async fn harm(
+    async fn inject_fault(
         &self,
         fault: Fault,
         address: &str,

@@ -19,6 +19,7 @@ use crate::report::{Millis, or_dash};
 
 const STEP: Duration = Duration::from_millis(250);
 
+/// One generator's figures for a quarter of a second.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Trace {
     /// From the start of the run to the end of this step.

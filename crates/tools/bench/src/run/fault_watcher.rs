@@ -33,6 +33,7 @@ pub struct FaultWatcher<'a> {
     pub outages: Vec<Outage>,
 }
 
+/// One failure of one node, from when it was last heard until it caught up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outage {
     pub address: String,

@@ -59,7 +59,8 @@ impl Meter {
         self.used
     }
 
-    /// For a cluster that others harm: a node that did not answer is down, until it does.
+    /// For a cluster whose faults are injected externally: a node that did not answer is down,
+    /// until it does.
     pub fn follow(&mut self, cluster: &ClusterStatus) {
         self.down = self.nodes.keys().cloned().collect();
         for member in &cluster.members {

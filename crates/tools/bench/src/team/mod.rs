@@ -38,6 +38,7 @@ const NOTICE: Duration = Duration::from_millis(250);
 pub trait Message: Serialize + DeserializeOwned {}
 impl<T: Serialize + DeserializeOwned> Message for T {}
 
+/// This generator's connections to the others of its run.
 #[derive(Debug)]
 pub struct Team {
     pub share: Share,

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+/// Which of a run's generators this one is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Share {
     pub index: usize,

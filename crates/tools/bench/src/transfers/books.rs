@@ -25,6 +25,7 @@ pub const OPENING_BALANCE: i64 = 1_000_000;
 const SNAPSHOT_ACCOUNTS_MAX: usize = 256;
 const SNAPSHOT_BYTES_MAX: usize = 1 << 20;
 
+/// What the accounts and their stream must hold.
 #[derive(Debug)]
 pub struct Books {
     accounts: Vec<Account>,

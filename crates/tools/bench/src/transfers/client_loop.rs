@@ -22,6 +22,7 @@ const AMOUNTS: Range<i64> = 1..100;
 /// Within the minute for which a request ID is remembered.
 const SETTLED_WITHIN: Duration = Duration::from_secs(45);
 
+/// Makes one transfer or read after another, each as soon as the last is answered.
 pub struct ClientLoop {
     mix: Mix,
     books: Arc<Books>,
@@ -30,7 +31,7 @@ pub struct ClientLoop {
     rng: SmallRng,
 }
 
-/// How a turn ended.
+/// How one transfer or read ended.
 enum TransferResult {
     Read,
     Transferred,
@@ -49,7 +50,7 @@ impl ClientLoop {
         while let began = self.clock.now()
             && began < self.measured.end
         {
-            let turn = if self.rng.random_ratio(self.mix.read_percent, 100) {
+            let result = if self.rng.random_ratio(self.mix.read_percent, 100) {
                 let account = self.rng.random_range(self.books.accounts());
                 self.get(client, account)
                     .await
@@ -58,7 +59,7 @@ impl ClientLoop {
                 self.transfer(client).await
             };
             let took = Some(self.clock.now() - began);
-            match turn {
+            match result {
                 _ if began < self.measured.start => {}
                 TransferResult::Read => score.reads.record(took),
                 TransferResult::Transferred => score.transfers.record(took),
@@ -84,7 +85,7 @@ impl ClientLoop {
         };
         let batch = match batch {
             Ok(batch) => batch.append(STREAM, event.clone()),
-            Err(turn) => return turn,
+            Err(result) => return result,
         };
         let (id, sent) = (client.generate_id(&batch), self.clock.now());
         let batch = batch.with_id(id);

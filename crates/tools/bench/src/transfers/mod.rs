@@ -63,7 +63,7 @@ struct Mix {
     /// Separate clients, each with its own connections
     #[arg(long, default_value_t = 256, value_parser = between(1, 100_000))]
     clients: usize,
-    /// How many turns each client takes at once
+    /// How many transfers or reads each client has in flight
     #[arg(long, default_value_t = 1, value_parser = between(1, 10_000))]
     depth: usize,
     /// The fewer there are, the more the clients race
@@ -79,7 +79,7 @@ struct Mix {
     #[arg(long, default_value_t = 0, requires = "swap")]
     #[arg(value_parser = between(0, limits::VALUE_BYTES as u64))]
     value_bytes: usize,
-    /// How many of a hundred turns only get a balance
+    /// How many of a hundred operations only get a balance
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
     read_percent: u32,
 }

@@ -11,7 +11,7 @@ use crate::report::{Millis, or_dash};
 use crate::run::Usage;
 use crate::verify::{Findings, Verdict};
 
-/// One client's turns that began in the measured span.
+/// One client's transfers and reads that began in the measured span.
 #[derive(Debug, Default)]
 pub struct Score {
     pub transfers: Latencies,
@@ -28,14 +28,14 @@ pub struct Summary {
     max_ms: Option<Millis>,
     /// Transfers that were rejected, as another came first or the payer had too little.
     lost_per_s: u64,
-    /// Turns that were refused or timed out.
+    /// Transfers and reads that were refused or timed out.
     failed: u64,
     /// Of the loop that made the fewest, which shows starvation.
     fewest_transfers: u64,
     reads_per_s: u64,
     read_p50_ms: Option<Millis>,
     read_p99_ms: Option<Millis>,
-    /// For each transfer that committed, and each turn that only read.
+    /// For each transfer that committed, and each read.
     server_cpu_us_per_turn: Option<u64>,
     peak_rss_mb: Option<u64>,
     verified: bool,

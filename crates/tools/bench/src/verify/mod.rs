@@ -38,13 +38,14 @@ const MATCH_TIMEOUT: Duration = Duration::from_secs(90);
 const DELIVERIES_AT_ONCE: usize = 32;
 const EXAMPLES_KEPT: usize = 10;
 
+/// Checks each answer and each delivery as it is reported.
 #[derive(Debug)]
 pub struct Verifier {
     group_layout: GroupLayout,
     /// By stream partition.
     matchers: Vec<Mutex<Matcher>>,
     /// Likewise, if there are to be replays.
-    offset_historys: Vec<Mutex<OffsetHistory>>,
+    offset_histories: Vec<Mutex<OffsetHistory>>,
     /// Likewise, if there are other generators. The matchers then check only the order of offsets.
     digests: Vec<Mutex<Digests>>,
     /// By merchant: the sum of its acknowledged payments.
@@ -53,6 +54,7 @@ pub struct Verifier {
     has_straggler: AtomicBool,
 }
 
+/// The wrong answers of a run, and the checks that could not be made.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
     pub violations: u64,
@@ -62,6 +64,7 @@ pub struct Findings {
     pub unchecked: u64,
 }
 
+/// Whether a run's answers were right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Verdict {
@@ -137,7 +140,7 @@ impl Verifier {
         Self {
             group_layout,
             matchers: starts().map(matcher).collect(),
-            offset_historys: starts().filter(|_| has_replays).map(offset_history).collect(),
+            offset_histories: starts().filter(|_| has_replays).map(offset_history).collect(),
             digests: Vec::new(),
             balances: (0..MERCHANTS).map(|_| AtomicI64::new(0)).collect(),
             findings: Mutex::default(),
@@ -357,7 +360,7 @@ impl Verifier {
     }
 
     fn offset_history(&self, partition: StreamPartition, deliveries: &[Delivery]) {
-        let Some(offset_history) = self.offset_historys.get(partition.0 as usize) else { return };
+        let Some(offset_history) = self.offset_histories.get(partition.0 as usize) else { return };
         let mut offset_history = offset_history.lock();
         for &delivery in deliveries {
             match offset_history.note(delivery) {

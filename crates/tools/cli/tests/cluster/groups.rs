@@ -168,7 +168,7 @@ async fn members_count_each_event_once_while_every_node_is_killed_in_turn() {
 }
 
 #[tokio::test]
-async fn a_member_finds_the_heir_of_a_frozen_coordinator() {
+async fn a_member_finds_the_successor_of_a_frozen_coordinator() {
     let mut kore = Kore::start(3).await;
     kore.settle().await;
     kore.append_to_each(1).await;

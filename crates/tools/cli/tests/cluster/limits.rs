@@ -104,7 +104,7 @@ async fn disks_stop_writes_only_while_a_majority_are_near_their_limits() {
     }
 
     kore.nodes.kill(2);
-    committed(kore.client.commit(Batch::new().put(key("again"), "its plea has lapsed")).await);
+    committed(kore.client.commit(Batch::new().put(key("again"), "its report has lapsed")).await);
 }
 
 #[tokio::test]

@@ -99,7 +99,7 @@ async fn an_id_is_refused_for_another_body_even_one_with_another_home() {
 }
 
 #[tokio::test]
-async fn a_minted_id_past_the_window_is_too_old_and_is_never_run_again() {
+async fn a_generated_id_past_the_window_is_too_old_and_is_never_run_again() {
     let id_window = Some(Duration::from_secs(5));
     let kore = Kore::start_with(Options { id_window, ..Kore::options(3) }).await;
     let count = Batch::new().add(key("total"), Add::unbounded(1));
