@@ -11,7 +11,7 @@ use kore_model::{Name, NodeId, Response, Retention, StreamInfo, StreamPartition,
 use kore_wire::{Leadership, NodeStatus};
 
 use crate::policy::ClientTask;
-use crate::transport::GrpcConnection;
+use crate::transport::GrpcClient;
 use crate::{Client, Error};
 
 /// This is short, so that one frozen node does not delay the status of the rest for a whole
@@ -122,7 +122,7 @@ impl Client {
     /// another cluster.
     pub async fn member_status(&self, map: &ClusterMap, node: NodeId) -> Result<NodeStatus, Error> {
         let target = self.driver.member(map, node);
-        let status = GrpcConnection::ask(target, self.timeout, GrpcConnection::node_status).await?;
+        let status = GrpcClient::ask(target, self.timeout, GrpcClient::node_status).await?;
         if status.node != node {
             let why = format!("node {} answers in its place", status.node);
             return Err(Error::Unreachable { address: map.members[&node].address.clone(), why });
@@ -132,32 +132,29 @@ impl Client {
 
     /// Returns the status of whichever node is at the address.
     pub async fn node_status(&self, address: &str) -> Result<NodeStatus, Error> {
-        GrpcConnection::ask(self.driver.any(address), self.timeout, GrpcConnection::node_status)
-            .await
+        GrpcClient::ask(self.driver.any(address), self.timeout, GrpcClient::node_status).await
     }
 
     /// Returns the node's request counts, its hot keys and the lag of the groups that it
     /// coordinates.
     pub async fn node_activity(&self, address: &str) -> Result<kore_wire::pb::NodeActivity, Error> {
-        GrpcConnection::ask(self.driver.any(address), self.timeout, GrpcConnection::node_activity)
-            .await
+        GrpcClient::ask(self.driver.any(address), self.timeout, GrpcClient::node_activity).await
     }
 
     /// Returns the leaders that the node knows for the Raft groups of which it has replicas.
     pub async fn leaders_at(&self, address: &str) -> Result<Vec<Leadership>, Error> {
-        let description = GrpcConnection::ask(self.driver.any(address), self.timeout, |node| {
-            node.describe(u64::MAX)
-        });
+        let description =
+            GrpcClient::ask(self.driver.any(address), self.timeout, |node| node.describe(u64::MAX));
         Ok(description.await?.leaders)
     }
 
     /// Tells the node to set cluster time to the wall clocks, and to tell the other nodes. Keys and
     /// request IDs expire as if the difference had passed.
     pub async fn accept_clocks(&self, node: NodeId) -> Result<(), Error> {
-        GrpcConnection::ask(
+        GrpcClient::ask(
             self.driver.member(&self.map(), node),
             self.timeout,
-            GrpcConnection::accept_clocks,
+            GrpcClient::accept_clocks,
         )
         .await
     }
@@ -165,8 +162,7 @@ impl Client {
     /// Declares that the node's disk is not an old copy. If it is one, acknowledged writes can be
     /// lost.
     pub async fn trust_disk(&self, address: &str) -> Result<(), Error> {
-        GrpcConnection::ask(self.driver.any(address), self.timeout, GrpcConnection::trust_disk)
-            .await
+        GrpcClient::ask(self.driver.any(address), self.timeout, GrpcClient::trust_disk).await
     }
 
     /// Proposes any metadata change. The methods above that create, drop or set something use this.

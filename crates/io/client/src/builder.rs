@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use tonic::transport::Endpoint;
 
 use crate::driver::Driver;
-use crate::transport::{GrpcConnection, ClientCredentials, Grpc, ConnectTarget};
+use crate::transport::{GrpcClient, ClientCredentials, Grpc, ConnectTarget};
 use crate::{Client, Error};
 
 /// How long to wait for one seed before trying the next as well.
@@ -85,7 +85,7 @@ impl ClientBuilder {
         let (mut untried, mut asked) = (seeds.iter(), FuturesUnordered::new());
         loop {
             let ask = |seed| {
-                GrpcConnection::ask(
+                GrpcClient::ask(
                     ConnectTarget::any(seed, credentials.clone()),
                     self.timeout,
                     |node| node.describe(0),

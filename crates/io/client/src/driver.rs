@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use crate::policy::{Dispatcher, Effect, Input, ClientTask};
-use crate::transport::{GrpcConnection, ClientCredentials, Link, LinkReport, ConnectTarget};
+use crate::transport::{GrpcClient, ClientCredentials, Link, LinkReport, ConnectTarget};
 
 /// How often a client refreshes its metadata when nothing is wrong. Without this, a client that was
 /// idle while all the nodes that it knows were replaced could not find the cluster again.
@@ -97,7 +97,7 @@ impl Driver {
 
     /// Returns a connection for requests that bypass the dispatcher, or `None` if the node cannot
     /// be reached.
-    pub async fn grpc(&self, node: NodeId) -> Option<GrpcConnection> {
+    pub async fn grpc(&self, node: NodeId) -> Option<GrpcClient> {
         let connection = self.link(&mut self.state.lock(), node).grpc();
         connection.await
     }

@@ -11,7 +11,7 @@ use kore_model::{Invalid, Name, NodeId, NotAttempted, Response};
 use tokio::time::{sleep, timeout};
 
 use crate::driver::wall_time;
-use crate::transport::GrpcConnection;
+use crate::transport::GrpcClient;
 use crate::{Client, Error};
 
 /// How long to wait for a node to report that it has a change. A healthy node needs a heartbeat or
@@ -75,7 +75,7 @@ impl Client {
         let mut failure = NotAttempted::Unavailable { partition: None }.into();
         for node in self.driver.with(|dispatcher| dispatcher.replicas(GroupId::Control)) {
             let target = self.driver.member(&map, node);
-            match GrpcConnection::ask(target, self.timeout, GrpcConnection::list_users).await {
+            match GrpcClient::ask(target, self.timeout, GrpcClient::list_users).await {
                 Err(error) if error.is_retryable() => failure = error,
                 users => return users,
             }
@@ -86,8 +86,8 @@ impl Client {
     /// Waits until the node has this version of the map. Returns false if the node cannot be asked.
     async fn await_version(&self, map: &ClusterMap, node: NodeId, version: u64) -> bool {
         loop {
-            let describe = |node: GrpcConnection| node.describe(version.saturating_sub(1));
-            match GrpcConnection::ask(self.driver.member(map, node), self.timeout, describe).await {
+            let describe = |node: GrpcClient| node.describe(version.saturating_sub(1));
+            match GrpcClient::ask(self.driver.member(map, node), self.timeout, describe).await {
                 Ok(description) if description.map.is_none() => sleep(PROPAGATION_POLL).await,
                 Ok(_)
                 | Err(Error::NotAttempted(NotAttempted::Invalid(Invalid::Unauthenticated))) => {

@@ -21,17 +21,22 @@ use crate::{CallResponse, Call, Leadership, MESSAGE_BYTES_MAX, emit, pb};
 pub const MAGIC: [u8; 6] = *b"\0kore1";
 pub const LENGTH_BYTES: usize = 4;
 
-pub type Reader<M> = FramedRead<OwnedReadHalf, Codec<M>>;
-pub type Writer<M> = FramedWrite<OwnedWriteHalf, Codec<M>>;
+/// The half of a framed connection that receives messages of type `M`.
+pub type Reader<M> = FramedRead<OwnedReadHalf, FrameCodec<M>>;
+/// The half of a framed connection that sends messages of type `M`.
+pub type Writer<M> = FramedWrite<OwnedWriteHalf, FrameCodec<M>>;
 
 /// Frames Protobuf messages of type `M` for `tokio_util`.
 #[derive(Debug)]
-pub struct Codec<M>(PhantomData<fn() -> M>);
+pub struct FrameCodec<M>(PhantomData<fn() -> M>);
 
 /// Frames both halves of a socket on which [`MAGIC`] has already been sent or read.
 pub fn split<In: Message + Default, Out: Message>(socket: TcpStream) -> (Reader<In>, Writer<Out>) {
     let (read, write) = socket.into_split();
-    (FramedRead::new(read, Codec(PhantomData)), FramedWrite::new(write, Codec(PhantomData)))
+    (
+        FramedRead::new(read, FrameCodec(PhantomData)),
+        FramedWrite::new(write, FrameCodec(PhantomData)),
+    )
 }
 
 pub fn put_call(call: &Call<impl Borrow<Request>>, out: &mut Vec<u8>) {
@@ -89,7 +94,7 @@ pub fn take<'a>(bytes: &mut &'a [u8]) -> io::Result<Option<&'a [u8]>> {
     Ok(rest.split_off(..length).inspect(|_| *bytes = rest))
 }
 
-impl<M: Message + Default + 'static> Decoder for Codec<M> {
+impl<M: Message + Default + 'static> Decoder for FrameCodec<M> {
     type Item = M;
     type Error = io::Error;
 
@@ -101,7 +106,7 @@ impl<M: Message + Default + 'static> Decoder for Codec<M> {
     }
 }
 
-impl<M: Message> Encoder<M> for Codec<M> {
+impl<M: Message> Encoder<M> for FrameCodec<M> {
     type Error = io::Error;
 
     fn encode(&mut self, message: M, buffer: &mut BytesMut) -> io::Result<()> {
@@ -121,7 +126,7 @@ mod tests {
         let calls = [0, 7, u64::MAX]
             .map(|correlation_id| pb::Call { correlation_id, ..Default::default() });
         let (mut codec, mut sent, mut buffer) =
-            (Codec(PhantomData), BytesMut::new(), BytesMut::new());
+            (FrameCodec(PhantomData), BytesMut::new(), BytesMut::new());
         for call in &calls {
             codec.encode(call.clone(), &mut sent).unwrap();
         }
@@ -134,6 +139,6 @@ mod tests {
 
     #[test]
     fn a_length_over_the_limit_is_an_error() {
-        assert!(Codec::<pb::Call>(PhantomData).decode(&mut [0xff; 4][..].into()).is_err());
+        assert!(FrameCodec::<pb::Call>(PhantomData).decode(&mut [0xff; 4][..].into()).is_err());
     }
 }

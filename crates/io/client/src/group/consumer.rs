@@ -22,7 +22,7 @@ use tokio::time::sleep;
 use super::ConsumerBuilder;
 use super::coordinator::RETRY_DELAY;
 use super::committer::OffsetCommitter;
-use super::session::{Session, MemberState};
+use super::session::{GroupSession, MemberState};
 use crate::policy::OwnedPartitions;
 use crate::transport::AbortOnDrop;
 use crate::{ConsumerRecord, Error};
@@ -73,7 +73,7 @@ pub struct Consumer {
 impl Consumer {
     pub(super) async fn join(config: ConsumerBuilder) -> Result<Self, Error> {
         let config = Arc::new(config);
-        let session = Session::begin(config.clone()).await?;
+        let session = GroupSession::begin(config.clone()).await?;
         let (first, committer) =
             (session.state.clone(), Arc::new(OffsetCommitter::new(config.clone())));
         let (publish, assignments) = watch::channel(Ok(first.clone()));

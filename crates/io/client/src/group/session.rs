@@ -22,7 +22,7 @@ pub struct MemberState {
 }
 
 /// One consumer's heartbeat loop.
-pub struct Session {
+pub struct GroupSession {
     config: Arc<ConsumerBuilder>,
     pub state: MemberState,
 }
@@ -34,7 +34,7 @@ impl MemberState {
     }
 }
 
-impl Session {
+impl GroupSession {
     pub async fn begin(config: Arc<ConsumerBuilder>) -> Result<Self, GroupError> {
         let mut session = Self { config, state: MemberState::new_member() };
         session.state.assignment = session.heartbeat(Generation(0)).await?;

@@ -28,7 +28,7 @@ use crate::Error;
 
 /// A gRPC client whose methods translate their requests and responses.
 #[derive(Clone, Debug)]
-pub struct GrpcConnection {
+pub struct GrpcClient {
     address: Arc<str>,
     grpc: Grpc,
 }
@@ -77,7 +77,7 @@ impl tower::Service<Uri> for ConnectTarget {
     }
 }
 
-impl GrpcConnection {
+impl GrpcClient {
     pub async fn open(target: &ConnectTarget) -> Result<Self, Error> {
         let (address, socket) = (&*target.address, target.clone());
         let connect = async {

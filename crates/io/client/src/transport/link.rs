@@ -17,7 +17,7 @@ use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use tokio::sync::mpsc;
 
 use super::send_queue::{QueuedMessage, SendQueue};
-use super::{AbortOnDrop, GrpcConnection, ConnectTarget, responses, log_in};
+use super::{AbortOnDrop, GrpcClient, ConnectTarget, responses, log_in};
 
 const QUEUED_CHANGES_MAX: usize = 1 << 10;
 
@@ -53,7 +53,7 @@ pub struct Link {
 }
 
 /// The gRPC connection, which is opened when it is first awaited.
-type Grpc = Shared<BoxFuture<'static, Option<GrpcConnection>>>;
+type Grpc = Shared<BoxFuture<'static, Option<GrpcClient>>>;
 
 impl Link {
     pub fn open(
@@ -62,7 +62,7 @@ impl Link {
     ) -> Self {
         let (changes, queued_changes) = mpsc::channel(QUEUED_CHANGES_MAX);
         let (pipeline, is_tls) = (target.clone(), target.credentials.connector.is_tls());
-        let grpc = async move { GrpcConnection::open(&target).await.ok() }.boxed().shared();
+        let grpc = async move { GrpcClient::open(&target).await.ok() }.boxed().shared();
         let send_queue = Arc::new(SendQueue::default());
         let (grpc_for_changes, queue_to_drain) = (grpc.clone(), send_queue.clone());
         let task = AbortOnDrop::spawn(async move {

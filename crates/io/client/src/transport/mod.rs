@@ -7,7 +7,7 @@ mod maps;
 mod send_queue;
 mod pushes;
 
-pub use connection::{GrpcConnection, Grpc};
+pub use connection::{GrpcClient, Grpc};
 pub use link::{Link, LinkReport};
 pub use pushes::PushReader;
 
