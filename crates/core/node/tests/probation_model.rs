@@ -4,9 +4,9 @@
 //! time while its sender's state lasts, or never. A replica may restart on its own disk, or on one
 //! from any earlier term with any earlier log. It counts as forgetful until its probation ends.
 //!
-//! A group may have a *leaver*: a voter of the step that has just ended, which does not know that.
-//! It may stand, but is sent no entries and makes no report. Once the group has *arrived*, every voter
-//! has the new roster on its disk, and the leaver is no longer waited for.
+//! A group may have a *leaver*: a voter that has just been removed, and does not know that. It may
+//! campaign, but is sent no entries and does not respond. Once the group has *arrived*, every voter
+//! has the new membership on its disk, and the leaver is no longer waited for.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -31,7 +31,7 @@ fn a_leader_can_stand_in_for_the_report_of_a_leaver() {
 }
 
 #[test]
-fn a_leaver_need_not_be_waited_for_if_the_new_roster_denies_it_votes() {
+fn a_leaver_need_not_be_waited_for_if_the_new_membership_denies_it_votes() {
     assert!(Group::arrived().holds());
     assert!(!Group { flaw: Some(Flaw::LeaverGetsVotes), ..Group::arrived() }.holds());
 }
@@ -91,10 +91,10 @@ struct Replica {
     is_outside: bool,
     term: Term,
     has_voted: bool,
-    tip: Term,
+    log_end: Term,
     is_forgetful: bool,
     /// Its disk is from before the group arrived. The end of probation need not change that.
-    has_old_roster: bool,
+    has_old_membership: bool,
     role: Role,
 }
 
@@ -118,10 +118,10 @@ enum Role {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Round {
     term: Term,
-    tip: Term,
+    log_end: Term,
     heard: Set,
     /// Of a leader whose entry a majority holds, not counting the replica that asks.
-    presiding: Term,
+    stable_leader: Term,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -131,7 +131,7 @@ enum Step {
     Win(usize),
     Append { follower: usize, leader: usize },
     Restart(usize),
-    Forget { replica: usize, term: Term, tip: Term },
+    Forget { replica: usize, term: Term, log_end: Term },
     Report { from: usize, to: usize },
 }
 
@@ -188,12 +188,14 @@ impl Group {
         let forgetful = state.replicas.iter().filter(|it| it.is_forgetful).count();
         let may_forget = ours.is_forgetful || forgetful < self.forgetful_max;
         if self.has_commit {
-            let loses_it = may_forget && ours.tip > 0;
-            return steps.extend(loses_it.then_some(Step::Forget { replica, term: 0, tip: 0 }));
+            let loses_it = may_forget && ours.log_end > 0;
+            return steps.extend(loses_it.then_some(Step::Forget { replica, term: 0, log_end: 0 }));
         }
         steps.push(Step::Restart(replica));
-        for tip in (0..=ours.tip).filter(|&tip| may_forget && state.logs[usize::from(tip)] != 0) {
-            steps.extend((tip..=ours.term).map(|term| Step::Forget { replica, term, tip }));
+        for log_end in (0..=ours.log_end)
+            .filter(|&log_end| may_forget && state.logs[usize::from(log_end)] != 0)
+        {
+            steps.extend((log_end..=ours.term).map(|term| Step::Forget { replica, term, log_end }));
         }
     }
 
@@ -208,13 +210,14 @@ impl Group {
         };
         let is_shunned = theirs.is_outside
             && self.has_arrived
-            && !ours.has_old_roster
+            && !ours.has_old_membership
             && self.flaw != Some(Flaw::LeaverGetsVotes);
         let raft = floor.filter(|_| theirs.term >= ours.term).and_then(|floor| match theirs.role {
             Role::Candidate { .. } if is_shunned => None,
-            Role::Candidate { .. } if theirs.term > ours.term || !ours.has_voted => (theirs.tip
-                >= ours.tip.max(floor))
-            .then_some(Step::Vote { voter: to, candidate: from }),
+            Role::Candidate { .. } if theirs.term > ours.term || !ours.has_voted => {
+                (theirs.log_end >= ours.log_end.max(floor))
+                    .then_some(Step::Vote { voter: to, candidate: from })
+            }
             Role::Leader { .. } => Some(Step::Append { follower: to, leader: from }),
             _ => None,
         });
@@ -225,7 +228,7 @@ impl Group {
         state.restarts += 1;
         state.replicas[replica].role = Role::Probation { floor: None, round: Round::default() };
         for other in &mut state.replicas {
-            // A report counts only from a run that was there when the round began.
+            // A report counts only from an incarnation that was there when the round began.
             if let Role::Probation { round, .. } = &mut other.role
                 && round.heard & 1 << replica == 0
                 && self.flaw != Some(Flaw::ReportsFromAnyRun)
@@ -237,21 +240,22 @@ impl Group {
 
     fn report(&self, from: usize, to: usize, theirs: Replica, ours: &mut Replica) {
         let Role::Probation { floor, round } = &mut ours.role else { return };
-        let (term, tip) = (round.term.max(theirs.term), round.tip.max(theirs.tip));
-        let presides = matches!(theirs.role, Role::Leader { acks } if self.has_leaver
+        let (term, log_end) = (round.term.max(theirs.term), round.log_end.max(theirs.log_end));
+        let is_stable_leader = matches!(theirs.role, Role::Leader { acks } if self.has_leaver
             && (self.is_majority((acks & !(1 << to)).count_ones())
                 || self.flaw == Some(Flaw::AnyLeaderPresides)));
-        let presiding = round.presiding.max(if presides { theirs.term } else { 0 });
-        *round = Round { term, tip, heard: round.heard | 1 << from, presiding };
-        let is_led = presiding > 0 && presiding == term;
+        let stable_leader = round.stable_leader.max(if is_stable_leader { theirs.term } else { 0 });
+        *round = Round { term, log_end, heard: round.heard | 1 << from, stable_leader };
+        let is_led = stable_leader > 0 && stable_leader == term;
         let is_waiting = self.has_leaver && !self.has_arrived && !is_led;
         if round.heard.count_ones() as usize == self.size - 1 && !is_waiting {
             if floor.is_none() {
                 ours.has_voted = self.flaw != Some(Flaw::VoteUnspent);
                 ours.term = ours.term.max(term);
             }
-            let tip = if self.flaw == Some(Flaw::NoFloor) { 0 } else { tip };
-            (*floor, *round) = (Some(floor.map_or(tip, |it| it.min(tip))), Round::default());
+            let log_end = if self.flaw == Some(Flaw::NoFloor) { 0 } else { log_end };
+            (*floor, *round) =
+                (Some(floor.map_or(log_end, |it| it.min(log_end))), Round::default());
         }
     }
 }
@@ -263,7 +267,7 @@ impl Model for Group {
     fn init_states(&self) -> Vec<State> {
         let mut state = State { logs: [1, 0, 0, 0, 0], ..State::default() };
         if self.has_commit {
-            let voter = Replica { term: 1, has_voted: true, tip: 1, ..Replica::default() };
+            let voter = Replica { term: 1, has_voted: true, log_end: 1, ..Replica::default() };
             state.replicas[..3].fill(voter);
             state.replicas[0].role = Role::Leader { acks: Set::MAX };
             (state.logs[1], state.committed) = (0b11, 0b10);
@@ -314,16 +318,16 @@ impl Model for Group {
                 *votes += 1;
             }
             Step::Win(it) => {
-                let Replica { term, tip, .. } = was[it];
+                let Replica { term, log_end, .. } = was[it];
                 let role = Role::Leader { acks: Set::from(!was[it].is_outside) << it };
-                replicas[it] = Replica { tip: term, role, ..was[it] };
+                replicas[it] = Replica { log_end: term, role, ..was[it] };
                 state.has_two_leaders |= state.logs[usize::from(term)] != 0;
-                state.logs[usize::from(term)] = state.logs[usize::from(tip)] | 1 << term;
+                state.logs[usize::from(term)] = state.logs[usize::from(log_end)] | 1 << term;
             }
             Step::Append { follower, leader } => {
                 let term = was[leader].term;
                 replicas[follower].follow(term);
-                replicas[follower].tip = term;
+                replicas[follower].log_end = term;
                 let Role::Leader { acks } = &mut replicas[leader].role else { return None };
                 *acks |= 1 << follower;
                 if self.is_majority(acks.count_ones()) {
@@ -333,9 +337,10 @@ impl Model for Group {
                 }
             }
             Step::Restart(it) => self.restart(&mut state, it),
-            Step::Forget { replica, term, tip } => {
-                replicas[replica] = Replica { term, tip, is_forgetful: true, ..Replica::default() };
-                replicas[replica].has_old_roster = self.has_arrived;
+            Step::Forget { replica, term, log_end } => {
+                replicas[replica] =
+                    Replica { term, log_end, is_forgetful: true, ..Replica::default() };
+                replicas[replica].has_old_membership = self.has_arrived;
                 self.restart(&mut state, replica);
             }
             Step::Report { from, to } => self.report(from, to, was[from], &mut replicas[to]),
@@ -364,7 +369,8 @@ impl Replica {
     }
 
     fn end_probation(&mut self) {
-        if matches!(self.role, Role::Probation { floor: Some(floor), .. } if self.tip >= floor) {
+        if matches!(self.role, Role::Probation { floor: Some(floor), .. } if self.log_end >= floor)
+        {
             (self.role, self.is_forgetful) = (Role::Follower, false);
         }
     }

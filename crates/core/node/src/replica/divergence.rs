@@ -56,7 +56,8 @@ impl EpochGap {
     }
 
     fn contains(&self, entry: LogId) -> bool {
-        // `after` may never have committed, so an entry of an earlier term can have taken its place.
+        // `after` may never have committed, so an entry of an earlier term can have taken its
+        // place.
         let is_beyond =
             self.after < entry || (entry.index >= self.after.index && entry != self.after);
         is_beyond && entry.term < self.next_term

@@ -143,11 +143,11 @@ impl RaftGroup {
     /// spread over several nodes. Slow nodes come last.
     pub(super) fn election_priority(&self, cx: &Context) -> Vec<NodeId> {
         let mut nodes = cx.replicas(self.group).to_vec();
-        // Preferred leaders are assigned round-robin, so the partitions of one node have different
-        // laps.
-        let lap = self.group.partition().map_or(0, |it| it.0 as usize / nodes.len().max(1));
+        // Preferred leaders are assigned round-robin, so this differs between one node's
+        // partitions.
+        let rotation = self.group.partition().map_or(0, |it| it.0 as usize / nodes.len().max(1));
         if let Some(successors @ [_, ..]) = nodes.get_mut(1..) {
-            successors.rotate_left(lap % successors.len());
+            successors.rotate_left(rotation % successors.len());
         }
         nodes.sort_by_key(|node| cx.state.slow_nodes.contains(node));
         nodes

@@ -21,7 +21,8 @@ const BUSY_ENTRIES: u64 = 3;
 /// A leader's recent evidence of its followers, and of its own log's growth.
 #[derive(Debug, Default)]
 pub(super) struct InSync {
-    /// When each follower last answered us as its leader, which shows that the link works both ways.
+    /// When each follower last answered us as its leader, which shows that the link works both
+    /// ways.
     answered: BTreeMap<NodeId, Instant>,
     /// The end of our log at the last two samples, oldest first.
     log_ends: [u64; 2],

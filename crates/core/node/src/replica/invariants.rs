@@ -21,7 +21,8 @@ impl RaftGroup {
         assert!(term >= written, "{}: the term fell from {written} to {term}", self.group);
     }
 
-    /// Asserts that `index`, which is about to be acknowledged, is not in the unsynced part of our log.
+    /// Asserts that `index`, which is about to be acknowledged, is not in the unsynced part of our
+    /// log.
     ///
     /// The library's `persisted` index cannot show this. It stays behind if a new leader overwrites
     /// the last entry of a chunk while that chunk is being synced.

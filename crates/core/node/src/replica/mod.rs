@@ -8,8 +8,8 @@
 //! - Compaction: `truncation` lets old entries go, and `snapshot` serves followers that need them.
 //! - Disks that may have lost data: `probation`, `recovery_round` and `divergence`.
 //!
-//! Terms and indexes are plain integers in here, as they are in the library. Everywhere else they are
-//! a [`Term`] or a [`LogIndex`].
+//! Terms and indexes are plain integers in here, as they are in the library. Everywhere else they
+//! are a [`Term`] or a [`LogIndex`].
 //!
 //! See `journal/consensus-library.md`.
 

@@ -19,9 +19,9 @@ type Raft = raft::Raft<LogStorage>;
 
 /// Forgets the leader without changing the term, the vote or the election timer.
 ///
-/// Relies on: a follower uses `leader_id` only to forward requests and for the lease during which
-/// it ignores vote requests. Kore's reads use no lease, so ending it early is safe. The next append
-/// or heartbeat sets the field again.
+/// Relies on: a follower uses `leader_id` only to forward requests, and to refuse votes while it
+/// has a leader. It is `vote` that limits it to one vote in a term, and Kore's reads use no lease,
+/// so voting sooner is safe. The next append or heartbeat sets the field again.
 pub(super) fn forget_leader(raft: &mut Raft) {
     raft.leader_id = INVALID_ID;
 }
@@ -79,8 +79,8 @@ pub(super) fn take_unstable_entries(raft: &mut Raft) -> Vec<Entry> {
 /// Records that storage holds the whole log, which ends at `index`.
 ///
 /// Relies on: with no unstable entries or snapshot, the library takes the end of the log from
-/// storage, and `unstable.offset` must be the next index. `Unstable::stable_entries` leaves the same
-/// state, but requires that the entry passed through `unstable`, which the fast path avoids.
+/// storage, and `unstable.offset` must be the next index. `Unstable::stable_entries` leaves the
+/// same state, but requires that the entry passed through `unstable`, which the fast path avoids.
 pub(super) fn mark_stored(raft: &mut Raft, index: u64) {
     let unstable = &mut raft.raft_log.unstable;
     (unstable.offset, unstable.entries_size) = (index + 1, 0);
@@ -111,8 +111,8 @@ pub(super) fn commit_if_present(raft: &mut Raft, committed: LogId) {
 /// Calls `send` for each follower whose next entry is the one at `index`, and counts that entry as
 /// in flight to it. Returns the other followers.
 ///
-/// Relies on: for a follower in `Replicate` state that is not paused, `update_state` is all that the
-/// library records when it sends an append.
+/// Relies on: for a follower in `Replicate` state that is not paused, `update_state` is all that
+/// the library records when it sends an append.
 pub(super) fn send_to_up_to_date_followers(
     raft: &mut Raft,
     index: u64,
@@ -136,8 +136,9 @@ pub(super) fn send_to_up_to_date_followers(
 /// Records that a follower has synced the log up to `index`. Returns false, and changes nothing,
 /// unless the follower has already been sent every entry.
 ///
-/// Relies on: for such a follower in `Replicate` state, with no leadership transfer under way, the
-/// library's `handle_append_response` does the same and has nothing to send.
+/// Relies on: for such a follower in `Replicate` state, with no leadership transfer or change of
+/// membership under way, the library's `handle_append_response` does the same and has nothing to
+/// send.
 pub(super) fn try_note_ack(raft: &mut Raft, follower: NodeId, index: u64) -> bool {
     let last = raft.raft_log.last_index();
     let progress = raft
@@ -181,9 +182,9 @@ pub(super) fn clamp_next_index(raft: &mut Raft, follower: NodeId) {
 /// Handles an append response as the library would, except that the follower does not count towards
 /// a commit.
 ///
-/// Relies on: only `matched` decides commits, while the state, `next_idx` and the window of messages
-/// in flight decide what is sent. `become_probe` and `become_replicate` derive `next_idx` from
-/// `matched`, so it is set after them.
+/// Relies on: only `matched` decides commits, while the state, `next_idx` and the window of
+/// messages in flight decide what is sent. `become_probe` and `become_replicate` derive `next_idx`
+/// from `matched`, so it is set after them.
 pub(super) fn note_response_without_matching(raft: &mut Raft, response: &Message) {
     let last = raft.raft_log.last_index();
     let Some(progress) = raft.mut_prs().get_mut(response.from) else { return };
