@@ -16,7 +16,8 @@ use crate::shared::inbox::InboxMessage;
 pub(super) type AcceptedSocket = (MaybeTlsStream<mio::net::TcpStream>, SocketAddr, PendingLogin);
 
 impl ClientAcceptor {
-    /// `first_byte` has yet to be read.
+    /// Logs the connection in, and picks its protocol by `first_byte`, which the listener has
+    /// peeked at but not consumed. A gRPC connection logs in later, with each request.
     pub async fn admit(
         &self,
         mut socket: MaybeTlsStream,
@@ -57,7 +58,7 @@ impl ClientAcceptor {
         Ok(())
     }
 
-    /// Also returns the first byte of what follows the login.
+    /// Runs the framed protocols' login. Also returns the first byte that follows it.
     async fn log_in(
         &self,
         socket: &mut MaybeTlsStream,

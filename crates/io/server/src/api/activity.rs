@@ -1,4 +1,4 @@
-//! This node's part of what the console shows.
+//! Serves `NodeActivity`: this node's counters, hot keys and group lags, which the console shows.
 
 use kore_node::JobKind;
 use kore_wire::pb::{NodeActivity, node_activity};

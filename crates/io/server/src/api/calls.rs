@@ -1,4 +1,5 @@
-//! Requests that may have to wait for a name or be forwarded, each on a task of its own.
+//! Serves the requests that run on a task of their own, because they may have to wait for a new
+//! table or stream to reach this node's map, or be forwarded to a leader. See `journal/names.md`.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -20,6 +21,7 @@ use crate::security::{Principal, describe_change};
 use crate::shared::inbox::RequestCost;
 
 impl Api {
+    /// Authorizes a batch, a get or a request for an end offset, charges its quota, and runs it.
     pub(super) async fn call(
         &self,
         principal: &Principal,
@@ -38,7 +40,11 @@ impl Api {
         CallResponse { correlation_id, generated_id, response }
     }
 
-    /// For a request that has been authorized. Its ID becomes private to the `owner`.
+    /// Runs an authorized request here, or forwards it to the leader unless it is `direct`.
+    ///
+    /// A batch that writes and has no request ID is given one, unless it is `direct`, so that
+    /// forwarding can retry it safely. That ID is stored in `generated_id`. Any ID is then made
+    /// private to `owner`.
     pub(super) async fn respond(
         &self,
         owner: &Principal,
@@ -78,6 +84,7 @@ impl Api {
         })
     }
 
+    /// Authorizes and runs a native client's request to a consumer group.
     pub(super) async fn group(
         &self,
         principal: &Principal,
@@ -94,7 +101,7 @@ impl Api {
         self.call_coordinator(call, from).await
     }
 
-    /// Runs `deletion` as an admin's act.
+    /// Authorizes and audits `deletion` as an admin action.
     pub(super) async fn delete_group(
         &self,
         principal: &Principal,
@@ -110,6 +117,7 @@ impl Api {
         reply.map_err(NotAttempted::from)?
     }
 
+    /// Gives the request to this node's group coordinator, or forwards it unless it is `direct`.
     async fn call_coordinator(&self, mut call: GroupCall, from: Option<SocketAddr>) -> GroupResult {
         let CallOptions { timeout, direct, .. } = call.options;
         let mut streams = BTreeSet::new();
@@ -125,7 +133,8 @@ impl Api {
             }
             _ => {}
         }
-        // The coordinator is not to deny a stream that this node has merely yet to hear of.
+        // Wait for the streams to reach this node's map, or the coordinator would call a new one
+        // unknown.
         let find = |map: &Arc<ClusterMap>| {
             streams.iter().try_for_each(|it| map.catalog.stream(it).map(drop))
         };
@@ -142,7 +151,7 @@ impl Api {
         }
     }
 
-    /// Those that the principal may read.
+    /// Lists the groups that the principal may read.
     pub(super) async fn list_groups(
         &self,
         principal: &Principal,
@@ -164,6 +173,7 @@ impl Api {
         GroupList { groups: groups.concat(), partitions }
     }
 
+    /// Authorizes, audits and proposes a change of the cluster's metadata.
     pub(super) async fn alter_cluster(
         &self,
         principal: &Principal,
@@ -205,7 +215,7 @@ impl Api {
             }
             response => response,
         };
-        // So that the caller's next request to this node meets the change.
+        // Wait for the new map, so that the caller's next request to this node sees the change.
         if let Response::Changed { map_version } = response {
             let arrival = self.node.view.map_after(map_version.saturating_sub(1));
             _ = tokio::time::timeout(NEW_NAME_TIMEOUT.min(deadline - clock::instant()), arrival)

@@ -1,7 +1,8 @@
-//! Gives the group [`GroupCoordinator`] its ticks, runs its batches and carries its replies.
+//! Drives the pure [`GroupCoordinator`]: gives it requests and ticks, runs its batches and delivers
+//! its replies.
 //!
-//! There is no task in the middle. Whoever has an input takes the lock and carries out the effects,
-//! none of which blocks.
+//! The coordinator has no task of its own. Whoever has an input takes the lock and carries out the
+//! effects, none of which blocks. See `docs/groups.md` and `journal/groups.md`.
 
 use std::sync::{Arc, Weak};
 
@@ -24,15 +25,17 @@ use crate::os::clock;
 use crate::shared::inbox::{BUSY, RequestCost};
 use crate::shared::node::Node;
 
-/// Each member keeps one call waiting. Further ones are refused as busy.
+/// The most calls that may wait, which is usually one for each member. More are refused as busy.
 const CALLERS_MAX: usize = 1 << 16;
-/// About what one row adds to a coordinator's batch.
+/// About how many bytes one row adds to a coordinator's batch.
 const PART_BYTES: usize = 64;
 const POOL_BYTES_MIN: usize = 32 << 20;
 const POOL_BYTES_MAX: usize = 2 << 30;
-/// A longer note on a position counts as data, and is refused near the memory limit.
+/// An offset commit with longer metadata counts as adding data, and is refused near the memory
+/// limit.
 const SHORT_METADATA_BYTES: usize = 256;
 
+/// Serves the consumer groups that this node coordinates, for native and Kafka clients alike.
 pub struct GroupService {
     node: Arc<Node>,
     gauges: Arc<ResourceGauges>,
@@ -47,7 +50,7 @@ struct State {
     is_ticking: bool,
 }
 
-/// A node answers only for the groups that it coordinates. A call that is dropped still runs.
+/// A call still runs if its future is dropped after the first poll.
 impl GroupService {
     pub fn new(
         node: Arc<Node>,
@@ -55,13 +58,15 @@ impl GroupService {
         runtime: Handle,
         memory: &ClientMemory,
     ) -> Arc<Self> {
-        // Half a share, since a group is kept both by its coordinator and as a row on each replica.
+        // Groups get half of the pool, because each is stored twice: by its coordinator, and as a
+        // row.
         let bytes_max = memory.pool_bytes(POOL_BYTES_MIN, POOL_BYTES_MAX) / 2;
         let coordinator = GroupCoordinator::new(rand::random()).with_bytes_max(bytes_max);
         let state = Mutex::new(State { coordinator, callers: Slab::new(), is_ticking: false });
         Arc::new_cyclic(|this| Self { node, gauges, runtime, state, this: this.clone() })
     }
 
+    /// Answers only for a group that this node coordinates, and forwards nothing.
     pub async fn request(&self, group: Name, request: GroupRequest) -> GroupResult {
         if let GroupRequest::CommitOffsets { offsets, .. } = &request
             && offsets.iter().any(|(_, committed)| committed.metadata.len() > SHORT_METADATA_BYTES)
@@ -74,7 +79,7 @@ impl GroupService {
         self.call(|caller| Input::Request { caller, group, request }).await
     }
 
-    /// The groups of each partition that this node leads, and can answer for now.
+    /// Lists the groups of each partition that this node leads and can answer for now.
     pub async fn list_by_partition(&self) -> Vec<(PartitionId, Vec<GroupSummary>)> {
         let partitions = (0..self.node.view.map().settings.partitions).map(PartitionId);
         let led = partitions.filter(|&partition| self.node.term_led(partition).is_ok());
@@ -126,6 +131,7 @@ impl GroupService {
         self.step(&mut self.state.lock(), Input::BatchDone(tag, response));
     }
 
+    /// Ticks the coordinator until it is idle, so that a node without groups has no timer.
     async fn tick(self: Arc<Self>) {
         loop {
             tokio::time::sleep(TICK).await;

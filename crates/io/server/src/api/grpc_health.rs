@@ -1,4 +1,4 @@
-//! gRPC's standard health service. It says what `/readyz` does.
+//! gRPC's standard health service, which reports the same as `/readyz`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,9 +14,10 @@ use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 use super::Api;
 use super::http::readiness;
 
-/// Well within the time for which a stopping node goes on answering.
+/// How often a watch checks. This is well within the time for which a stopping node still answers.
 const WATCH_PERIOD: Duration = Duration::from_millis(250);
 
+/// Implements `grpc.health.v1.Health`.
 pub struct HealthService(pub Arc<Api>);
 
 fn status(api: &Arc<Api>, service: &str) -> ServingStatus {

@@ -29,8 +29,9 @@ use crate::security::{PendingLogin, Principal, Protocol};
 use crate::shared::inbox::BUSY;
 use crate::shared::node::Node;
 
-/// Until somebody has logged in on a connection, it is read no further than this, and only so many
-/// of its requests may wait for their tokens to be checked. HTTP/2 would keep megabytes for it.
+/// Until somebody has logged in on a connection, only this many bytes are read from it, and only
+/// this many requests may wait for their tokens to be checked. HTTP/2 would otherwise buffer
+/// megabytes.
 const ANONYMOUS_BYTES_MAX: usize = 64 << 10;
 const ANONYMOUS_REQUESTS_MAX: usize = 32;
 
@@ -38,12 +39,12 @@ const ANONYMOUS_REQUESTS_MAX: usize = 32;
 pub struct GrpcSocket {
     stream: MaybeTlsStream,
     connection: GrpcConnection,
-    /// Ends when the connection must. `None` where there is no security.
+    /// Completes when the connection must be closed. It is `None` for a peer, and without security.
     expiry: Option<BoxFuture<'static, ()>>,
     anonymous_bytes: usize,
 }
 
-/// What each request knows of its connection.
+/// What a request knows of the connection that it came on.
 #[derive(Clone)]
 pub struct GrpcConnection {
     pub from: SocketAddr,
@@ -51,16 +52,17 @@ pub struct GrpcConnection {
     owner: Arc<ConnectionOwner>,
 }
 
+/// The first user to log in on a connection, against whose quota it counts.
 #[derive(Default)]
 struct ConnectionOwner {
     principal: SetOnce<Principal>,
-    /// So that requests which come together count their connection once.
+    /// Held while the owner is set, so that concurrent requests count their connection only once.
     claiming: Mutex<()>,
     /// Each request that is waiting to be the first to log in holds a clone.
     waiting: Arc<()>,
 }
 
-/// Gives each request to `inner` its [`Principal`], or refuses it.
+/// Middleware that adds a [`Principal`] to each request for `inner`, or refuses the request.
 #[derive(Clone)]
 pub struct Authenticated<S> {
     node: Arc<Node>,
@@ -94,6 +96,7 @@ impl GrpcSocket {
         Self { stream, connection, expiry: can_expire.then(|| expiry.boxed()), anonymous_bytes: 0 }
     }
 
+    /// Returns the stream, or an error once the connection has expired.
     fn stream(&mut self, cx: &mut Context<'_>) -> io::Result<Pin<&mut MaybeTlsStream>> {
         if let Some(expiry) = &mut self.expiry
             && expiry.poll_unpin(cx).is_ready()
@@ -128,15 +131,15 @@ impl GrpcConnection {
     }
 }
 
-/// The right on the cluster that a method needs. One that is not listed is for admins, so a new
-/// method is never open by mistake.
+/// Returns the right on the cluster that a method needs. A method that is not listed needs `admin`,
+/// so a new one is never open by mistake.
 fn cluster_right(path: &str) -> Option<Right> {
     // Health checks and reflection tell no more than any client needs to know.
     if path.starts_with("/grpc.health.") || path.starts_with("/grpc.reflection.") {
         return None;
     }
     match path.strip_prefix("/kore.v1.Kore/").unwrap_or_default() {
-        // These check what each request names.
+        // These methods check the rights on whatever each request names.
         "Batch" | "Get" | "EndOffset" | "Pipeline" | "Fetch" | "Tail" | "Group" | "ListGroups"
         | "AlterCluster" => None,
         // Every client needs it to find its leaders.
@@ -210,7 +213,7 @@ impl AsyncRead for GrpcSocket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
-        // This also has the task woken by a login.
+        // Polling the expiry also registers this task to be woken by a login.
         this.stream(cx)?;
         let is_anonymous = this.expiry.is_some() && !this.connection.owner.principal.initialized();
         if is_anonymous && this.anonymous_bytes >= ANONYMOUS_BYTES_MAX {

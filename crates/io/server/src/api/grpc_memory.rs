@@ -1,8 +1,9 @@
-//! Holds gRPC connections to the node's memory budgets.
+//! Counts gRPC connections against the node's memory budgets.
 //!
-//! HTTP/2 lets a client open many streams, send half a message on each, and read no answer. The
-//! library would keep all of that for ever. So requests are gathered here under a claim, answers are
-//! claimed until the socket takes them, and an evicted connection's socket fails.
+//! HTTP/2 lets a client open many streams, send half a message on each, and read no response.
+//! `tonic` would buffer all of that forever. So this layer assembles each request under a
+//! [`MemoryClaim`], claims each response until the socket has taken it, and makes an evicted
+//! connection's socket fail. See `journal/client-memory.md`.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -20,9 +21,9 @@ use tonic::codegen::http::{Extensions, Request, Response};
 use tonic::transport::server::Connected;
 use tower::Service;
 
-/// A flag for compression, and a length.
+/// Each gRPC message begins with a compression flag and a four-byte length.
 const PREFIX_BYTES: usize = 5;
-/// About what the library keeps for a stream that waits for its client.
+/// About how much memory the gRPC library keeps for a stream that waits for its client.
 const STREAM_BYTES: usize = 16 << 10;
 
 type Polled = Poll<Option<Result<Frame<Bytes>, Status>>>;
@@ -41,22 +42,26 @@ pub struct MeteredService<S> {
     pub memory: ClientMemory,
 }
 
-/// Passes on only whole messages.
+/// A request's body, which passes on only whole messages.
 struct RequestBody {
     inner: Body,
-    /// What has come and has yet to be looked at.
+    /// Bytes that have arrived and have yet to be examined.
     unread: Bytes,
+    /// The start of a message whose end has yet to arrive.
     partial: Vec<u8>,
-    /// The library's buffer stays this large for as long as the stream lasts.
+    /// The size of the largest message that was assembled. The library's buffer stays that large
+    /// for as long as the stream lasts.
     largest: usize,
     claim: MemoryClaim,
 }
 
+/// A response's body, whose frames count against the budget until they have been sent.
 struct ResponseBody {
-    /// Empty. Each piece gets a sibling of it.
+    /// This claim stays empty. Each frame gets its own claim on the same budget and connection.
     claim: MemoryClaim,
+    /// The first frame, which is polled early: see [`Self::meter`].
     first: Polled,
-    /// `None` once it has been cut off.
+    /// The rest of the body, or `None` once the budget has cut it off.
     rest: Option<Body>,
 }
 
@@ -77,7 +82,7 @@ impl<S> EvictableSocket<S> {
 }
 
 impl<S: Connected> Connected for EvictableSocket<S> {
-    /// For [`MeteredService`] to add to each request's own.
+    /// [`MeteredService`] adds these to the extensions of each request.
     type ConnectInfo = Extensions;
 
     fn connect_info(&self) -> Extensions {
@@ -160,7 +165,8 @@ impl RequestBody {
         Self { inner, unread: Bytes::new(), partial: Vec::new(), largest: 0, claim }
     }
 
-    /// Whole messages from the start of what has come. With none, all of that is now in `partial`.
+    /// Takes whole messages from the start of the unread bytes. If it returns `None`, all of those
+    /// bytes are now in `partial`.
     fn take_messages(&mut self) -> Result<Option<Bytes>, BudgetExceeded> {
         if self.partial.is_empty() {
             let mut end = 0;
@@ -191,8 +197,8 @@ impl RequestBody {
     }
 }
 
-/// Of the first message with its prefix. One that is over the limit is passed on as a bare prefix,
-/// which the library then refuses.
+/// Returns the length of the first message, with its prefix. A message that is over the limit is
+/// passed on as a bare prefix, which the library then refuses.
 fn whole_len(bytes: &[u8]) -> Option<usize> {
     let &[_, length @ ..] = bytes.first_chunk::<PREFIX_BYTES>()?;
     let length = u32::from_be_bytes(length) as usize;
@@ -232,7 +238,8 @@ fn exhausted(why: BudgetExceeded) -> Status {
 impl ResponseBody {
     fn meter(body: Body, claim: MemoryClaim) -> Body {
         let mut body = Self { claim, first: Poll::Pending, rest: Some(body) };
-        // At once, or an answer could wait uncounted for a client that grants no window.
+        // Poll at once, or a response could wait uncounted for a client that grants no flow-control
+        // window.
         body.first = body.poll_rest(&mut Context::from_waker(Waker::noop()));
         Body::new(body)
     }

@@ -1,7 +1,7 @@
-//! A pipeline as a gRPC stream.
+//! Serves a pipeline on a bidirectional gRPC stream.
 //!
-//! One poll both reads calls and yields answers. A client that stops reading answers is no longer
-//! polled, and so its calls are no longer read.
+//! The same poll reads calls and yields responses, which gives backpressure: if a client stops
+//! reading responses, its stream is no longer polled, and so its calls are no longer read.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -20,13 +20,14 @@ use crate::shared::inbox::RequestCost;
 use crate::shared::response_queue::GrpcResponseQueue;
 use crate::shared::responses::ResponseSink;
 
-/// So that a flood of calls does not keep answers waiting.
+/// A poll yields after this many calls, so that a flood of them does not delay responses.
 const CALLS_PER_POLL: usize = 256;
 
+/// The responses of one gRPC pipeline. Polling it also starts the client's calls.
 pub struct PipelineStream {
     api: Arc<Api>,
     principal: Principal,
-    /// `None` once the client has sent its last.
+    /// The client's calls, or `None` once it has sent its last.
     calls: Option<Streaming<pb::Call>>,
     responses: Arc<GrpcResponseQueue>,
     unanswered: usize,

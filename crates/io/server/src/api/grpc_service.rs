@@ -1,5 +1,6 @@
-//! Translates each RPC to the model, and its result back. [`super::grpc_login`] has checked the
-//! token by now, and the right on the cluster if the method needs one.
+//! Implements the `Kore` service of `proto/`: converts each RPC to the model's types, and its
+//! result back. [`super::grpc_login`] has already checked the token, and the right on the cluster
+//! if the method needs one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,9 +25,11 @@ use crate::shared::inbox::RequestCost;
 
 type Reply<T> = Result<tonic::Response<T>, Status>;
 
+/// The gRPC methods, as a thin layer over [`Api`].
 pub struct GrpcService(pub(super) Arc<Api>);
 
 impl GrpcService {
+    /// Reserves memory for the message, and validates it.
     fn admit<M: Message, T>(&self, message: M) -> Result<(T, TaskPermit), NotAttempted>
     where
         T: TryFrom<M, Error: Into<NotAttempted>>,
@@ -37,7 +40,7 @@ impl GrpcService {
         admitted.inspect_err(crate::metrics::refused)
     }
 
-    /// As found from the request's token, before its message was read.
+    /// Returns the principal that the login layer found from the request's token.
     fn principal<M>(&self, request: &Request<M>) -> Result<Principal, Status> {
         match request.extensions().get::<Principal>() {
             Some(principal) => Ok(principal.clone()),
@@ -46,7 +49,7 @@ impl GrpcService {
         }
     }
 
-    /// Does something to this node alone, and records it in the audit log.
+    /// Authorizes, audits and runs an admin action that concerns this node alone.
     async fn audited_action(
         &self,
         request: &Request<impl Sync>,

@@ -1,4 +1,4 @@
-//! The node as the Kafka protocol sees it.
+//! Implements [`BrokerBackend`], through which `kore_kafka` serves the Kafka protocol on this node.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,10 +21,11 @@ use crate::fanout::cursor::ReadCursor;
 use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
 
-/// For a question to another node. Kafka's clients would rather have an old answer than a late one.
+/// The timeout for a request to another node. For Kafka's clients, stale metadata is better than
+/// late.
 const PEER_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The node, and the user for whom one connection asks things of it.
+/// The node's API, with the principal that one Kafka connection has logged in as.
 pub struct KafkaBackend(pub Arc<Api>, pub Principal);
 
 impl BrokerBackend for KafkaBackend {
@@ -87,7 +88,8 @@ impl BrokerBackend for KafkaBackend {
     }
 
     async fn call(&self, mut request: Request, timeout: Duration) -> Response {
-        // The protocol itself adds the rows of producers, and keeps each user's apart.
+        // Internal rows are exempt: the broker itself adds the producers' rows, and keeps each
+        // user's separate.
         let allowed = self.0.node.auth.authorize_each(&self.1, |check| {
             let check = |it| if Permission::is_internal(&it) { Ok(()) } else { check(it) };
             Permission::check_request(&request, check)
@@ -149,7 +151,7 @@ impl BrokerBackend for KafkaBackend {
         {
             match self.read(partition, Start::Offset(hole.offsets.start), 0).await {
                 Ok(_) => break,
-                // The read has moved the start on.
+                // The read has advanced the partition's start offset, so look again.
                 Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. }))
                     if first > hole.offsets.start => {}
                 Err(why) => return Err(why),
@@ -182,7 +184,7 @@ impl BrokerBackend for KafkaBackend {
         }
         let (page, events) =
             (self.0.fanout.remote_read(&cursor, max_bytes).await, &self.0.node.events);
-        // Clients go by the start that every response gives, so it must follow at once.
+        // Clients rely on the log start offset in every response, so advance it at once.
         if let Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. })) = page
             && let Some(mut hole) = events.leading_hole(partition.stream, partition.raft_partition)
         {

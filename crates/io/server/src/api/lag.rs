@@ -1,7 +1,7 @@
-//! How far behind its streams each consumer group is, for the groups that this node coordinates.
+//! Measures the lag of the consumer groups that this node coordinates.
 //!
-//! It is measured only when somebody asks. Groups share one read of each stream partition's end,
-//! and the result is kept long enough that those reads stay a trickle.
+//! Lag is measured only on demand. Groups share one read of each stream partition's end offset, and
+//! the result is cached for long enough to keep those reads rare.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,10 +19,10 @@ use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
 
 const CACHE_TIME_MIN: Duration = Duration::from_secs(1);
-/// At most 200 reads a second, on average.
+/// A result is cached this long for each read that it took, which allows 200 reads a second.
 const CACHE_TIME_PER_READ: Duration = Duration::from_millis(5);
 const READS_IN_FLIGHT: usize = 256;
-/// For each of the two steps. What has not answered by then is left out.
+/// The timeout for each step of a measurement. Whatever has not answered by then is left out.
 const STEP_TIMEOUT: Duration = Duration::from_millis(750);
 
 /// One group's lag in one stream.
@@ -57,7 +57,7 @@ impl Api {
         let committed = stream::iter(groups).map(|group| self.committed_offsets(group));
         let committed: Vec<_> = gather(committed).await;
 
-        // After the offsets, so that no end is older than an offset that it is compared with.
+        // Read the ends after the committed offsets, so that no end is older than its offset.
         let partitions: BTreeSet<StreamPartitionRef> =
             committed.iter().flat_map(|(_, offsets)| offsets.keys().cloned()).collect();
         let reads = partitions.len();
@@ -86,7 +86,8 @@ impl Api {
         (lags, reads)
     }
 
-    /// A partition that a member holds, and for which nothing is committed, counts from offset 0.
+    /// Returns the group's committed offsets. An assigned partition that has none counts from
+    /// offset 0.
     async fn committed_offsets(
         &self,
         group: GroupSummary,
@@ -127,7 +128,7 @@ impl Api {
     }
 }
 
-/// The answers that come within [`STEP_TIMEOUT`].
+/// Runs the requests concurrently, and collects the results that come within [`STEP_TIMEOUT`].
 async fn gather<T, C: Default + Extend<T>>(
     requests: impl futures::Stream<Item: Future<Output = Option<T>>>,
 ) -> C {

@@ -1,4 +1,17 @@
-//! The gRPC service of `proto/`. Refusals and doubts are answers, and never gRPC errors.
+//! The client-facing side of a node: the framed protocol, gRPC, HTTP and the Kafka broker's
+//! backend.
+//!
+//! [`acceptor`] logs a connection in and hands it to its protocol. A request then takes one of two
+//! paths:
+//!
+//! - A `direct` call on a [`pipeline`] goes straight to the inbox of its partition's worker. This
+//!   is the hot path.
+//! - Any other request gets a task ([`calls`]), which may wait for a new name or forward the
+//!   request to the leader.
+//!
+//! Fetches and tails go to [`crate::fanout`], and consumer groups to [`groups`]. A batch that is
+//! not attempted, or whose outcome is unknown, gets an ordinary response and not a gRPC error. See
+//! `docs/api.md`.
 
 mod activity;
 mod status;
@@ -48,23 +61,26 @@ pub use self::groups::GroupService;
 pub use self::http::{HttpGateway, HttpSettings};
 pub use self::kafka::KafkaBackend;
 
-/// For requests that have a task of their own: all but a pipeline's `direct` calls.
+/// The memory for requests that have a task of their own, which is all but a pipeline's `direct`
+/// calls.
 const TASK_BYTES_MAX: usize = 64 << 20;
-/// Under a small memory limit. There is still room for the largest message.
+/// The same under a small memory limit. The largest message must still fit.
 const TASK_BYTES_MIN: usize = MESSAGE_BYTES_MAX + (1 << 20);
-/// How often senders that have stalled are looked for.
+/// How often the memory budget looks for clients that have stalled in the middle of a request.
 const EXPIRY_PERIOD: Duration = Duration::from_secs(1);
-/// On one connection.
+/// The most concurrent HTTP/2 streams on one gRPC connection.
 const STREAMS_MAX: u32 = 1024;
-/// Beyond this, the door waits.
+/// When this many connections wait for the gRPC server, the acceptor waits too.
 const ACCEPT_QUEUE_MAX: usize = 1024;
 
+/// The state that all client protocols share, and the handlers of their requests.
 pub struct Api {
     node: Arc<Node>,
     runtime: Handle,
+    /// Has one permit for each free byte of [`TASK_BYTES_MAX`].
     task_bytes: Arc<Semaphore>,
     pub memory: ClientMemory,
-    /// For answers that were copied from another node, on their way to their connections.
+    /// Bounds the bytes of responses to forwarded calls that are on their way to their connections.
     forwarded_bytes: Arc<Semaphore>,
     pub groups: Arc<GroupService>,
     forwarder: Arc<Forwarder>,
@@ -73,15 +89,16 @@ pub struct Api {
     lags: LagCache,
 }
 
-/// A request's part of [`TASK_BYTES_MAX`], for as long as it is kept.
+/// A request's share of [`TASK_BYTES_MAX`], which is released when this is dropped.
 struct TaskPermit {
     cost: RequestCost,
     _permit: OwnedSemaphorePermit,
 }
 
-/// Takes clients' connections from the door.
+/// Takes client connections from the listener, and hands each to its protocol.
 pub struct ClientAcceptor {
     api: Arc<Api>,
+    /// Counts framed pipelines, to assign them to the shards round-robin.
     admitted: AtomicUsize,
     grpc: mpsc::Sender<AcceptedSocket>,
 }
@@ -114,7 +131,8 @@ impl Api {
         })
     }
 
-    /// Serves every connection that comes to the entrance.
+    /// Starts the gRPC server, and returns the acceptor to which the listener gives client
+    /// connections.
     pub fn open(self: Arc<Self>) -> ClientAcceptor {
         let service =
             KoreServer::new(GrpcService(self.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
@@ -146,7 +164,7 @@ impl Api {
         ClientAcceptor { api: self, admitted: 0.into(), grpc }
     }
 
-    /// gRPC's health checks, and reflection in both the versions that tools ask for.
+    /// Builds gRPC's health service, and reflection in both of the versions that tools ask for.
     fn standard_services(self: &Arc<Self>) -> Routes {
         const VALID: &str = "the descriptors were made by the build";
         let reflection = || {
@@ -160,6 +178,7 @@ impl Api {
             .add_service(Authenticated::new(node, reflection().build_v1alpha().expect(VALID)))
     }
 
+    /// Reserves memory for a request's task, or refuses the request as busy.
     fn reserve_task(&self, cost: RequestCost) -> Result<TaskPermit, NotAttempted> {
         let permit =
             self.task_bytes.clone().try_acquire_many_owned(cost.0 as u32).map_err(|_| BUSY)?;

@@ -1,6 +1,7 @@
-//! The hot path, whether framed or on gRPC: calls come in, and answers go out in any order.
+//! Routes the calls of a pipeline, framed or gRPC. This is the hot path.
 //!
-//! Each call gets exactly one answer. A `direct` one costs no task, timer or channel of its own.
+//! Each call gets exactly one response, in any order, with the call's correlation ID. A `direct`
+//! call needs no task, timer or channel of its own. See `journal/pipeline-transport.md`.
 
 use std::sync::Arc;
 
@@ -16,18 +17,22 @@ use crate::shared::inbox::{BUSY, RequestCost, Submission};
 use crate::shared::response_queue::copied_bytes;
 use crate::shared::responses::{PendingResponse, ResponseSink, ReplyTo};
 
-/// More are refused. Not reading them would let one stuck partition hold up calls to the rest.
+/// The most unanswered calls on one pipeline. More are refused as busy. To stop reading instead
+/// would let one stuck partition block the calls to all others.
 const UNANSWERED_MAX: usize = 1 << 16;
-/// An answer that is no larger takes about as much as its call did.
+/// A response up to this size is not counted, because it takes about as much memory as its call
+/// did.
 const UNCOUNTED_BYTES: usize = 1 << 10;
 
+/// Where a call runs: straight on its partition's worker, or on a task that may wait or forward it.
 enum Route {
     Worker { job: Job, deadline: Instant },
     Task(Call, TaskPermit),
 }
 
 impl Api {
-    /// Sees to it that the call is answered, or returns the job to offer to its worker.
+    /// Starts one call, whose response will go to `sink`. If the call is for a worker, this returns
+    /// the submission, which the caller must put in that worker's inbox.
     pub(super) fn begin(
         self: &Arc<Self>,
         principal: &Principal,
@@ -47,7 +52,7 @@ impl Api {
             PipelineRequest::Term { correlation_id, .. } if unanswered >= UNANSWERED_MAX => {
                 (correlation_id, Err(BUSY))
             }
-            // The get that it confirms has been charged to the quota.
+            // No quota applies, because the get that this confirms has already been charged.
             PipelineRequest::Term { correlation_id, partition } => {
                 let job = self
                     .node
@@ -93,14 +98,15 @@ impl Api {
         None
     }
 
-    /// A forwarded call of a few bytes can bring back megabytes, faster than they are passed on.
+    /// Counts a response against the bound on forwarded bytes. A call of a few bytes can bring back
+    /// megabytes, faster than the client takes them.
     fn count_forwarded(&self, mut reply: CallResponse, is_read: bool) -> PendingResponse {
         let bytes = copied_bytes(&reply.response);
         if bytes > UNCOUNTED_BYTES {
             match self.forwarded_bytes.clone().try_acquire_many_owned(bytes as u32) {
                 Ok(permit) => return PendingResponse::Copied(Box::new((reply, permit))),
                 Err(_) if is_read => reply.response = Response::NotAttempted(BUSY),
-                // It has run, and a retry gets its answer.
+                // The batch has run, so it cannot be refused. A retry will get its outcome.
                 Err(_) => reply.response = Response::Unknown(UnknownOutcome::Interrupted),
             }
         }
@@ -138,7 +144,8 @@ impl Api {
     }
 }
 
-/// Whether running it leaves no trace, so that it can still be refused afterwards.
+/// Whether the request changes nothing, so that it can be reported as not attempted after it has
+/// run.
 fn is_plain_read(request: &Request) -> bool {
     !matches!(request, Request::Batch(batch) if batch.id.is_some() || !batch.is_read_only())
 }

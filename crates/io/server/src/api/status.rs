@@ -1,4 +1,4 @@
-//! What a node says about itself and its cluster.
+//! Serves `NodeStatus`: the state of this node and its replicas, as `kore cluster status` reads it.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,8 @@ impl Api {
     pub async fn status(&self) -> NodeStatus {
         let node = &self.node;
         let statuses = join_all(node.inboxes.iter().map(|inbox| inbox.status())).await;
-        // Second, so that a replica that is no longer restoring has its holes counted.
+        // Read this after the statuses, so that a replica that has just finished restoring has its
+        // holes counted.
         let missing = node.events.missing_events();
         let transfers: Vec<_> = statuses.iter().map(|status| status.transfer_stats).collect();
         let any = |holds: fn(&WorkerStatus) -> bool| statuses.iter().any(holds);
@@ -27,7 +28,7 @@ impl Api {
         let mut replicas: Vec<_> =
             replicas.map(|replica| replica_status(replica, &missing)).collect();
         replicas.sort_unstable_by_key(|replica| replica.group);
-        // Two shards answer for a partition while it goes from one to the other.
+        // Two shards report a partition while it migrates from one to the other.
         replicas.dedup_by_key(|replica| replica.group);
         let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
         let gauges = self.gauges.read();

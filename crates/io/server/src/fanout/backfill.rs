@@ -1,6 +1,8 @@
 //! Fills the holes in this node's events from other replicas, in the background.
 //!
-//! It keeps no state: the store knows its holes, so a restart goes on where the disk left off.
+//! A hole is a range of offsets that a replica lacks, because it installed a snapshot or found a
+//! damaged segment. The backfill keeps no state: the event store knows its holes, so after a
+//! restart the backfill continues from what is on disk. See `journal/catch-up.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,12 +20,14 @@ use super::cursor::ReadCursor;
 use crate::disk::maintenance::is_disk_full_or_halt;
 use crate::shared::node::Node;
 
-/// So that round trips, and a peer that is slow, do not set the pace.
+/// Several holes are filled at once, so that round trips or one slow peer do not limit the rate.
 const HOLES_AT_ONCE: usize = 4;
 const PAGE_BYTES: usize = 1 << 20;
+/// The pause between two scans for holes.
 const SCAN_PERIOD: Duration = Duration::from_millis(250);
 
 impl Fanout {
+    /// Runs forever, and copies at most `bytes_per_second`.
     pub async fn backfill(self: Arc<Self>, bytes_per_second: u64) {
         let seconds_per_byte = HOLES_AT_ONCE as f64 / bytes_per_second as f64;
         loop {
@@ -34,15 +38,15 @@ impl Fanout {
         }
     }
 
-    /// `None` if it can get no further for now.
+    /// Fills one hole, page by page. Returns `None` if it can get no further for now.
     async fn fill(&self, mut hole: Hole, seconds_per_byte: f64) -> Option<()> {
         let mut cursor = ReadCursor::at_hole(&self.node.view.map(), &hole)?;
-        // The last of the disk is for the write-ahead log.
+        // The last free space on the disk is kept for the write-ahead log.
         let is_full = || self.node.is_disk_full.load(Relaxed) || self.gauges.read().at_disk_limit;
         while !hole.offsets.is_empty() && !is_full() {
             let (start, began) = (hole.offsets.start, Instant::now());
             cursor.at = Start::Offset(start);
-            // Most of a damaged segment can still be read here.
+            // Try the local disk first, because most of a damaged segment can still be read.
             let page = match cursor.next_page(self, PAGE_BYTES).await.transpose() {
                 Some(salvaged) => salvaged,
                 None => self.remote_read(&cursor, PAGE_BYTES).await,
@@ -67,6 +71,7 @@ impl Fanout {
         Some(())
     }
 
+    /// Runs `work`, which may block on the disk, outside the async threads.
     async fn off_thread<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Node) -> T + Send + 'static,

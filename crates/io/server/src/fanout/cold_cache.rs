@@ -1,8 +1,8 @@
-//! The large pages that were read from the disk last.
+//! Caches the large pages that were most recently read from disk.
 //!
-//! Readers of one partition tend to fall behind together. If each read for itself, the disk's pace
-//! would be divided among them, and none would ever catch up. So the foremost reads, and those
-//! behind it find the page here.
+//! Readers of one partition tend to fall behind together. If each read the disk for itself, they
+//! would divide its throughput, and none would catch up. With this cache, only the reader in front
+//! reads the disk, and those behind it find the page here.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -10,22 +10,25 @@ use std::time::{Duration, Instant};
 use kore_model::{Offset, StreamId, StreamPartition};
 use kore_wire::Page;
 
-/// Two seconds of a very hot partition.
+/// The cache holds about two seconds of a very hot partition's events.
 const BYTES_MAX: usize = 64 << 20;
-/// A smaller page is the last of its file, or of a quiet partition. This keeps a search short.
+/// Smaller pages are not cached, which keeps the linear search short. Such a page is the last of
+/// its segment, or belongs to a quiet partition.
 const PAGE_BYTES_MIN: usize = 128 << 10;
-/// An operator can make a partition forget its last events, and the shelf is not told.
+/// Pages expire, because an operator can make a partition discard its last events, and nothing
+/// invalidates the cache when that happens.
 const LIFETIME: Duration = Duration::from_secs(2);
 
+/// The pages most recently read from disk, bounded in total size and in age.
 #[derive(Debug, Default)]
 pub struct ColdCache {
-    /// Oldest first.
+    /// Each page with the time at which it was cached, oldest first.
     pages: VecDeque<(Instant, StreamId, Page)>,
     bytes: usize,
 }
 
 impl ColdCache {
-    /// One that has the event at `offset`.
+    /// Returns a page that holds the event at `offset`, if one is cached and has not expired.
     pub fn find(
         &self,
         stream: StreamId,
@@ -42,6 +45,7 @@ impl ColdCache {
             .map(|(.., page)| page.clone())
     }
 
+    /// Caches the page if it is large enough, and evicts those that are too old or no longer fit.
     pub fn put(&mut self, stream: StreamId, page: &Page, now: Instant) {
         if page.batches.len() >= PAGE_BYTES_MIN {
             self.bytes += page.batches.len();

@@ -1,8 +1,9 @@
-//! Reads old events from the disk, for consumers that have fallen behind or are replaying.
+//! Throttles reads of old events from disk, for consumers that have fallen behind or are replaying.
 //!
-//! They would take all that the disk and the cores can give. So only a few reads run at once, first
-//! come first served, and while the node is busy each is followed by a rest in proportion to the
-//! time that it took. A slow disk is thus spared as much as a fast one, and an idle node not at all.
+//! Unthrottled, those consumers would take all of the disk and the cores. So only a few reads run
+//! at once, in order of arrival. While the node is busy, each read is followed by a pause in
+//! proportion to its duration, which leaves the same share of a slow disk free as of a fast one. An
+//! idle node does not pause. See `journal/fan-out.md`.
 
 use std::sync::Arc;
 use std::thread::sleep;
@@ -19,13 +20,15 @@ use super::cold_cache::ColdCache;
 use crate::shared::batching_delay;
 
 const READS_AT_ONCE: usize = 2;
-/// So on a busy node, old events get half of one thread's time.
+/// The pause after a read, as a multiple of its duration. On a busy node, cold reads therefore get
+/// half of one thread's time in all.
 const PAUSE_PER_READ_TIME: f64 = 3.0;
-/// Of the node's busyness, from which on the rest is taken in full.
+/// The load level from which the full pause is taken. Below it, the pause shrinks in proportion.
 const FULL_PAUSE_LOAD: f64 = 0.25;
-/// A read that met an accident must not hold up the rest for three times as long.
+/// The longest pause, so that one stalled read does not delay the others for three times as long.
 const PAUSE_MAX: Duration = Duration::from_millis(50);
 
+/// Runs a node's reads of events from disk, under one throttle and with one cache.
 pub struct ColdReader {
     permits: Arc<Semaphore>,
     cache: Arc<Mutex<ColdCache>>,
@@ -36,11 +39,12 @@ impl ColdReader {
         Self { permits: Arc::new(Semaphore::new(READS_AT_ONCE)), cache: Arc::default() }
     }
 
+    /// Runs a read whose result is not cached, such as a search for a timestamp.
     pub async fn search<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> T {
         run(self.acquire().await, read).await
     }
 
-    /// A page that has the event at `offset`: one that another reader has just had, or else `read`'s.
+    /// Returns a page that holds the event at `offset`: from the cache, or else by calling `read`.
     pub async fn page(
         &self,
         (stream, partition): (StreamId, StreamPartition),
@@ -59,13 +63,14 @@ impl ColdReader {
         }
     }
 
-    /// Those who wait are bounded as subscriptions and fetches are.
+    /// Waits for a permit. The limits on subscriptions and fetches bound the number of waiters.
     async fn acquire(&self) -> OwnedSemaphorePermit {
         self.permits.clone().acquire_owned().await.expect("it is never closed")
     }
 }
 
-/// The reader gets its answer at once, and the turn ends after the rest.
+/// Runs `read` on a blocking thread. The caller gets the result at once, but the permit is released
+/// only after the pause.
 async fn run<T: Send + 'static>(
     permit: OwnedSemaphorePermit,
     read: impl FnOnce() -> T + Send + 'static,

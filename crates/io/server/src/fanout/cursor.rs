@@ -1,4 +1,4 @@
-//! Reads pages of events from this node's replicas.
+//! Reads pages of events from this node's replicas: from memory if they are there, else from disk.
 
 use kore_control::ClusterMap;
 use kore_model::{Invalid, Name, Offset, PartitionId, NotAttempted, StreamId, StreamPartition};
@@ -10,18 +10,18 @@ use super::Fanout;
 use super::tail_cache::TailCache;
 use crate::shared::node::Node;
 
-/// Of a page that is posted on a board.
+/// The size limit for a page of the tail cache.
 const CACHED_PAGE_BYTES: usize = 256 << 10;
 
-/// A consumer's place in one stream partition.
+/// A consumer's position in one stream partition.
 #[derive(Clone, Debug)]
 pub struct ReadCursor {
     pub name: Name,
     pub stream: StreamId,
     pub partition: StreamPartition,
-    /// The cluster's partition that carries it.
+    /// The Raft partition whose log holds this stream partition.
     pub raft_partition: PartitionId,
-    /// An offset, from the first page on.
+    /// Where the next page starts. After the first page, this is always an offset.
     pub at: Start,
 }
 
@@ -32,7 +32,7 @@ impl ReadCursor {
         Ok(Self { name: name.clone(), stream: stream.id, partition, raft_partition, at: start })
     }
 
-    /// `None` if the map does not have its stream.
+    /// A cursor at the start of a hole. Returns `None` if the map does not have the hole's stream.
     pub fn at_hole(map: &ClusterMap, hole: &Hole) -> Option<Self> {
         let (name, stream) = map.catalog.streams.iter().find(|(_, it)| it.id == hole.stream)?;
         let all = map.catalog.partitions;
@@ -41,7 +41,8 @@ impl ReadCursor {
             .ok()
     }
 
-    /// The next page, if the cursor is among the partition's newest events. It does not move on.
+    /// Returns the next page from the tail cache, if the cursor is among the partition's newest
+    /// events. The cursor does not advance.
     pub fn cached_page(&self, node: &Node, tail_cache: &TailCache) -> Option<Page> {
         let Start::Offset(first) = self.at else { return None };
         tail_cache.page(first, |first| {
@@ -55,7 +56,8 @@ impl ReadCursor {
         })
     }
 
-    /// The page is empty if the replica has nothing there yet, and `None` if it is in a hole.
+    /// Reads the next page and advances the cursor. The page is empty if the replica has no events
+    /// there yet. Returns `None` if the cursor is in a hole.
     pub async fn next_page(
         &mut self,
         fanout: &Fanout,
@@ -89,12 +91,13 @@ impl ReadCursor {
                 Err(ReadMiss::Dropped { first: kept }) if matches!(at, Start::Offset(_)) => {
                     return Err(Invalid::OffsetDropped { asked: first, first: kept }.into());
                 }
-                // It went just after we had picked it.
+                // Retention dropped the offset just after we had looked it up, so look again.
                 Err(ReadMiss::Dropped { .. }) => {}
             }
         }
     }
 
+    /// Reads a page from disk. A cached page may start earlier or be larger, so it is trimmed.
     async fn cold_page(
         &self,
         fanout: &Fanout,
@@ -115,7 +118,7 @@ impl ReadCursor {
     }
 }
 
-/// What this disk fails to give, another replica may.
+/// Treats a failed read as a hole, because another replica may have the events.
 fn or_missing<T>(read: Result<EventLookup<T>, Error>) -> EventLookup<T> {
     read.unwrap_or_else(|error| {
         warn!(%error, "cannot read events");

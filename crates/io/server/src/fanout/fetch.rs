@@ -1,4 +1,6 @@
-//! One page of one stream partition, from this node's replica if it has one.
+//! Serves a fetch: one page of one stream partition, with a long poll if it has no events yet.
+//!
+//! The page comes from this node's replica if it has one. Otherwise the fetch is forwarded.
 
 use std::sync::Arc;
 
@@ -14,13 +16,14 @@ use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
 
 impl Fanout {
+    /// Checks the caller's right and quota, and returns the page.
     pub async fn fetch(&self, principal: &Principal, fetch: Fetch) -> Result<Page, NotAttempted> {
         let stream = fetch.stream.clone();
         let needed = Permission::stream(Right::Read, &stream);
         self.node.auth.authorize(principal, needed)?;
         self.node.auth.charge(principal, 0)?;
         let page = self.wait_for_page(fetch).await?;
-        // The page may have events from after a revocation that came during the wait.
+        // Check again, because the right may have been revoked during the wait.
         self.node.auth.authorize(principal, needed)?;
         self.node.auth.charge_read(principal, page.batches.len());
         Ok(page)
@@ -67,7 +70,8 @@ impl Fanout {
     }
 }
 
-/// A read changes nothing, so whatever became of it counts as a refusal.
+/// Converts the error of a forwarded read. A read changes nothing, so any failure of it can be
+/// reported as not attempted.
 pub fn not_attempted(error: kore_client::Error, partition: Option<PartitionId>) -> NotAttempted {
     match error {
         kore_client::Error::NotAttempted(why) => why,

@@ -1,12 +1,20 @@
-//! Whether a reader of one partition is better served by its leader or by a follower. Pure.
+//! Decides whether a partition's leader or a follower should serve a reader. This is like Kafka's
+//! preferred read replica, but it goes by load and not by rack. It does no IO.
 //!
-//! A follower hears of a commit with later entries, so it is timely only while a partition is busy.
-//! That is also when the leader most needs the help. So a leader *refers* three kinds of reader to
-//! its followers: all those of a hot partition, most of a crowd on a busy one, and those who are
-//! replaying. A follower sends a *guest* back as soon as the reason is gone, or it falls behind itself.
+//! A follower learns of a commit only with later entries, so its events are timely only while the
+//! partition is busy. That is also when the leader most needs help. So a leader redirects to its
+//! followers:
 //!
-//! Any replica has the same events, so a wrong choice costs only time. A reader is given a page
-//! before it is sent on, so it gets ahead however often that happens.
+//! - all readers of a hot partition;
+//! - most readers of a busy partition that has many;
+//! - readers who are replaying old events.
+//!
+//! A follower sends a reader back once the reason is gone, or if the follower itself lags. Both
+//! sides decide at a *review*, which a subscription holds every 100 ms.
+//!
+//! Every replica has the same events, so a wrong choice costs only time. A reader gets a page
+//! before it is redirected, so it makes progress however often that happens. See
+//! `journal/fan-out.md` and `journal/consumers-on-a-wide-cluster.md`.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -16,41 +24,43 @@ use kore_model::{NodeId, Offset, PartitionId, Timestamp};
 use kore_records::RecordBatch;
 use kore_wire::Page;
 
-/// A leader serves this many readers of one partition by itself.
+/// A leader serves up to this many readers of a busy partition without redirecting any.
 const LEADER_READERS_MAX: usize = 16;
 /// A partition is busy while it has this many events between reviews, which makes a thousand a
 /// second. It is quiet again at a quarter of that.
 const BUSY_EVENTS: u64 = 100;
 const QUIET_EVENTS: u64 = BUSY_EVENTS / 4;
-/// A hot partition's readers are referred while it has this many events between reviews. At half of
-/// that a follower applies them too seldom, and sends back a reader that came at the higher rate.
+/// A hot partition's readers are redirected while it has this many events between reviews. Below
+/// half of that, a follower applies events too seldom, and sends such a reader back.
 const HOT_EVENTS: u64 = 400;
-/// But only after so many reviews, as one stall says nothing.
+/// It does so only after this many such reviews in a row, because one may be a mere stall.
 const COOL_REVIEWS: usize = 10;
-/// A guest is referred anew about once a minute.
+/// A reader at a follower returns to the leader at one in this many reviews, about once a minute.
 const REBALANCE_REVIEWS: u32 = 600;
-/// A leader waits so many reviews to see that it is no burst, but fewer the larger the crowd, which
-/// it may not be able to serve for long.
+/// How many busy reviews in a row a leader waits, to rule out a burst. The more readers it has, the
+/// shorter it waits, because it may not be able to serve them all for long.
 const REDIRECT_AFTER_REVIEWS: RangeInclusive<usize> = 2..=10;
-/// A reader with this many events left is replaying: they are more than a failover leaves waiting.
+/// A reader that is this many events behind is replaying. A failover leaves a smaller backlog.
 const REPLAY_EVENTS: u64 = 100_000;
 /// A follower whose newest events are this old is not keeping up.
 const FOLLOWER_LAG_MAX: Duration = Duration::from_millis(500);
 
-/// How a reader has been getting on.
+/// The recent progress of one reader in one partition.
 #[derive(Debug, Default)]
 pub struct ReaderStats {
-    /// Since the last review.
+    /// The events sent to the reader since the last review.
     events_sent: u64,
+    /// At a leader, how many reviews in a row found the partition busy.
     busy_reviews: usize,
-    /// A guest was given nothing before its last review.
+    /// At a follower, whether the last review found that no events had been sent.
     was_idle: bool,
-    /// A guest's reviews in a row with few events. `None` until it has had one with very many.
+    /// At a follower, how many reviews in a row found under half of [`HOT_EVENTS`]. It is `None`
+    /// until one has found the partition hot.
     cool_reviews: Option<usize>,
-    /// After its last page. `None` before the first.
+    /// How many events lay beyond the reader's last page. It is `None` before the first page.
     events_left: Option<u64>,
     has_replayed: bool,
-    /// When the events of a guest's last page began.
+    /// At a follower, the time of the first record batch in the reader's last page.
     last_page_time: Option<Timestamp>,
 }
 
@@ -71,6 +81,7 @@ impl ReaderStats {
         self.events_left.is_some()
     }
 
+    /// Records that `page` was sent to the reader.
     pub fn record_page(&mut self, page: &Page, is_at_follower: bool) {
         let Page { first: Offset(first), next: Offset(next), end: Offset(end), .. } = *page;
         self.events_sent += next - first;
@@ -81,8 +92,8 @@ impl ReaderStats {
         }
     }
 
-    /// A leader's review. `readers` counts those whom it serves the partition to, unless this reader is
-    /// one of its own share of them.
+    /// A leader's review: whether to redirect this reader to a follower. `readers` counts the
+    /// partition's readers on this node, or gives 0 if the leader keeps this one as its own share.
     pub fn should_redirect(
         &mut self,
         readers: impl FnOnce() -> usize,
@@ -98,7 +109,8 @@ impl ReaderStats {
                 && readers() * waited > LEADER_READERS_MAX * REDIRECT_AFTER_REVIEWS.end())
     }
 
-    /// A follower's review of a guest.
+    /// A follower's review: whether to send this reader back to the leader. A reader is sent back
+    /// only once it has read all that the follower has.
     pub fn should_return(&mut self, now: Timestamp) -> bool {
         let events_sent = std::mem::take(&mut self.events_sent);
         self.cool_reviews = match events_sent {
@@ -116,8 +128,8 @@ impl ReaderStats {
         self.events_left == Some(0) && (self.has_replayed || is_quiet || is_late)
     }
 
-    /// Whether a guest goes back to be referred anew, given a fresh random number at each review.
-    /// Readers who have left a follower that stalled would otherwise never return to it.
+    /// Whether a reader at a follower returns to be redirected afresh, given a new random number at
+    /// each review. Without this, a follower that once stalled would never get its readers back.
     pub fn should_rebalance(&self, random: u32) -> bool {
         self.events_left == Some(0) && random.is_multiple_of(REBALANCE_REVIEWS)
     }
@@ -143,7 +155,7 @@ mod tests {
         stats.record_page(&Page { partition, first, next, end, batches }, true);
     }
 
-    /// After how many reviews a leader refers a reader who is given so many events before each.
+    /// After how many reviews a leader redirects a reader that is sent `events` before each.
     fn redirected_after(events: &[u64], readers: usize) -> Option<usize> {
         let mut stats = ReaderStats::default();
         events.iter().cycle().take(100).position(|&events| {

@@ -1,6 +1,8 @@
-//! Serves a tail on a framed connection, which is far cheaper than gRPC for each push and each byte.
+//! Serves a tail on a framed connection, which costs far less than gRPC for each push and each
+//! byte.
 //!
-//! The connection ends when its consumer does, as the next sign of life cannot be written.
+//! The socket is not read after the request. If the consumer has gone, the next keep-alive fails to
+//! be written, and that ends the connection.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::sync::Arc;
@@ -18,11 +20,13 @@ use super::Fanout;
 use crate::metrics::{self, SocketKind};
 use crate::security::Principal;
 
+/// How long the client may take to send its request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// Ten times what it takes to name 4,096 partitions.
+/// The limit is ten times the size of a request that names 4,096 partitions.
 const REQUEST_BYTES_MAX: u64 = 1 << 20;
 
 impl Fanout {
+    /// Serves one connection until its tail ends, it is evicted, or its token is revoked.
     pub async fn serve_framed_tail(
         self: Arc<Self>,
         socket: MaybeTlsStream<mio::net::TcpStream>,
@@ -39,7 +43,8 @@ impl Fanout {
         if principal.user().is_none() {
             return serving.await;
         }
-        // A consumer that has stopped reading is cut off too.
+        // Watch for revocation here too, because a consumer that has stopped reading never reaches
+        // the check that is made for each push.
         tokio::select! {
             served = serving => served,
             () = self.node.auth.revocation(&principal) => Ok(()),
@@ -61,7 +66,8 @@ impl Fanout {
         Ok(())
     }
 
-    /// Only what the kernel does not take at once counts against the budget.
+    /// Writes one push. It counts against the memory budget only if the kernel does not take all of
+    /// it at once.
     async fn write(
         &self,
         frame: &PushFrame,
@@ -87,6 +93,8 @@ impl Fanout {
     }
 }
 
+/// Reads the magic bytes and the request. The buffer grows only as bytes arrive, so a false length
+/// allocates little.
 async fn read_request(
     socket: &mut MaybeTlsStream,
     mut claim: MemoryClaim,

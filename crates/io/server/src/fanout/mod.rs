@@ -1,4 +1,17 @@
-//! Gets events to consumers.
+//! Delivers committed events to consumers, whichever protocol they speak.
+//!
+//! A new event reaches a subscriber in four steps:
+//!
+//! - A shard appends it to the event store, and tells the [`notifier`] that the partition changed.
+//! - The notifier wakes the partition's subscriptions and waiting fetches.
+//! - Each [`subscription`] reads a page at its [`cursor`], usually from the shared [`tail_cache`].
+//! - [`tail`] applies rights and quotas, and [`framed_tail`], gRPC or HTTP writes the push.
+//!
+//! A reader that is further behind reads from disk through the [`cold_reader`]. If this replica has
+//! a hole there, the page comes from a peer by [`remote_read`], and [`backfill`] fills the hole in
+//! the background. A busy leader sends readers to its followers ([`follower_reads`]).
+//!
+//! See `journal/tails.md` and `journal/fan-out.md`.
 
 pub mod backfill;
 pub mod cold_cache;
@@ -27,7 +40,7 @@ use crate::disk::gauges::ResourceGauges;
 use crate::peer::forwarder::Forwarder;
 use crate::shared::node::Node;
 
-/// Each may hold one push that its consumer has yet to take.
+/// The most subscriptions on one node. Each may hold one push that its consumer has yet to take.
 const SUBSCRIPTIONS_MAX: usize = 4096;
 
 /// Serves fetches and subscriptions for every protocol, and fills the holes in this node's events.
@@ -38,6 +51,7 @@ pub struct Fanout {
     memory: ClientMemory,
     pub notifier: Arc<Notifier>,
     pub cold_reader: ColdReader,
+    /// Has one permit for each subscription that may still be opened.
     pub subscriptions: Arc<Semaphore>,
     unresponsive_peers: UnresponsivePeers,
     follower_rotation: Mutex<FollowerRotation>,

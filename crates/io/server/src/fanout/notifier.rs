@@ -1,11 +1,12 @@
-//! Tells consumers which of their partitions have new events.
+//! Wakes the subscriptions and waiting fetches whose partitions have new events.
 //!
-//! A bell carries no events and holds one mark for each partition, so a consumer that stalls
-//! costs nothing more than one that keeps up.
+//! Each consumer has a [`Watcher`], which holds no events, only one *mark* (a dirty flag) for each
+//! of its partitions. So a consumer that stalls costs no more than one that keeps up.
 //!
-//! A worker only pulls a partition's *rope*, which costs the same however many bells hang on it.
-//! One task then rings the bells of all the ropes that were pulled, and pauses. So consumers wake
-//! together, to read what is in the cache, and each push carries many partitions' events.
+//! A shard only records that a partition has changed, which costs the same for any number of
+//! watchers. One task then wakes the watchers of all changed partitions, and pauses. This coalesces
+//! the wake-ups: consumers wake together and share the tail cache, and each push carries the events
+//! of many partitions. See `journal/tails.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,11 +20,11 @@ use tokio::time::sleep;
 use super::tail_cache::TailCache;
 use crate::shared::load::{LoadSampler, NodeLoad};
 
-/// The more reading a peal sets off, the longer the pause. An event after a lull does not wait.
-/// Each is some twenty times what a push or a page costs the node.
+/// The pause after a wake-up grows with the pushes and pages that it causes. Each constant is about
+/// twenty times what one costs the node. An event that follows an idle period does not wait.
 const PAUSE_PER_PUSH: Duration = Duration::from_micros(200);
 const PAUSE_PER_PAGE: Duration = Duration::from_micros(20);
-/// The longest pause for the sake of CPU, which a longer one would hardly save.
+/// The longest pause that is taken to save CPU. A longer one would save little more.
 const CPU_PAUSE_MAX: Duration = Duration::from_millis(16);
 /// Each push is a packet. A node that handles more packets than this pauses for longer in
 /// proportion, up to `PACKET_FACTOR_MAX` times, which leaves it under 2,000 pushes a second.
@@ -34,38 +35,45 @@ const PACKET_FACTOR_MAX: f64 = 3.0;
 /// network is short of packets, an event may wait for twice as long as its commit took.
 const PAUSE_LIMIT_MIN: Duration = Duration::from_millis(24);
 const PAUSE_LIMIT_MAX: Duration = Duration::from_millis(80);
-/// A reader can miss a few peals, and still find its pages on the board.
+/// How often the tail caches drop old pages. A reader can miss a few wake-ups in this time, and
+/// still find its pages cached.
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 
+/// Connects the shards, which append events, to the consumers that wait for them.
 pub struct Notifier {
-    /// For each partition of the cluster, those of its streams that somebody waits for.
+    /// The watch lists, indexed by Raft partition.
     watch_lists: Box<[PartitionWatchLists]>,
-    /// A rope is in it once at most.
+    /// The watch lists that have changed since the last wake-up. Each is in here at most once.
     changed: Mutex<Vec<(StreamId, PartitionId)>>,
     has_changes: Notify,
 }
 
-/// Neighbours belong to different workers, so each has a cache line to itself.
+/// One Raft partition's watch lists, one for each stream that has a watcher. Neighbouring
+/// partitions belong to different shards, so each has a cache line to itself.
 #[derive(Default)]
 #[repr(align(64))]
 struct PartitionWatchLists(Mutex<Vec<WatchList>>);
 
+/// The watchers of one stream partition. It exists only while there is at least one.
 struct WatchList {
     stream: StreamId,
+    /// Whether this list is in [`Notifier::changed`].
     is_changed: bool,
     tail_cache: Arc<TailCache>,
-    /// Each with the number of this partition's mark. Shared, so as to ring with no lock held.
+    /// Each watcher, with the index of its mark for this partition. The list is copied on write, so
+    /// that the watchers can be woken with no lock held.
     watchers: Arc<Vec<(Arc<WatcherState>, usize)>>,
 }
 
+/// The part of a [`Watcher`] that it shares with the watch lists.
 struct WatcherState {
     marks: Box<[AtomicBool]>,
-    /// Whether the present peal has set any.
+    /// Whether the current call of [`Notifier::wake_all`] has already listed this watcher.
     is_waking: AtomicBool,
     wakeup: Notify,
 }
 
-/// One consumer's bell, for as long as it is kept.
+/// One consumer's registration for changes in some partitions of a stream. Dropping it unregisters.
 pub struct Watcher {
     notifier: Arc<Notifier>,
     stream: StreamId,
@@ -84,7 +92,8 @@ impl Notifier {
         }
     }
 
-    /// Every partition starts out marked.
+    /// Registers a watcher. All its partitions start out marked, so that it reads each of them
+    /// once.
     pub fn watch(self: &Arc<Self>, stream: StreamId, partitions: Vec<PartitionId>) -> Watcher {
         let marks = partitions.iter().map(|_| AtomicBool::new(true)).collect();
         let state =
@@ -104,7 +113,7 @@ impl Notifier {
         Watcher { notifier: self.clone(), stream, partitions, tail_caches, state }
     }
 
-    /// Call it once the new events can be read.
+    /// Records that a stream partition has new events. Call it only once they can be read.
     pub fn notify(&self, stream: StreamId, partition: PartitionId) {
         let set_changed = |list: &mut WatchList| std::mem::replace(&mut list.is_changed, true);
         if self.with_watch_list(stream, partition, set_changed) == Some(false) {
@@ -117,7 +126,7 @@ impl Notifier {
         }
     }
 
-    /// Runs for ever.
+    /// Runs forever, and wakes the watchers of changed partitions with a pause after each wake-up.
     pub async fn run(self: Arc<Self>, load: Arc<NodeLoad>) {
         loop {
             self.has_changes.notified().await;
@@ -128,7 +137,8 @@ impl Notifier {
         }
     }
 
-    /// Likewise. It samples the load too, so that an idle node has one timer fewer.
+    /// Runs forever, and drops old pages from the tail caches. It also samples the node's load, so
+    /// that an idle node has one timer fewer.
     pub async fn sweep_tail_caches(self: Arc<Self>, load: Arc<NodeLoad>) {
         let (mut tail_caches, mut sampler) = (Vec::new(), LoadSampler::start());
         loop {
@@ -141,7 +151,8 @@ impl Notifier {
         }
     }
 
-    /// Returns how many bells it rang and marks it set. It wakes nobody until all of them are.
+    /// Marks the changed partitions in all their watchers, and only then wakes those watchers.
+    /// Returns how many it woke, and how many marks it set.
     fn wake_all(&self) -> (u32, u32) {
         let take_watchers = |list: &mut WatchList| {
             list.is_changed = false;
@@ -191,25 +202,26 @@ fn pause(pushes: u32, pages: u32, packets_per_second: u64, commit_time: Duration
 }
 
 impl WatcherState {
-    /// Says whether the mark is new.
+    /// Sets the `nth` mark, and returns whether it was clear.
     fn mark(&self, nth: usize) -> bool {
         !self.marks[nth].swap(true, Ordering::AcqRel)
     }
 }
 
 impl Watcher {
+    /// Waits for a wake-up. One that came since the last call counts too.
     pub async fn woken(&self) {
         self.state.wakeup.notified().await;
     }
 
-    /// For a consumer that has left some of the `nth` partition's events unread.
+    /// Marks the `nth` partition again, for a consumer that has left some of its events unread.
     pub fn mark_unread(&self, nth: usize) {
         if self.state.mark(nth) {
             self.state.wakeup.notify_one();
         }
     }
 
-    /// How many bells hang on the `nth` partition's rope, with this one.
+    /// How many watchers the `nth` partition has, including this one.
     pub fn watcher_count(&self, nth: usize) -> usize {
         self.notifier
             .with_watch_list(self.stream, self.partitions[nth], |it| it.watchers.len())
@@ -220,7 +232,8 @@ impl Watcher {
         &self.tail_caches[nth]
     }
 
-    /// Clears the mark of the `nth` partition. Read the partition afterwards, not before.
+    /// Clears the `nth` partition's mark, and returns whether it was set. Read the partition after
+    /// this call and not before, or a wake-up could be lost.
     pub fn take_mark(&self, nth: usize) -> bool {
         let mark = &self.state.marks[nth];
         mark.load(Ordering::Relaxed) && mark.swap(false, Ordering::AcqRel)

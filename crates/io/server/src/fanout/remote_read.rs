@@ -1,6 +1,7 @@
-//! Gets from another replica the events that this one lacks.
+//! Reads from another replica the events that this one lacks.
 //!
-//! A `direct` fetch is answered from the node's own disk or not at all, so no request goes round.
+//! The peer gets a `direct` fetch, which it answers from its own replica or not at all. So a
+//! request cannot be forwarded in a cycle.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,12 +18,13 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a peer that gave no answer is asked last.
 const ASK_LAST_FOR: Duration = Duration::from_secs(10);
 
-/// When each peer last gave no answer.
+/// The peers that recently failed to answer a remote read, and when each did.
 #[derive(Default)]
 pub struct UnresponsivePeers(Mutex<BTreeMap<NodeId, Instant>>);
 
 impl Fanout {
-    /// The page at the cursor, from the first replica that has it or knows it to be dropped.
+    /// Returns the page at the cursor from the first peer that has it, or an error from the first
+    /// that knows retention to have dropped it.
     pub async fn remote_read(
         &self,
         cursor: &ReadCursor,
@@ -34,7 +36,8 @@ impl Fanout {
             epoch: self.node.events.epoch(cursor.raft_partition),
             ..Fetch::new(cursor.name.clone(), cursor.partition, cursor.at)
         };
-        // A replica that lags has nothing to say of what lies beyond its end.
+        // An empty page may only mean that the peer lags. It counts only as the result of a search
+        // by time, from a peer that has at least our events.
         let end = self.node.events.end(cursor.stream, cursor.raft_partition);
         let is_useful = |page: &Page| {
             !page.is_empty() || (matches!(cursor.at, Start::Time(_)) && page.end >= end)
@@ -55,7 +58,8 @@ impl Fanout {
         Err(NotAttempted::Unavailable { partition: Some(cursor.raft_partition) })
     }
 
-    /// Followers come before the leader, which has other work.
+    /// The partition's other replicas, in the order in which to ask them: unresponsive peers last,
+    /// and followers before the leader, which has other work.
     fn peers_to_ask(&self, cursor: &ReadCursor) -> Vec<NodeId> {
         let (map, group) = (self.node.view.map(), cursor.raft_partition.into());
         let holders = map.placement(group).into_iter().flat_map(|placement| placement.holders());

@@ -1,8 +1,11 @@
 //! The partitions of a subscription that this node serves from its own replicas.
 //!
-//! A push is read from the event store only when the connection can take it. A consumer that
-//! stalls therefore holds no queue: its cursors fall behind, and it reads from disk later.
-//! A page that is in a hole comes from another replica, and the other partitions do not wait for it.
+//! - A push is read from the event store only when the connection can take it. A consumer that
+//!   stalls therefore holds no queue: its cursors fall behind, and it reads from disk later.
+//! - A page that lies in a hole is fetched from another replica, and the other partitions do not
+//!   wait for it.
+//! - Every [`KEEP_ALIVE`] period, a *review* stops the partitions that this node should no longer
+//!   serve. The client then subscribes to them elsewhere.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,36 +22,42 @@ use super::notifier::Watcher;
 use super::cursor::ReadCursor;
 use crate::shared::inbox::BUSY;
 
+/// A push takes no further pages once it is this large.
 const PUSH_BYTES: usize = 512 << 10;
-/// Each may hold a push's worth of bytes. Further partitions wait their turn.
+/// The most remote reads that one subscription has in flight. Each may hold [`PUSH_BYTES`].
 const REMOTE_READS_MAX: usize = 4;
 
+/// Produces the pushes of one subscription, for the partitions that have a replica on this node.
 pub struct LocalSubscription {
     fanout: Arc<Fanout>,
     name: Name,
     stream: StreamId,
     role: TailRole,
-    /// Whether it is in the share of a crowd that a leader keeps.
+    /// Whether the leader keeps this reader when it redirects others for being too many. It is
+    /// drawn at random, so that the leader keeps as large a share as each follower gets.
     stays_on_leader: bool,
-    /// In the order of the bell's marks. `None` once stopped.
+    /// The partitions, in the same order as the watcher's marks. A stopped one is `None`.
     partitions: Vec<Option<SubscribedPartition>>,
     watcher: Watcher,
-    /// Those of `subscribed` that were marked and have yet to be read. They take turns.
+    /// Indexes into `partitions` of those that have changed and have yet to be read, in FIFO order.
     unread: VecDeque<usize>,
-    /// Those that have come to a hole, and the pages that are on their way for them.
+    /// Indexes of the partitions whose cursor is in a hole, and whose remote read has yet to start.
     in_hole: VecDeque<usize>,
     remote_reads: JoinSet<RemotePage>,
     next_review: Instant,
-    /// The view's count of changes at the last review.
+    /// The view's count of changes at the last review. If it is the same, no leader has moved.
     view_changes_seen: Option<u64>,
 }
 
+/// One partition of a subscription.
 struct SubscribedPartition {
     cursor: ReadCursor,
     stats: ReaderStats,
+    /// Whether it waits for a remote read. It is not read locally until that has ended.
     is_in_hole: bool,
 }
 
+/// The result of a remote read, with the index of its partition.
 type RemotePage = (usize, Result<Page, NotAttempted>);
 
 impl LocalSubscription {
@@ -81,7 +90,7 @@ impl LocalSubscription {
         }
     }
 
-    /// `None` once every partition has been stopped.
+    /// Waits for the next push. Returns `None` once every partition has been stopped.
     pub async fn next(&mut self) -> Option<Push> {
         while self.partitions.iter().any(Option::is_some) {
             let remote = if self.unread.is_empty() {
@@ -109,6 +118,7 @@ impl LocalSubscription {
         None
     }
 
+    /// Waits for new events, the next review, or a remote read, whose result it returns.
     async fn wait(&mut self) -> Option<Result<RemotePage, JoinError>> {
         tokio::select! {
             () = self.watcher.woken() => {}
@@ -119,7 +129,9 @@ impl LocalSubscription {
         None
     }
 
-    /// Stops what should be served here no longer. Until then a former leader still has events.
+    /// Stops the partitions whose stream was dropped, whose replica has moved away, or which this
+    /// node was asked to serve as leader and no longer leads. Serving them until the review is
+    /// safe, because a former leader's events are still committed ones.
     fn stop_unservable(&mut self, stops: &mut Vec<PartitionStop>) {
         let changes = self.fanout.node.view.changes();
         if self.view_changes_seen.replace(changes) == Some(changes) {
@@ -143,7 +155,7 @@ impl LocalSubscription {
         }
     }
 
-    /// Stops what another replica would serve better.
+    /// Stops the partitions that another replica would serve better: see [`super::follower_reads`].
     fn redirect(&mut self, stops: &mut Vec<PartitionStop>) {
         let (node, now) = (&self.fanout.node, self.fanout.node.view.now());
         for (nth, slot) in self.partitions.iter_mut().enumerate() {
@@ -162,7 +174,8 @@ impl LocalSubscription {
                     };
                     PartitionStop { partition, reason: BUSY, preferred_follower: Some(follower) }
                 }
-                // A follower that has been elected has its guests come back as a leader's readers.
+                // A follower that has become leader also sends its readers back, so that they
+                // subscribe again in the leader's role.
                 TailRole::Follower
                     if stats.should_return(now)
                         || stats.should_rebalance(rand::random())
@@ -181,6 +194,7 @@ impl LocalSubscription {
         }
     }
 
+    /// Adds local pages of the unread partitions to `push`, until it is full.
     async fn read(&mut self, push: &mut Push) {
         let mut bytes_left = PUSH_BYTES;
         while bytes_left > 0
@@ -191,7 +205,7 @@ impl LocalSubscription {
             let (node, cursor) = (&self.fanout.node, &mut subscribed.cursor);
             let page = match cursor.cached_page(node, self.watcher.tail_cache(nth)) {
                 Some(page) => {
-                    // It has missed a peal, and the rest is at hand.
+                    // The reader has missed a wake-up, so the next page is cached too.
                     if page.next < page.end && page.batches.len() < bytes_left && !page.is_empty() {
                         self.unread.push_front(nth);
                     }
@@ -220,12 +234,14 @@ impl LocalSubscription {
         }
     }
 
+    /// Adds a page to `push` and advances its cursor, or stops the partition on an error.
     fn add_to_push(&mut self, nth: usize, page: Result<Page, NotAttempted>, push: &mut Push) {
         let Some(subscribed) = &mut self.partitions[nth] else { return };
         match page {
             Ok(page) => {
                 subscribed.cursor.at = Start::Offset(page.next);
-                // A lender's end says nothing of ours.
+                // Read again if events are left. A peer's end offset says nothing of ours, so
+                // always read again after a remote read.
                 if std::mem::take(&mut subscribed.is_in_hole) || page.next < page.end {
                     self.watcher.mark_unread(nth);
                 }
@@ -244,7 +260,7 @@ impl LocalSubscription {
 }
 
 impl Fanout {
-    /// The follower that the partition's next reader is referred to.
+    /// Picks the follower for the partition's next redirected reader, and skips slow nodes.
     fn next_follower(&self, partition: PartitionId) -> Option<NodeId> {
         let mut followers = self.node.view.map().placement(partition.into())?.replicas.clone();
         followers.retain(|&it| it != self.node.id && !self.node.view.is_slow(it));
@@ -252,7 +268,7 @@ impl Fanout {
     }
 }
 
-/// A later stream of the same name does not pass for the one with `id`.
+/// Looks a stream up by name. If `id` is given, a newer stream of the same name does not match.
 pub fn find_stream(
     map: &ClusterMap,
     name: &Name,

@@ -1,4 +1,8 @@
-//! Pushes the events of many partitions as they commit, from this node's replicas or from others.
+//! Builds a subscription's stream of pushes, for every protocol but Kafka's.
+//!
+//! Partitions with a replica on this node come from a [`LocalSubscription`]. The others are relayed
+//! from other nodes, if the client allows that. The user's quota, the keep-alives and the check of
+//! rights then apply to both.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +28,7 @@ use crate::shared::node::Node;
 type Pushes = BoxStream<'static, Push>;
 
 impl Fanout {
-    /// Ends once every partition has been stopped.
+    /// Opens a subscription. Its pushes end once every partition has been stopped.
     pub async fn tail(
         self: &Arc<Self>,
         principal: &Principal,
@@ -35,7 +39,8 @@ impl Fanout {
         let allowed = self.node.auth.authorize(principal, Permission::stream(Right::Read, &name));
         let charged =
             allowed.map_err(Into::into).and_then(|()| self.node.auth.charge(principal, 0));
-        // Over gRPC, one connection could otherwise take a quarter of the node's tails.
+        // Each tail counts as a connection. Over gRPC, one connection could otherwise take a
+        // quarter of the node's subscriptions.
         if let Err(why) = charged.and_then(|()| self.node.auth.count_connection(principal)) {
             return stream::iter([stop_all(&from, why)]).boxed();
         }
@@ -73,7 +78,7 @@ impl Fanout {
     }
 }
 
-/// Holds the pushes to the user's quota of bytes.
+/// Delays the pushes so that they stay within the user's quota of bytes.
 fn throttle(node: Arc<Node>, principal: Principal, pushes: Pushes) -> Pushes {
     let next = async |(node, principal, mut pushes, wait): (Arc<Node>, _, Pushes, Duration)| {
         if !wait.is_zero() {
@@ -87,7 +92,8 @@ fn throttle(node: Arc<Node>, principal: Principal, pushes: Pushes) -> Pushes {
     stream::unfold((node, principal, pushes, Duration::ZERO), next).boxed()
 }
 
-/// Checks the right again for each push, signs of life included, and stops all once it is gone.
+/// Checks the right to read again for each push, including keep-alives. Once the right is gone, it
+/// stops every partition and ends.
 fn while_allowed(
     node: Arc<Node>,
     principal: Principal,
@@ -111,7 +117,7 @@ fn while_allowed(
     stream::unfold(Some(pushes.map(check)), next).boxed()
 }
 
-/// The partitions of which this node has no replica.
+/// Tails, as a client of other nodes, the partitions of which this node has no replica.
 fn relay(client: Client, name: Name, from: Vec<ReadPosition>) -> Pushes {
     let positions = from.clone();
     let pages = async move { client.tail_pages(name, positions).await };
@@ -127,7 +133,7 @@ fn stop_all(from: &[ReadPosition], why: NotAttempted) -> Push {
     Push { pages: Vec::new(), stops: from.iter().map(stop).collect() }
 }
 
-/// Fills each lull with a sign of life, and keeps the permit for as long as the consumer stays.
+/// Sends an empty push whenever the stream is idle, and holds the permit until it is dropped.
 fn keep_alive(pushes: Pushes, permit: OwnedSemaphorePermit) -> Pushes {
     let next = async |(mut pushes, permit): (Pushes, _)| {
         let push = timeout(KEEP_ALIVE, pushes.next()).await.unwrap_or(Some(Push::default()));

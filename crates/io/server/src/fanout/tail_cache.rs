@@ -1,12 +1,12 @@
-//! The newest pages of one stream partition, posted for all who tail it.
+//! Caches the newest pages of one stream partition for all who tail it.
 //!
-//! After each peal of the bells, the first reader to come reads the event store and posts the page.
-//! The others share it. So the worker that appends meets one reader at its lock, however many there
-//! are, and they stay in step with each other.
+//! After each wake-up, the first reader to arrive reads the event store and caches the page. The
+//! others share it. So the shard that appends contends with only one reader for the store's lock,
+//! however many there are, and the readers' offsets fall into step. See `journal/fan-out.md`.
 //!
 //! - The pages are consecutive.
-//! - Unless the board is outdated, a peal is yet to come for every event after its last page.
-//! - A page goes at the second sweep after it was posted, so a stalled reader keeps none here.
+//! - Unless the cache is stale, a wake-up is still to come for every event after its last page.
+//! - A page is dropped at the second sweep after it was cached, so a stalled reader pins none.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,16 +15,19 @@ use kore_model::Offset;
 use kore_wire::Page;
 use parking_lot::Mutex;
 
+/// The newest pages of one stream partition.
 #[derive(Default)]
 pub struct TailCache {
+    /// Whether the event store may have events beyond the last page.
     is_stale: AtomicBool,
-    /// Each with whether it has seen a sweep.
+    /// Each page, with whether it has survived a sweep.
     pages: Mutex<VecDeque<(Page, bool)>>,
 }
 
 impl TailCache {
-    /// The page that begins at `first`, which is empty if there is no news. `None` if the reader is
-    /// too far behind. `read` gives a page from the event store, if it is in memory.
+    /// Returns the page that begins at `first`, which is empty if there are no new events, or
+    /// `None` if the reader is too far behind. `read` gives a page from the event store, if that
+    /// has it in memory.
     pub fn page(&self, first: Offset, read: impl Fn(Offset) -> Option<Page>) -> Option<Page> {
         let mut pages = self.pages.lock();
         if pages.front().is_some_and(|(oldest, _)| first < oldest.first) {
@@ -42,7 +45,7 @@ impl TailCache {
             let following = pages.back().and_then(|(last, _)| read(last.next));
             let page = match following {
                 Some(page) if first < page.next || page.next >= page.end => page,
-                // Whoever posted these is far behind this reader, or gone.
+                // The cached pages are far behind this reader, so start again at its offset.
                 _ => {
                     pages.clear();
                     read(first)?
@@ -63,6 +66,7 @@ impl TailCache {
         self.is_stale.store(true, Ordering::Release);
     }
 
+    /// Drops the pages that were already here at the previous sweep.
     pub fn sweep(&self) {
         self.pages.lock().retain_mut(|(_, is_old)| !std::mem::replace(is_old, true));
     }
@@ -77,7 +81,7 @@ mod tests {
 
     use super::*;
 
-    /// A board before a store whose pages have at most ten events.
+    /// A cache in front of a store whose pages have at most ten events.
     #[derive(Default)]
     struct Fixture {
         tail_cache: TailCache,

@@ -1,7 +1,7 @@
-//! The audit log: one line of JSON for each admin's act and each refusal.
+//! The audit log: lines of JSON that record each admin action and each refusal.
 //!
-//! The two go to separate files, and refusals are sampled beyond a rate. So no flood of refusals
-//! can fill the disk, or push an admin's act out of the log.
+//! The two go to separate files, and refusals are sampled beyond a rate. So a flood of refusals can
+//! neither fill the disk nor push an admin action out of the log.
 
 use std::fmt::Display;
 use std::fs::{self, File, OpenOptions};
@@ -26,27 +26,31 @@ use crate::Error;
 use crate::os::clock;
 
 const REFUSALS_PER_SECOND: NonZero<u64> = NonZero::new(100).unwrap();
-/// Beyond this, a refusal is only counted, and an admin's act waits.
+/// When this many entries wait to be written, a refusal is only counted, and an admin action waits.
 const QUEUED_MAX: usize = 1024;
 /// A file of this size is renamed to end in `.1`, and so on up to [`OLD_FILES`].
 const FILE_BYTES_MAX: u64 = 16 << 20;
 const OLD_FILES: u32 = 3;
-/// An admin's act goes ahead after this long, as it may be what mends the disk.
+/// An admin action proceeds after this long even if its entry is not on disk, because it may be the
+/// action that frees the disk.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Queues entries for the thread that writes the audit files.
 pub struct AuditLog {
     queue: mpsc::Sender<QueuedEntry>,
     refusals: TokenBucket,
-    /// Refusals that were not written, since the last that was.
+    /// How many refusals have been left out since the last one that was written.
     omitted: AtomicU64,
 }
 
+/// One line of the audit log. Its field names are the JSON keys.
 #[derive(Clone, Serialize)]
 pub struct AuditEntry {
     time: String,
-    /// `(node)` for a node. Where a login failed, the user that the token claimed.
+    /// The user's name, or `(node)` for a node. For a failed login, it is the name in the token.
     #[serde(skip_serializing_if = "Option::is_none")]
     user: Option<String>,
+    /// The token's ID, and never the token itself.
     #[serde(skip_serializing_if = "Option::is_none")]
     token: Option<String>,
     from: SocketAddr,
@@ -65,6 +69,7 @@ enum QueuedEntry {
 }
 
 impl AuditEntry {
+    /// An entry for the user and token that a caller presented, which need not be valid.
     pub fn new(who: Option<(&str, &TokenHash)>, from: SocketAddr, protocol: Protocol) -> Self {
         Self {
             time: humantime::format_rfc3339_millis(SystemTime::now().max(SystemTime::UNIX_EPOCH))
@@ -119,7 +124,7 @@ impl AuditLog {
         Ok(Self { queue, refusals: TokenBucket::default(), omitted: AtomicU64::new(0) })
     }
 
-    /// Returns once the entry is on disk.
+    /// Records an admin action. Returns once the entry is on disk, or after [`WRITE_TIMEOUT`].
     pub async fn admin(&self, entry: AuditEntry) {
         let (sender, synced) = oneshot::channel();
         let write = async {
@@ -131,7 +136,7 @@ impl AuditLog {
         }
     }
 
-    /// Never blocks.
+    /// Records a refusal, or only counts it if there are too many. It never blocks.
     pub fn refusal(&self, entry: impl FnOnce() -> AuditEntry) {
         let now = clock::instant();
         let slot = self.refusals.wait(now).is_none().then(|| self.queue.try_reserve().ok());
@@ -145,7 +150,7 @@ impl AuditLog {
     }
 }
 
-/// An amendment as an entry's action.
+/// Describes a change of the cluster's metadata, as an entry's `action`.
 pub fn describe_change(change: &MetadataChange) -> String {
     fn list<'a>(grants: impl IntoIterator<Item = &'a Grant>) -> String {
         grants.into_iter().map(Grant::to_string).collect::<Vec<_>>().join(" ")
@@ -171,7 +176,8 @@ pub fn describe_change(change: &MetadataChange) -> String {
     }
 }
 
-/// The file is opened each time, so that `logrotate` or a shipper may move it away.
+/// Appends one entry. The file is opened each time, so that `logrotate` or a log shipper may move
+/// it.
 fn append(path: &Path, entry: &AuditEntry, must_sync: bool) {
     let line = json(entry);
     let write = || {
@@ -234,7 +240,7 @@ mod tests {
             if action > 0 {
                 open(&path).unwrap().set_len(FILE_BYTES_MAX).unwrap();
             }
-            // Not `admin`, which would stop waiting for a slow disk.
+            // This bypasses `admin`, which would stop waiting on a slow disk.
             let (sender, synced) = oneshot::channel();
             assert!(log.queue.send(QueuedEntry::Admin(entry(action), sender)).await.is_ok());
             _ = synced.await;

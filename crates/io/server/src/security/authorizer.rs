@@ -1,4 +1,4 @@
-//! The checks that stand between a caller and the API. Each refusal goes to the audit log.
+//! Checks each caller's token, rights and quotas. Every refusal goes to the audit log.
 
 use std::fmt::Display;
 use std::net::SocketAddr;
@@ -19,10 +19,10 @@ use crate::os::clock;
 
 /// How long a token that was just made may take to reach this node.
 const NEW_TOKEN_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a login waits for a node that has just started to learn of the current users.
+/// How long a login waits for a node that has just started to learn the current users.
 const CURRENT_USERS_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// What a principal whose token is valid has in one map.
+/// The rights of a principal with a valid token, according to one version of the cluster map.
 enum Rights<'a> {
     Node,
     Root,
@@ -56,6 +56,7 @@ impl SecuredState {
         self.root.load().as_deref() == Some(token)
     }
 
+    /// Records the refusal in the audit log, and returns it.
     fn refuse<E: Display>(&self, login: &Login, why: E) -> E {
         self.audit.refusal(|| AuditEntry::for_login(login).outcome(&why));
         why
@@ -74,7 +75,7 @@ impl Authorizer {
         Self { security, view }
     }
 
-    /// Finds whose token this is. On a node without security, anyone passes.
+    /// Finds the user to whom a token belongs. On a node without security, every caller passes.
     pub async fn authenticate(
         &self,
         token: Option<&str>,
@@ -97,7 +98,8 @@ impl Authorizer {
         Ok(Principal::new(identity, from, protocol))
     }
 
-    /// A wrong token takes as long whether or not its user exists.
+    /// Looks the token up, and waits briefly in case it is new. A wrong token takes equally long
+    /// whether or not its user exists, so timing does not reveal the users' names.
     async fn find_user(
         &self,
         secured: &SecuredState,
@@ -132,11 +134,12 @@ impl Authorizer {
         Ok(())
     }
 
+    /// Checks that the principal has one permission.
     pub fn authorize(&self, principal: &Principal, needed: Permission<'_>) -> Result<(), Invalid> {
         self.authorize_each(principal, |check| check(needed))
     }
 
-    /// For every part of the request.
+    /// Checks the permissions for every part of the request.
     pub fn authorize_request(
         &self,
         principal: &Principal,
@@ -145,7 +148,7 @@ impl Authorizer {
         self.authorize_each(principal, |check| Permission::check_request(request, check))
     }
 
-    /// For the group, and for every stream that the request names.
+    /// Checks the permissions for the group, and for every stream that the request names.
     pub fn authorize_group(
         &self,
         principal: &Principal,
@@ -171,12 +174,12 @@ impl Authorizer {
         })
     }
 
-    /// For what needs no right but a valid token.
+    /// Checks only that the token is still valid, for requests that need no right.
     pub fn check_token(&self, principal: &Principal) -> Result<(), Invalid> {
         self.authorize_each(principal, |_| Ok(()))
     }
 
-    /// For leaving things out of a list, which is no refusal.
+    /// Whether the principal has a permission. This is for filtering lists, so nothing is audited.
     pub fn allows(&self, principal: &Principal, needed: Permission<'_>) -> bool {
         self.checked(principal).is_none_or(|(secured, login)| {
             secured.rights(&self.view.borrow_map(), login).is_ok_and(|rights| rights.allow(needed))
@@ -199,7 +202,7 @@ impl Authorizer {
         }
     }
 
-    /// Counts one request of so many bytes against the user's quotas, unless they are used up.
+    /// Counts one request of `bytes` against the user's quotas, or refuses it if they are used up.
     pub fn charge(&self, principal: &Principal, bytes: usize) -> Result<(), NotAttempted> {
         let wait = self.with_quotas(principal, |user, usage| {
             usage.admit(&user.quotas, bytes, clock::instant).err()
@@ -219,8 +222,8 @@ impl Authorizer {
         wait.unwrap_or_default()
     }
 
-    /// Checks that the principal may do an admin's act, and does it. The act is in the audit log
-    /// before it begins, so a crash cannot hide it, and `outcome` is there once it has ended.
+    /// Authorizes an admin action, and awaits `run`. The action is audited before it begins, so
+    /// that a crash cannot hide it, and again with its `outcome` once it has ended.
     pub async fn audited<T>(
         &self,
         principal: &Principal,
@@ -238,10 +241,11 @@ impl Authorizer {
         Ok(done)
     }
 
-    /// Sees to it for ever that connections are closed once their tokens are revoked.
+    /// Runs forever, and raises the security revision whenever the users change, so that
+    /// connections with revoked tokens are closed.
     ///
-    /// No user can log in until `catch_up` returns. This node may have come back with an old disk,
-    /// whose map has tokens that were revoked since.
+    /// No user can log in until `catch_up` returns. This node may have restarted from an old disk,
+    /// whose map still has tokens that have since been revoked.
     pub async fn follow_users(self, catch_up: impl Future<Output = ()>) {
         let Some(secured) = &self.security.secured else { return };
         catch_up.await;
@@ -257,12 +261,14 @@ impl Authorizer {
         }
     }
 
+    /// Returns `None` if the principal needs no checks.
     fn checked<'a>(&'a self, principal: &'a Principal) -> Option<(&'a SecuredState, &'a Login)> {
         let login = principal.0.as_deref()?;
         Some((self.security.secured.as_ref()?, login))
     }
 
-    /// `each` passes every permission that is needed to the check that it is given.
+    /// Checks several permissions against one version of the map. `each` must call the function
+    /// that it is given with every permission that is needed.
     pub fn authorize_each<'a>(
         &self,
         principal: &Principal,
@@ -293,7 +299,7 @@ impl Authorizer {
 }
 
 impl Security {
-    /// For a caller that is turned away before it has shown a token.
+    /// Audits the refusal of a caller that has not presented a token.
     pub fn audit_refusal(&self, from: SocketAddr, protocol: Protocol, why: impl Display) {
         if let Some(secured) = &self.secured {
             secured.audit.refusal(|| AuditEntry::new(None, from, protocol).outcome(why));

@@ -1,7 +1,8 @@
-//! Shares the handshake threads between the addresses that connections come from.
+//! Shares the TLS handshake threads fairly between source addresses (stochastic fair queueing).
 //!
 //! Replaying a `ClientHello` costs its sender nothing, and costs the node a key exchange and a
-//! signature. In one queue, thousands of those would hold a peer's handshake up beyond its timeout.
+//! signature. In a single queue, thousands of those would delay a peer's handshake beyond its
+//! timeout. See `journal/review-of-security.md`.
 
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
@@ -12,12 +13,12 @@ use tokio::sync::Semaphore;
 
 use super::pending_logins::source;
 
-/// Addresses are hashed to these, with a key that no stranger knows.
+/// Addresses are hashed to this many queues, with a random key that an attacker cannot know.
 const QUEUES: usize = 1024;
-/// How many steps of one address may be running or ready to run.
+/// How many handshakes of one queue may be running, or ready to run, at once.
 const POLLS_MAX: usize = 4;
 
-/// One queue for each source address, of which only the first few are given to the runtime.
+/// A queue of handshakes for each source address. The runtime sees only the first few of each.
 pub struct HandshakeQueue {
     queues: Vec<Semaphore>,
     hasher: RandomState,
@@ -29,12 +30,13 @@ impl HandshakeQueue {
         Self { queues, hasher: RandomState::new() }
     }
 
-    /// Each poll of `work` waits its turn. A caller that is slow to send holds nobody up.
+    /// Runs `work`, and holds a permit only during each poll. So a caller that is slow to send
+    /// delays nobody.
     pub async fn run<T>(&self, from: IpAddr, work: impl Future<Output = T>) -> T {
         let (queue, mut work) = (self.queue(from), pin!(work));
         loop {
             let permit = queue.acquire().await;
-            // Or the turn would be over before another task could find it taken.
+            // Yield, or the permit would be released before another task could find it taken.
             tokio::task::yield_now().await;
             if let Poll::Ready(done) = futures::poll!(&mut work) {
                 return done;

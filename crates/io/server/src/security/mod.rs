@@ -1,10 +1,12 @@
-//! Who may do what: TLS, logins, rights, quotas and the audit log. See `docs/security.md`.
+//! TLS, authentication, authorization, quotas and the audit log.
 //!
-//! - Every request reaches the API with a [`Principal`], and is checked against this node's map at
-//!   that moment. Nothing is cached, so a revocation holds as soon as the map has come.
-//! - A request is checked whole before any of it is run.
-//! - A node is trusted with everything. What it forwards was checked where it came in.
-//! - On a node without certificates every check passes at the cost of one branch.
+//! - Every request reaches the API with a [`Principal`], and is checked against this node's cluster
+//!   map at that moment. No rights are cached, so a revocation applies as soon as the map arrives.
+//! - All of a request is checked before any of it runs.
+//! - A node is trusted with everything. A request that it forwards was checked where it came in.
+//! - On a node without certificates, every check passes at the cost of one branch.
+//!
+//! `docs/security.md` is the operator's guide, and `journal/security.md` explains the design.
 
 mod audit;
 mod authorizer;
@@ -45,7 +47,7 @@ pub use self::audit::describe_change;
 pub use self::pending_logins::PendingLogin;
 pub use self::principal::{Principal, Protocol};
 
-/// For the TLS handshake and the login together.
+/// The time allowed for the TLS handshake and the login together.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const RELOAD_PERIOD: Duration = Duration::from_secs(1);
 const WARN_BEFORE_EXPIRY: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -60,33 +62,38 @@ pub struct SecuritySettings<'a> {
     pub memory_limit: u64,
 }
 
-/// A node's security settings and state. The default is none, on loopback only.
+/// A node's certificates and other security state. By default security is off, and the node may
+/// listen only on loopback.
 #[derive(Default)]
 pub struct Security {
+    /// This is `None` on a node without certificates.
     secured: Option<SecuredState>,
-    /// Whether the operator lets it listen anywhere without security.
+    /// Whether `--insecure` lets the node listen beyond loopback without certificates.
     is_insecure: bool,
     /// Rises whenever a token may have been revoked.
     revision: AtomicU64,
     revised: Notify,
 }
 
+/// The state that only a node with certificates has.
 struct SecuredState {
     dir: PathBuf,
     certificates: NodeCertificates,
+    /// The hash of root's token, unless root is turned off.
     root: ArcSwapOption<TokenHash>,
-    /// Handshakes cost much and anyone can ask for one, so they have threads of their own.
+    /// Handshakes are expensive and anyone can start one, so they run on threads of their own.
     handshakes: Handle,
     handshake_queue: HandshakeQueue,
     pending: Arc<PendingLogins>,
-    /// Set once this node's map is known not to be an old one from its disk.
+    /// Set once this node's map is known to be current, and not an old one from its disk.
     has_current_users: SetOnce<()>,
     usage: Mutex<HashMap<Name, Arc<QuotaUsage>>>,
     audit: AuditLog,
 }
 
 impl Security {
-    /// `handshakes` is called only if the node has certificates.
+    /// Loads the certificates, if there are any, and starts the thread that reloads them. Only then
+    /// is `handshakes` called for its runtime.
     pub fn start(
         settings: SecuritySettings<'_>,
         handshakes: impl FnOnce() -> Result<Handle, Error>,
@@ -116,7 +123,8 @@ impl Security {
         self.secured.is_some()
     }
 
-    /// Every port must pass this before it accepts a connection.
+    /// Refuses an address beyond loopback, unless the node is secured or was told `--insecure`.
+    /// Every port must pass this check before it accepts a connection.
     pub fn check_exposure(&self, bound: SocketAddr) -> Result<(), Error> {
         match bound.ip().to_canonical().is_loopback() {
             false if !self.is_on() && !self.is_insecure => return Err(Error::Exposed(bound)),
@@ -126,18 +134,19 @@ impl Security {
         Ok(())
     }
 
-    /// Shakes hands, if this node is secured.
+    /// Performs the TLS handshake, if this node is secured.
     pub async fn accept(self: &Arc<Self>, socket: TcpStream) -> io::Result<MaybeTlsStream> {
         self.handshake(socket, false).await
     }
 
-    /// Likewise, for the port that serves gRPC among other things.
+    /// Like [`Self::accept`], for the native port, which also serves gRPC.
     pub async fn accept_native(self: &Arc<Self>, socket: TcpStream) -> io::Result<MaybeTlsStream> {
         self.handshake(socket, true).await
     }
 
-    /// For an error before a login. What a stranger sends goes to the audit log, which samples it,
-    /// so that it cannot fill the node's own log with warnings.
+    /// Handles an error that came before a login. Malformed input goes to the audit log, which
+    /// samples it, and its error changes kind. So an attacker cannot fill the node's own log with
+    /// warnings.
     pub fn audit_malformed(
         &self,
         from: SocketAddr,
@@ -163,13 +172,14 @@ impl Security {
             let accept = secured.certificates.accept(socket, serves_grpc);
             timeout(LOGIN_TIMEOUT, secured.handshake_queue.run(from, accept)).await?
         };
-        // So that a caller who gives up also closes the socket.
+        // Dropping a `JoinSet` aborts its task, so the socket closes if the caller gives up.
         let mut task = tokio::task::JoinSet::new();
         task.spawn_on(handshake, &secured.handshakes);
         task.join_next().await.expect("it has a task")?
     }
 
-    /// Keep the result until the connection has logged in, and close that if it expires.
+    /// Registers a connection that has yet to log in. Keep the result until it has, and close the
+    /// connection if the result expires.
     pub fn begin_login(&self, from: SocketAddr) -> PendingLogin {
         match &self.secured {
             Some(secured) => secured.pending.enter(from.ip(), LOGIN_TIMEOUT),
@@ -177,17 +187,17 @@ impl Security {
         }
     }
 
-    /// For dialling other nodes.
+    /// The TLS settings with which this node connects to other nodes.
     pub fn connector(&self) -> Connector {
         self.secured.as_ref().map(|it| it.certificates.connector()).unwrap_or_default()
     }
 
-    /// For a client that acts as this node, with every right.
+    /// Builds a client that authenticates as this node, and so has every right.
     pub fn client(&self) -> ClientBuilder {
         Client::builder().tls(self.connector())
     }
 
-    /// It rises whenever a token may have been revoked.
+    /// A counter that rises whenever a token may have been revoked.
     pub fn revision(&self) -> u64 {
         self.revision.load(Acquire)
     }
@@ -232,7 +242,8 @@ impl Security {
         }
     }
 
-    /// A file that makes no sense revokes the token, as whoever changed it meant to.
+    /// Reads root's hash again. A malformed file revokes the token, because whoever changed the
+    /// file meant the old token to stop working.
     fn reload_root(&self, secured: &SecuredState) -> Result<(), String> {
         let read = read_root(&secured.dir);
         let root = read.as_ref().ok().copied().flatten();
@@ -245,7 +256,7 @@ impl Security {
     }
 }
 
-/// `None` if there is no such file, and so no root.
+/// Reads the hash of root's token. Returns `None` if there is no such file, which turns root off.
 fn read_root(dir: &Path) -> Result<Option<TokenHash>, kore_tls::Error> {
     let path = dir.join(ROOT_HASH_FILE);
     match std::fs::read_to_string(&path).map(|text| TokenHash::from_hex(&text)) {

@@ -1,7 +1,7 @@
 //! Bounds the connections that have yet to log in, in number and in time.
 //!
-//! When there are too many, the oldest of the address that has the most is closed. Refusing the
-//! newest instead would let one stranger keep everybody out, peers included.
+//! When there are too many, the address that has the most loses its oldest. Refusing the newest
+//! instead would let one attacker keep everybody out, including peers.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
@@ -13,11 +13,12 @@ use rustix::process::{Resource, getrlimit};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
-/// Room for every client to reconnect at once.
+/// The limit is high enough for every client to reconnect at once.
 const PENDING_MAX: u64 = 8192;
-/// About the most that TLS holds for one connection.
+/// About the most memory that TLS holds for one connection.
 const CONNECTION_BYTES: u64 = 128 << 10;
 
+/// The connections of a node that have yet to log in.
 pub struct PendingLogins {
     limit: usize,
     state: Mutex<State>,
@@ -25,7 +26,7 @@ pub struct PendingLogins {
 
 #[derive(Default)]
 struct State {
-    /// Dropping a sender evicts its connection.
+    /// Each address's connections by serial number. Dropping a sender evicts its connection.
     by_address: HashMap<IpAddr, BTreeMap<u64, oneshot::Sender<()>>>,
     count: usize,
     last_serial: u64,
@@ -35,6 +36,7 @@ struct State {
 #[derive(Default)]
 pub struct PendingLogin(Option<Registration>);
 
+/// A connection's entry in [`PendingLogins`], which is removed when this is dropped.
 struct Registration {
     logins: Arc<PendingLogins>,
     address: IpAddr,
@@ -44,13 +46,14 @@ struct Registration {
 }
 
 impl PendingLogins {
-    /// They may take a quarter of the file descriptors, and an eighth of the memory.
+    /// Pending logins may take a quarter of the file descriptors, and an eighth of the memory.
     pub fn new(memory_limit: u64) -> Self {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let limit = PENDING_MAX.min(descriptors / 4).min(memory_limit / 8 / CONNECTION_BYTES);
         Self { limit: limit.max(1) as usize, state: Mutex::default() }
     }
 
+    /// Registers a connection that must log in within `time`, and evicts another if necessary.
     pub fn enter(self: &Arc<Self>, address: IpAddr, time: Duration) -> PendingLogin {
         let (address, mut state) = (source(address), self.state.lock());
         if state.count >= self.limit {
@@ -75,7 +78,8 @@ impl PendingLogins {
     }
 }
 
-/// One IPv6 host can usually send from any address of its /64.
+/// The address under which a caller is counted. For IPv6 that is its /64, because one host can
+/// usually send from all of it.
 pub fn source(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
@@ -94,7 +98,8 @@ impl State {
 }
 
 impl PendingLogin {
-    /// Runs a step of the login. `None` if the connection must be closed instead.
+    /// Runs one step of the login. Returns `None` if the login has timed out or been evicted, and
+    /// the connection must be closed.
     pub async fn run<T>(&mut self, step: impl Future<Output = T>) -> Option<T> {
         let Some(ticket) = &mut self.0 else { return Some(step.await) };
         tokio::select! {

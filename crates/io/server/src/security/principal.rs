@@ -1,4 +1,4 @@
-//! Who a request is from.
+//! The identity of the caller who sent a request.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
@@ -9,11 +9,11 @@ use serde::Serialize;
 
 use super::quota::{ConnectionPermit, QuotaUsage};
 
-/// A caller who has proved who it is. It holds no rights: those are looked up for each request.
+/// An authenticated caller. It holds no rights, because those are looked up for each request.
 #[derive(Clone)]
 pub struct Principal(pub(super) Option<Arc<Login>>);
 
-/// The way by which a caller came, for the audit log.
+/// The protocol by which a caller came, for the audit log.
 #[derive(Clone, Copy, Debug, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Protocol {
@@ -26,10 +26,12 @@ pub enum Protocol {
     Tls,
 }
 
+/// One successful authentication.
 pub(super) struct Login {
     pub identity: CallerIdentity,
     pub from: SocketAddr,
     pub protocol: Protocol,
+    /// Set once this login has been counted against its user's quota of connections.
     pub connection: OnceLock<ConnectionPermit>,
 }
 
@@ -40,7 +42,8 @@ pub(super) enum CallerIdentity {
 }
 
 impl Principal {
-    /// Anyone, on a node without security. Or this node itself, for what it has checked already.
+    /// Passes every check. It stands for any caller of a node without security, and for this node
+    /// itself when it runs a request that is its own or that it has already checked.
     pub const UNCHECKED: Self = Self(None);
 
     pub(super) fn new(identity: CallerIdentity, from: SocketAddr, protocol: Protocol) -> Self {
@@ -52,7 +55,7 @@ impl Principal {
         Self::new(CallerIdentity::Node, from, protocol)
     }
 
-    /// `None` for a node, and where there is no security.
+    /// The user's name. It is `None` for a node, and for [`Self::UNCHECKED`].
     pub fn user(&self) -> Option<&str> {
         Some(self.0.as_ref()?.identity.user()?.0)
     }

@@ -1,4 +1,4 @@
-//! What one user is using of this node.
+//! Enforces a user's quotas of connections, requests and bytes on this node.
 
 use std::num::NonZero;
 use std::sync::Arc;
@@ -8,13 +8,14 @@ use std::time::Duration;
 use kore_control::Quotas;
 use kore_model::{Instant, NotAttempted};
 
-/// A user who has been idle may take this much of its rate at once.
+/// The size of a token bucket: a user who has been idle may use this much of its rate at once.
 const BURST: Duration = Duration::from_secs(1);
-/// The longest that one request can put a user in debt. So a quota that was far too low does not
-/// go on holding the user back once it has been raised.
+/// The most debt that a user can have. With this cap, a quota that was far too low does not keep
+/// throttling the user long after it has been raised.
 const DEBT_MAX: Duration = Duration::from_secs(60);
 const RECONNECT_AFTER: Duration = Duration::from_secs(1);
 
+/// What one user is using of this node, across all its connections.
 #[derive(Default)]
 pub struct QuotaUsage {
     connections: Arc<AtomicU64>,
@@ -22,7 +23,7 @@ pub struct QuotaUsage {
     bytes: TokenBucket,
 }
 
-/// One connection's place in its user's quota.
+/// Counts one connection against its user's quota, until it is dropped.
 pub struct ConnectionPermit(Arc<AtomicU64>);
 
 /// A token bucket, kept as the time in nanoseconds at which it will be full again (GCRA).
@@ -37,7 +38,8 @@ impl QuotaUsage {
         Ok(ConnectionPermit(self.connections.clone()))
     }
 
-    /// Counts a request, or says how long it must wait. A user with no quota costs no clock.
+    /// Counts a request, or returns how long it must wait. The clock is read only if there is a
+    /// quota.
     pub fn admit(
         &self,
         quotas: &Quotas,
@@ -60,7 +62,7 @@ impl QuotaUsage {
         Ok(())
     }
 
-    /// Counts bytes that have been read already, and says how long the next must wait.
+    /// Counts bytes that have already been read, and returns how long the next read must wait.
     pub fn add_read(
         &self,
         quotas: &Quotas,
@@ -80,12 +82,14 @@ impl Drop for ConnectionPermit {
 }
 
 impl TokenBucket {
-    /// `None` unless the bucket is empty. So a request larger than a burst can pass, into debt.
+    /// Returns how long to wait if the bucket is empty. Otherwise any request may pass, even one
+    /// larger than the bucket, which puts the user in debt.
     pub fn wait(&self, now: Instant) -> Option<Duration> {
         let debt = Duration::from_nanos(self.0.load(Relaxed)).checked_sub(now - Instant(0) + BURST);
         debt.map(|debt| debt.max(Duration::from_millis(1)))
     }
 
+    /// Takes `count` tokens from a bucket that refills at `per_second`.
     pub fn add(&self, count: usize, per_second: NonZero<u64>, now: Instant) {
         let now = (now - Instant(0)).as_nanos() as u64;
         let cost = (count as u64).saturating_mul(1_000_000_000) / per_second;

@@ -1,21 +1,21 @@
 //! Makes request IDs private to their user.
 //!
-//! The node at which a batch comes in replaces its ID by a hash of the ID and the user's name. So
-//! nobody can take another's ID first, or send it to learn what became of it. Nothing below the
-//! API knows of users, and the caller never sees the ID that is used.
+//! The node that receives a batch replaces its ID with a hash of the ID and the user's name. So
+//! nobody can take another user's ID first, or send it to learn that batch's outcome. Nothing below
+//! the API knows of users, and the caller never sees the hashed ID.
 //!
-//! This must never change: a retry has to meet its first attempt.
+//! The hash must never change: a retry has to get the same ID as its first attempt.
 
 use bytes::Bytes;
 use kore_model::{Batch, GeneratedId, Request, RequestId, limits};
 
 use super::Principal;
 
-/// Leaves room for the hash.
+/// A routing key is cut to this length, so that it fits in an ID together with the hash.
 const ROUTING_KEY_BYTES_MAX: usize = limits::CHOSEN_ID_BYTES - blake3::OUT_LEN;
 
 impl Principal {
-    /// Returns the ID that it has replaced, if any.
+    /// Replaces a batch's request ID with this user's private one. Returns the original, if it did.
     pub fn make_id_private(&self, request: &mut Request) -> Option<RequestId> {
         let Request::Batch(Batch { id: Some(id), .. }) = request else { return None };
         let private = private(self.user()?, id)?;
@@ -24,12 +24,12 @@ impl Principal {
 }
 
 fn private(user: &str, id: &RequestId) -> Option<RequestId> {
-    // No user's name has a zero byte.
+    // The zero byte is a safe separator, because no user's name contains one.
     let mut hasher = blake3::Hasher::new();
     hasher.update(user.as_bytes()).update(&[0]);
     match id {
-        // Its time and its partition stay. To meet a given ID of another user takes 2^64 tries,
-        // within the minute for which that is remembered.
+        // The ID keeps its time and partition. To collide with a given ID of another user takes
+        // 2^64 tries, within the minute for which that ID is remembered.
         RequestId::Generated(generated) => {
             let hash = hasher.update(&id.digest().to_be_bytes()).finalize();
             let random = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32"));
@@ -42,11 +42,11 @@ fn private(user: &str, id: &RequestId) -> Option<RequestId> {
         RequestId::Chosen { name, routing_key, keep } => {
             let size = name.len() + routing_key.as_ref().map_or(0, Bytes::len);
             if name.is_empty() || size > limits::CHOSEN_ID_BYTES {
-                // It is about to be refused as it is.
+                // The ID is invalid. Leave it unchanged, so that the batch is refused.
                 return None;
             }
             let hash = hasher.update(&id.digest().to_be_bytes()).finalize();
-            // This keeps it on the partition that the caller chose, which may save a participant.
+            // The ID stays on the partition that the caller chose, which may save a participant.
             let route = routing_key.as_ref().unwrap_or(name);
             let routing_key = Some(route.slice(..route.len().min(ROUTING_KEY_BYTES_MAX)));
             let name = Bytes::copy_from_slice(hash.as_bytes());

@@ -1,12 +1,11 @@
-//! One client's framed pipeline.
+//! Reads and writes one client's framed pipeline.
 //!
-//! - Calls are read only while no answer waits to be sent. So a client that stops reading answers
-//!   soon has none of its calls read.
-//! - An answer is encoded only when the socket has taken all before it. What the socket does not
-//!   take counts against the node's memory budget, as does a call that has partly arrived. The
+//! - Calls are read only while no response waits to be sent, which gives backpressure.
+//! - A response is encoded only once the socket has taken all earlier bytes. What the socket does
+//!   not take counts against the node's memory budget, as does a call that has partly arrived. The
 //!   budget may then evict the connection.
-//! - News of leaders rides ahead of an answer, and so costs no write of its own.
-//! - Room is made only for bytes that have come, so a length that lies allocates nothing.
+//! - Leader updates are piggybacked on a response, and so need no write of their own.
+//! - Buffers grow only as bytes arrive, so a false length allocates nothing.
 
 use std::io::{self, ErrorKind, Read, Write};
 
@@ -25,13 +24,16 @@ use crate::shared::inbox::RequestCost;
 use crate::shared::node::Node;
 use crate::shared::responses::PendingResponse;
 
-/// Answers are gathered into one write until they are this many bytes.
+/// Responses are gathered into one write until it has this many bytes.
 const WRITE_BYTES: usize = 64 << 10;
 
+/// What a connection needs next from its [`super::FramedServer`].
 pub enum ConnectionState {
-    /// For its socket, or for an answer.
+    /// It waits for its socket, or for a response.
     Waiting,
+    /// It can read or write more without a further event.
     Ready,
+    /// It has ended or failed, and must be dropped.
     Closed,
 }
 
@@ -46,7 +48,7 @@ impl ClientConnection {
         self.is_writable |= event.is_writable() || event.is_write_closed() || event.is_error();
     }
 
-    /// Whether no answer is on its way to it, so that it can go to another thread.
+    /// Whether no response is on its way to this connection, so that it can move to another thread.
     pub(super) fn is_idle(&self) -> bool {
         self.unanswered == 0 && self.phase == ConnectionPhase::Calling
     }
@@ -67,7 +69,8 @@ impl ClientConnection {
         }
     }
 
-    /// Reads once. `begin` gets each whole call, and how many before it are unanswered.
+    /// Reads from the socket once. `begin` gets each whole call, with the number of earlier calls
+    /// that are unanswered.
     pub(super) fn read(
         &mut self,
         buffer: &mut [u8],
@@ -82,14 +85,14 @@ impl ClientConnection {
             Some(len) => {
                 metrics::received(SocketKind::Client, len);
                 self.unacked_since.get_or_insert_with(clock::instant);
-                // A short read has emptied the socket, and asking again would only prove it.
+                // A short read has emptied the socket, so a further read would be wasted.
                 self.is_readable = len == buffer.len() || self.is_closing;
                 self.partial = if self.partial.is_empty() {
                     self.take_calls(&buffer[..len], begin)?.to_vec()
                 } else {
                     let mut joined = std::mem::take(&mut self.partial);
                     if joined.spare_capacity_mut().len() < len {
-                        // Doubling, as a vector would, could take the largest call past the budget.
+                        // Grow by a quarter: doubling could take the largest call past the budget.
                         joined.reserve_exact(len + joined.len() / 4);
                     }
                     joined.extend_from_slice(&buffer[..len]);
@@ -110,7 +113,8 @@ impl ClientConnection {
         Ok(())
     }
 
-    /// Sends a write's worth of what is due, which now includes `new_responses`.
+    /// Sends about [`WRITE_BYTES`] of the queued responses and `new_responses`, and queues the
+    /// rest.
     pub(super) fn write(
         &mut self,
         mut new_responses: impl Iterator<Item = PendingResponse>,
@@ -126,7 +130,8 @@ impl ClientConnection {
             } else {
                 self.unsent = unsent;
                 if sent > 0 {
-                    // A slow reader is not evicted ahead of one that has stopped.
+                    // Renew the claim, so that a slow reader is not evicted before one that has
+                    // stopped.
                     self.unsent_claim.set(self.unsent_claim.bytes())?;
                 }
             }
@@ -167,7 +172,7 @@ impl ClientConnection {
         !self.unsent.is_empty() || !self.responses.is_empty()
     }
 
-    /// Returns what follows the last whole one.
+    /// Passes each whole call in `bytes` to `begin`, and returns the bytes that follow the last.
     fn take_calls<'a>(
         &mut self,
         mut bytes: &'a [u8],
@@ -193,7 +198,8 @@ impl ClientConnection {
         Ok(bytes)
     }
 
-    /// Returns how much the socket took: all, unless it is no longer writable.
+    /// Returns how many bytes the socket took, which is all of them unless it is no longer
+    /// writable.
     fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let mut sent = 0;
         while self.is_writable && sent < bytes.len() {

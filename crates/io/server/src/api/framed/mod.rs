@@ -1,10 +1,11 @@
-//! The framed pipelines that one shard's thread serves.
+//! Serves the framed pipelines of one shard, on that shard's own thread.
 //!
-//! Thousands of clients send a call at a time, so whatever belongs to one connection is out of the
-//! cache by its next call. A connection therefore has no task and, while all is well, no buffer.
-//! Their calls are for any worker, and are handed over once to each in a round.
+//! Thousands of clients each send one call at a time, so a connection's state has left the CPU
+//! cache by its next call. A connection therefore has no task and, normally, no buffer. Its calls
+//! may be for any worker, and each worker gets its calls in one submission for each iteration. See
+//! `journal/fronts.md` and `journal/cores.md`.
 //!
-//! - A connection gets one read and one write's worth in a round, so none can starve the rest.
+//! - A connection's reads and writes in one iteration are bounded, so none can starve the others.
 //! - Nothing here waits for a client, a worker or the disk.
 
 mod connection;
@@ -27,27 +28,29 @@ use crate::shared::inbox::{Inbox, InboxMessage, Submission};
 use crate::shared::network_delay::DelayQueue;
 use crate::shared::responses::{PendingResponse, ResponseSink};
 
-/// A few hundred small calls, or a millisecond or two of work.
+/// The size of one read: a few hundred small calls, or a millisecond or two of work.
 const READ_BYTES: usize = 32 << 10;
-/// Looking for evicted connections visits them all, so it is not done in every round.
+/// The shortest time between scans for evicted connections, because a scan visits them all.
 const SWEEP_PERIOD: Duration = Duration::from_millis(2);
 
+/// The framed client connections of one shard.
 pub struct FramedServer {
     api: Arc<Api>,
     inbox: &'static Inbox,
-    /// Where the next connections to fall idle are to go, and how many.
+    /// While load is being rebalanced, the inbox to which idle connections move, and how many more.
     shedding: Option<(&'static Inbox, u32)>,
     connections: SlotMap<ConnectionId, ClientConnection>,
-    /// Those that can go on with no word from their sockets.
+    /// The connections that can make progress without a further event from their sockets.
     ready: Vec<ConnectionId>,
-    /// By worker.
+    /// The calls that were read in this iteration, indexed by the worker that they are for.
     submissions: Vec<Vec<Submission>>,
     incoming: Box<[u8]>,
     outgoing: Vec<u8>,
+    /// Responses that are held back to simulate a network's round trip.
     delayed: DelayQueue<(ConnectionId, PendingResponse)>,
     /// The revision of the users against which the connections were last checked.
     checked_revision: u64,
-    /// The node's count of evictions when ours were last looked for, and the time.
+    /// The node's count of evictions at the last scan, and the time of that scan.
     last_sweep: (u64, Instant),
 }
 
@@ -68,6 +71,7 @@ impl FramedServer {
         }
     }
 
+    /// Takes over a connection, which is new or comes from another shard.
     pub fn admit(&mut self, connection: ClientConnection) {
         if connection.is_evicted() || self.api.node.auth.is_revoked(&connection.principal) {
             return;
@@ -79,7 +83,7 @@ impl FramedServer {
         self.update_state(id, registered);
     }
 
-    /// Gives so many connections to a thread that has more time for them, or stops doing so.
+    /// Starts moving a number of connections to a less busy thread. `None` stops that.
     pub fn shed_to(&mut self, target: Option<(&'static Inbox, u32)>) {
         self.shedding = target;
     }
@@ -96,12 +100,13 @@ impl FramedServer {
         !self.ready.is_empty()
     }
 
-    /// When [`Self::send_responses`] next has a delayed answer to send.
+    /// When [`Self::send_responses`] next has a delayed response to send.
     pub fn next_due(&self) -> Option<std::time::Instant> {
         self.delayed.next_due()
     }
 
-    /// Returns how many connections it visited.
+    /// Reads from each ready connection, and submits its calls to their workers. Returns how many
+    /// connections it visited.
     pub fn take_calls(&mut self) -> usize {
         self.close_revoked();
         self.ready.sort_unstable();
@@ -132,7 +137,7 @@ impl FramedServer {
         count
     }
 
-    /// A connection's answers leave in one write.
+    /// Sends the responses, grouped so that those of one connection leave in one write.
     pub fn send_responses(&mut self, responses: &mut Vec<(ConnectionId, PendingResponse)>) {
         self.delayed.exchange(responses);
         responses.sort_by_cached_key(|&(id, _)| id);
@@ -148,7 +153,8 @@ impl FramedServer {
         }
     }
 
-    /// Their calls are refused in any case. This frees their sockets and their users' quotas.
+    /// Closes the connections whose tokens were revoked. Their calls would be refused in any case,
+    /// but this frees their sockets and their users' quotas.
     fn close_revoked(&mut self) {
         let (node, revision) = (&self.api.node, self.api.node.security.revision());
         if std::mem::replace(&mut self.checked_revision, revision) != revision {
@@ -164,7 +170,8 @@ impl FramedServer {
         }
     }
 
-    /// One that has just been answered is likely to call again, and so to take work with it.
+    /// Moves the connection to another shard, if one is owed and this one is idle. A connection
+    /// that has just been answered is likely to call again, so moving it moves load.
     fn shed(&mut self, id: ConnectionId) {
         if let Some((to, left @ 1..)) = &mut self.shedding
             && let Some(connection) = self.connections.get_mut(id).filter(|it| it.is_idle())
@@ -177,6 +184,7 @@ impl FramedServer {
         }
     }
 
+    /// After IO on a connection, lists it as ready or closes it, if its state calls for that.
     fn update_state(&mut self, id: ConnectionId, served: io::Result<()>) {
         let served = served.inspect_err(|error| debug!(%error, "lost a client's connection"));
         match served.map_or(ConnectionState::Closed, |()| self.connections[id].state()) {

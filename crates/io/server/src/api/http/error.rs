@@ -1,7 +1,8 @@
-//! The answers that are not a success, as status codes and JSON.
+//! Converts failures to HTTP status codes and JSON bodies.
 //!
-//! Each outcome has codes of its own: 409 is rejected, 504 is unknown, and any other error is a
-//! refusal. The body's `outcome` says the same, and tells Kore's answer from a proxy's.
+//! Each outcome has its own codes: 409 means aborted, 504 means unknown, and any other error means
+//! not attempted. The body's `outcome` says the same, as `rejected`, `unknown` or `refused`, and
+//! tells Kore's response from a proxy's.
 
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use serde_json::{Value, json};
 
 use crate::metrics;
 
-/// An HTTP answer for a request that was rejected or refused, or whose outcome is unknown.
+/// The response to a request that was aborted or not attempted, or whose outcome is unknown.
 pub struct HttpError {
     status: StatusCode,
     body: Value,
@@ -28,7 +29,7 @@ pub fn malformed(why: impl ToString) -> HttpError {
 }
 
 impl HttpError {
-    /// A refusal that sending the same request again would not mend.
+    /// An error for a request that was not attempted, and that would fail again if it were retried.
     pub fn refused(status: StatusCode, reason: &str, message: impl ToString) -> Self {
         Self::new(status, "refused", reason, message)
     }
@@ -127,7 +128,8 @@ impl From<UnknownOutcome> for HttpError {
     }
 }
 
-/// For a response other than the one that was hoped for. A success of the wrong kind proves nothing.
+/// Converts any response but the expected one. A success of the wrong kind proves nothing, so its
+/// outcome is unknown.
 impl From<kore_model::Response> for HttpError {
     fn from(response: kore_model::Response) -> Self {
         match response {

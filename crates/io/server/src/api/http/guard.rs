@@ -1,9 +1,11 @@
-//! What every request passes through, whatever its route: the login, and defences against other
-//! web pages that the user's browser has open.
+//! Middleware for every route: the login, and defences against other pages in the user's browser.
 //!
 //! A browser sends its remembered login with any page's request, and a node without security trusts
-//! anyone who can reach it. So no other origin may read an answer (there are no CORS headers), send
-//! a batch (that takes a JSON content type, and so a preflight), or pose as this one by its DNS.
+//! anyone who can reach it. So another origin must not be able to:
+//!
+//! - read a response: there are no CORS headers;
+//! - send a batch (CSRF): that needs a JSON content type, and so a preflight;
+//! - pose as this origin (DNS rebinding): an unsecured node on loopback checks the `Host` header.
 
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
@@ -42,8 +44,9 @@ const SECURITY_HEADERS: [(HeaderName, &str); 5] = [
 /// What the requests of one connection share.
 pub struct HttpConnection {
     from: SocketAddr,
-    /// The last request's token, if it was valid, and whose it is. That user's quota counts this
-    /// connection. Hashes are compared, as a proxy sends many callers' tokens on one connection.
+    /// The hash of the last request's token, if that was valid, and its principal. The connection
+    /// counts against that user's quota. Each request's token is compared with it, because a proxy
+    /// sends many callers' tokens on one connection.
     login: Mutex<Option<(TokenHash, Principal)>>,
     login_changed: Notify,
     pub evictor: Evictor,
@@ -59,7 +62,8 @@ impl HttpConnection {
         }
     }
 
-    /// Returns once the connection has a valid token, or once it has none.
+    /// Waits until the connection has a valid token if `wanted` is true, or has none if it is
+    /// false.
     pub async fn wait_for_login_state(&self, wanted: bool, gateway: &HttpGateway) {
         let is_valid = |(_, principal): &(_, Principal)| {
             gateway.api().is_ok_and(|api| !api.node.auth.is_revoked(principal))
@@ -100,14 +104,14 @@ pub async fn authenticate(
     response
 }
 
-/// For the routes that describe the cluster, and not a table or a stream.
+/// Requires `read:cluster`, for the routes that describe the cluster and not a table or stream.
 pub async fn require_cluster_read(
     State(gateway): GatewayState,
     Extension(principal): Extension<Principal>,
     request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
-    // Until the node has started, only those get this far who need no rights.
+    // Until the node has started, only callers that need no rights get this far.
     if let Ok(api) = gateway.api() {
         api.node.auth.authorize(&principal, Permission::cluster(Right::Read))?;
         api.node.auth.charge(&principal, 0)?;
@@ -140,12 +144,13 @@ async fn log_in(
     let principal = principal.and_then(|it| node.auth.count_connection(&it).and(Ok(it)));
     *connection.login.lock() = principal.clone().ok().map(|it| (hash, it));
     connection.login_changed.notify_waiters();
-    // So that a connection for which there is no slot is closed before its request runs.
+    // Yield, so that a connection for which there is no slot is closed before its request runs.
     tokio::task::yield_now().await;
     Ok(principal?)
 }
 
-/// A bearer token, or the password of a basic login. A token names its user, so the name is unused.
+/// Returns the bearer token, or the password of a basic login. A token names its user, so the basic
+/// login's name is ignored.
 fn token(headers: &HeaderMap) -> Option<String> {
     let (scheme, credentials) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     match &*scheme.to_ascii_lowercase() {
@@ -158,7 +163,7 @@ fn token(headers: &HeaderMap) -> Option<String> {
     }
 }
 
-/// Whether no stranger could have pointed this host's name at us (DNS rebinding).
+/// Whether the host is one that an attacker cannot point at this node by DNS rebinding.
 fn is_localhost_or_ip(host: &HeaderValue) -> bool {
     Authority::try_from(host.as_bytes()).is_ok_and(|authority| {
         let host = authority.host().trim_matches(['[', ']']);

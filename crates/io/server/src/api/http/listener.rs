@@ -23,14 +23,18 @@ use crate::os::sockets::{self, DescriptorLimit};
 const DEFAULT_PORT: u16 = 7480;
 const CONNECTIONS_MIN: u64 = 64;
 const CONNECTIONS_MAX: u64 = 4096;
-/// Of the memory limit, for each connection. Full buffers then take a 32nd of that limit.
+/// One connection is allowed for each this many bytes of the memory limit. Full buffers then take a
+/// 32nd of that limit.
 const MEMORY_PER_CONNECTION: u64 = 32 * BUFFER_BYTES_MAX as u64;
-/// For a request's headers, and so also for a connection that is idle between requests.
+/// The timeout for a request's headers, which also closes a connection that is idle between
+/// requests.
 const HEADERS_TIMEOUT: Duration = Duration::from_secs(30);
-/// Room for the longest key with every byte escaped, or a position in each of 4,096 partitions.
+/// A request's head must fit the longest key with every byte escaped, or a position in each of
+/// 4,096 partitions.
 const BUFFER_BYTES_MAX: usize = 128 << 10;
 
-/// `given` is `--http-listen`, and `native` is where the node's first port is bound.
+/// Binds the HTTP port, unless it is off. `given` is `--http-listen`, and `native` is the address
+/// of the native port.
 pub async fn bind(
     given: Option<&str>,
     native: SocketAddr,
@@ -42,7 +46,7 @@ pub async fn bind(
         None => beside(DEFAULT_PORT),
     };
     let listening = match sockets::listen(&wanted).await {
-        // So that several nodes can share a machine with no word about HTTP.
+        // Fall back to a free port, so that several nodes can share a machine with no HTTP flags.
         Err(error) if error.kind() == AddrInUse && given.is_none() => {
             sockets::listen(&beside(0)).await
         }
@@ -54,8 +58,8 @@ pub async fn bind(
     Ok(Some((listener, bound)))
 }
 
-/// One for each connection, and further ones are closed at once. They are HTTP's own, so that a
-/// crowd on another port cannot fail a probe.
+/// Makes one slot for each connection that is allowed. Further connections are closed at once. HTTP
+/// has its own slots, so that many connections on another port cannot fail a probe.
 pub fn slots(memory_limit: u64) -> Arc<Semaphore> {
     let slots = (memory_limit / MEMORY_PER_CONNECTION).clamp(CONNECTIONS_MIN, CONNECTIONS_MAX);
     Arc::new(Semaphore::new(slots as usize))
@@ -86,8 +90,8 @@ pub async fn accept(
     }
 }
 
-/// On a secured node, a connection has a slot only while it has a valid token, and lasts only a short
-/// time without one. So neither strangers nor former users can keep users out.
+/// Serves one connection. On a secured node, it holds a slot only while it has a valid token, and
+/// soon expires without one. So neither attackers nor former users can keep users out.
 async fn serve(
     socket: TcpStream,
     caller: SocketAddr,
@@ -105,7 +109,7 @@ async fn serve(
     });
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(HEADERS_TIMEOUT);
-    // Without a copy, so that an answer counts against the budget until it has been sent.
+    // Vectored writes avoid a copy, so a response counts against the budget until it has been sent.
     server.max_buf_size(BUFFER_BYTES_MAX).writev(true);
     let serving = server.serve_connection(TokioIo::new(socket), service);
     let hold_slot = async {

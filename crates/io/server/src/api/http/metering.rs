@@ -25,7 +25,7 @@ pub async fn meter(
         (api.memory.responses.claim(&connection.evictor), response.into_parts());
     let body = if body.size_hint().exact().is_some() {
         let bytes = to_bytes(body, usize::MAX).await.ok().and_then(|it| claim.track(it).ok());
-        // The outcome is unknown, and not refused: it may be a batch's receipt.
+        // Report an unknown outcome, because the lost response may be a committed batch's receipt.
         Body::from(bytes.ok_or(UnknownOutcome::Interrupted)?)
     } else {
         let count = move |chunk: Result<_, _>| claim.track(chunk?).map_err(axum::Error::new);

@@ -41,14 +41,15 @@ const OPENAPI: &str = include_str!("../../../../../../proto/openapi.yaml");
 
 /// The flags that concern the HTTP port.
 pub struct HttpSettings<'a> {
-    /// An address or `off`, if one was given.
+    /// The value of `--http-listen`, if it was given: an address, or `off`.
     pub listen: Option<&'a str>,
     pub open_probes: bool,
     pub memory_limit: u64,
 }
 
-/// What the HTTP routes share.
+/// The state that the HTTP routes share.
 pub struct HttpGateway {
+    /// Unset until the node has started.
     api: OnceLock<Arc<Api>>,
     security: Arc<Security>,
     has_open_probes: bool,
@@ -59,7 +60,7 @@ pub struct HttpGateway {
 type GatewayState = State<Arc<HttpGateway>>;
 
 impl HttpGateway {
-    /// Serves the port on the current runtime. `None` if it is turned off.
+    /// Serves the port on the current runtime. Returns `None` if the port is turned off.
     pub async fn start(
         settings: HttpSettings<'_>,
         native: SocketAddr,
@@ -83,7 +84,7 @@ impl HttpGateway {
         Ok(Some(gateway))
     }
 
-    /// The node has replayed its log, and takes requests from now on.
+    /// Starts serving data. Call it once the node has replayed its log.
     pub fn open(&self, api: Arc<Api>) {
         assert!(self.api.set(api).is_ok(), "a node starts once");
     }
@@ -130,7 +131,7 @@ fn json_response(value: &impl Serialize) -> Response {
 }
 
 fn rfc3339(time: Timestamp) -> String {
-    /// The end of the year 9999, and of what RFC 3339 can say.
+    /// The end of the year 9999, which is the last time that RFC 3339 can express.
     const LAST_MILLIS: u64 = 253_402_300_799_999;
     let time = UNIX_EPOCH + Duration::from_millis(time.0.min(LAST_MILLIS));
     humantime::format_rfc3339_millis(time).to_string()

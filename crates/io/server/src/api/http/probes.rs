@@ -1,7 +1,7 @@
-//! Liveness and readiness. Both are about this node alone, and ask no other.
+//! The liveness and readiness probes. Both judge this node alone, and contact no other.
 //!
-//! Trouble elsewhere must not fail them: an orchestrator would then restart sound nodes, or take
-//! them all out of service because one partition has no majority.
+//! A fault elsewhere must not fail them. An orchestrator would then restart healthy nodes, or take
+//! them all out of service because one partition has lost its quorum.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,7 +18,7 @@ use crate::shared::node::Node;
 /// A worker answers in milliseconds, even under overload.
 const WORKER_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The Raft groups of which a node has a replica, by who it believes to lead them.
+/// Counts the Raft groups of which this node has a replica, by who it believes to lead them.
 #[derive(Default)]
 pub struct RaftGroupCounts {
     pub led: usize,
@@ -40,7 +40,8 @@ impl RaftGroupCounts {
     }
 }
 
-/// A node that is still joining or replaying its log is live: a restart would only begin again.
+/// `GET /livez`. A node that is still joining or replaying its log is live, because a restart would
+/// only make it begin again.
 pub async fn livez(gateway: GatewayState) -> (StatusCode, &'static str) {
     let inboxes = gateway.api().map_or(&[][..], |api| api.node.inboxes);
     match timeout(WORKER_TIMEOUT, join_all(inboxes.iter().map(|inbox| inbox.status()))).await {

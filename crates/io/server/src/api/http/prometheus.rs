@@ -1,7 +1,9 @@
-//! `GET /metrics`. `docs/monitoring.md` lists them, and a test holds it to that.
+//! Serves `GET /metrics`. `docs/monitoring.md` lists the metrics, and a test checks that list.
 //!
 //! - A node reports on itself alone, so that a scrape works when no other node does.
-//! - No metric has a series for each partition or peer, so a scrape is as small in a large cluster.
+//! - No metric has a series for each partition or peer, so a scrape does not grow with the cluster.
+//!
+//! See `journal/metrics.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,7 +25,8 @@ use crate::metrics::{
 };
 use crate::os::clock;
 
-/// A worker that is stuck must not take the other metrics with it.
+/// After this long, the metrics that come from the workers are left out, so that a stuck worker
+/// does not block the others.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn scrape(gateway: GatewayState) -> impl IntoResponse {
@@ -204,7 +207,7 @@ fn replicas(out: &mut Exposition, status: &NodeStatus) {
 fn problems(out: &mut Exposition, api: &Api, status: &NodeStatus) {
     let mut counts = BTreeMap::<String, usize>::new();
     for problem in kore_health::own_problems(&api.node.view.map(), status) {
-        // The name that `kore cluster status --json` gives it.
+        // Label each problem with the name that `kore cluster status --json` gives it.
         if let Some(kind) = serde_json::json!(problem.cause)["kind"].as_str()
             && problem.is_fault()
         {

@@ -1,4 +1,4 @@
-//! Reading streams: a page of one partition, or a tail of many as lines of JSON.
+//! The routes that read streams: a page of one partition, or a tail of many as lines of JSON.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -29,9 +29,11 @@ use crate::shared::inbox::RequestCost;
 
 const EVENTS_DEFAULT: usize = 100;
 const EVENTS_MAX: usize = 10_000;
-/// A quiet tail sends an empty line this often, for proxies, and to find out that its reader left.
+/// An idle tail sends an empty line this often, to keep proxies open and to notice a reader that
+/// left.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
 
+/// The query parameters of a request for a page.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PageParameters {
@@ -41,6 +43,7 @@ pub struct PageParameters {
     wait: Option<Duration>,
 }
 
+/// The query parameters of a request for a tail.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TailParameters {
@@ -80,7 +83,7 @@ struct TailEncoder {
     has_ended: bool,
 }
 
-/// The streams that the caller may read, by this node's map.
+/// Lists the streams that the caller may read, according to this node's map.
 pub async fn list(
     State(gateway): GatewayState,
     Extension(principal): Extension<Principal>,
@@ -133,7 +136,7 @@ pub async fn tail(
     parameters: Result<Query<TailParameters>, QueryRejection>,
 ) -> Result<Response, HttpError> {
     let (api, Path(name), Query(parameters)) = (gateway.api()?.clone(), path?, parameters?);
-    // First, or the answer would tell a stranger whether the stream exists.
+    // Authorize first, or the response would tell any caller whether the stream exists.
     api.node.auth.authorize(&principal, Permission::stream(Right::Read, &name))?;
     let found =
         api.forwarder.look_up(LOOK_UP_TIMEOUT, false, |map| map.catalog.stream(&name).copied());
@@ -143,7 +146,7 @@ pub async fn tail(
     let subscription =
         TailRequest { stream: name, stream_id, from, decoded: false, role: TailRole::Any };
     let mut pushes = api.fanout.tail(&principal, subscription).await;
-    // A refusal that comes at once gets its status code.
+    // If the first push stops a partition, the response can still have an error's status code.
     let first = pushes.next().await.unwrap_or_default();
     if let Some(stop) = first.stops.first() {
         return Err(HttpError::from(stop.reason.clone()).with("partition", stop.partition));
@@ -195,7 +198,8 @@ impl TailParameters {
 impl TailEncoder {
     fn encode(&mut self, push: Push) -> Vec<u8> {
         let mut chunk = Vec::new();
-        // One stopped partition ends the whole tail, or its reader could miss that it is missing one.
+        // One stopped partition ends the whole tail, or the reader might not notice that it lacks
+        // one.
         if let Err(error) = self.put_push(push, &mut chunk) {
             put_line(&Line::Error(error.into_body()), &mut chunk);
             self.has_ended = true;

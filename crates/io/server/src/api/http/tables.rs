@@ -1,4 +1,4 @@
-//! Batches and gets. A batch is spelt as for `kore batch --file`.
+//! The routes for batches and gets. A batch has the same JSON as for `kore batch --file`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,9 +29,10 @@ use crate::api::Api;
 use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost};
 
-/// What payment APIs have taught their callers to expect.
+/// How long an `Idempotency-Key` is remembered by default: a day, as is usual for payment APIs.
 const KEEP_DEFAULT: Duration = Duration::from_secs(24 * 3600);
 
+/// The query parameters of a batch.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BatchParameters {
@@ -39,6 +40,7 @@ pub struct BatchParameters {
     timeout: Option<Duration>,
 }
 
+/// The query parameters of a get.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GetParameters {
@@ -76,7 +78,7 @@ pub async fn get(
     uri: Uri,
 ) -> Result<HttpResponse, HttpError> {
     let (api, Query(GetParameters { timeout, routing_key })) = (gateway.api()?, parameters?);
-    // From the path as it was sent, because a key need not be UTF-8.
+    // Decode the key from the raw path, because a key need not be UTF-8.
     let mut segments = uri.path().splitn(6, '/').map(percent_decode_str);
     let (table, key) = segments.nth(3).zip(segments.nth(1)).expect("the route has both");
     let key = Key::new(table.decode_utf8_lossy(), key.collect::<Vec<u8>>());
@@ -91,7 +93,7 @@ pub async fn get(
     }
 }
 
-/// The tables that the caller may read, by this node's map.
+/// Lists the tables that the caller may read, according to this node's map.
 pub async fn list(
     State(gateway): GatewayState,
     Extension(principal): Extension<Principal>,
@@ -123,7 +125,7 @@ async fn call(
     Ok(api.call(principal, call, permit).await)
 }
 
-/// This also keeps other web pages from sending batches: see [`super::guard`].
+/// Requires JSON. This also keeps other web pages from sending batches: see [`super::guard`].
 fn check_content_type(headers: &HeaderMap) -> Result<(), HttpError> {
     let given = header(headers, CONTENT_TYPE.as_str())?.and_then(|it| it.split(';').next());
     if given.is_some_and(|it| it.trim().eq_ignore_ascii_case("application/json")) {
@@ -138,7 +140,7 @@ fn request_id(headers: &HeaderMap) -> Result<Option<RequestId>, HttpError> {
     let keep = keep.map_err(|why| malformed(format!("Idempotency-Keep is no duration: {why}")))?;
     match (header(headers, "idempotency-key")?, header(headers, "kore-request-id")?) {
         (Some(key), None) => {
-            // The IETF's draft has it in quotes, and most clients leave them out.
+            // The IETF's draft puts the key in quotes, but most clients leave them out.
             let key = key.strip_prefix('"').and_then(|it| it.strip_suffix('"')).unwrap_or(key);
             Ok(Some(RequestId::chosen(key.to_owned().into(), keep.unwrap_or(KEEP_DEFAULT))))
         }
@@ -148,7 +150,8 @@ fn request_id(headers: &HeaderMap) -> Result<Option<RequestId>, HttpError> {
     }
 }
 
-/// One that cannot be read is an error, lest a batch run without the ID that was meant for it.
+/// Returns a header's value. A repeated or unreadable header is an error, so that a batch never
+/// runs without the ID that was meant for it.
 fn header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, HttpError> {
     let mut values = headers.get_all(name).iter().map(|value| value.to_str());
     match (values.next().transpose(), values.next()) {
@@ -157,7 +160,8 @@ fn header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, Htt
     }
 }
 
-/// Returns the size of its JSON too. The budget closes the connection of a sender that stalls.
+/// Reads a batch, and returns it with the size of its JSON. If the sender stalls, the memory budget
+/// closes its connection.
 async fn read_batch(body: Body, mut claim: MemoryClaim) -> Result<(Batch, usize), HttpError> {
     let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
     claim.set_receiving(1, 0).map_err(|_| BUSY)?;
@@ -169,7 +173,7 @@ async fn read_batch(body: Body, mut claim: MemoryClaim) -> Result<(Batch, usize)
     }
     let document: JsonBatch = serde_json::from_slice(&bytes).map_err(malformed)?;
     let batch = Batch::from(document);
-    // Now, because tiny parts take far more memory than their JSON, by which it is counted.
+    // Check the limits now: a batch is counted by its JSON, and tiny parts take far more memory.
     limits::check_batch(&batch)?;
     Ok((batch, bytes.len()))
 }

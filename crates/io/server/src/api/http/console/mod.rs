@@ -1,7 +1,7 @@
-//! The web console: plain files that are compiled in, and one JSON document that they draw.
+//! The web console: static files that are compiled in, and one JSON document that they draw.
 //!
-//! Nothing is gathered unless somebody is looking. However many are, the nodes are asked at most
-//! once a second, and less often in a large cluster.
+//! Nothing is gathered unless somebody has the console open. However many do, the nodes are polled
+//! about once a second, and less often in a large cluster.
 
 mod overview;
 mod rates;
@@ -31,7 +31,7 @@ use crate::security::Principal;
 
 const REFRESH_MIN: Duration = Duration::from_millis(900);
 const REFRESH_PER_NODE: Duration = Duration::from_millis(5);
-/// Rates over a longer time would not be those of the present.
+/// No rates are computed from samples that are further apart, because they would not be current.
 const RATE_SPAN_MAX: Duration = Duration::from_secs(15);
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(2);
 const HISTORY: Duration = Duration::from_secs(180);
@@ -49,7 +49,7 @@ const ASSETS: [(&str, &str, &str); 8] = [
 ];
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-/// What the console last learned of the cluster.
+/// The console's last sample of the cluster, and the document that was made from it.
 #[derive(Default)]
 pub struct ConsoleCache(Mutex<Option<(ClusterSample, Arc<ConsoleOverview>)>>);
 
@@ -69,7 +69,7 @@ pub fn routes() -> Router<Arc<HttpGateway>> {
     )
 }
 
-/// Keys and groups are shown only to those who may read them.
+/// Serves the document. It shows only the hot keys and groups that the caller may read.
 async fn overview(
     State(gateway): GatewayState,
     Extension(principal): Extension<Principal>,
@@ -91,7 +91,7 @@ impl ConsoleCache {
         let mut cache = self.0.lock().await;
         if let Some((sample, overview)) = &*cache {
             let refresh = REFRESH_MIN.max(REFRESH_PER_NODE * sample.status.members.len() as u32);
-            // By the time of the answers: a frozen node makes each round take seconds.
+            // Age counts from the end of sampling, which takes seconds if a node is frozen.
             if overview.made.elapsed() < refresh {
                 return overview.clone();
             }

@@ -1,4 +1,5 @@
-//! The document that the console draws. It is no public API, and changes with `assets/`.
+//! Builds the JSON document that the console draws. It is not a public API, and changes together
+//! with `assets/`.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,10 +16,11 @@ use serde::Serialize;
 use super::ClusterSample;
 use super::rates::{ClusterRates, RequestRates, statuses};
 
-/// Younger intents are just batches in flight.
+/// Intents are shown only from this age. Younger ones belong to ordinary batches in flight.
 const UNDECIDED_AGE_MIN: Duration = Duration::from_millis(500);
 const HOT_KEYS_MAX: usize = 40;
 
+/// All that the console's overview page shows.
 #[derive(Clone, Serialize)]
 pub struct ConsoleOverview {
     #[serde(skip)]
@@ -68,17 +70,19 @@ struct PartitionTile {
     bytes: u64,
 }
 
+/// A frequently used key of a table or stream, with its estimated requests a second.
 #[derive(Clone, Serialize)]
 pub struct HotKeyRow {
     pub name: Name,
     pub is_event: bool,
     key: JsonBytes,
     routing_key: Option<JsonBytes>,
-    /// The stream's own number, for an event's key.
+    /// The Raft partition of a row, or the stream partition of an event's key.
     partition: Option<u32>,
     requests: f64,
 }
 
+/// One consumer group's lag in one stream.
 #[derive(Clone, Serialize)]
 pub struct GroupRow {
     pub group: String,
@@ -106,7 +110,7 @@ struct CatchUpRow {
     events: u64,
 }
 
-/// A sample, arranged for the rows that are made of it.
+/// A sample, with the indexes from which the document's rows are built.
 struct SampleIndex<'a> {
     sample: &'a ClusterSample,
     map: &'a ClusterMap,
@@ -115,7 +119,7 @@ struct SampleIndex<'a> {
     /// The replica of each partition that has applied the most.
     freshest: BTreeMap<PartitionId, &'a ReplicaStatus>,
     answered: BTreeSet<NodeId>,
-    /// By node, the partitions in which it does not yet count as a full copy.
+    /// For each node, the partitions in which it does not yet count as a full copy.
     behind: BTreeMap<NodeId, BTreeSet<PartitionId>>,
 }
 
@@ -160,7 +164,7 @@ impl<'a> SampleIndex<'a> {
                 {
                     *best = replica;
                 }
-                // The health verdict excuses a replica that is being moved here.
+                // The health check ignores a replica that is being moved here, but we show it.
                 if replica.restoring || replica.missing_events > 0 {
                     behind.entry(status.node).or_default().insert(partition);
                 }
@@ -210,7 +214,8 @@ impl<'a> SampleIndex<'a> {
         rows.collect()
     }
 
-    /// By the names that `kore cluster status --json` has, so that a new kind of fault shows too.
+    /// Names each node's worst fault as `kore cluster status --json` does, so that a new kind of
+    /// fault shows without a change here.
     fn worst_fault_by_node(&self) -> BTreeMap<NodeId, String> {
         let faults = self.health.problems.iter().rev().filter(|problem| problem.is_fault());
         let named = faults.filter_map(|problem| {
@@ -234,7 +239,7 @@ impl<'a> SampleIndex<'a> {
             matches!(it, ProblemCause::NotFollowing { .. } | ProblemCause::UnderReplicated)
         });
         let tiles = (0..).map(PartitionId).zip(&self.map.partitions).map(|(id, placement)| {
-            // A leader that has lost its majority takes a moment to notice.
+            // A leader that has lost its quorum takes a moment to notice, so do not show it.
             let leader = self.health.leaders.get(&id.into()).filter(|_| !stopped.contains(&id));
             let is_short = |node| {
                 !self.answered.contains(node)

@@ -15,7 +15,7 @@ use crate::os::clock;
 /// What a node or the whole cluster did each second.
 #[derive(Clone, Default, Serialize)]
 pub struct RequestRates {
-    /// By the steady clock of the node that serves the console.
+    /// The time of the sample, by the monotonic clock of the node that serves the console.
     time_ms: u64,
     pub committed: f64,
     rejected: f64,
@@ -27,7 +27,7 @@ pub struct RequestRates {
     pub sync_p99_ms: Option<f64>,
 }
 
-/// It leaves out the nodes that missed either sample, or restarted between them.
+/// The rates between two samples. Nodes that missed either, or restarted in between, are left out.
 #[derive(Default)]
 pub struct ClusterRates {
     pub total: RequestRates,
@@ -121,7 +121,8 @@ fn difference(old: &[u64], new: &[u64]) -> Vec<u64> {
     new.iter().zip(old).map(|(new, old)| new.saturating_sub(*old)).collect()
 }
 
-/// Interpolated within its bucket, as Prometheus does. `None` if nothing was counted.
+/// Interpolates a percentile within its bucket, as Prometheus does. Returns `None` if all are
+/// empty.
 fn percentile_ms(buckets: &[u64], fraction: f64) -> Option<f64> {
     let mut rank = fraction * buckets.iter().sum::<u64>() as f64;
     let mut lower = 0.0;
