@@ -172,7 +172,7 @@ impl Kore for GrpcService {
 
     async fn trust_disk(&self, request: Request<pb::Unit>) -> Reply<pb::Unit> {
         self.audited_action(&request, "trust disk", || {
-            warn!("an operator vouches that this disk has forgotten nothing");
+            warn!("an operator declares that this disk has forgotten nothing");
             self.0.node.inbox(WorkerId::SYSTEM).post([Input::TrustDisk]);
         })
         .await
@@ -181,7 +181,7 @@ impl Kore for GrpcService {
     async fn accept_clocks(&self, request: Request<pb::Unit>) -> Reply<pb::Unit> {
         self.audited_action(&request, "accept clocks", || {
             let ahead_ms = self.0.node.view.clocks().median_ahead_ms;
-            warn!(ahead_ms, "an operator vouches that the wall clocks are right");
+            warn!(ahead_ms, "an operator declares that the wall clocks are right");
             self.0.node.inbox(WorkerId::SYSTEM).post([Input::AcceptClocks]);
         })
         .await

@@ -84,11 +84,10 @@ pub struct Watcher {
 
 impl Notifier {
     pub fn new(partitions: u32) -> Self {
-        let (changed, has_changes) = Default::default();
         Self {
             watch_lists: (0..partitions).map(|_| PartitionWatchLists::default()).collect(),
-            changed,
-            has_changes,
+            changed: Mutex::default(),
+            has_changes: Notify::new(),
         }
     }
 
@@ -102,8 +101,12 @@ impl Notifier {
             let mut watch_lists = self.watch_lists(partition).lock();
             let nth =
                 watch_lists.iter().position(|list| list.stream == stream).unwrap_or_else(|| {
-                    let (tail_cache, watchers) = Default::default();
-                    watch_lists.push(WatchList { stream, is_changed: false, tail_cache, watchers });
+                    watch_lists.push(WatchList {
+                        stream,
+                        is_changed: false,
+                        tail_cache: Arc::default(),
+                        watchers: Arc::default(),
+                    });
                     watch_lists.len() - 1
                 });
             Arc::make_mut(&mut watch_lists[nth].watchers).push((state.clone(), mark));
@@ -147,7 +150,9 @@ impl Notifier {
             for PartitionWatchLists(watch_lists) in &self.watch_lists {
                 tail_caches.extend(watch_lists.lock().iter().map(|list| list.tail_cache.clone()));
             }
-            tail_caches.drain(..).for_each(|tail_cache| tail_cache.sweep());
+            for tail_cache in tail_caches.drain(..) {
+                tail_cache.sweep();
+            }
         }
     }
 

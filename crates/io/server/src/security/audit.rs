@@ -262,7 +262,9 @@ mod tests {
         let path = dir.path().join("admin.log");
         fs::write(&path, r#"{"time":"20"#).unwrap();
         let entries = [entry("drop table a\n{}"), entry("drop table b")];
-        entries.iter().for_each(|entry| append(&path, entry, false));
+        for entry in &entries {
+            append(&path, entry, false);
+        }
         let text = fs::read_to_string(&path).unwrap();
         assert_eq!(text.lines().skip(1).collect::<Vec<_>>(), entries.each_ref().map(json));
     }

@@ -64,7 +64,8 @@ impl PendingLogins {
                 state.remove(address, oldest);
             }
         }
-        (state.count, state.last_serial) = (state.count + 1, state.last_serial + 1);
+        state.count += 1;
+        state.last_serial += 1;
         let ((sender, evicted), serial) = (oneshot::channel(), state.last_serial);
         state.by_address.entry(address).or_default().insert(serial, sender);
         let deadline = Instant::now() + time;

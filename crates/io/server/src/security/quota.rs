@@ -58,7 +58,9 @@ impl QuotaUsage {
         if let Some(wait) = rates.clone().filter_map(|(rate, ..)| rate.wait(now)).max() {
             return Err(wait);
         }
-        rates.for_each(|(rate, limit, count)| rate.add(count, limit, now));
+        for (rate, limit, count) in rates {
+            rate.add(count, limit, now);
+        }
         Ok(())
     }
 

@@ -80,19 +80,19 @@ fn requests(out: &mut Exposition) {
 
 fn disk_and_network(out: &mut Exposition) {
     let syncs = total_distribution(|it| &it.syncs);
-    out.histogram("kore_wal_sync_duration_seconds", "To write and sync one flush of the log.")
+    out.histogram("kore_wal_sync_duration_seconds", "The time to write and sync one WAL flush.")
         .distribution(&[], &syncs);
-    out.gauge("kore_wal_syncs_in_progress", "Flushes of the log that have yet to finish.")
+    out.gauge("kore_wal_syncs_in_progress", "WAL flushes that have yet to finish.")
         .value(total(|it| &it.syncs_started).saturating_sub(syncs.count()));
-    out.counter("kore_wal_written_bytes_total", "What the workers gave the log, less its framing.")
+    out.counter("kore_wal_written_bytes_total", "Bytes written to the WAL, without its framing.")
         .value(total(|it| &it.wal_bytes));
 
-    out.counter("kore_socket_bytes_total", "On framed connections, before any encryption.");
+    out.counter("kore_socket_bytes_total", "Bytes on framed connections, before encryption.");
     for (l, link) in SOCKET_KINDS.into_iter().enumerate() {
         out.labelled(&[("link", link), ("direction", "in")], total(|it| &it.received[l].bytes));
         out.labelled(&[("link", link), ("direction", "out")], total(|it| &it.sent[l].bytes));
     }
-    out.counter("kore_socket_calls_total", "The reads and writes that carried those bytes.");
+    out.counter("kore_socket_calls_total", "Reads and writes on framed connections.");
     for (l, link) in SOCKET_KINDS.into_iter().enumerate() {
         out.labelled(&[("link", link), ("direction", "in")], total(|it| &it.received[l].calls));
         out.labelled(&[("link", link), ("direction", "out")], total(|it| &it.sent[l].calls));
@@ -127,17 +127,17 @@ fn threads(out: &mut Exposition) {
     for (labels, loops) in &loops {
         out.labelled(labels, loops.count());
     }
-    out.counter("kore_worker_busy_seconds_total", "The time that those iterations took.");
+    out.counter("kore_worker_busy_seconds_total", "The time spent in event loop iterations.");
     for (labels, loops) in &loops {
         out.labelled(labels, loops.sum_micros as f64 / 1e6);
     }
-    out.counter("kore_worker_inputs_total", "Requests, messages and notices that they handled.");
+    out.counter("kore_worker_inputs_total", "Requests and messages that the workers handled.");
     for worker in &workers {
         out.labelled(&[("thread", &worker.name)], worker.loop_inputs.get());
     }
     let in_use = workers.iter().filter(|it| it.name.contains("shard") && it.workers.get() > 0);
     out.gauge("kore_shard_threads", "Threads that run shards now.").value(in_use.count() as u64);
-    out.histogram("kore_worker_loop_duration_seconds", "Of one iteration, on any worker.")
+    out.histogram("kore_worker_loop_duration_seconds", "The duration of one event loop iteration.")
         .distribution(&[], &total_distribution(|it| &it.loops));
 
     let cpu: Duration = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
@@ -146,9 +146,9 @@ fn threads(out: &mut Exposition) {
         .value(kore_heap::resident_bytes().unwrap_or(0));
     out.gauge("process_open_fds", "Open files and sockets.")
         .value(process::open_files().unwrap_or(0));
-    out.gauge("process_max_fds", "Their limit.")
+    out.gauge("process_max_fds", "The limit on open files and sockets.")
         .value(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX));
-    out.gauge("kore_uptime_seconds", "Since the process started.")
+    out.gauge("kore_uptime_seconds", "The time since the process started.")
         .value(clock::instant().0 as f64 / 1e6);
 }
 
@@ -183,14 +183,14 @@ fn cluster(out: &mut Exposition, api: &Api) {
 fn replicas(out: &mut Exposition, status: &NodeStatus) {
     let sum = |of: fn(&ReplicaStatus) -> u64| status.replicas.iter().map(of).sum::<u64>();
     out.gauge("kore_keys", "Keys in this node's replicas.").value(sum(|it| it.keys));
-    out.gauge("kore_table_bytes", "The size of their rows and request IDs.")
+    out.gauge("kore_table_bytes", "The size of this node's rows and request IDs.")
         .value(sum(|it| it.bytes));
-    out.gauge("kore_request_ids", "Request IDs that they remember.")
+    out.gauge("kore_request_ids", "Request IDs that this node's replicas remember.")
         .value(sum(|it| it.request_ids));
     out.gauge("kore_intents", "Parts of undecided batches that hold locks here, or wait for them.")
         .value(sum(|it| it.intents));
     let oldest = status.replicas.iter().filter_map(|it| it.oldest_intent).max();
-    out.gauge("kore_oldest_intent_age_seconds", "The age of the oldest of those, or 0.")
+    out.gauge("kore_oldest_intent_age_seconds", "The age of the oldest intent here, or 0.")
         .value(oldest.unwrap_or_default().as_secs_f64());
     out.gauge("kore_unapplied_entries", "Entries that are in the Raft logs and not yet applied.")
         .value(sum(|it| it.last_index.ahead_of(it.applied_index)));
@@ -200,7 +200,7 @@ fn replicas(out: &mut Exposition, status: &NodeStatus) {
         .labelled(&[("step", "backfill")], sum(|it| (it.missing_events > 0).into()));
     out.gauge("kore_missing_events", "Events that this node has yet to copy from its peers.")
         .value(sum(|it| it.missing_events));
-    out.counter("kore_snapshot_received_bytes_total", "Fetched of peers' checkpoints.")
+    out.counter("kore_snapshot_received_bytes_total", "Bytes of snapshots fetched from peers.")
         .value(status.transferred_bytes);
 }
 
@@ -225,11 +225,14 @@ fn groups(out: &mut Exposition, lags: &[GroupLag]) {
     for lag in lags {
         out.labelled(&[("group", &lag.group), ("stream", &lag.stream)], lag.events);
     }
-    out.gauge("kore_group_members", "Its members.");
+    out.gauge("kore_group_members", "A consumer group's members.");
     for lag in lags.chunk_by(|a, b| a.group == b.group).map(|lags| &lags[0]) {
         out.labelled(&[("group", &lag.group)], lag.members);
     }
-    out.gauge("kore_group_partitions_unanswered", "Stream partitions that its lag leaves out.");
+    out.gauge(
+        "kore_group_partitions_unanswered",
+        "Stream partitions that a group's lag leaves out.",
+    );
     for lag in lags {
         out.labelled(&[("group", &lag.group), ("stream", &lag.stream)], lag.partitions_unanswered);
     }
