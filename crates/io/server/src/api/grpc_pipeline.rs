@@ -68,6 +68,7 @@ impl Stream for PipelineStream {
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         if let Some(pending) = self.responses.pop(cx.waker()) {
+            assert!(self.unanswered > 0, "a call must get only one response");
             self.unanswered -= 1;
             return Poll::Ready(Some(Ok(pending.into_proto(&self.api.node))));
         }

@@ -57,6 +57,7 @@ impl ColdCache {
             self.bytes -= oldest.batches.len();
             self.pages.pop_front();
         }
+        assert!(self.bytes <= BYTES_MAX, "eviction must bring the cache within its bound");
     }
 }
 

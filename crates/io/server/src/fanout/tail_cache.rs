@@ -52,6 +52,10 @@ impl TailCache {
                 }
             };
             if !page.is_empty() {
+                assert!(
+                    pages.back().is_none_or(|(last, _)| last.next == page.first),
+                    "the cached pages must be consecutive"
+                );
                 pages.push_back((page, false));
             } else if pages.is_empty() {
                 return Some(page);

@@ -66,6 +66,7 @@ impl PendingLogins {
         }
         state.count += 1;
         state.last_serial += 1;
+        assert!(state.count <= self.limit, "an eviction must make room for the new login");
         let ((sender, evicted), serial) = (oneshot::channel(), state.last_serial);
         state.by_address.entry(address).or_default().insert(serial, sender);
         let deadline = Instant::now() + time;

@@ -79,7 +79,8 @@ impl QuotaUsage {
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
+        let counted = self.0.fetch_sub(1, Relaxed);
+        assert!(counted > 0, "a connection must be counted until its permit is dropped");
     }
 }
 

@@ -159,6 +159,7 @@ impl ClientConnection {
                 PendingResponse::Call(response) => framed::put_response(response, buffer),
                 other => framed::put_message(&other.into_proto(node), buffer),
             }
+            assert!(self.unanswered > 0, "a call must get only one response");
             self.unanswered -= 1;
         }
         if let rest @ [_, ..] = &buffer[self.send(buffer)?..] {
