@@ -53,7 +53,7 @@ export const openKeys = (parameters) => attempt('row', async (signal) => {
   const text = parameters.get('key');
   const key = parameters.get('encoding') === 'base64' ? { base64: text } : text;
   const get = { table: parameters.get('table'), key, routing_key: parameters.get('routing') || undefined };
-  // A batch, because a browser would rewrite a key such as `..` in a path.
+  // Read with a batch, because a browser would rewrite a key such as `..` in a path.
   const { reads: [row] } = await getJson('v1/batch', {
     method: 'POST',
     headers: { 'Content-Type': 'application/json' },
@@ -118,7 +118,7 @@ const follow = () => attempt('event-list', async (signal) => {
     const stop = messages.find((it) => it.type === 'error');
     if (stop) throw new Error(stop.message);
     events = [...messages.filter((it) => it.type === 'event').reverse(), ...events].slice(0, PAGE_EVENTS);
-    // Nobody can read faster, and the node sends more only as this is taken.
+    // Nobody can read faster than this, and backpressure slows the node to match.
     await new Promise((resolve) => setTimeout(resolve, 100));
     signal.throwIfAborted();
   }

@@ -3,7 +3,7 @@
 import { element, show } from './dom.js';
 
 const SPAN_MIN_MS = 30_000;
-/** Nothing is measured while nobody watches, and the line does not pretend otherwise. */
+/** Nothing is measured while the console is closed, so the line breaks at a longer gap. */
 const GAP_MS = 15_000;
 
 function svg(tag, attributes, ...children) {

@@ -23,7 +23,7 @@ async function refresh() {
   } catch (error) {
     failure = error;
   }
-  // Old figures must never pass for new ones.
+  // Stale figures must never look current.
   document.body.classList.toggle('stale', failure !== null);
   byId('offline').hidden = failure === null;
   if (failure) {

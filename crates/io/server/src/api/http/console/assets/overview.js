@@ -21,13 +21,13 @@ export function render(overview) {
 function health({ cluster, served_by, healthy, problems, nodes, partitions }) {
   const down = partitions.filter((it) => it.state === 'down').length;
   const state = healthy ? 'good' : down > 0 ? 'down' : 'degraded';
-  const verdict = { good: 'Healthy', degraded: 'Degraded', down: 'Unavailable' }[state];
+  const label = { good: 'Healthy', degraded: 'Degraded', down: 'Unavailable' }[state];
   const partly = down > 0 && down < partitions.length ? ` in ${count(down, 'partition')}` : '';
   const answering = nodes.filter((node) => node.state !== 'unreachable').length;
   byId('health').className = `card wide ${state}`;
-  document.title = healthy ? 'Kore' : `${verdict} · Kore`;
+  document.title = healthy ? 'Kore' : `${label} · Kore`;
   show('identity', `Cluster ${cluster}, seen from node ${served_by}`);
-  show('verdict', verdict + partly);
+  show('verdict', label + partly);
   show(
     'summary',
     `${whole(answering)} of ${count(nodes.length, 'node')} answering · `,
@@ -48,7 +48,7 @@ function charts({ history }) {
   show('throughput', now ? rate(now.committed) : '–');
   show('latency', now?.p99_ms != null ? duration(now.p99_ms) : '–');
   show('failures', now ? rate(now.refused + now.unknown) : '–');
-  const throughput = [['Committed', 'first', 'committed'], ['Gets', 'second', 'gets'], ['Rejected', 'warning', 'rejected']];
+  const throughput = [['Committed', 'first', 'committed'], ['Gets', 'second', 'gets'], ['Aborted', 'warning', 'rejected']];
   chart('throughput-chart', history, throughput, rate);
   chart('latency-chart', history, [['p99', 'first', 'p99_ms'], ['Median', 'second', 'p50_ms']], duration);
   chart('failures-chart', history, [['Refused', 'warning', 'refused'], ['Unknown', 'alarm', 'unknown']], rate);
@@ -111,7 +111,7 @@ function heatMap({ partitions }) {
   const grid = tiles('heat-map', partitions.length, 4);
   partitions.forEach((partition, nth) => {
     grid[nth].className = partition.state;
-    // By the square root, or one hot partition would leave all others looking idle.
+    // Scale by the square root, or one hot partition would make all others look idle.
     grid[nth].style.setProperty('--heat', top > 0 ? Math.sqrt(partition[field] / top).toFixed(2) : 0);
   });
   show('heat-max', format(top));
@@ -132,10 +132,10 @@ function hotKeys({ hot_keys }) {
     const node = element('a', element('span.tag', name), data(key), routing);
     node.title = node.textContent.slice(name.length);
     const text = (it) => it.base64 ?? it;
-    const place = is_event
+    const target = is_event
       ? { stream: name, partition }
       : { table: name, key: text(key), routing: text(routing_key ?? ''), encoding: key.base64 ? 'base64' : 'text' };
-    node.href = `#${is_event ? 'events' : 'keys'}?${new URLSearchParams(place)}`;
+    node.href = `#${is_event ? 'events' : 'keys'}?${new URLSearchParams(target)}`;
     return node;
   };
   const columns = [
