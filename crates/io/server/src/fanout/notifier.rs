@@ -30,8 +30,8 @@ const CPU_PAUSE_MAX: Duration = Duration::from_millis(16);
 /// proportion, up to `PACKET_FACTOR_MAX` times, which leaves it under 2,000 pushes a second.
 const PACKETS_PER_SECOND_USUAL: f64 = 8_000.0;
 const PACKET_FACTOR_MAX: f64 = 3.0;
-/// The bounds of the longest pause. The target from send to consumer is 50 ms: 20 to commit, 24 here,
-/// and 6 for the read and the network. Where commits are too slow for that, often because the
+/// The bounds of the longest pause. The target from send to consumer is 50 ms: 20 to commit, 24
+/// here, and 6 for the read and the network. Where commits are too slow for that, often because the
 /// network is short of packets, an event may wait for twice as long as its commit took.
 const PAUSE_LIMIT_MIN: Duration = Duration::from_millis(24);
 const PAUSE_LIMIT_MAX: Duration = Duration::from_millis(80);
