@@ -6,6 +6,7 @@
 mod dependencies;
 mod doc_paths;
 mod journal_index;
+mod retired_words;
 mod server_layers;
 mod tree;
 
@@ -16,7 +17,7 @@ use xshell::Shell;
 
 use self::tree::Tree;
 
-/// Check the layers of crates and of the server, the journal's index, and paths in the docs
+/// Check the layers of crates and of the server, the journal's index, paths in the docs, and words
 #[derive(clap::Args)]
 pub struct Args {}
 
@@ -27,6 +28,7 @@ impl Args {
             dependencies::violations(&tree)?,
             journal_index::violations(&tree),
             doc_paths::violations(&tree),
+            retired_words::violations(&tree)?,
         ]
         .concat();
         ensure!(violations.is_empty(), "the repository is not tidy:\n{}", violations.join("\n"));
