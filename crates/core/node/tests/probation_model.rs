@@ -46,7 +46,7 @@ fn each_part_of_the_rule_is_needed() {
     assert!(!Group { flaw: Some(Flaw::NoFloor), ..Group::of_three() }.holds());
     assert!(!Group { flaw: Some(Flaw::VoteUnspent), ..Group::of_three() }.holds());
     assert!(!Group { flaw: Some(Flaw::ReportsFromAnyRun), ..Group::of_five() }.holds());
-    assert!(!Group { flaw: Some(Flaw::AnyLeaderPresides), ..Group::with_leaver() }.holds());
+    assert!(!Group { flaw: Some(Flaw::AnyLeaderIsBelieved), ..Group::with_leaver() }.holds());
 }
 
 struct Group {
@@ -67,7 +67,7 @@ enum Flaw {
     NoFloor,
     VoteUnspent,
     ReportsFromAnyRun,
-    AnyLeaderPresides,
+    AnyLeaderIsBelieved,
     LeaverGetsVotes,
 }
 
@@ -243,7 +243,7 @@ impl Group {
         let (term, log_end) = (round.term.max(theirs.term), round.log_end.max(theirs.log_end));
         let is_stable_leader = matches!(theirs.role, Role::Leader { acks } if self.has_leaver
             && (self.is_majority((acks & !(1 << to)).count_ones())
-                || self.flaw == Some(Flaw::AnyLeaderPresides)));
+                || self.flaw == Some(Flaw::AnyLeaderIsBelieved)));
         let stable_leader = round.stable_leader.max(if is_stable_leader { theirs.term } else { 0 });
         *round = Round { term, log_end, heard: round.heard | 1 << from, stable_leader };
         let is_led = stable_leader > 0 && stable_leader == term;

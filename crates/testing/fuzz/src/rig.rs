@@ -35,7 +35,7 @@ pub struct Rig {
     /// The record batches of each stream on each partition, each after its end.
     pub published: BTreeMap<(StreamId, PartitionId), Vec<(Offset, Bytes)>>,
     now: Now,
-    mail: VecDeque<(usize, WorkerId, Input)>,
+    pending_inputs: VecDeque<(usize, WorkerId, Input)>,
     callers: u64,
     unanswered: BTreeSet<Caller>,
 }
@@ -93,7 +93,7 @@ impl Rig {
             responses: Vec::new(),
             published: BTreeMap::new(),
             now: Now { instant: Instant(0), wall: EPOCH },
-            mail: VecDeque::new(),
+            pending_inputs: VecDeque::new(),
             callers: 0,
             unanswered: BTreeSet::new(),
         };
@@ -140,7 +140,7 @@ impl Rig {
     /// done.
     pub fn iterate(&mut self) {
         let mut inputs_by_worker = BTreeMap::<_, Vec<Input>>::new();
-        for (node, worker, input) in self.mail.drain(..) {
+        for (node, worker, input) in self.pending_inputs.drain(..) {
             inputs_by_worker.entry((node, worker)).or_default().push(input);
         }
         for ((node, id), inputs) in inputs_by_worker {
@@ -155,7 +155,7 @@ impl Rig {
     pub fn pass(&mut self, span: Duration) {
         self.now = Now { instant: self.now.instant + span, wall: self.now.wall + span };
         (0..self.nodes.len()).for_each(|node| self.tell_all(node, || Input::Tick));
-        while !self.mail.is_empty() {
+        while !self.pending_inputs.is_empty() {
             self.iterate();
         }
     }
@@ -166,7 +166,7 @@ impl Rig {
 
     /// Kills every node, and starts it again from what it wrote.
     pub fn restart(&mut self) {
-        self.mail.clear();
+        self.pending_inputs.clear();
         self.unanswered.clear();
         self.boot(DiskState::Intact);
     }
@@ -207,11 +207,11 @@ impl Rig {
         let (caller, deadline) = (Caller(self.callers), self.now.instant + TIMEOUT);
         self.unanswered.insert(caller);
         let worker = WorkerId::of(job.group(), SHARDS);
-        self.mail.push_back((node, worker, Input::Job { caller, job, deadline }));
+        self.pending_inputs.push_back((node, worker, Input::Job { caller, job, deadline }));
     }
 
     fn tell_all(&mut self, node: usize, input: impl Fn() -> Input) {
-        self.mail.extend((0..=SHARDS).map(|worker| (node, WorkerId(worker), input())));
+        self.pending_inputs.extend((0..=SHARDS).map(|worker| (node, WorkerId(worker), input())));
     }
 
     fn carry_out(&mut self, index: usize, worker: WorkerId, effect: Effect) {
@@ -225,15 +225,15 @@ impl Rig {
                 self.envelopes.push(envelope.clone());
                 let worker = WorkerId::of(envelope.group(), SHARDS);
                 let input = Input::Peer { from: id, envelope };
-                self.mail.push_back((to.0 as usize - 1, worker, input));
+                self.pending_inputs.push_back((to.0 as usize - 1, worker, input));
             }
             Effect::SendLocal { to, envelope } => {
-                self.mail.push_back((index, to, Input::Local(envelope)))
+                self.pending_inputs.push_back((index, to, Input::Local(envelope)))
             }
             Effect::Write(chunk) => {
                 let (position, bytes) = (node.end(), chunk.len() as u64);
                 node.log.insert(position, chunk);
-                self.mail.push_back((
+                self.pending_inputs.push_back((
                     index,
                     worker,
                     Input::Written { position: WalPosition(position) },
@@ -247,7 +247,11 @@ impl Rig {
                 let file = node.unsealed.entry(partition).or_default();
                 file.splice(if fresh { 0 } else { file.len() }.., blocks);
                 node.checkpoints.extend(seal.map(|_| (partition, file.clone())));
-                self.mail.push_back((index, worker, Input::CheckpointWritten { partition }));
+                self.pending_inputs.push_back((
+                    index,
+                    worker,
+                    Input::CheckpointWritten { partition },
+                ));
             }
             Effect::Publish { stream, partition, first, time, events } => {
                 let (mut bytes, end) = (Vec::new(), Offset(first.0 + events.len() as u64));

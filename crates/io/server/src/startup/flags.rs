@@ -143,7 +143,7 @@ pub struct ServeArgs {
     /// Place partitions once this many nodes have joined [default: the number of seeds]
     #[arg(long, value_name = "N", help_heading = BOOTSTRAP)]
     pub nodes: Option<u32>,
-    /// How long a minted request ID is remembered [default: 60s]
+    /// How long a generated request ID is remembered [default: 60s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[arg(help_heading = BOOTSTRAP)]
     #[serde(with = "humantime_serde")]

@@ -30,7 +30,7 @@ fn a_reader_and_a_preallocator_run_beside_the_flushes() {
     let (reader, preallocator, mut kept) = (wal.reader(), wal.preallocator(), Vec::new());
     thread::scope(|scope| {
         let (to_reader, flushed) = mpsc::channel::<(u64, Bytes)>();
-        let (to_preparer, nudges) = mpsc::channel();
+        let (to_preallocator, nudges) = mpsc::channel();
         scope.spawn(move || {
             for (position, chunk) in flushed {
                 assert_eq!(reader.read([(position, chunk.len() as u32)]).unwrap(), [chunk]);
@@ -41,7 +41,7 @@ fn a_reader_and_a_preallocator_run_beside_the_flushes() {
             let len = if seed == 250 { 20 << 20 } else { seed as usize * 7 % 1500 };
             flush(&mut wal, &[noise(seed, len)], &mut kept).unwrap();
             to_reader.send(kept.last().unwrap().clone()).unwrap();
-            to_preparer.send(()).unwrap();
+            to_preallocator.send(()).unwrap();
         }
     });
     let wal = Wal::open(disk, config).unwrap();

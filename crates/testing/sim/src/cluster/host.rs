@@ -166,7 +166,7 @@ impl Cluster {
         self.start(host);
     }
 
-    /// Empties and shelves each host whose node has been removed.
+    /// Empties and sets aside each host whose node has been removed.
     pub fn clear_away_retired(&mut self) {
         for host in (0..self.hosts.len()).map(HostId) {
             let is_removed = |node| self.map.is_retired(node) && !self.map.is_replaced(node);
