@@ -58,7 +58,7 @@ impl Fence {
         self.saved.load().compare(peer, epoch)
     }
 
-    /// See [`Epochs::set_incarnations`].
+    /// Adds the accepted incarnations to a term report. See [`Epochs::name_processes`].
     pub fn name_processes(&self, response: &mut Response) {
         if response.term_report_mut().is_some() {
             self.saved.load().name_processes(self.epoch, response);
