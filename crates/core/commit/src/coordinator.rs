@@ -8,16 +8,16 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_model::{
-    Term, UnknownOutcome, Instant, NodeId, PartitionId, NotAttempted, Response, Timestamp,
+    Instant, NodeId, NotAttempted, PartitionId, Response, Term, Timestamp, UnknownOutcome,
 };
 use kore_partition::{
-    Attempt, RequestIdPart, Priority, TxnRecord, DecideResult, SessionId, Unordered, Vote, rare,
+    Attempt, DecideResult, Priority, RequestIdPart, SessionId, TxnRecord, Unordered, Vote, rare,
 };
 use smallvec::SmallVec;
 
-use crate::inflight::{NextStep, InflightBatch, response_to_duplicate, redirect_to_home};
+use crate::inflight::{InflightBatch, NextStep, redirect_to_home, response_to_duplicate};
 use crate::session::Session;
-use crate::{TxnAction, TxnContext, BatchPlan};
+use crate::{BatchPlan, TxnAction, TxnContext};
 
 /// Admission control: the most batches, and bytes of batches, in flight. This is about 100 ms of
 /// the hottest partition that we expect. Beyond either limit, a batch is refused as busy.

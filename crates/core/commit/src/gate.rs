@@ -13,9 +13,9 @@ use std::collections::{BTreeSet, VecDeque};
 
 use hashbrown::HashMap;
 use kore_model::{PartitionId, Term};
-use kore_partition::{Attempt, PartitionCommand, Decide, DecideResult, SessionId, Unordered, rare};
+use kore_partition::{Attempt, Decide, DecideResult, PartitionCommand, SessionId, Unordered, rare};
 
-use crate::{TxnContext, Message};
+use crate::{Message, TxnContext};
 
 /// The most batches that all remote coordinators together may have in flight. At 75,000 a second,
 /// each may then take 400 ms. Under overload, this bounds the queue at home.

@@ -7,17 +7,19 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::time::Duration;
 
-use kore_model::{UnknownOutcome, Instant, Invalid, PartitionId, NotAttempted, AbortReason, Response};
+use kore_model::{
+    AbortReason, Instant, Invalid, NotAttempted, PartitionId, Response, UnknownOutcome,
+};
 use kore_partition::{
-    Attempt, PartitionCommand, Decide, Decision, IdLifetime, Participant, Participants, Priority,
-    Duplicate, PartResults, DecideResult, SubBatch, Vote, rare,
+    Attempt, Decide, DecideResult, Decision, Duplicate, IdLifetime, PartResults, Participant,
+    Participants, PartitionCommand, Priority, SubBatch, Vote, rare,
 };
 use smallvec::SmallVec;
 
 use crate::coordinator::{BUSY, INTERRUPTED};
 use crate::message::ResendTimer;
 use crate::plan::SubBatchMeta;
-use crate::{TxnAction, TxnContext, Message, BatchPlan};
+use crate::{BatchPlan, Message, TxnAction, TxnContext};
 
 /// How long an attempt may hold locks on some partitions while it waits for another. It doubles
 /// with each timeout, so that a slow cluster still commits.

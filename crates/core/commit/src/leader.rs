@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use kore_model::{Term, Instant, NodeId, PartitionId, Timestamp};
-use kore_partition::{Attempt, Decision, ApplyOutput, ApplyPosition, DecideResult, Vote, rare};
+use kore_model::{Instant, NodeId, PartitionId, Term, Timestamp};
+use kore_partition::{ApplyOutput, ApplyPosition, Attempt, DecideResult, Decision, Vote, rare};
 
 use crate::coordinator::{Coordinator, Submission};
-use crate::resolver::Resolver;
 use crate::gate::DecideGate;
 use crate::participant::ParticipantRole;
-use crate::{TxnContext, Message, BatchPlan};
+use crate::resolver::Resolver;
+use crate::{BatchPlan, Message, TxnContext};
 
 /// What a partition's leader does for the commit protocol during one term. `C` identifies a caller.
 #[derive(Clone, Debug, Hash)]

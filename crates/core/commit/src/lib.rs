@@ -23,15 +23,15 @@
 //! `journal/parallel-commit.md` have the alternatives.
 
 mod coordinator;
-mod resolver;
 mod gate;
+mod inflight;
 mod leader;
 mod message;
-mod plan;
-mod inflight;
-mod session;
 mod participant;
+mod plan;
+mod resolver;
+mod session;
 
 pub use leader::TxnLeader;
-pub use message::{TxnAction, TxnContext, Message};
+pub use message::{Message, TxnAction, TxnContext};
 pub use plan::BatchPlan;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use kore_model::{Term, Instant, PartitionId, Response};
+use kore_model::{Instant, PartitionId, Response, Term};
 use kore_partition::{
-    Ack, Attempt, PartitionCommand, Decide, Decision, Partition, ApplyPosition, Priority,
-    DecideResult, SessionId, SubBatch, Vote,
+    Ack, ApplyPosition, Attempt, Decide, DecideResult, Decision, Partition, PartitionCommand,
+    Priority, SessionId, SubBatch, Vote,
 };
 use serde::{Deserialize, Serialize};
 

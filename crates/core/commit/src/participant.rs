@@ -10,11 +10,11 @@ use std::time::Duration;
 use hashbrown::{HashMap, HashSet};
 use kore_model::{Instant, PartitionId};
 use kore_partition::{
-    Ack, Attempt, PartitionCommand, Decision, ApplyPosition, Priority, SubBatch, Unordered, Vote,
+    Ack, ApplyPosition, Attempt, Decision, PartitionCommand, Priority, SubBatch, Unordered, Vote,
     rare,
 };
 
-use crate::{TxnAction, TxnContext, Message};
+use crate::{Message, TxnAction, TxnContext};
 
 /// Intents are checked this often, and home is asked about each one that is seen twice. Nearly all
 /// are resolved within a few milliseconds, with no Inquire.

@@ -8,10 +8,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kore_model::{
-    PartitionCommit, Batch, Catalog, Condition, GroupTable, Invalid, Key, PRODUCERS, PartitionId,
+    Batch, Catalog, Condition, GroupTable, Invalid, Key, PRODUCERS, PartitionCommit, PartitionId,
     RequestId, limits,
 };
-use kore_partition::{SubBatchHeader, IdLifetime, RequestIdPart, KeyRef, BatchPart, RowKey, SubBatch};
+use kore_partition::{
+    BatchPart, IdLifetime, KeyRef, RequestIdPart, RowKey, SubBatch, SubBatchHeader,
+};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 

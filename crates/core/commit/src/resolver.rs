@@ -13,11 +13,11 @@ use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use kore_model::{Instant, PartitionId};
-use kore_partition::{Ack, Attempt, PartitionCommand, TxnRecord, PartResults, Unordered, rare};
+use kore_partition::{Ack, Attempt, PartResults, PartitionCommand, TxnRecord, Unordered, rare};
 use smallvec::SmallVec;
 
 use crate::message::ResendTimer;
-use crate::{TxnAction, TxnContext, Message};
+use crate::{Message, TxnAction, TxnContext};
 
 /// Resolved records are deleted together this often, rather than by one command each.
 const FORGET_PERIOD: Duration = Duration::from_millis(100);

@@ -10,11 +10,11 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
 
-use kore_model::{Term, Instant, PartitionId, NotAttempted, Response};
+use kore_model::{Instant, NotAttempted, PartitionId, Response, Term};
 use kore_partition::{Attempt, Decide, SessionId, rare};
 
 use crate::coordinator::{BUSY, Submission};
-use crate::{TxnAction, TxnContext, Message};
+use crate::{Message, TxnAction, TxnContext};
 
 /// While batches wait for a home that does not answer, the Open is resent this often to find its
 /// leader.

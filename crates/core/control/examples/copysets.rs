@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kore_control::{ClusterId, ClusterMap, DiskId, ClusterMember, ClusterSettings};
+use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId};
 use rand::SeedableRng;
 use rand::seq::index::sample;
 use rand_chacha::ChaCha8Rng;

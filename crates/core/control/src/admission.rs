@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use derive_more::Display;
 use kore_model::NodeId;
 
-use crate::{MetadataChange, ClusterMap, ReplicaReport, GroupId, ClusterMember, ReplicaReports};
+use crate::{ClusterMap, ClusterMember, GroupId, MetadataChange, ReplicaReport, ReplicaReports};
 
 /// Why a directory may not yet take the place of the member at its address.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq)]
@@ -95,7 +95,7 @@ mod tests {
     use kore_model::PartitionId;
 
     use super::*;
-    use crate::{ClusterId, DiskId, MetadataProposal, ClusterSettings};
+    use crate::{ClusterId, ClusterSettings, DiskId, MetadataProposal};
 
     const P0: GroupId = GroupId::Partition(PartitionId(0));
 

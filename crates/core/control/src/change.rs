@@ -7,12 +7,12 @@
 use std::time::Duration;
 
 use kore_model::{
-    Collection, Invalid, Name, NodeId, PartitionId, NotAttempted, Retention, StreamInfo, StreamId,
+    Collection, Invalid, Name, NodeId, NotAttempted, PartitionId, Retention, StreamId, StreamInfo,
     TableId, Timestamp, limits,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, DiskId, GroupId, ClusterMember, PlacementChange, NodeState, UserChange};
+use crate::{ClusterMap, ClusterMember, DiskId, GroupId, NodeState, PlacementChange, UserChange};
 
 /// Far more changes than are made while one caller is still retrying.
 const RECENT_TOKENS_MAX: usize = 1024;

@@ -18,9 +18,9 @@ mod users;
 
 pub use admission::ReplacementBlocked;
 pub use change::{MetadataChange, MetadataProposal};
-pub use map::{ClusterId, ClusterMap, DiskId, GroupId, ClusterSettings};
+pub use map::{ClusterId, ClusterMap, ClusterSettings, DiskId, GroupId};
 pub use membership::{ClusterMember, NodeState};
-pub use placement::{PlacementChange, Placement};
-pub use planner::{ReplicaReport, Planner, ReplicaReports};
+pub use placement::{Placement, PlacementChange};
+pub use planner::{Planner, ReplicaReport, ReplicaReports};
 pub use rights::{Grant, Permission, Right, Scope};
 pub use users::{Quotas, ROOT, ROOT_HASH_FILE, Token, TokenHash, TokenId, User, UserChange, Users};

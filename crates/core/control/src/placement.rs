@@ -6,7 +6,7 @@
 use kore_model::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, GroupId, ClusterMember};
+use crate::{ClusterMap, ClusterMember, GroupId};
 
 /// The nodes that hold one Raft group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

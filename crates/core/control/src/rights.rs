@@ -3,7 +3,7 @@
 use std::fmt;
 
 use derive_more::Display;
-use kore_model::{Batch, Mutation, Condition, Invalid, Name, Request, RequestId, limits};
+use kore_model::{Batch, Condition, Invalid, Mutation, Name, Request, RequestId, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::MetadataChange;

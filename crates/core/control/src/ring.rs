@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use kore_model::NodeId;
 
-use crate::{ClusterMap, Placement, NodeState};
+use crate::{ClusterMap, NodeState, Placement};
 
 impl ClusterMap {
     /// Places all partitions, the first time that enough nodes are active.

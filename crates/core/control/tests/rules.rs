@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use kore_control::{
-    MetadataChange, ClusterId, ClusterMap, ReplicaReport, DiskId, GroupId, ClusterMember,
-    PlacementChange, Planner, MetadataProposal, ClusterSettings, NodeState, ReplicaReports,
+    ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, GroupId, MetadataChange,
+    MetadataProposal, NodeState, PlacementChange, Planner, ReplicaReport, ReplicaReports,
 };
-use kore_model::{Instant, Invalid, NodeId, PartitionId, NotAttempted, Timestamp};
+use kore_model::{Instant, Invalid, NodeId, NotAttempted, PartitionId, Timestamp};
 
 const P0: GroupId = GroupId::Partition(PartitionId(0));
 const REPLACE_AFTER: u64 = 60;

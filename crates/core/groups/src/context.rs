@@ -1,13 +1,13 @@
 //! The context of one request or tick in a group, and the changes that it makes.
 
 use kore_control::ClusterMap;
-use kore_model::group::{StreamPartitionRef, GroupResult};
-use kore_model::{Generation, Invalid, Name, CommittedOffset, StreamInfo};
+use kore_model::group::{GroupResult, StreamPartitionRef};
+use kore_model::{CommittedOffset, Generation, Invalid, Name, StreamInfo};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use crate::GroupCaller;
 use crate::streams::{StreamPartitionId, TrackedStreams};
-use crate::{GroupCaller};
 
 /// The state of a group that does not depend on its members.
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -5,13 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use kore_model::group::{GroupRequest};
-use kore_model::{Term, Name, PartitionId, NotAttempted};
+use kore_model::group::GroupRequest;
+use kore_model::{Name, NotAttempted, PartitionId, Term};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::partition_coordinator::{Operation, CoordinatorContext, PartitionCoordinator, Unloaded};
-use crate::{GroupCaller, GroupBatchTag, Effect, Input, CoordinatorView, footprint, limits};
+use crate::partition_coordinator::{CoordinatorContext, Operation, PartitionCoordinator, Unloaded};
+use crate::{CoordinatorView, Effect, GroupBatchTag, GroupCaller, Input, footprint, limits};
 
 /// One node's group coordinator. It is a pure state machine: see [`Input`] and [`Effect`].
 #[derive(Debug)]

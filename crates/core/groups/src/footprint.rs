@@ -4,8 +4,8 @@
 //! working then. So nothing else would stop a client that joins thousands of groups with a megabyte
 //! each.
 
-use kore_model::group::{GroupProtocol, GroupRequest};
 use crate::group::{Group, Members};
+use kore_model::group::{GroupProtocol, GroupRequest};
 
 /// What a member takes besides its opaque bytes.
 pub const MEMBER_BYTES: usize = 256;

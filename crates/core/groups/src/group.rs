@@ -6,17 +6,17 @@
 use std::mem::take;
 
 use kore_model::group::{
-    GroupResponse, MemberIdentity, GroupError, GroupDescription, StreamPartitionRef, GroupRequest,
-    GroupState, GroupSummary,
+    GroupDescription, GroupError, GroupRequest, GroupResponse, GroupState, GroupSummary,
+    MemberIdentity, StreamPartitionRef,
 };
 use kore_model::limits::at_most;
-use kore_model::{Generation, Name, CommittedOffset};
+use kore_model::{CommittedOffset, Generation, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::classic::ClassicMembers;
+use crate::context::{GroupContext, GroupMetadata};
 use crate::native::NativeMembers;
 use crate::streams::StreamPartitionId;
-use crate::context::{GroupMetadata, GroupContext};
 use crate::{GroupCaller, limits};
 
 /// A consumer group. It is stored as the value of the group's row.

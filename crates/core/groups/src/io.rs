@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kore_control::ClusterMap;
-use kore_model::group::{StreamPartitionRef, GroupResult, GroupRequest};
-use kore_model::{Term, Batch, Name, PartitionId, NotAttempted, Response};
+use kore_model::group::{GroupRequest, GroupResult, StreamPartitionRef};
+use kore_model::{Batch, Name, NotAttempted, PartitionId, Response, Term};
 
 /// The period of [`Input::Tick`]. The coordinator counts time in ticks, so a node that was frozen
 /// does not wake up and expire every member's session.

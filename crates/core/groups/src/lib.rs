@@ -19,17 +19,19 @@
 //!   owner reads is the old owner's last.
 
 mod classic;
+mod context;
 mod coordinator;
-mod store;
 mod footprint;
 mod group;
 mod io;
 mod limits;
 mod native;
 mod partition_coordinator;
+mod store;
 mod streams;
-mod context;
 
 pub use coordinator::GroupCoordinator;
-pub use io::{GROUP_BATCH_TIMEOUT, GroupCaller, GroupBatchTag, Effect, Input, CoordinatorView, TICK};
+pub use io::{
+    CoordinatorView, Effect, GROUP_BATCH_TIMEOUT, GroupBatchTag, GroupCaller, Input, TICK,
+};
 pub use limits::OFFSET_METADATA_BYTES;

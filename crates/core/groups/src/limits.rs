@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kore_model::group::{GroupError, ClientInfo};
+use kore_model::group::{ClientInfo, GroupError};
 use kore_model::limits::{NAME_BYTES, at_most};
 use kore_model::{Invalid, Name, NotAttempted};
 

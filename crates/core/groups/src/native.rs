@@ -10,15 +10,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_model::group::{
-    GroupResponse, Assignment, GroupError, GroupHeartbeat, ClientInfo, MemberDescription,
-    GroupState,
+    Assignment, ClientInfo, GroupError, GroupHeartbeat, GroupResponse, GroupState,
+    MemberDescription,
 };
 use kore_model::{Generation, Name, StreamId, StreamPartition};
 use serde::{Deserialize, Serialize};
 
+use crate::context::GroupContext;
 use crate::group::Ownership;
 use crate::streams::TrackedStreams;
-use crate::context::GroupContext;
 use crate::{GroupCaller, TICK, limits};
 
 /// The members of a native group, by the stream that they subscribe to.

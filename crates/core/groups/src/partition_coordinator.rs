@@ -11,17 +11,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use kore_control::ClusterMap;
-use kore_model::group::{GroupResponse, GroupError, GroupResult, GroupRequest};
+use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult};
 use kore_model::{
-    Term, Batch, Expect, GroupTable, Invalid, Key, Name, PartitionId, Receipt, NotAttempted,
-    Response, CommittedOffset, Version, WriteResult,
+    Batch, CommittedOffset, Expect, GroupTable, Invalid, Key, Name, NotAttempted, PartitionId,
+    Receipt, Response, Term, Version, WriteResult,
 };
 use rand_chacha::ChaCha8Rng;
 
-use crate::store::GroupStore;
 use crate::group::Group;
 use crate::io::BatchPurpose;
-use crate::{GroupCaller, GroupBatchTag, Effect, footprint, limits};
+use crate::store::GroupStore;
+use crate::{Effect, GroupBatchTag, GroupCaller, footprint, limits};
 
 /// Coordinates the groups whose rows are on one partition.
 #[derive(Debug)]

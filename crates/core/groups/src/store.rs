@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::ClusterMap;
-use kore_model::group::{GroupResponse, GroupError, StreamPartitionRef, GroupResult, GroupRequest};
-use kore_model::{Batch, GroupTable, Key, Name, CommittedOffset};
+use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult, StreamPartitionRef};
+use kore_model::{Batch, CommittedOffset, GroupTable, Key, Name};
 use rand_chacha::ChaCha8Rng;
 
+use crate::context::{Changes, GroupContext};
 use crate::group::{Group, Members};
 use crate::streams::{StreamPartitionId, TrackedStreams};
-use crate::context::{GroupContext, Changes};
 use crate::{GroupCaller, TICK, footprint, limits};
 
 /// How long replies wait for a batch that does not commit. They then fail with an unknown outcome.

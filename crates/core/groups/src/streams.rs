@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kore_control::ClusterMap;
-use kore_model::group::{StreamPartitionRef};
+use kore_model::group::StreamPartitionRef;
 use kore_model::limits::at_most;
 use kore_model::{Invalid, Name, StreamId, StreamPartition};
 use serde::{Deserialize, Serialize};
 
-use crate::{limits};
+use crate::limits;
 
 /// A [`StreamPartitionRef`] with the stream's ID instead of its name.
 pub type StreamPartitionId = (StreamId, StreamPartition);

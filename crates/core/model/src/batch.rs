@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Offset, PartitionId, OffsetCommit, RequestId, StreamPartition, Timestamp, Version};
+use crate::{
+    Name, Offset, OffsetCommit, PartitionId, RequestId, StreamPartition, Timestamp, Version,
+};
 
 /// An atomic write across any tables, streams and partitions. Its conditions and reads see the
 /// state just before its own writes.

@@ -8,8 +8,8 @@ mod catalog;
 pub mod group;
 mod ids;
 pub mod limits;
-mod outcome;
 mod offset_commit;
+mod outcome;
 mod read_quorum;
 mod request;
 mod request_id;
@@ -17,17 +17,17 @@ mod routing;
 mod slowness;
 mod time;
 
-pub use batch::{Add, Append, Batch, Mutation, Condition, Event, Expect, Header, Key, Write};
+pub use batch::{Add, Append, Batch, Condition, Event, Expect, Header, Key, Mutation, Write};
 pub use catalog::{Catalog, Collection, Name, PRODUCERS, Retention, StreamInfo};
 pub use ids::{
-    LogIndex, Term, Generation, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId,
+    Generation, LogIndex, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Term,
     Version,
 };
+pub use offset_commit::{CommittedOffset, GroupTable, OffsetCommit, PartitionCommit};
 pub use outcome::{
-    UnknownOutcome, FoundState, Invalid, Outcome, EventOffset, Receipt, NotAttempted, AbortReason,
-    Resource, Row, FinalOutcome, WriteResult,
+    AbortReason, EventOffset, FinalOutcome, FoundState, Invalid, NotAttempted, Outcome, Receipt,
+    Resource, Row, UnknownOutcome, WriteResult,
 };
-pub use offset_commit::{PartitionCommit, GroupTable, OffsetCommit, CommittedOffset};
 pub use read_quorum::{NodeIncarnation, TermReport, UnconfirmedRead};
 pub use request::{Request, Response};
 pub use request_id::{GeneratedId, RequestId};

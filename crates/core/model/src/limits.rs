@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use crate::{Append, Batch, Mutation, Condition, Event, Expect, Invalid, Key, OffsetCommit, RequestId};
+use crate::{
+    Append, Batch, Condition, Event, Expect, Invalid, Key, Mutation, OffsetCommit, RequestId,
+};
 
 /// The longest name of a table, stream or group. It is Kafka's limit for a topic.
 pub const NAME_BYTES: usize = 249;

@@ -16,7 +16,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Term, NodeId, Row};
+use crate::{NodeId, Row, Term};
 
 /// A row that a leader has read without checking that it is still the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, UnknownOutcome, Key, Name, Offset, Outcome, NotAttempted, Row, StreamPartition,
-    TermReport, UnconfirmedRead, FinalOutcome,
+    Batch, FinalOutcome, Key, Name, NotAttempted, Offset, Outcome, Row, StreamPartition,
+    TermReport, UnconfirmedRead, UnknownOutcome,
 };
 
 /// A request for a partition's leader.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kore_commit::BatchPlan;
 use kore_control::{ClusterMap, GroupId, Placement};
-use kore_model::{Instant, NodeId, PartitionId, NotAttempted, Resource, Response, Timestamp};
+use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Resource, Response, Timestamp};
 use kore_partition::TimeBounds;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -14,11 +14,11 @@ use rand_chacha::ChaCha8Rng;
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
 use crate::replica::CatchUpBudget;
-use crate::system::{NodeClocks, DiskTrust};
+use crate::system::{DiskTrust, NodeClocks};
 use crate::wal::{WalLocation, WorkerWal};
 use crate::{
-    Caller, NodeConfig, DiskState, Effect, Envelope, Input, TransferStats, LocalEnvelope, Now,
-    TICK, WorkerId,
+    Caller, DiskState, Effect, Envelope, Input, LocalEnvelope, NodeConfig, Now, TICK,
+    TransferStats, WorkerId,
 };
 
 /// A node counts as catching up for between half of this and all of it after it was last sent old

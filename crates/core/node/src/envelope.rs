@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use derive_more::From;
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Term, Collection, Instant, NodeId, PartitionId, Resource};
+use kore_model::{Collection, Instant, NodeId, PartitionId, Resource, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::shard::TransferMessage;
 use crate::system::NodeHeartbeat;
-use crate::{WalPosition, Corrupt, CheckpointCursor, replica};
+use crate::{CheckpointCursor, Corrupt, WalPosition, replica};
 
 /// A message from one node to another, with the Raft group that it concerns. The driver delivers it
 /// to that group's worker.

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use kore_control::{ClusterId, ClusterMap, DiskId, ClusterMember, ClusterSettings};
+use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId};
 use kore_model::{Instant, NodeId, Timestamp};
 
 use crate::context::WorkerState;
-use crate::{NodeConfig, DiskState, Incarnation, Now, WorkerId};
+use crate::{DiskState, Incarnation, NodeConfig, Now, WorkerId};
 
 pub const SHARDS: usize = 2;
 pub const NOW: Now = Now { instant: Instant(0), wall: Timestamp(0) };

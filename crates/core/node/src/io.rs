@@ -8,12 +8,12 @@ use bytes::Bytes;
 use derive_more::Display;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
-    Term, ClockStatus, Event, Instant, NodeId, Offset, PartitionId, Resource, Response,
-    SkippedTime, StreamId, Timestamp,
+    ClockStatus, Event, Instant, NodeId, Offset, PartitionId, Resource, Response, SkippedTime,
+    StreamId, Term, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{WalPosition, Envelope, Job, LocalEnvelope, Migration, WorkerStatus, WorkerId};
+use crate::{Envelope, Job, LocalEnvelope, Migration, WalPosition, WorkerId, WorkerStatus};
 
 /// The current time, as the driver gives it to a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

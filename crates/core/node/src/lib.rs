@@ -31,7 +31,7 @@ mod urgency;
 mod wal;
 mod worker;
 
-pub use config::{Boot, NodeConfig, DiskState, TICK, WorkerId};
+pub use config::{Boot, DiskState, NodeConfig, TICK, WorkerId};
 pub use envelope::{Envelope, RttProbe};
 pub use epochs::{Epoch, EpochOrder, Epochs};
 pub use io::{
@@ -41,7 +41,7 @@ pub use job::{Job, JobKind};
 pub use local_message::LocalEnvelope;
 pub use rare::RARE_PATHS;
 pub use shard::Migration;
-pub use status::{TransferStats, LocalReplicaStatus, WorkerStatus};
+pub use status::{LocalReplicaStatus, TransferStats, WorkerStatus};
 pub use urgency::Urgency;
 pub use wal::{Corrupt, WalPosition};
 pub use worker::Worker;

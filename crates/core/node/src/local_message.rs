@@ -6,7 +6,7 @@ use kore_control::ClusterMap;
 use kore_model::{Instant, NodeId, PartitionId, Resource};
 
 use crate::WorkerId;
-use crate::system::{NodeClocks, DiskTrust};
+use crate::system::{DiskTrust, NodeClocks};
 
 /// A message from one worker to another on the same node. Its contents are hidden from the driver.
 #[derive(Clone, Debug)]

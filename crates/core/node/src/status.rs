@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::{Term, LogIndex, NodeId, Slowness};
+use kore_model::{LogIndex, NodeId, Slowness, Term};
 
 use crate::context::Context;
 

@@ -16,8 +16,8 @@ use kore_model::Instant;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use crate::replica::{TruncationPoint, EpochGap, LogEntry};
-use crate::system::{WalMark, SavedTime};
+use crate::replica::{EpochGap, LogEntry, TruncationPoint};
+use crate::system::{SavedTime, WalMark};
 use crate::{Effect, WalSpan};
 
 /// A disk that has synced nothing for this long is taken to be hung, and its replicas stop taking

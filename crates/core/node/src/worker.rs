@@ -6,10 +6,10 @@ use bytes::Bytes;
 use kore_control::ClusterMap;
 use kore_model::PartitionId;
 
+use crate::context::{Context, WorkerState};
 use crate::shard::Shard;
 use crate::system::SystemWorker;
-use crate::context::{WorkerState, Context};
-use crate::{WalPosition, NodeConfig, Corrupt, Effect, Input, Now, WorkerId};
+use crate::{Corrupt, Effect, Input, NodeConfig, Now, WalPosition, WorkerId};
 
 /// One single-threaded state machine of a node: the system worker or a shard.
 ///

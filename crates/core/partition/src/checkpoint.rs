@@ -13,14 +13,14 @@ use std::mem::take;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use kore_model::{LogIndex, Term, Offset, PartitionId, StreamId, TableId};
+use kore_model::{LogIndex, Offset, PartitionId, StreamId, TableId, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::intent::{Intent, Intents};
-use crate::locks::{Lock, Locks, LockMode, LockTarget};
+use crate::locks::{Lock, LockMode, LockTarget, Locks};
 use crate::request_ids::RequestIdDelta;
 use crate::table::{Expiry, RowRef, Table, TableDelta};
-use crate::{Attempt, Collection, Partition, ApplyPosition, TxnRecord, TimeBounds, Unordered};
+use crate::{ApplyPosition, Attempt, Collection, Partition, TimeBounds, TxnRecord, Unordered};
 
 /// A block is closed at this size, so only a large item makes it outgrow its capacity.
 const BLOCK_BYTES: usize = BLOCK_CAPACITY - (4 << 10);

@@ -5,10 +5,10 @@
 use std::fmt;
 
 use derive_more::Display;
-use kore_model::{Term, PartitionId, Receipt, AbortReason, Timestamp};
+use kore_model::{AbortReason, PartitionId, Receipt, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Collection, Participants, PartResults, SubBatch};
+use crate::{Collection, PartResults, Participants, SubBatch};
 
 /// The leader's lower and upper bound on the true time. A lifetime starts from `latest`, and is
 /// over only when `earliest` has passed its end. So clock uncertainty can only make it longer.

@@ -1,11 +1,11 @@
 //! Encoding and applying a log entry, which is a [`TimeBounds`] followed by commands.
 
 use bytes::Bytes;
-use kore_model::{Timestamp, Term};
+use kore_model::{Term, Timestamp};
 
 use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
-use crate::{PartitionCommand, Decide, ApplyOutput, Partition, TimeBounds, epoch};
+use crate::{ApplyOutput, Decide, Partition, PartitionCommand, TimeBounds, epoch};
 
 /// The time bounds have a fixed size, so that they can be filled in last.
 const TIME_BOUNDS_BYTES: usize = 16;

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use derive_more::From;
 use kore_model::{
-    Add, FoundState, Offset, EventOffset, AbortReason, CommittedOffset, Version, WriteResult,
+    AbortReason, Add, CommittedOffset, EventOffset, FoundState, Offset, Version, WriteResult,
     limits,
 };
 
@@ -16,7 +16,7 @@ use crate::part::{ChangeRef, ExpectRef};
 use crate::results::PartResult;
 use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
-use crate::{Attempt, IdLifetime, KeyRef, BatchPart, Partition, Duplicate, PartResults, rare};
+use crate::{Attempt, BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, Partition, rare};
 
 /// Why a sub-batch cannot be applied.
 #[derive(Debug, From)]

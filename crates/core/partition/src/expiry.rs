@@ -12,7 +12,7 @@ use crate::locks::LockTarget;
 use crate::part::ChangeRef;
 use crate::sub_batch::SubBatchRef;
 use crate::table::Table;
-use crate::{KeyRef, BatchPart, Partition, rare};
+use crate::{BatchPart, KeyRef, Partition, rare};
 
 /// The most rows, and the most request IDs, that one command expires: a few milliseconds of work.
 /// This affects the replicated state, so all replicas must use the same value.

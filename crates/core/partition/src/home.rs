@@ -12,9 +12,9 @@ use kore_model::{AbortReason, FinalOutcome};
 use crate::evaluate::EvalError;
 use crate::intent::{Intent, WaitDie};
 use crate::output::Outputs;
-use crate::txn_record::Phase;
 use crate::sub_batch::SubBatchRef;
-use crate::{Attempt, Decide, Participants, Partition, TxnRecord, PartResults, DecideResult};
+use crate::txn_record::Phase;
+use crate::{Attempt, Decide, DecideResult, PartResults, Participants, Partition, TxnRecord};
 
 impl Partition {
     pub(crate) fn decide(

@@ -18,7 +18,7 @@ use crate::locks::{Lock, LockMode};
 use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::{
-    Attempt, ApplyOutput, Partition, ApplyPosition, Priority, PartResults, DecideResult, SubBatch,
+    ApplyOutput, ApplyPosition, Attempt, DecideResult, PartResults, Partition, Priority, SubBatch,
     Unordered, Vote, rare,
 };
 

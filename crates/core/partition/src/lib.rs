@@ -17,34 +17,34 @@ mod evaluate;
 mod expiry;
 mod home;
 mod intent;
-mod locks;
 mod local_read;
+mod locks;
 mod output;
 mod part;
 mod participant;
 mod partition;
-mod txn_record;
 mod request_ids;
 mod results;
 mod sub_batch;
 mod table;
+mod txn_record;
 mod unordered;
 
 pub use checkpoint::{CheckpointLoader, CheckpointSlice};
 pub use command::{
-    Attempt, PartitionCommand, Decide, Decision, ApplyPosition, Priority, SessionId, TimeBounds,
+    ApplyPosition, Attempt, Decide, Decision, PartitionCommand, Priority, SessionId, TimeBounds,
 };
 pub use entry::EntryBuilder;
 pub use epoch::{epoch, first_term};
 pub use kore_model::Collection;
 pub use local_read::LocalRead;
 pub use output::{Ack, ApplyOutput, DecideResult, Vote};
-pub use part::{KeyRef, BatchPart, RowKey};
-pub use partition::{PartitionStats, Partition};
-pub use txn_record::{Participant, Participants, TxnRecord};
+pub use part::{BatchPart, KeyRef, RowKey};
+pub use partition::{Partition, PartitionStats};
 pub use request_ids::Duplicate;
 pub use results::PartResults;
-pub use sub_batch::{SubBatchHeader, IdLifetime, RequestIdPart, SubBatch};
+pub use sub_batch::{IdLifetime, RequestIdPart, SubBatch, SubBatchHeader};
+pub use txn_record::{Participant, Participants, TxnRecord};
 pub use unordered::Unordered;
 
 fn encode(value: &impl serde::Serialize, out: &mut Vec<u8>) {

@@ -7,7 +7,7 @@
 use kore_model::{Offset, Row, StreamId};
 
 use crate::locks::{LockMode, LockTarget};
-use crate::{Collection, KeyRef, Partition, ApplyPosition, RowKey};
+use crate::{ApplyPosition, Collection, KeyRef, Partition, RowKey};
 
 /// The result of trying to serve a read from the applied state.
 #[derive(Clone, Debug, PartialEq, Eq)]

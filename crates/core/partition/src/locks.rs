@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::part::ChangeRef;
-use crate::{Attempt, RequestIdPart, KeyRef, BatchPart, Unordered};
+use crate::{Attempt, BatchPart, KeyRef, RequestIdPart, Unordered};
 
 /// The hash of the key, stream or request ID that is locked. A collision only causes a needless
 /// conflict.

@@ -1,11 +1,11 @@
 //! The outputs of applying a command. Every replica publishes the events, and only the leader acts
 //! on the rest.
 
-use kore_model::{Event, Offset, AbortReason, StreamId, Timestamp, FinalOutcome};
+use kore_model::{AbortReason, Event, FinalOutcome, Offset, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Attempt, ApplyPosition, Duplicate, PartResults};
+use crate::{ApplyPosition, Attempt, Duplicate, PartResults};
 
 /// The outputs of one command.
 pub(crate) type Outputs = SmallVec<[ApplyOutput; 2]>;

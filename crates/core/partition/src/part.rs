@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{
-    Add, Mutation, Collection, Event, Expect, Header, Offset, StreamId, StreamPartition, TableId,
+    Add, Collection, Event, Expect, Header, Mutation, Offset, StreamId, StreamPartition, TableId,
     Timestamp, Version,
 };
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,7 @@
 //! Applying a Prepare and a Resolve at a participant, which is any partition of a batch other than
 //! its home.
 
-use kore_model::{FinalOutcome};
+use kore_model::FinalOutcome;
 
 use crate::evaluate::EvalError;
 use crate::intent::{Intent, IntentState, WaitDie};
@@ -9,7 +9,7 @@ use crate::locks::Lock;
 use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::{
-    Ack, Attempt, Decision, Partition, ApplyPosition, Priority, PartResults, SubBatch, Vote, epoch,
+    Ack, ApplyPosition, Attempt, Decision, PartResults, Partition, Priority, SubBatch, Vote, epoch,
     rare,
 };
 
@@ -185,7 +185,7 @@ mod tests {
     use super::*;
     use crate::locks::LockTarget;
     use crate::part::ExpectRef;
-    use crate::{SubBatchHeader, IdLifetime, RequestIdPart, KeyRef, BatchPart};
+    use crate::{BatchPart, IdLifetime, KeyRef, RequestIdPart, SubBatchHeader};
 
     /// The hash of a lock is not secret, so a client can make a key collide with its own ID.
     #[test]

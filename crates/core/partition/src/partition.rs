@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use kore_model::{Term, LogIndex, Event, Offset, PartitionId, Row, StreamId, TableId, Timestamp};
+use kore_model::{Event, LogIndex, Offset, PartitionId, Row, StreamId, TableId, Term, Timestamp};
 
 use crate::intent::Intents;
 use crate::locks::Locks;
@@ -12,8 +12,8 @@ use crate::output::Outputs;
 use crate::request_ids::RequestIds;
 use crate::table::{RowRef, Table};
 use crate::{
-    Attempt, Collection, RequestIdPart, KeyRef, ApplyOutput, ApplyPosition, TxnRecord, Duplicate,
-    TimeBounds, Unordered, rare,
+    ApplyOutput, ApplyPosition, Attempt, Collection, Duplicate, KeyRef, RequestIdPart, TimeBounds,
+    TxnRecord, Unordered, rare,
 };
 
 /// The replicated state of one partition. It changes only by applying committed entries.

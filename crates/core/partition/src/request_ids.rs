@@ -12,7 +12,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use std::time::Duration;
 
 use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
-use kore_model::{Timestamp, FinalOutcome};
+use kore_model::{FinalOutcome, Timestamp};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 

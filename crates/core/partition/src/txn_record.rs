@@ -4,11 +4,11 @@
 //! This is presumed abort. An attempt with no record either has not committed, or has been applied
 //! everywhere and forgotten. In both cases, an intent that still asks about it must be aborted.
 
-use kore_model::{PartitionId, FinalOutcome};
+use kore_model::{FinalOutcome, PartitionId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Decision, ApplyPosition, PartResults};
+use crate::{ApplyPosition, Decision, PartResults};
 
 /// The participants of one attempt.
 pub type Participants = SmallVec<[Participant; 2]>;

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Term, Mutation, PartitionId, TableId, Timestamp};
+use kore_model::{Mutation, PartitionId, TableId, Term, Timestamp};
 use kore_partition::{
-    Attempt, PartitionCommand, Decide, EntryBuilder, SubBatchHeader, IdLifetime, RequestIdPart,
-    CheckpointLoader, LocalRead, BatchPart, Participants, Partition, ApplyPosition, Priority,
-    PartResults, RowKey, SubBatch, TimeBounds,
+    ApplyPosition, Attempt, BatchPart, CheckpointLoader, Decide, EntryBuilder, IdLifetime,
+    LocalRead, PartResults, Participants, Partition, PartitionCommand, Priority, RequestIdPart,
+    RowKey, SubBatch, SubBatchHeader, TimeBounds,
 };
 use proptest::prelude::*;
 

@@ -13,7 +13,7 @@ mod claim;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use claim::{MemoryBudget, MemoryClaim, Evictor, BudgetExceeded};
+pub use claim::{BudgetExceeded, Evictor, MemoryBudget, MemoryClaim};
 
 /// A request that has begun to arrive must advance by [`PROGRESS_BYTES`] in this time.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);

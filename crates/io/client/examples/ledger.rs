@@ -16,7 +16,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use clap::Parser;
 use kore_client::{Client, Consumer, ConsumerRecord, Error};
-use kore_model::{Add, Batch, Event, Invalid, Key, Name, Outcome, NotAttempted, AbortReason, Retention};
+use kore_model::{
+    AbortReason, Add, Batch, Event, Invalid, Key, Name, NotAttempted, Outcome, Retention,
+};
 
 #[derive(Parser)]
 struct Args {

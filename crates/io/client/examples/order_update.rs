@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use kore_client::{Client, Error, Start};
 use kore_model::{
-    Batch, Event, Expect, FoundState, Invalid, Key, Outcome, NotAttempted, AbortReason, Retention,
+    AbortReason, Batch, Event, Expect, FoundState, Invalid, Key, NotAttempted, Outcome, Retention,
 };
 
 const CLAIM_TTL: Duration = Duration::from_secs(24 * 3600);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
-use kore_control::{MetadataChange, ClusterMap, GroupId, MetadataProposal, NodeState};
+use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal, NodeState};
 use kore_health::ClusterHealth;
 use kore_model::{Name, NodeId, Response, Retention, StreamInfo, StreamPartition, Timestamp};
 use kore_wire::{Leadership, NodeStatus};

@@ -8,12 +8,12 @@ use futures::stream::FuturesUnordered;
 use kore_control::{ClusterMap, Token};
 use kore_model::Invalid;
 use kore_tls::Connector;
-use kore_wire::{DEFAULT_TIMEOUT, ClusterDescription};
+use kore_wire::{ClusterDescription, DEFAULT_TIMEOUT};
 use rand::seq::SliceRandom;
 use tonic::transport::Endpoint;
 
 use crate::driver::Driver;
-use crate::transport::{GrpcClient, ClientCredentials, Grpc, ConnectTarget};
+use crate::transport::{ClientCredentials, ConnectTarget, Grpc, GrpcClient};
 use crate::{Client, Error};
 
 /// How long to wait for one seed before trying the next as well.

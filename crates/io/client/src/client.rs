@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::ClusterMap;
 use kore_model::{
-    Add, Batch, UnknownOutcome, Event, Expect, Key, Name, Offset, Outcome, EventOffset, Receipt,
-    Request, RequestId, Response, Row, StreamPartition, Version, WriteResult,
+    Add, Batch, Event, EventOffset, Expect, Key, Name, Offset, Outcome, Receipt, Request,
+    RequestId, Response, Row, StreamPartition, UnknownOutcome, Version, WriteResult,
 };
 
 use crate::driver::{self, Driver};

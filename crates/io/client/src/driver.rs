@@ -9,13 +9,13 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use kore_control::ClusterMap;
-use kore_model::{UnknownOutcome, Instant, NodeId, NotAttempted, Response, Timestamp};
+use kore_model::{Instant, NodeId, NotAttempted, Response, Timestamp, UnknownOutcome};
 use kore_wire::{Fetch, Page};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
-use crate::policy::{Dispatcher, Effect, Input, ClientTask};
-use crate::transport::{GrpcClient, ClientCredentials, Link, LinkReport, ConnectTarget};
+use crate::policy::{ClientTask, Dispatcher, Effect, Input};
+use crate::transport::{ClientCredentials, ConnectTarget, GrpcClient, Link, LinkReport};
 
 /// How often a client refreshes its metadata when nothing is wrong. Without this, a client that was
 /// idle while all the nodes that it knows were replaced could not find the cluster again.

@@ -1,7 +1,7 @@
 //! The errors of the client's calls.
 
-use kore_model::group::{GroupError};
-use kore_model::{UnknownOutcome, Invalid, NotAttempted, AbortReason, Response};
+use kore_model::group::GroupError;
+use kore_model::{AbortReason, Invalid, NotAttempted, Response, UnknownOutcome};
 use kore_records::DecodeError;
 use thiserror::Error;
 

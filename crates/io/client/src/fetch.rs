@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kore_control::ClusterMap;
-use kore_model::{Invalid, NodeId, PartitionId, NotAttempted};
+use kore_model::{Invalid, NodeId, NotAttempted, PartitionId};
 use kore_wire::{Fetch, Page};
 use tokio::time::{sleep, timeout};
 

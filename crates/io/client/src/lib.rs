@@ -23,10 +23,10 @@
 //! [`policy`] decides where each request goes and when it is retried, with no clock or socket. The
 //! rest of the crate carries out those decisions. See `journal/client.md`.
 
-mod credential_files;
 mod admin;
 mod builder;
 mod client;
+mod credential_files;
 mod driver;
 mod error;
 mod fetch;
@@ -40,14 +40,14 @@ pub use admin::{ClusterStatus, MemberStatus};
 pub use builder::ClientBuilder;
 pub use client::Client;
 pub use error::Error;
-pub use group::{Consumer, GroupStatus, ConsumerBuilder, GroupPartitionStatus};
+pub use group::{Consumer, ConsumerBuilder, GroupPartitionStatus, GroupStatus};
 pub use kore_control::{Grant, Quotas, Token, TokenId, User, UserChange};
 pub use kore_model::group::{
-    GroupError, GroupDescription, StreamPartitionRef, MemberDescription, GroupState, GroupSummary,
+    GroupDescription, GroupError, GroupState, GroupSummary, MemberDescription, StreamPartitionRef,
 };
-pub use kore_records::{RecordRef, Record};
+pub use kore_records::{Record, RecordRef};
 pub use kore_tls::Connector;
-pub use kore_wire::{Fetch, ResourceUsage, NodeStatus, Page, ReadPosition, ReplicaStatus, Start};
+pub use kore_wire::{Fetch, NodeStatus, Page, ReadPosition, ReplicaStatus, ResourceUsage, Start};
 pub use policy::ClientStats;
 pub use tail::{ConsumerRecord, Pages, Tail};
 pub use transport::Grpc;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_control::{
-    MetadataChange, ClusterMap, Grant, GroupId, MetadataProposal, Quotas, Token, User, UserChange,
+    ClusterMap, Grant, GroupId, MetadataChange, MetadataProposal, Quotas, Token, User, UserChange,
 };
 use kore_model::{Invalid, Name, NodeId, NotAttempted, Response};
 use tokio::time::{sleep, timeout};

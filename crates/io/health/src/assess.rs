@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_control::{ClusterMap, GroupId, Placement, NodeState};
+use kore_control::{ClusterMap, GroupId, NodeState, Placement};
 use kore_model::{NodeId, Resource, Timestamp};
 use kore_wire::{NodeStatus, ReplicaStatus};
 
-use crate::{ProblemCause, ReplacementStatus, AffectedGroups, Problem, clocks};
+use crate::{AffectedGroups, Problem, ProblemCause, ReplacementStatus, clocks};
 
 /// A participant asks home about an intent after about 100 ms, so one of this age is stuck.
 const INTENT_AGE_MAX: Duration = Duration::from_secs(2);

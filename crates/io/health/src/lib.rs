@@ -10,12 +10,12 @@
 
 mod assess;
 mod clocks;
-mod replacement;
 mod problem;
+mod replacement;
 mod tracker;
 
 pub use assess::{ClusterHealth, StatusAnswer, assess, leaders, own_problems};
 pub use clocks::ClockOffset;
+pub use problem::{AffectedGroups, Problem, ProblemCause, nodes};
 pub use replacement::ReplacementStatus;
-pub use problem::{ProblemCause, AffectedGroups, Problem, nodes};
 pub use tracker::{ProblemChange, ProblemTracker};

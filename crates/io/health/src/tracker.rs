@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kore_model::Instant;
 
-use crate::{ProblemCause, Problem};
+use crate::{Problem, ProblemCause};
 
 /// Remembers the problems under way. One counts once it has been seen twice in a row, so that a
 /// planned change of leader is not reported as an outage.

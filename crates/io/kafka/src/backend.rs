@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{MetadataChange, ClusterMap, Permission};
+use kore_control::{ClusterMap, MetadataChange, Permission};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::{
-    Invalid, Name, NodeId, Offset, PartitionId, NotAttempted, Request, Response, StreamId,
+    Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response, StreamId,
     Timestamp,
 };
 use kore_wire::{Leadership, Page, Start};

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::{ProduceRequest, SaslAuthenticateResponse, SaslHandshakeResponse};
-use kore_budget::{MemoryClaim, Evictor};
+use kore_budget::{Evictor, MemoryClaim};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{JoinError, JoinHandle};
 use tracing::{debug, warn};
@@ -20,7 +20,7 @@ use crate::error::CloseReason;
 use crate::fetch::FetchSession;
 use crate::frame::RequestFrames;
 use crate::produce::ProduceOrder;
-use crate::request::{self, RequestBody, RequestHead, KafkaRequest};
+use crate::request::{self, KafkaRequest, RequestBody, RequestHead};
 use crate::response::EncodedResponse;
 use crate::{Broker, BrokerBackend};
 

@@ -4,7 +4,7 @@ use std::io;
 
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::protocol::StrBytes;
-use kore_model::{Invalid, NotAttempted, AbortReason, Response};
+use kore_model::{AbortReason, Invalid, NotAttempted, Response};
 use thiserror::Error;
 
 /// Why a connection is closed.

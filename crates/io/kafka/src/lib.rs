@@ -13,22 +13,22 @@
 //!
 //! See `docs/kafka.md` and `journal/kafka.md`.
 
-mod session_budget;
+mod backend;
 mod configs;
 mod connection;
 mod error;
 mod fetch;
 mod frame;
 mod groups;
-mod backend;
 mod leaders;
-mod metadata;
 mod list_offsets;
-mod topic_partition;
+mod metadata;
 mod produce;
 mod request;
 mod response;
 mod sasl;
+mod session_budget;
+mod topic_partition;
 mod topics;
 
 use std::ops::Deref;
@@ -37,13 +37,13 @@ use std::sync::{Arc, OnceLock};
 use kore_budget::ClientMemory;
 use tokio::sync::Semaphore;
 
-use self::session_budget::SessionBudget;
-pub use self::backend::{PartitionWatcher, BrokerBackend};
+pub use self::backend::{BrokerBackend, PartitionWatcher};
 use self::leaders::LeaderCache;
-pub use self::topic_partition::TopicPartition;
 pub use self::produce::ProducedBatch;
 use self::produce::{ProducerIdIssuer, RoutingKeys};
 pub use self::sasl::log_in;
+use self::session_budget::SessionBudget;
+pub use self::topic_partition::TopicPartition;
 
 /// The most memory for all fetch sessions together, which is enough for some three million
 /// partitions.

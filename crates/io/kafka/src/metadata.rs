@@ -14,8 +14,8 @@ use kore_control::{ClusterMap, ClusterMember};
 use kore_model::NodeId;
 
 use crate::leaders::{Leaders, live_replicas};
-use crate::topic_partition::{Topic, text};
 use crate::request::RequestHead;
+use crate::topic_partition::{Topic, text};
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 impl<H: BrokerBackend> Broker<H> {

@@ -13,9 +13,9 @@ use kore_model::NotAttempted;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::connection::api_versions;
-use crate::topic_partition::text;
-use crate::request::{RequestBody, RequestHead, KafkaRequest};
+use crate::request::{KafkaRequest, RequestBody, RequestHead};
 use crate::response::EncodedResponse;
+use crate::topic_partition::text;
 
 const PLAIN: &str = "PLAIN";
 const FRAME_BYTES_MAX: u32 = 4 << 10;

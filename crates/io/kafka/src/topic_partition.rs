@@ -6,7 +6,7 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::TopicName;
 use kafka_protocol::protocol::StrBytes;
 use kore_control::{ClusterMap, Permission, Right};
-use kore_model::{Name, NodeId, PartitionId, StreamInfo, StreamId, StreamPartition};
+use kore_model::{Name, NodeId, PartitionId, StreamId, StreamInfo, StreamPartition};
 use uuid::Uuid;
 
 use crate::{Broker, BrokerBackend};

@@ -9,14 +9,14 @@ use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
 use kafka_protocol::messages::{
     CreateTopicsRequest, CreateTopicsResponse, DeleteTopicsRequest, DeleteTopicsResponse,
 };
-use kore_control::{MetadataChange, ClusterMap, Right};
+use kore_control::{ClusterMap, MetadataChange, Right};
 use kore_model::{Invalid, NotAttempted, Response, limits};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use crate::error::KafkaError;
-use crate::topic_partition::{Topic, text};
 use crate::request::millis;
+use crate::topic_partition::{Topic, text};
 use crate::{Broker, BrokerBackend, configs};
 
 /// Some clients send a timeout of zero, meaning that they will not wait for leaders to be elected.

@@ -46,14 +46,14 @@ mod shared;
 mod startup;
 mod worker;
 
-pub use startup::flags::{LogFormat, ServeArgs};
-pub use error::{Error, IdentityMismatch};
 use error::halt;
+pub use error::{Error, IdentityMismatch};
+pub use startup::flags::{LogFormat, ServeArgs};
 pub use startup::run;
 
 /// The formats that the server itself decodes, exported for the fuzzers.
 pub mod formats {
-    pub use crate::startup::identity::Identity;
+    pub use crate::peer::handshake::{Hello, HelloResponse, MAGIC as PEER_MAGIC};
     pub use crate::shared::peer_frames::{FrameReader, put as put_frame};
-    pub use crate::peer::handshake::{HelloResponse, Hello, MAGIC as PEER_MAGIC};
+    pub use crate::startup::identity::Identity;
 }

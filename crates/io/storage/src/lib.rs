@@ -6,18 +6,18 @@
 //! code on a [`MemoryDisk`].
 
 mod checkpoints;
+mod checksummed;
 mod disk;
 pub mod epochs;
 mod error;
 mod events;
 pub mod identity;
-mod checksummed;
 mod mirrored;
 mod wal;
 
-pub use checkpoints::{Checkpoints, CheckpointPosition};
+pub use checkpoints::{CheckpointPosition, Checkpoints};
+pub use checksummed::FORMAT;
 pub use disk::{BadSector, Disk, File, MemoryDisk, RealDisk};
 pub use error::{Error, Result};
-pub use events::{ReadMiss, EventStore, EventStoreConfig, FetchedEvents, Hole, EventLookup};
-pub use checksummed::FORMAT;
-pub use wal::{Flush, WalHealth, WalPreallocator, WalReplay, Wal, WalConfig, WalReader};
+pub use events::{EventLookup, EventStore, EventStoreConfig, FetchedEvents, Hole, ReadMiss};
+pub use wal::{Flush, Wal, WalConfig, WalHealth, WalPreallocator, WalReader, WalReplay};

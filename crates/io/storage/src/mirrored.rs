@@ -4,9 +4,9 @@
 //! - The first copy is never older than the second, so a read uses it whenever it is valid.
 //! - A read repairs the other copy if the disk has space, and returns only bytes that are durable.
 
+use crate::checksummed;
 use crate::disk::directory_of;
 use crate::error::unless_full;
-use crate::checksummed;
 use crate::{Disk, Error, Result};
 
 /// What a read found in one of the two copies.

@@ -13,7 +13,9 @@ use rcgen::{
 };
 use time::OffsetDateTime;
 
-use crate::{CA_CERTIFICATE, CA_KEY, Error, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, ROOT_TOKEN, read};
+use crate::{
+    CA_CERTIFICATE, CA_KEY, Error, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, ROOT_TOKEN, read,
+};
 
 const CA_LIFETIME: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
 const PUBLIC: u32 = 0o644;

@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 
 use crate::session::TlsSession;
 use crate::{
-    CA_CERTIFICATE, Connector, Error, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, MaybeTlsStream,
+    CA_CERTIFICATE, Connector, Error, MaybeTlsStream, NODE_CERTIFICATE, NODE_KEY, NODE_NAME,
     connector, parse_certificates, parse_roots, provider, read,
 };
 

@@ -11,7 +11,7 @@ use rustls::{ClientConfig, ClientConnection, ConfigBuilder, RootCertStore};
 use tokio::net::TcpStream;
 
 use crate::session::TlsSession;
-use crate::{Error, NODE_NAME, MaybeTlsStream, parse_roots, provider, read};
+use crate::{Error, MaybeTlsStream, NODE_NAME, parse_roots, provider, read};
 
 /// Opens connections to nodes. The default one uses no TLS.
 #[derive(Clone, Debug, Default)]

@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::{
-    CertificateAuthority, CA_CERTIFICATE, Connector, NODE_KEY, NodeCertificates, MaybeTlsStream,
+    CA_CERTIFICATE, CertificateAuthority, Connector, MaybeTlsStream, NODE_KEY, NodeCertificates,
 };
 
 const DAY: Duration = Duration::from_secs(24 * 3600);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kore_model::{
-    Add, PartitionCommit, Append, Batch, Mutation, Condition, Event, Expect, Generation, Header,
-    Invalid, Key, GeneratedId, Offset, PartitionId, OffsetCommit, RequestId, StreamPartition,
+    Add, Append, Batch, Condition, Event, Expect, GeneratedId, Generation, Header, Invalid, Key,
+    Mutation, Offset, OffsetCommit, PartitionCommit, PartitionId, RequestId, StreamPartition,
     Timestamp, Version, Write,
 };
 

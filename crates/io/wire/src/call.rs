@@ -3,11 +3,13 @@
 
 use std::time::Duration;
 
-use kore_model::{Invalid, Offset, PartitionId, Request, RequestId, Response, StreamPartition, limits};
+use kore_model::{
+    Invalid, Offset, PartitionId, Request, RequestId, Response, StreamPartition, limits,
+};
 
 use crate::field::{required, short_millis};
-use crate::pb::{self, call_response, call};
 use crate::not_attempted::unknown_outcome;
+use crate::pb::{self, call, call_response};
 
 /// The timeout of a request that gives none.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{MetadataChange, ClusterId, ClusterMap, ReplicaReport, GroupId, MetadataProposal};
+use kore_control::{
+    ClusterId, ClusterMap, GroupId, MetadataChange, MetadataProposal, ReplicaReport,
+};
 use kore_model::{
-    LogIndex, Term, Bottleneck, ClockState, ClockStatus, Invalid, NodeId, Slowness, Timestamp,
+    Bottleneck, ClockState, ClockStatus, Invalid, LogIndex, NodeId, Slowness, Term, Timestamp,
     limits,
 };
 use prost::Message;

@@ -46,7 +46,7 @@ impl Destination {
 
 #[cfg(test)]
 mod tests {
-    use kore_control::{DiskId, ClusterMember, ClusterSettings};
+    use kore_control::{ClusterMember, ClusterSettings, DiskId};
 
     use super::*;
 

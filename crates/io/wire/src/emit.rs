@@ -5,14 +5,14 @@
 //! response with the generated code.
 
 use kore_model::{
-    Append, Batch, Mutation, Condition, Event, Expect, Key, GeneratedId, Receipt, Request,
+    Append, Batch, Condition, Event, Expect, GeneratedId, Key, Mutation, Receipt, Request,
     RequestId, Response, Row, Write, WriteResult,
 };
 use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint};
 
 use crate::field::millis;
-use crate::{CallResponse, CallOptions, pb};
+use crate::{CallOptions, CallResponse, pb};
 
 /// Appends the fields of one message to a buffer.
 struct FieldWriter<'a>(&'a mut Vec<u8>);

@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio_util::codec::{Decoder, Encoder, FramedRead, FramedWrite};
 
-use crate::{CallResponse, Call, Leadership, MESSAGE_BYTES_MAX, emit, pb};
+use crate::{Call, CallResponse, Leadership, MESSAGE_BYTES_MAX, emit, pb};
 
 /// Its first byte distinguishes the connection from HTTP/2 and from another node's.
 pub const MAGIC: [u8; 6] = *b"\0kore1";

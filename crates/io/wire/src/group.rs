@@ -3,16 +3,18 @@
 use std::time::Duration;
 
 use kore_model::group::{
-    GroupResponse, Assignment, GroupError, GroupDescription, GroupHeartbeat, StreamPartitionRef,
-    ClientInfo, MemberDescription, GroupResult, GroupRequest, GroupState, GroupSubscription,
-    GroupSummary,
+    Assignment, ClientInfo, GroupDescription, GroupError, GroupHeartbeat, GroupRequest,
+    GroupResponse, GroupResult, GroupState, GroupSubscription, GroupSummary, MemberDescription,
+    StreamPartitionRef,
 };
-use kore_model::{Generation, Invalid, Name, Offset, PartitionId, CommittedOffset, StreamPartition};
+use kore_model::{
+    CommittedOffset, Generation, Invalid, Name, Offset, PartitionId, StreamPartition,
+};
 
 use crate::CallOptions;
 use crate::field::{each, required, short_millis, try_each};
 use crate::pb::{
-    self, Unit, group_error, group_response, group_description, group_request, group_summary,
+    self, Unit, group_description, group_error, group_request, group_response, group_summary,
 };
 
 /// A request for one group's coordinator.

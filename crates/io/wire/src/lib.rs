@@ -17,12 +17,12 @@ mod group;
 pub mod json;
 pub mod login;
 mod map;
+mod not_attempted;
 mod outcome;
 mod page;
 mod parse;
 pub mod pushes;
 mod read_quorum;
-mod not_attempted;
 mod stream;
 mod user;
 
@@ -32,14 +32,16 @@ pub mod pb {
     tonic::include_proto!("kore.v1");
 }
 
-pub use call::{CallResponse, Call, DEFAULT_TIMEOUT, PipelineRequest, CallOptions};
+pub use call::{Call, CallOptions, CallResponse, DEFAULT_TIMEOUT, PipelineRequest};
 pub use cluster::{
-    AlterCluster, ClusterDescription, ResourceUsage, Leadership, NodeStatus, ReplicaStatus,
+    AlterCluster, ClusterDescription, Leadership, NodeStatus, ReplicaStatus, ResourceUsage,
 };
 pub use destination::Destination;
 pub use group::{GroupCall, GroupList, NativeGroupRequest};
 pub use page::{Page, PageRecords};
-pub use stream::{Fetch, KEEP_ALIVE, ReadPosition, Push, TailRole, Start, PartitionStop, TailRequest};
+pub use stream::{
+    Fetch, KEEP_ALIVE, PartitionStop, Push, ReadPosition, Start, TailRequest, TailRole,
+};
 
 /// All of `proto/`, as an encoded `FileDescriptorSet`, for gRPC's reflection.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

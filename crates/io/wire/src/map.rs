@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use kore_control::{
-    ClusterId, ClusterMap, DiskId, ClusterMember, Placement, ClusterSettings, NodeState,
+    ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, NodeState, Placement,
 };
 use kore_model::{
-    Catalog, Collection, Invalid, Name, NodeId, PartitionId, Retention, StreamInfo, StreamId,
+    Catalog, Collection, Invalid, Name, NodeId, PartitionId, Retention, StreamId, StreamInfo,
     TableId, Timestamp,
 };
 

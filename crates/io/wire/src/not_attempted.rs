@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_model::{UnknownOutcome, Invalid, NodeId, Offset, PartitionId, NotAttempted, Resource};
+use kore_model::{Invalid, NodeId, NotAttempted, Offset, PartitionId, Resource, UnknownOutcome};
 
 use crate::field::{millis, required};
 use crate::pb::not_attempted::near_limit;

@@ -1,7 +1,7 @@
 //! Translates the two final outcomes: committed and aborted.
 
 use kore_model::{
-    FoundState, Invalid, Offset, EventOffset, Receipt, AbortReason, Row, StreamPartition,
+    AbortReason, EventOffset, FoundState, Invalid, Offset, Receipt, Row, StreamPartition,
     Timestamp, Version, WriteResult,
 };
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kore_model::{Invalid, Offset, StreamPartition};
-use kore_records::{DecodeError, RecordRef, Record, RecordBatch, Records};
+use kore_records::{DecodeError, Record, RecordBatch, RecordRef, Records};
 
 use crate::pb;
 

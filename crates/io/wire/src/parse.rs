@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{
-    Add, Append, Batch, Mutation, Condition, Event, Expect, Header, Key, GeneratedId, Name, Offset,
+    Add, Append, Batch, Condition, Event, Expect, GeneratedId, Header, Key, Mutation, Name, Offset,
     PartitionId, Request, RequestId, StreamPartition, Timestamp, Version, Write,
 };
 use prost::encoding::{WireType, decode_varint};
@@ -195,7 +195,7 @@ mod tests {
     use prost::Message;
 
     use super::*;
-    use crate::{DEFAULT_TIMEOUT, CallOptions, emit};
+    use crate::{CallOptions, DEFAULT_TIMEOUT, emit};
 
     #[test]
     fn both_our_writer_and_the_generated_one_use_the_usual_form() {

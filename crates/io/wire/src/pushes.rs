@@ -90,7 +90,7 @@ impl PushFrame {
 
 #[cfg(test)]
 mod tests {
-    use kore_model::{Offset, NotAttempted, StreamPartition};
+    use kore_model::{NotAttempted, Offset, StreamPartition};
 
     use super::*;
     use crate::PartitionStop;

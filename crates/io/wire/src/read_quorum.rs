@@ -1,6 +1,6 @@
 //! Translates the two responses with which a client confirms a get.
 
-use kore_model::{Term, Invalid, NodeId, NodeIncarnation, TermReport, UnconfirmedRead};
+use kore_model::{Invalid, NodeId, NodeIncarnation, Term, TermReport, UnconfirmedRead};
 
 use crate::field::required;
 use crate::pb;

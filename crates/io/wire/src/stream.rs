@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_model::{
-    Invalid, Name, NodeId, Offset, NotAttempted, StreamId, StreamPartition, Timestamp, limits,
+    Invalid, Name, NodeId, NotAttempted, Offset, StreamId, StreamPartition, Timestamp, limits,
 };
 
 use crate::Page;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{
-    MetadataChange, ClusterId, ClusterMap, DiskId, GroupId, ClusterMember, MetadataProposal,
-    ClusterSettings, NodeState,
+    ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, GroupId, MetadataChange,
+    MetadataProposal, NodeState,
 };
 use kore_model::*;
 use kore_wire::*;
@@ -225,9 +225,8 @@ fn every_kind_of_message_survives_the_wire() {
 #[test]
 fn group_requests_and_responses_survive_the_wire() {
     use kore_model::group::{
-        GroupResponse, Assignment, GroupError, GroupDescription, GroupHeartbeat,
-        StreamPartitionRef, ClientInfo, MemberDescription, GroupState, GroupSubscription,
-        GroupSummary,
+        Assignment, ClientInfo, GroupDescription, GroupError, GroupHeartbeat, GroupResponse,
+        GroupState, GroupSubscription, GroupSummary, MemberDescription, StreamPartitionRef,
     };
 
     let (partition, client) = (StreamPartition(1), ClientInfo { id: "c".into(), host: "h".into() });

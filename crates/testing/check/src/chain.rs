@@ -10,7 +10,7 @@ use hashbrown::HashMap;
 
 use crate::keys::{Key, Write};
 use crate::operations::{OpId, Operations, Saw};
-use crate::record::{Answer, Change, Condition, Micros, AbortReason, Terms};
+use crate::record::{AbortReason, Answer, Change, Condition, Micros, Terms};
 use crate::report::{Findings, found};
 use crate::timing;
 

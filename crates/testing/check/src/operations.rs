@@ -11,7 +11,7 @@ use hashbrown::HashMap;
 
 use crate::History;
 use crate::record::{
-    Answer, Batch, Call, Change, Condition, Delivered, Micros, Receipt, AbortReason, Request, Row,
+    AbortReason, Answer, Batch, Call, Change, Condition, Delivered, Micros, Receipt, Request, Row,
 };
 use crate::report::{Findings, found};
 
@@ -297,7 +297,7 @@ impl fmt::Display for Operation<'_> {
 }
 
 fn is_final(call: &Call) -> bool {
-    use Answer::{Committed, End, Position, Aborted, Row};
+    use Answer::{Aborted, Committed, End, Position, Row};
     matches!(call.answer, Committed(_) | Aborted(_) | Row(_) | End(_) | Position(_))
 }
 

@@ -9,7 +9,7 @@ use derive_more::Display;
 use crate::History;
 use crate::chain::{Chain, State};
 use crate::operations::{Fate, Operations};
-use crate::record::{Answer, AbortReason};
+use crate::record::{AbortReason, Answer};
 
 /// One broken thing tends to show a thousand times. The first few of each kind say enough.
 const EXAMPLES: usize = 5;

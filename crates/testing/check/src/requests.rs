@@ -2,7 +2,7 @@
 
 use crate::History;
 use crate::operations::{Fate, Operation, Operations};
-use crate::record::{Answer, Batch, Change, Condition, Micros, AbortReason};
+use crate::record::{AbortReason, Answer, Batch, Change, Condition, Micros};
 use crate::report::{Findings, found};
 
 pub fn check(history: &History, operations: &Operations, findings: &Findings) {

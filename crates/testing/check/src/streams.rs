@@ -4,7 +4,7 @@ use hashbrown::HashMap;
 
 use crate::chain::{Chain, State};
 use crate::operations::{NEVER, OpId, Operation, Operations};
-use crate::record::{Answer, Condition, Delivered, Log, Micros, AbortReason, Request};
+use crate::record::{AbortReason, Answer, Condition, Delivered, Log, Micros, Request};
 use crate::report::{Findings, found};
 use crate::{Anomaly, History};
 

@@ -5,7 +5,7 @@
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, stream};
 use kore_client::{Fetch, Start};
-use kore_model::{Key, Name, Offset, NotAttempted, Request, Response, StreamPartition};
+use kore_model::{Key, Name, NotAttempted, Offset, Request, Response, StreamPartition};
 use kore_wire::{DEFAULT_TIMEOUT, pb};
 
 use crate::clients::Clients;

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kore_check::record::{self, Answer, Call, Delivered, Delivery, Micros, Record, Terms};
-use kore_client::{ClientBuilder, Client, Error};
+use kore_client::{Client, ClientBuilder, Error};
 use kore_control::ClusterMap;
 use kore_model::{
-    UnknownOutcome, Invalid, Key, Name, NotAttempted, Request, Response, Retention, StreamPartition,
+    Invalid, Key, Name, NotAttempted, Request, Response, Retention, StreamPartition, UnknownOutcome,
 };
 use kore_wire::CallOptions;
 use parking_lot::Mutex;
@@ -22,7 +22,7 @@ use tokio::time;
 
 use crate::node::{Node, Stamped};
 use crate::recorder::{Recorder, micros};
-use crate::{wait, payload, transcribe};
+use crate::{payload, transcribe, wait};
 
 const LIBRARIES: usize = 8;
 /// How late a call may be before that is held against the client library, and not the machine.

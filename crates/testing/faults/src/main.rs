@@ -13,7 +13,6 @@ mod lab;
 mod ledger;
 mod load;
 mod node;
-mod wait;
 mod payload;
 mod record;
 mod recorder;
@@ -22,6 +21,7 @@ mod scenario;
 mod timeline;
 mod transcribe;
 mod verdict;
+mod wait;
 
 use anyhow::Result;
 use clap::Parser;

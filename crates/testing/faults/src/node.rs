@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kore_client::{ClientBuilder, Grpc};
-use kore_model::{UnknownOutcome, Event, Request, Response};
-use kore_wire::{CallResponse, Call, NodeStatus, CallOptions, pb};
+use kore_model::{Event, Request, Response, UnknownOutcome};
+use kore_wire::{Call, CallOptions, CallResponse, NodeStatus, pb};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tonic::transport::Endpoint;

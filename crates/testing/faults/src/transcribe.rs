@@ -2,8 +2,8 @@
 
 use kore_check::record::{self, Answer, Log, Seat, Text};
 use kore_model::{
-    Batch, Catalog, Mutation, Condition, UnknownOutcome, Expect, FoundState, Invalid, Key, Name,
-    Receipt, NotAttempted, AbortReason, Request, RequestId, Response, Row, StreamPartition,
+    AbortReason, Batch, Catalog, Condition, Expect, FoundState, Invalid, Key, Mutation, Name,
+    NotAttempted, Receipt, Request, RequestId, Response, Row, StreamPartition, UnknownOutcome,
     WriteResult,
 };
 use smol_str::{ToSmolStr, format_smolstr};

@@ -1,8 +1,8 @@
 //! Any bytes, as each message that a client may get. It routes by a map, and reads a page.
 
-use kore_model::{Batch, Event, Key, Offset, NotAttempted, Request, StreamPartition};
+use kore_model::{Batch, Event, Key, NotAttempted, Offset, Request, StreamPartition};
 use kore_wire::{
-    CallResponse, ClusterDescription, GroupList, NodeStatus, Page, Push, PartitionStop, pb,
+    CallResponse, ClusterDescription, GroupList, NodeStatus, Page, PartitionStop, Push, pb,
 };
 use prost::Message;
 

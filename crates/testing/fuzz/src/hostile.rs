@@ -8,8 +8,8 @@ use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use kore_control::{MetadataChange, MetadataProposal, NodeState};
 use kore_model::{
-    Add, PartitionCommit, Append, Batch, Mutation, Condition, Event, Expect, Generation, Header,
-    Key, GeneratedId, Name, NodeId, Offset, PartitionId, OffsetCommit, Request, RequestId,
+    Add, Append, Batch, Condition, Event, Expect, GeneratedId, Generation, Header, Key, Mutation,
+    Name, NodeId, Offset, OffsetCommit, PartitionCommit, PartitionId, Request, RequestId,
     Retention, StreamPartition, Timestamp, Version, Write, limits,
 };
 

@@ -3,9 +3,9 @@
 use std::io;
 
 use futures::executor::block_on;
-use kore_control::{MetadataChange, DiskId, MetadataProposal};
+use kore_control::{DiskId, MetadataChange, MetadataProposal};
 use kore_node::{Envelope, Epoch, Incarnation};
-use kore_server::formats::{HelloResponse, FrameReader, Hello, put_frame};
+use kore_server::formats::{FrameReader, Hello, HelloResponse, put_frame};
 
 use crate::batches;
 

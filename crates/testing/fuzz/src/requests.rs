@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use arbitrary::Unstructured;
 use kore_model::{Offset, StreamPartition};
-use kore_wire::{AlterCluster, Call, Fetch, GroupCall, CallOptions, TailRole, Start, TailRequest, pb};
+use kore_wire::{
+    AlterCluster, Call, CallOptions, Fetch, GroupCall, Start, TailRequest, TailRole, pb,
+};
 use prost::Message;
 
 use crate::hostile::Hostile;

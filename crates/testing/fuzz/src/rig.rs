@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::{
-    MetadataChange, ClusterId, ClusterMap, DiskId, ClusterMember, MetadataProposal, ClusterSettings,
+    ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, MetadataChange, MetadataProposal,
 };
 use kore_model::{
     Event, Instant, NodeId, Offset, PartitionId, Request, Response, Retention, StreamId, Timestamp,
 };
 use kore_node::{
-    WalPosition, Caller, NodeConfig, DiskState, Effect, Envelope, Incarnation, Input, Job, Now,
-    TICK, Worker, WorkerId,
+    Caller, DiskState, Effect, Envelope, Incarnation, Input, Job, NodeConfig, Now, TICK,
+    WalPosition, Worker, WorkerId,
 };
 
 pub const PARTITIONS: u32 = 3;

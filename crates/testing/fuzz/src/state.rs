@@ -3,8 +3,8 @@
 
 use kore_control::DiskId;
 use kore_model::{NodeId, PartitionId};
-use kore_node::{WalPosition, DiskState, Incarnation};
-use kore_partition::{PartitionCommand, CheckpointLoader};
+use kore_node::{DiskState, Incarnation, WalPosition};
+use kore_partition::{CheckpointLoader, PartitionCommand};
 use kore_server::formats::Identity;
 
 use crate::batches;

@@ -10,28 +10,28 @@
 //! - `workload`, `traffic` and `consumers` make the requests, and `nemesis` injects the faults.
 //! - `oracle` checks the recorded history against Kore's guarantees.
 
-mod schedule;
-mod rng;
 mod cluster;
 mod consumers;
 mod misplaced_trust;
 mod nemesis;
 mod oracle;
+mod rng;
 mod run;
+mod schedule;
 mod shape;
 mod trace;
 mod traffic;
 mod workload;
 mod world;
 
-pub use schedule::{Time, wall_clock};
 pub use cluster::{
-    Cluster, DiskCopy, Delivery, DiskDamage, Host, HostId, Network, Packet, Endpoint, Process,
-    NetworkConditions,
+    Cluster, Delivery, DiskCopy, DiskDamage, Endpoint, Host, HostId, Network, NetworkConditions,
+    Packet, Process,
 };
 pub use nemesis::Fault;
 pub use oracle::{CopyId, History, Judgement, OperationId, Violation};
 pub use run::{Report, run};
+pub use schedule::{Time, wall_clock};
 pub use shape::Shape;
 pub use workload::{FOR_EVER, NARROW_STREAM, STREAM, TABLE};
-pub use world::{CallId, CALL_TIMEOUT, World};
+pub use world::{CALL_TIMEOUT, CallId, World};

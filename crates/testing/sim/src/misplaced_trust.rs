@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tracing::info;
 
-use crate::rng::SimRng;
 use crate::oracle::Judgement;
+use crate::rng::SimRng;
 use crate::traffic::Traffic;
 use crate::{HostId, World};
 

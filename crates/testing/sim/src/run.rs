@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use tracing::{Level, info};
 
-use crate::rng::SimRng;
 use crate::consumers::Consumers;
 use crate::nemesis::{Fault, Nemesis};
 use crate::oracle::{Judgement, Violation, require};
+use crate::rng::SimRng;
 use crate::trace::TraceSubscriber;
 use crate::traffic::Traffic;
 use crate::{Shape, World, misplaced_trust};

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use kore_model::{Request, Response};
 
-use crate::rng::SimRng;
 use crate::oracle::{Judgement, OperationId};
+use crate::rng::SimRng;
 use crate::workload::Workload;
 use crate::world::{CallId, WorldEvent};
 use crate::{Time, World};

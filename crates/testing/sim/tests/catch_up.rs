@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{LogIndex, Batch, Catalog, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_model::{
+    Batch, Catalog, Key, LogIndex, NodeId, PartitionId, Request, RequestId, Response,
+};
 use kore_node::{CheckpointCursor, LocalReplicaStatus};
-use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, Packet, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Packet, Shape, TABLE, World};
 
 const GROUP: GroupId = GroupId::Partition(PartitionId(0));
 const LOG_BYTES: u64 = 64 << 10;

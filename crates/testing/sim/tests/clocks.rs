@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use kore_model::{
-    Batch, ClockState, Key, GeneratedId, PartitionId, NotAttempted, Request, RequestId, Response,
+    Batch, ClockState, GeneratedId, Key, NotAttempted, PartitionId, Request, RequestId, Response,
 };
-use kore_sim::{Cluster, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World, wall_clock};
+use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wall_clock};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
-use kore_sim::{FOR_EVER, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
 const HOSTS: [HostId; 3] = [HostId(0), HostId(1), HostId(2)];
 const A_WHILE: Duration = Duration::from_secs(5);

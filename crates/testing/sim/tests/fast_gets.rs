@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Term, Batch, Key, PartitionId, Request, RequestId, Response};
-use kore_sim::{FOR_EVER, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
+use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response, Term};
+use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);

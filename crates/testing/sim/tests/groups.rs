@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use kore_groups::{GroupCaller};
+use kore_groups::GroupCaller;
 use kore_model::group::{
-    MemberAssignment, GroupResponse, MemberIdentity, GroupError, GroupHeartbeat, JoinGroup,
-    JoinGroupResult, StreamPartitionRef, ClientInfo, GroupProtocol, GroupResult, GroupRequest,
-    GroupState, GroupSubscription, SyncGroup,
+    ClientInfo, GroupError, GroupHeartbeat, GroupProtocol, GroupRequest, GroupResponse,
+    GroupResult, GroupState, GroupSubscription, JoinGroup, JoinGroupResult, MemberAssignment,
+    MemberIdentity, StreamPartitionRef, SyncGroup,
 };
 use kore_model::{
-    PartitionCommit, Append, Batch, Event, Generation, Name, Offset, PartitionId, OffsetCommit,
-    AbortReason, RequestId, Response, CommittedOffset, StreamPartition,
+    AbortReason, Append, Batch, CommittedOffset, Event, Generation, Name, Offset, OffsetCommit,
+    PartitionCommit, PartitionId, RequestId, Response, StreamPartition,
 };
-use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, STREAM, Shape, World};
+use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, World};
 
 const GROUP: &str = "g";
 const FIRST: StreamPartition = StreamPartition(0);

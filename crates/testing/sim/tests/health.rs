@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use kore_control::{MetadataChange, GroupId, NodeState};
-use kore_health::{ProblemCause, ClusterHealth, assess, own_problems};
+use kore_control::{GroupId, MetadataChange, NodeState};
+use kore_health::{ClusterHealth, ProblemCause, assess, own_problems};
 use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::WorkerStatus;
-use kore_sim::{FOR_EVER, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World, wall_clock};
+use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World, wall_clock};
 use kore_wire::{NodeStatus, ReplicaStatus, pb};
 
 const A: HostId = HostId(0);

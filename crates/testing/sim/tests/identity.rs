@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use kore_control::GroupId;
 use kore_model::{Batch, Expect, Key, NodeId, PartitionId, Request, RequestId, Response};
-use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, Endpoint, Shape, TABLE, World};
+use kore_sim::{
+    CALL_TIMEOUT, Delivery, Endpoint, FOR_EVER, HostId, Judgement, Shape, TABLE, World,
+};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);

@@ -3,8 +3,10 @@
 
 use std::time::Duration;
 
-use kore_model::{Batch, Catalog, Key, PartitionId, NotAttempted, Request, RequestId, Response, limits};
-use kore_sim::{FOR_EVER, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
+use kore_model::{
+    Batch, Catalog, Key, NotAttempted, PartitionId, Request, RequestId, Response, limits,
+};
+use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
 const HOME: PartitionId = PartitionId(0);
 const LATE: PartitionId = PartitionId(1);

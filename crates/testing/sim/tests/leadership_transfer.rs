@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
-use kore_sim::{Cluster, FOR_EVER, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Cluster, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);

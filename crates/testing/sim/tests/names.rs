@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use kore_control::{MetadataChange, GroupId};
+use kore_control::{GroupId, MetadataChange};
 use kore_model::{PartitionId, Response};
-use kore_sim::{Delivery, Judgement, CALL_TIMEOUT, Shape, World};
+use kore_sim::{CALL_TIMEOUT, Delivery, Judgement, Shape, World};
 
 #[test]
 fn a_drop_is_acknowledged_only_once_no_partition_serves_the_table() -> Judgement {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{Batch, Event, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::LocalReplicaStatus;
-use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, STREAM, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);

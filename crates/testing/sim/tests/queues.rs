@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::{Batch, Key, PartitionId, NotAttempted, Request, RequestId, Response};
-use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
+use kore_model::{Batch, Key, NotAttempted, PartitionId, Request, RequestId, Response};
+use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
 const PARTITIONS: u32 = 24;
 const QUEUED_BYTES: usize = 256 << 10;

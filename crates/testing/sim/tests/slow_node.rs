@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{Batch, Bottleneck, Key, PartitionId, Request, RequestId, Response};
-use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const PARTITIONS: u32 = 20;

@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use kore_control::{MetadataChange, GroupId, NodeState};
-use kore_model::{Term, Batch, Event, Key, PartitionId, Request, RequestId, Response, Row};
+use kore_control::{GroupId, MetadataChange, NodeState};
+use kore_model::{Batch, Event, Key, PartitionId, Request, RequestId, Response, Row, Term};
 
-use kore_sim::{DiskCopy, FOR_EVER, HostId, Judgement, CALL_TIMEOUT, STREAM, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, DiskCopy, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
-use kore_sim::{FOR_EVER, Delivery, HostId, Judgement, CALL_TIMEOUT, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
 const NODES: u32 = 8;
 const A: HostId = HostId(0);

@@ -13,7 +13,7 @@ use futures::future::{join_all, try_join_all};
 use kore_client::{Client, Consumer, Error};
 use kore_local::{Cluster, Options};
 use kore_model::{
-    Add, PartitionCommit, Batch, Event, Generation, Key, Offset, Outcome, OffsetCommit, Retention,
+    Add, Batch, Event, Generation, Key, Offset, OffsetCommit, Outcome, PartitionCommit, Retention,
     StreamPartition,
 };
 use tokio::task::JoinSet;

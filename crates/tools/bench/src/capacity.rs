@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use crate::job::{ACKNOWLEDGED_WITHIN, DELIVERED_WITHIN};
 use crate::plan::{GiveUp, Place, Plan};
-use kore_progress::note;
 use crate::report::Limit;
 use crate::run::run;
 use crate::search::{Search, Trial};
 use crate::team::Team;
 use crate::{Error, Report};
+use kore_progress::note;
 
 const PROBE_WARM_UP: Duration = Duration::from_secs(2);
 const PROBE_DURATION: Duration = Duration::from_secs(5);

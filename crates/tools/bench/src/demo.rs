@@ -6,11 +6,11 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::plan::{GiveUp, KEPT_BYTES, Local, Place, Plan, cores};
-use kore_progress::note;
 use crate::report::or_dash;
 use crate::run::{Fault, run};
 use crate::team::Team;
 use crate::{Error, Report};
+use kore_progress::note;
 
 const RATE_PER_CORE: u64 = 250;
 const RATE_MAX: u64 = 5000;

@@ -11,9 +11,9 @@ use crate::Error;
 use crate::job::{GroupLayout, LASTING_BYTES, lasting_key};
 use crate::load::{audit, setup};
 use crate::node_flags::NodeFlags;
-use kore_progress::Progress;
 use crate::run::Testbed;
 use crate::verify::{Findings, Verdict, Verifier};
+use kore_progress::Progress;
 
 /// A node gives back what is free within four seconds of falling quiet.
 const QUIET: Duration = Duration::from_secs(5);

@@ -6,6 +6,7 @@
 //! All of it sees Kore as any application does.
 
 mod capacity;
+mod core_allocation;
 mod crowd;
 mod demo;
 mod error;
@@ -20,7 +21,6 @@ mod report;
 mod round_trip;
 mod run;
 mod search;
-mod core_allocation;
 mod seeds;
 mod team;
 mod transfers;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::measure::Moment;
 use crate::run::sampler::{self, Sample};
-use crate::run::{FaultImpact, Fault, Rejoin};
+use crate::run::{Fault, FaultImpact, Rejoin};
 use crate::verify::{Findings, Verdict};
 
 #[derive(Clone, Debug, Serialize)]

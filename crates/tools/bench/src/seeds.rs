@@ -1,6 +1,6 @@
 //! How the benchmark's clients find a cluster, and log in to it.
 
-use kore_client::{ClientBuilder, Client};
+use kore_client::{Client, ClientBuilder};
 
 /// Some nodes of a cluster, with the settings of every client that connects to them.
 #[derive(Clone, Debug)]

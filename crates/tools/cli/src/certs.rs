@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use kore_tls::{CertificateAuthority, CA_CERTIFICATE, CA_KEY, NODE_CERTIFICATE, ROOT_TOKEN};
+use kore_tls::{CA_CERTIFICATE, CA_KEY, CertificateAuthority, NODE_CERTIFICATE, ROOT_TOKEN};
 use serde::Serialize;
 
 use crate::failure::{Failure, Kind};

@@ -7,7 +7,7 @@ use std::fmt::{self, Display};
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
-use kore_client::{GroupError, Error};
+use kore_client::{Error, GroupError};
 use kore_control::GroupId;
 use kore_model::{Invalid, NotAttempted};
 use serde::Serialize;

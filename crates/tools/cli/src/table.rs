@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use kore_model::{Add, Batch, Mutation, Expect, Name, Version};
+use kore_model::{Add, Batch, Expect, Mutation, Name, Version};
 use serde::Serialize;
 
 use crate::batch::{Lookup, Retry};

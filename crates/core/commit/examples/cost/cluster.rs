@@ -6,9 +6,9 @@ use std::mem::take;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_commit::{TxnAction, TxnContext, TxnLeader, Message, BatchPlan};
-use kore_model::{Term, Batch, Instant, PartitionId, Response, Timestamp};
-use kore_partition::{PartitionCommand, EntryBuilder, Partition, TimeBounds};
+use kore_commit::{BatchPlan, Message, TxnAction, TxnContext, TxnLeader};
+use kore_model::{Batch, Instant, PartitionId, Response, Term, Timestamp};
+use kore_partition::{EntryBuilder, Partition, PartitionCommand, TimeBounds};
 
 use crate::orders::{CATALOG, hot_partition};
 use crate::{Account, Accounts, LIFETIME, PARTITIONS, ROUND};

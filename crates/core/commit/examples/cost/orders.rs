@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use kore_model::{
-    Batch, Catalog, Event, Expect, Key, GeneratedId, PartitionId, RequestId, Retention, StreamInfo,
-    StreamId, TableId, Timestamp,
+    Batch, Catalog, Event, Expect, GeneratedId, Key, PartitionId, RequestId, Retention, StreamId,
+    StreamInfo, TableId, Timestamp,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

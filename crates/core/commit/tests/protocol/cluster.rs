@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_commit::{TxnAction, TxnContext, TxnLeader, Message, BatchPlan};
-use kore_model::{Term, Event, Instant, Offset, PartitionId, Response, Timestamp};
+use kore_commit::{BatchPlan, Message, TxnAction, TxnContext, TxnLeader};
+use kore_model::{Event, Instant, Offset, PartitionId, Response, Term, Timestamp};
 use kore_partition::{
-    PartitionCommand, Decision, EntryBuilder, ApplyOutput, Partition, PartResults, TimeBounds,
+    ApplyOutput, Decision, EntryBuilder, PartResults, Partition, PartitionCommand, TimeBounds,
 };
 
 pub const PARTITIONS: u32 = 4;

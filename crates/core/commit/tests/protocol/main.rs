@@ -2,8 +2,8 @@
 //!
 //! `UPDATE_GOLDENFILES=1 cargo test -p kore-commit` rewrites the stories' expected output.
 
-mod cluster;
 mod capacity;
+mod cluster;
 mod model;
 mod notation;
 mod story;

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use kore_model::{
     Add, Append, Batch, Catalog, Condition, Event, Expect, Key, Offset, PartitionId, Retention,
-    StreamInfo, StreamId, StreamPartition, TableId, Version,
+    StreamId, StreamInfo, StreamPartition, TableId, Version,
 };
 use kore_partition::RowKey;
 

@@ -6,8 +6,8 @@
 //! from.
 
 mod leaders;
-mod view;
 mod replicas;
+mod view;
 mod voters;
 
 use std::collections::BTreeMap;
@@ -17,7 +17,7 @@ use kore_model::{Instant, NodeId, Timestamp};
 
 use self::leaders::LeaderBalancer;
 use self::view::PlannerView;
-use crate::{MetadataChange, ClusterMap, GroupId, NodeState};
+use crate::{ClusterMap, GroupId, MetadataChange, NodeState};
 
 /// A silent node is recorded in the map after this long, so that a quick restart does not change
 /// the map.

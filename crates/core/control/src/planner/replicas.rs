@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kore_model::NodeId;
 
 use super::view::PlannerView;
-use crate::{GroupId, PlacementChange, Placement};
+use crate::{GroupId, Placement, PlacementChange};
 
 /// The most replicas that may be moving to one node at once. The node throttles their bytes itself.
 const INCOMING_MAX: usize = 32;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use kore_model::NodeId;
 
 use super::{ReplicaReport, ReplicaReports};
-use crate::{ClusterMap, GroupId, Placement, NodeState};
+use crate::{ClusterMap, GroupId, NodeState, Placement};
 
 /// Answers the planner's questions about nodes and groups, for one poll.
 pub(super) struct PlannerView<'a> {

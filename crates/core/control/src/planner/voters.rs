@@ -4,7 +4,7 @@
 use kore_model::NodeId;
 
 use super::view::PlannerView;
-use crate::{GroupId, PlacementChange, NodeState};
+use crate::{GroupId, NodeState, PlacementChange};
 
 pub(super) fn plan(view: &PlannerView) -> Option<PlacementChange> {
     let (map, group) = (view.map, GroupId::Control);

@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use kore_model::group::{
-    GroupResponse, GroupError, JoinGroup, JoinGroupResult, GroupProtocol, GroupState, JoinedMember,
-};
 use kore_model::Name;
+use kore_model::group::{
+    GroupError, GroupProtocol, GroupResponse, GroupState, JoinGroup, JoinGroupResult, JoinedMember,
+};
 use kore_model::limits::{at_most, check_name_size};
 use rand::Rng;
 

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::group::{GroupError, JoinGroup, ClientInfo, GroupProtocol, GroupResult};
 use kore_model::Name;
+use kore_model::group::{ClientInfo, GroupError, GroupProtocol, GroupResult, JoinGroup};
 use serde::{Deserialize, Serialize};
 
-use crate::streams::StreamPartitionId;
 use crate::context::GroupContext;
+use crate::streams::StreamPartitionId;
 use crate::{GroupCaller, limits};
 
 /// A member that speaks Kafka's classic protocol.

@@ -18,17 +18,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::group::{
-    MemberAssignment, GroupResponse, MemberIdentity, GroupError, JoinGroup, MemberDescription,
-    GroupState, SyncGroup, SyncGroupResult,
+    GroupError, GroupResponse, GroupState, JoinGroup, MemberAssignment, MemberDescription,
+    MemberIdentity, SyncGroup, SyncGroupResult,
 };
 use kore_model::limits::at_most;
 use kore_model::{Generation, Name};
 use serde::{Deserialize, Serialize};
 
 use self::member::Member;
+use crate::context::GroupContext;
 use crate::group::Ownership;
 use crate::streams::TrackedStreams;
-use crate::context::GroupContext;
 use crate::{GroupCaller, TICK, footprint, limits};
 
 /// The members of a classic group, and the state of its rebalance.

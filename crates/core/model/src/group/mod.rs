@@ -2,14 +2,14 @@
 //!
 //! They are here, and not in `kore-groups`, so that a client need not link the coordinator.
 
-mod response;
 mod request;
+mod response;
 
-pub use response::{
-    GroupResponse, Assignment, GroupError, GroupDescription, JoinGroupResult, MemberDescription,
-    GroupResult, GroupState, JoinedMember, GroupSummary, SyncGroupResult,
-};
 pub use request::{
-    MemberAssignment, MemberIdentity, GroupHeartbeat, JoinGroup, StreamPartitionRef, ClientInfo,
-    GroupProtocol, GroupRequest, GroupSubscription, SyncGroup,
+    ClientInfo, GroupHeartbeat, GroupProtocol, GroupRequest, GroupSubscription, JoinGroup,
+    MemberAssignment, MemberIdentity, StreamPartitionRef, SyncGroup,
+};
+pub use response::{
+    Assignment, GroupDescription, GroupError, GroupResponse, GroupResult, GroupState, GroupSummary,
+    JoinGroupResult, JoinedMember, MemberDescription, SyncGroupResult,
 };

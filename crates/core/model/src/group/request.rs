@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Generation, Name, CommittedOffset, StreamPartition};
+use crate::{CommittedOffset, Generation, Name, StreamPartition};
 
 /// A request for a group's coordinator.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use super::{StreamPartitionRef, ClientInfo};
-use crate::{Generation, Invalid, Name, NotAttempted, CommittedOffset, StreamPartition};
+use super::{ClientInfo, StreamPartitionRef};
+use crate::{CommittedOffset, Generation, Invalid, Name, NotAttempted, StreamPartition};
 
 /// The result of a [`super::GroupRequest`].
 pub type GroupResult = Result<GroupResponse, GroupError>;

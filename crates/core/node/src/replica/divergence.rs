@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::term_history::TermHistory;
-use super::{LogStorage, Message, RaftGroup, SnapshotMeta, LogId};
+use super::{LogId, LogStorage, Message, RaftGroup, SnapshotMeta};
 use crate::context::Context;
 use crate::wal::WalRecord;
 

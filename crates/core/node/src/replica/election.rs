@@ -17,7 +17,7 @@ use raft::eraftpb::MessageType;
 use raft::{INVALID_ID, StateRole};
 use rand::Rng;
 
-use super::{Eligibility, RaftGroup, LogId, raft_internals};
+use super::{Eligibility, LogId, RaftGroup, raft_internals};
 use crate::context::Context;
 
 /// Raft's unit of time.

@@ -12,13 +12,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{NodeId};
+use kore_model::NodeId;
 use kore_partition::rare;
-use raft::eraftpb::{self, Entry, MessageType};
 use raft::StateRole;
+use raft::eraftpb::{self, Entry, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::{Eligibility, LogEntry, Message, RaftGroup, LogId, raft_internals};
+use super::{Eligibility, LogEntry, LogId, Message, RaftGroup, raft_internals};
 use crate::context::Context;
 
 /// How often a follower takes up its leader's commit index, and how often any replica writes that
@@ -161,12 +161,12 @@ mod tests {
     use kore_model::LogIndex;
     use std::sync::Arc;
 
-    use kore_control::{ClusterId, ClusterMap, DiskId, GroupId, ClusterMember, ClusterSettings};
+    use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, GroupId};
 
     use super::*;
-    use crate::replica::LogStorage;
     use crate::context::WorkerState;
-    use crate::{NodeConfig, DiskState, Incarnation, Now, WorkerId};
+    use crate::replica::LogStorage;
+    use crate::{DiskState, Incarnation, NodeConfig, Now, WorkerId};
 
     /// This case needs a lost append and a probe that truncates nothing, which the simulator seldom
     /// finds.

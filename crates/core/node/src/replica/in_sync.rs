@@ -11,7 +11,7 @@ use std::time::Duration;
 use kore_model::{Instant, NodeId};
 
 use super::RaftGroup;
-use crate::context::{Interval, Context};
+use crate::context::{Context, Interval};
 
 /// This is ten heartbeats, and longer than a follower waits before it campaigns.
 const WINDOW: Duration = Duration::from_secs(1);

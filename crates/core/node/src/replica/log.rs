@@ -6,16 +6,16 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kore_partition::rare;
 use kore_model::{LogIndex, Term};
+use kore_partition::rare;
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
-use super::snapshot::SnapshotMeta;
-use super::truncation::TruncationPoint;
 use super::divergence::EpochGap;
+use super::snapshot::SnapshotMeta;
 use super::term_history::TermHistory;
+use super::truncation::TruncationPoint;
 use super::{LogEntry, Membership};
 use crate::wal::{WalLocation, WalRecord};
 

@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 
 use kore_model::NodeId;
-use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
+use raft::eraftpb::{
+    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
+};
 use serde::{Deserialize, Serialize};
 
 /// A group's voters and learners: Raft's `ConfState`.

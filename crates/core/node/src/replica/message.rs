@@ -6,13 +6,13 @@ use kore_model::{LogIndex, NodeId, Term};
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::snapshot::SnapshotMeta;
-use super::fast_path::{FastAppendAck, FastAppend};
+use super::fast_path::{FastAppend, FastAppendAck};
 use super::leader_transfer::Eligibility;
-use super::recovery_round::RecoveryResponse;
-use super::term_history::TermHistory;
 use super::probation::RecoveryRequest;
 use super::read_index::ReadIndexId;
+use super::recovery_round::RecoveryResponse;
+use super::snapshot::SnapshotMeta;
+use super::term_history::TermHistory;
 use crate::Urgency;
 
 /// A message from one replica of a group to another.

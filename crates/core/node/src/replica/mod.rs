@@ -13,59 +13,59 @@
 //!
 //! See `journal/consensus-library.md`.
 
-mod snapshot;
-mod truncation;
-mod election;
 mod divergence;
+mod election;
 mod fast_path;
 mod followers;
-mod leader_transfer;
 mod in_sync;
 mod invariants;
-mod recovery_round;
-mod term_history;
+mod leader_transfer;
 mod log;
+mod membership;
 mod message;
 mod pacing;
+mod persistence;
 mod probation;
 mod raft_internals;
 mod read_index;
-mod membership;
-mod persistence;
+mod recovery_round;
+mod snapshot;
+mod term_history;
+mod truncation;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Term, NodeId, LogIndex};
+use kore_model::{LogIndex, NodeId, Term};
 use kore_partition::rare;
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
 
-use self::snapshot::RestoringPeer;
-pub(crate) use self::snapshot::SnapshotMeta;
-pub(crate) use self::truncation::TruncationPoint;
+pub(crate) use self::divergence::EpochGap;
 pub(crate) use self::election::RAFT_TICK;
 use self::election::{ELECTION_TICKS, Election, HEARTBEAT_TICKS};
-pub(crate) use self::divergence::EpochGap;
-use self::leader_transfer::{Eligibility, LeaderTransfer};
 use self::in_sync::InSync;
+use self::leader_transfer::{Eligibility, LeaderTransfer};
 pub(crate) use self::log::{LogId, LogStorage};
 use self::message::RaftMessage;
 pub(crate) use self::message::{LogEntry, Message};
 pub(crate) use self::pacing::CatchUpBudget;
 use self::pacing::LogSamples;
 use self::probation::Probation;
+use self::snapshot::RestoringPeer;
+pub(crate) use self::snapshot::SnapshotMeta;
+pub(crate) use self::truncation::TruncationPoint;
 
-use self::read_index::ReadIndexState;
 use self::membership::Membership;
 use self::persistence::PendingSync;
+use self::read_index::ReadIndexState;
+use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
-use crate::context::{Interval, Context};
 use crate::wal::ChunkId;
-use crate::{WalPosition, Effect, LocalReplicaStatus};
+use crate::{Effect, LocalReplicaStatus, WalPosition};
 
 /// One node's replica of one Raft group: the library's state machine, and what Kore adds to it.
 pub(crate) struct RaftGroup {

@@ -14,7 +14,7 @@ use kore_model::Instant;
 
 use super::RaftGroup;
 use crate::NodeConfig;
-use crate::context::{Interval, Context};
+use crate::context::{Context, Interval};
 
 /// An entry is old once it has been applied for one to two of these periods. That is long enough
 /// for a follower with a slow disk to be sent its entries without pacing.

@@ -9,11 +9,11 @@
 //!
 //! See `journal/usual-journey.md`.
 
-use kore_model::{NodeId, LogIndex};
+use kore_model::{LogIndex, NodeId};
 use kore_partition::rare;
 use raft::eraftpb::{HardState, Message, MessageType};
 
-use super::{LogEntry, RaftGroup, Membership, SnapshotMeta, LogId, raft_internals};
+use super::{LogEntry, LogId, Membership, RaftGroup, SnapshotMeta, raft_internals};
 use crate::context::Context;
 use crate::wal::{ChunkId, WalRecord};
 

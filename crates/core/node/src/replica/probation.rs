@@ -29,11 +29,11 @@ use kore_partition::rare;
 use raft::INVALID_ID;
 use serde::{Deserialize, Serialize};
 
-use super::recovery_round::{RecoveryRound, RecoveryResponse, RoundId};
+use super::recovery_round::{RecoveryResponse, RecoveryRound, RoundId};
 use super::{LogId, Message, RaftGroup, raft_internals};
 use crate::DiskState;
+use crate::context::{Context, Interval};
 use crate::system::DiskTrust;
-use crate::context::{Interval, Context};
 
 const REQUEST_PERIOD: Duration = Duration::from_millis(100);
 /// How often the floor is measured again, because it may be an entry that never commits and is

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use kore_model::{Term, LogIndex, Instant, NodeId, Row, TermReport, UnconfirmedRead};
+use kore_model::{Instant, LogIndex, NodeId, Row, Term, TermReport, UnconfirmedRead};
 use kore_partition::rare;
 use serde::{Deserialize, Serialize};
 

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use kore_model::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::{Membership, LogId};
+use super::{LogId, Membership};
 use crate::Incarnation;
 
 /// Identifies a round. A response that echoes it was made after that round began.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{LogEntry, LogId, RaftGroup, SnapshotMeta};
 use crate::WalPosition;
 use crate::context::Context;
-use crate::wal::{ChunkId, WalLocation, WalRecord, REWRITE_AGE};
+use crate::wal::{ChunkId, REWRITE_AGE, WalLocation, WalRecord};
 
 /// Entries that a checkpoint covers are kept for lagging followers until they reach this age.
 const RETAIN_AGE_MAX: f64 = 0.75;

@@ -20,8 +20,8 @@ use kore_partition::rare;
 
 use super::leader_state::BUSY;
 use crate::Caller;
-use crate::job::JobBody;
 use crate::context::Context;
+use crate::job::JobBody;
 
 /// The queue is congested if a job has waited this long. This is well below the silence after which
 /// a client suspects a node.

@@ -10,7 +10,7 @@
 
 use std::collections::VecDeque;
 
-use kore_model::{Term, LogIndex};
+use kore_model::{LogIndex, Term};
 use kore_partition::{ApplyOutput, Partition, epoch};
 
 use super::entry;

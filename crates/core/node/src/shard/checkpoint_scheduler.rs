@@ -14,8 +14,8 @@ use kore_partition::{Partition, rare};
 use rand::Rng;
 
 use crate::Effect;
-use crate::replica::RaftGroup;
 use crate::context::Context;
+use crate::replica::RaftGroup;
 
 /// A checkpoint is due when the log has grown by this fraction of its budget since the first entry
 /// that no checkpoint covers, or after `DUE_AFTER`. Both are drawn at random each time, so that

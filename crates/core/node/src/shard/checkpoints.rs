@@ -1,15 +1,17 @@
 //! A replica's work on checkpoints: writing its own, serving it to peers as a snapshot, and
 //! fetching and installing theirs. See `journal/catch-up.md`.
 
-use kore_model::{NodeId, LogIndex};
+use kore_model::{LogIndex, NodeId};
 use kore_partition::rare;
 
-use super::partition_replica::PartitionReplica;
 use super::applier::Applier;
-use super::snapshot_transfer::{TransferCursor, TransferMessage, TransferThrottle, SnapshotTransfer};
+use super::partition_replica::PartitionReplica;
+use super::snapshot_transfer::{
+    SnapshotTransfer, TransferCursor, TransferMessage, TransferThrottle,
+};
+use crate::context::Context;
 use crate::envelope::PeerMessage;
 use crate::replica::SnapshotMeta;
-use crate::context::Context;
 use crate::{CheckpointCursor, Effect, SnapshotChunk};
 
 /// How many more checkpoints and snapshot transfers a shard may start. They are limited because

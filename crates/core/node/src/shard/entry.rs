@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kore_model::{Instant, Offset, PartitionId};
-use kore_partition::{PartitionCommand, Decision, EntryBuilder, ApplyOutput, Partition, TimeBounds};
+use kore_partition::{
+    ApplyOutput, Decision, EntryBuilder, Partition, PartitionCommand, TimeBounds,
+};
 
 use crate::replica::LogEntry;
 use crate::{Corrupt, Effect};

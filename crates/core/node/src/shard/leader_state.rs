@@ -7,19 +7,21 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kore_commit::{TxnAction, TxnContext, TxnLeader, Message, BatchPlan};
+use kore_commit::{BatchPlan, Message, TxnAction, TxnContext, TxnLeader};
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Term, Instant, NodeId, PartitionId, NotAttempted, Response};
-use kore_partition::{Collection, PartitionCommand, IdLifetime, ApplyOutput, Partition, TimeBounds};
+use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Response, Term};
+use kore_partition::{
+    ApplyOutput, Collection, IdLifetime, Partition, PartitionCommand, TimeBounds,
+};
 
 use super::entry::PendingEntries;
 use super::hot_partition::HotPartitionDetector;
 use super::reads::{PendingRead, ReadQueue};
 use super::routes::LeaderRoutes;
+use crate::context::{Context, Interval};
 use crate::envelope::{PeerMessage, TxnMessage};
 use crate::job::JobBody;
 use crate::replica::RaftGroup;
-use crate::context::{Interval, Context};
 use crate::{Caller, Effect};
 
 /// How often the leader looks for expired rows and dropped collections, and so how late an expiry

@@ -19,9 +19,9 @@ use kore_partition::rare;
 use super::Shard;
 use super::partition_replica::PartitionReplica;
 use super::replica_table::PartitionSlot;
-use crate::local_message::LocalMessage;
 use crate::context::Context;
-use crate::{WalPosition, Effect, LocalReplicaStatus, WorkerId};
+use crate::local_message::LocalMessage;
+use crate::{Effect, LocalReplicaStatus, WalPosition, WorkerId};
 
 /// A partition's replica, on its way from one shard to another.
 pub struct Migration {

@@ -15,47 +15,47 @@
 //! In the background, `checkpoints` writes checkpoints and exchanges them with peers as snapshots,
 //! and `migration` moves partitions between shards.
 
-mod migration;
+mod admission;
+mod applier;
+mod checkpoint_scheduler;
+mod checkpoints;
 mod entry;
 mod hot_partition;
-mod partition_replica;
-mod replica_table;
 mod in_flight;
-mod applier;
-mod admission;
-mod reads;
-mod routes;
-mod checkpoint_scheduler;
 mod leader_state;
+mod migration;
+mod partition_replica;
+mod reads;
+mod replica_table;
+mod routes;
 mod snapshot_transfer;
-mod checkpoints;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Term, LogIndex, NodeId, PartitionId, NotAttempted, Response};
+use kore_model::{LogIndex, NodeId, NotAttempted, PartitionId, Response, Term};
 use kore_partition::{CheckpointLoader, Partition, rare};
 use rand::Rng;
 
+use self::admission::{AdmissionQueue, QueuedRequest};
+use self::applier::Applier;
+use self::checkpoints::CheckpointPermits;
+use self::in_flight::InFlightBudget;
 use self::migration::MigratingReplica;
 pub use self::migration::Migration;
 use self::partition_replica::{LeaderInput, PartitionReplica};
-use self::replica_table::{ReplicaTable, PartitionSlot};
-use self::in_flight::InFlightBudget;
-use self::applier::Applier;
-use self::admission::{AdmissionQueue, QueuedRequest};
+use self::replica_table::{PartitionSlot, ReplicaTable};
 use self::routes::LeaderRoutes;
 pub(crate) use self::snapshot_transfer::TransferMessage;
 use self::snapshot_transfer::TransferThrottle;
-use self::checkpoints::CheckpointPermits;
+use crate::context::{Context, Interval, WorkerState};
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
 use crate::local_message::LocalMessage;
 use crate::replica::{self, LogStorage, RAFT_TICK};
-use crate::context::{Interval, WorkerState, Context};
 use crate::wal::{WalLocation, WalRecord};
-use crate::{WalPosition, Corrupt, Effect, Envelope, Input, Job, WorkerStatus, WorkerId};
+use crate::{Corrupt, Effect, Envelope, Input, Job, WalPosition, WorkerId, WorkerStatus};
 
 /// The state of one shard.
 #[derive(Default)]

@@ -3,20 +3,20 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kore_model::{LogIndex, Instant, NodeId, PartitionId, NotAttempted};
+use kore_model::{Instant, LogIndex, NodeId, NotAttempted, PartitionId};
 use kore_partition::Partition;
 
 use super::RecoveredPartition;
 use super::applier::Applier;
-use super::routes::LeaderRoutes;
 use super::checkpoint_scheduler::CheckpointScheduler;
-use super::leader_state::{BUSY, LeaderState};
-use super::snapshot_transfer::SnapshotTransfer;
 use super::checkpoints::CheckpointPermits;
+use super::leader_state::{BUSY, LeaderState};
+use super::routes::LeaderRoutes;
+use super::snapshot_transfer::SnapshotTransfer;
+use crate::context::{Context, Interval};
 use crate::envelope::{PeerMessage, TxnMessage};
 use crate::job::JobBody;
 use crate::replica::{self, RAFT_TICK, RaftGroup};
-use crate::context::{Interval, Context};
 use crate::{Caller, Effect, LocalReplicaStatus};
 
 /// Inputs that arrive during an election or a leadership transfer are held: at most this many, and

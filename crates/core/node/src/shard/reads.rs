@@ -11,14 +11,14 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use kore_commit::BatchPlan;
-use kore_model::{LogIndex, Instant, Invalid, NotAttempted, Response};
-use kore_partition::{LocalRead, Partition, ApplyPosition, rare};
+use kore_model::{Instant, Invalid, LogIndex, NotAttempted, Response};
+use kore_partition::{ApplyPosition, LocalRead, Partition, rare};
 
 use super::leader_state::BUSY;
 use crate::Caller;
+use crate::context::Context;
 use crate::job::ReadQuery;
 use crate::replica::RaftGroup;
-use crate::context::Context;
 
 /// The most reads that may wait. That is far more than one round gathers, unless the quorum is lost
 /// or a key stays locked.

@@ -10,8 +10,8 @@ use hashbrown::{HashMap, HashSet};
 use kore_model::{Instant, NodeId, PartitionId};
 use rand::seq::IndexedRandom;
 
-use crate::envelope::TxnMessage;
 use crate::context::Context;
+use crate::envelope::TxnMessage;
 
 /// A guess that is younger than this is kept, however many messages go unanswered.
 const GUESS_LIFETIME_MIN: Duration = Duration::from_millis(100);

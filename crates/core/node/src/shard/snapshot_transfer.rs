@@ -7,13 +7,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{LogIndex, Instant, NodeId, PartitionId};
+use kore_model::{Instant, LogIndex, NodeId, PartitionId};
 use kore_partition::{CheckpointLoader, Partition, rare};
 use serde::{Deserialize, Serialize};
 
+use crate::context::Context;
 use crate::envelope::PeerMessage;
 use crate::replica::LogId;
-use crate::context::Context;
 use crate::{CheckpointCursor, Incarnation};
 
 /// A request that has had no answer for this long is sent again.

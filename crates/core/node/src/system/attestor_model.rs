@@ -12,7 +12,7 @@ use std::time::Duration;
 use kore_model::Instant;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::attestor::{WATCH_GAP_MAX, NOTICE_WAIT, WalMark, Attestor};
+use super::attestor::{Attestor, NOTICE_WAIT, WATCH_GAP_MAX, WalMark};
 use crate::{Incarnation, WalPosition};
 
 const TICK: Duration = Duration::from_millis(500);

@@ -4,15 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kore_control::{MetadataChange, ClusterMap, GroupId, MetadataProposal};
+use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal};
 use kore_model::{
-    LogIndex, Term, Collection, UnknownOutcome, Instant, Name, PartitionId, NotAttempted, Response,
+    Collection, Instant, LogIndex, Name, NotAttempted, PartitionId, Response, Term, UnknownOutcome,
 };
 use kore_partition::epoch;
 use rand::Rng;
 
-use crate::replica::{LogStorage, LogEntry, RaftGroup};
 use crate::context::Context;
+use crate::replica::{LogEntry, LogStorage, RaftGroup};
 use crate::wal::{WalLocation, WalRecord};
 use crate::{Caller, Corrupt, Effect};
 

@@ -21,7 +21,7 @@ use std::time::Duration;
 use kore_model::{Instant, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::attestor::{WATCH_GAP_MAX, Attestation};
+use super::attestor::{Attestation, WATCH_GAP_MAX};
 use crate::Incarnation;
 
 /// This is a tenth more than [`WATCH_GAP_MAX`], because another machine's clock measures that.

@@ -18,9 +18,9 @@ use kore_model::{Instant, NodeId};
 use kore_partition::rare;
 
 use super::announce;
+use crate::context::Context;
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
-use crate::context::Context;
 
 /// After how many ticks of silence a peer is pinged. Heartbeats are ten ticks apart.
 const PING_TICKS: [u32; 2] = [12, 16];

@@ -6,19 +6,19 @@
 //! - Cluster time (`cluster_time`), and which nodes are near a limit (`pressure`).
 //! - Whether the node's disk holds all that its last incarnation acted on (`attestor`).
 
+mod attestor;
+#[cfg(test)]
+mod attestor_model;
 mod clock;
 mod cluster_time;
 mod control;
 mod designation;
-mod previous_incarnation;
+mod failure_detector;
 mod neighbours;
 mod pressure;
+mod previous_incarnation;
 mod slow_node;
 mod speed;
-mod failure_detector;
-mod attestor;
-#[cfg(test)]
-mod attestor_model;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,25 +27,25 @@ use kore_control::{ClusterMap, GroupId};
 use kore_model::NodeId;
 use kore_partition::rare;
 
+pub(crate) use self::attestor::{DiskTrust, WalMark};
 pub(crate) use self::clock::NodeClocks;
 use self::cluster_time::ClusterTime;
 pub(crate) use self::cluster_time::SavedTime;
 use self::control::ControlReplica;
-use self::previous_incarnation::{PreviousIncarnation, note_noticed_by};
-pub(crate) use self::neighbours::NodeHeartbeat;
+use self::failure_detector::FailureDetector;
 use self::neighbours::Neighbours;
+pub(crate) use self::neighbours::NodeHeartbeat;
 use self::pressure::PressureReports;
+use self::previous_incarnation::{PreviousIncarnation, note_noticed_by};
 use self::slow_node::{SAMPLE_PERIOD, SlowNodeDetector};
 use self::speed::SpeedGauges;
-use self::failure_detector::FailureDetector;
-pub(crate) use self::attestor::{WalMark, DiskTrust};
+use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
 use crate::local_message::LocalMessage;
 use crate::replica::{RAFT_TICK, RaftGroup};
-use crate::context::{Interval, Context};
-use crate::wal::{WalLocation, WalRecord, REWRITE_AGE};
-use crate::{NodeConfig, Corrupt, DiskState, Effect, Input, LinkEvent, WorkerStatus};
+use crate::wal::{REWRITE_AGE, WalLocation, WalRecord};
+use crate::{Corrupt, DiskState, Effect, Input, LinkEvent, NodeConfig, WorkerStatus};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 

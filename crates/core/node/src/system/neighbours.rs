@@ -12,14 +12,14 @@ use kore_control::GroupId;
 use kore_model::{Instant, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::attestor::{Attestation, Attestor, WATCH_GAP_MAX, WalMark};
 use super::clock::ClockBounds;
-use super::cluster_time::{TimeEstimate, PeerClocks, TimeReport};
+use super::cluster_time::{PeerClocks, TimeEstimate, TimeReport};
 use super::designation::{AttestorId, Designation, Designations};
 use super::slow_node::SpeedReport;
-use super::attestor::{WATCH_GAP_MAX, WalMark, Attestation, Attestor};
-use crate::{Incarnation, WalPosition};
+use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
-use crate::context::{Interval, Context};
+use crate::{Incarnation, WalPosition};
 
 /// A peer that has been silent for this long no longer counts in the vote on the time.
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);

@@ -14,9 +14,9 @@ use kore_control::GroupId;
 use kore_model::{Instant, NodeId, Resource};
 
 use super::announce;
+use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
-use crate::context::{Interval, Context};
 
 const PERIOD: Duration = Duration::from_millis(250);
 const REPORT_TTL: Duration = Duration::from_secs(2);

@@ -12,11 +12,11 @@ use kore_control::ClusterMap;
 use kore_model::{Instant, NodeId};
 
 use super::announce;
+use super::attestor::{Attestation, NOTICE_WAIT, WalMark};
 use super::designation::AttestorId;
-use super::attestor::{NOTICE_WAIT, WalMark, Attestation};
-use crate::{DiskState, WalPosition};
-use crate::local_message::LocalMessage;
 use crate::context::Context;
+use crate::local_message::LocalMessage;
+use crate::{DiskState, WalPosition};
 
 /// The end of the WAL as this incarnation found it, against which attestations are checked.
 #[derive(Debug, Default)]

@@ -7,8 +7,8 @@ use kore_model::Instant;
 
 use super::slow_node::SpeedSample;
 use crate::WorkerId;
-use crate::local_message::LocalMessage;
 use crate::context::Context;
+use crate::local_message::LocalMessage;
 
 /// The shards of a node that has logged nothing for this long are not timed, so that they can
 /// sleep.

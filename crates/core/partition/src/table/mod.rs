@@ -17,7 +17,7 @@ use kore_model::{Row, Timestamp};
 use self::expiries::Expiries;
 pub(crate) use self::expiries::Expiry;
 pub(crate) use self::row::RowRef;
-use self::store::{SlotId, RowStore};
+use self::store::{RowStore, SlotId};
 
 /// The rows of one table on one partition.
 #[derive(Clone, Debug, Default)]

@@ -12,7 +12,7 @@ use kore_model::Row;
 use slab::Slab;
 
 use super::RowRef;
-use super::page::{SlotSize, Page, SLOTS_MAX};
+use super::page::{Page, SLOTS_MAX, SlotSize};
 
 /// A size class may have a page's worth of free slots, plus one for this many rows, up to
 /// [`FREE_SLOTS_MAX`].

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use kore_model::group::{GroupResponse, GroupDescription, StreamPartitionRef, GroupSummary};
+use kore_model::group::{GroupDescription, GroupResponse, GroupSummary, StreamPartitionRef};
 use kore_model::{
-    UnknownOutcome, Name, Offset, PartitionId, NotAttempted, CommittedOffset, StreamPartition,
+    CommittedOffset, Name, NotAttempted, Offset, PartitionId, StreamPartition, UnknownOutcome,
 };
 use kore_wire::{Fetch, GroupList, NativeGroupRequest, ReadPosition, Start};
 

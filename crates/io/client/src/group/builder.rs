@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use kore_model::group::{GroupSubscription};
-use kore_model::{PartitionCommit, Name, OffsetCommit, StreamPartition};
+use kore_model::group::GroupSubscription;
+use kore_model::{Name, OffsetCommit, PartitionCommit, StreamPartition};
 use kore_wire::Start;
 
 use super::Consumer;

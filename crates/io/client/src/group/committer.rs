@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_model::{PartitionCommit, Batch, Name, AbortReason, StreamPartition, limits};
+use kore_model::{AbortReason, Batch, Name, PartitionCommit, StreamPartition, limits};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;

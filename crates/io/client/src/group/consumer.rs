@@ -12,7 +12,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use kore_model::group::{Assignment, GroupError, StreamPartitionRef};
 use kore_model::{
-    PartitionCommit, Batch, Generation, Name, Offset, Outcome, OffsetCommit, Receipt,
+    Batch, Generation, Name, Offset, OffsetCommit, Outcome, PartitionCommit, Receipt,
     StreamPartition,
 };
 use kore_wire::{NativeGroupRequest, Page, ReadPosition, Start};
@@ -20,8 +20,8 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::ConsumerBuilder;
-use super::coordinator::RETRY_DELAY;
 use super::committer::OffsetCommitter;
+use super::coordinator::RETRY_DELAY;
 use super::session::{GroupSession, MemberState};
 use crate::policy::OwnedPartitions;
 use crate::transport::AbortOnDrop;

@@ -7,9 +7,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kore_control::GroupId;
-use kore_model::group::{GroupResponse, GroupError, GroupHeartbeat, GroupResult};
-use kore_model::{Name, NodeId, PartitionId, NotAttempted};
-use kore_wire::{GroupCall, GroupList, NativeGroupRequest, CallOptions};
+use kore_model::group::{GroupError, GroupHeartbeat, GroupResponse, GroupResult};
+use kore_model::{Name, NodeId, NotAttempted, PartitionId};
+use kore_wire::{CallOptions, GroupCall, GroupList, NativeGroupRequest};
 use tokio::time::{sleep, timeout};
 
 use crate::Client;

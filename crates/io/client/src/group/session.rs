@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use kore_model::group::{GroupResponse, Assignment, GroupError, GroupHeartbeat, ClientInfo};
+use kore_model::group::{Assignment, ClientInfo, GroupError, GroupHeartbeat, GroupResponse};
 use kore_model::{Generation, Name};
 use kore_wire::NativeGroupRequest;
 use tokio::sync::watch;

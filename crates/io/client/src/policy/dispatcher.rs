@@ -10,22 +10,22 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
-    Batch, UnknownOutcome, Instant, Invalid, GeneratedId, NodeId, NotAttempted, Request, RequestId,
-    Response, Timestamp, limits,
+    Batch, GeneratedId, Instant, Invalid, NodeId, NotAttempted, Request, RequestId, Response,
+    Timestamp, UnknownOutcome, limits,
 };
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::backoff::RetryBudget;
-use super::read_confirmation::{Confirmation, Confirmers, ReadProgress};
-use super::pending_call::{PendingCall, CallStage};
 use super::hot_homes::HotHomes;
 use super::id_clock::IdClock;
+use super::metadata_refresh::RefreshScheduler;
+use super::pending_call::{CallStage, PendingCall};
+use super::read_confirmation::{Confirmation, Confirmers, ReadProgress};
 use super::router::Router;
 use super::shedding::LoadShedder;
-use super::metadata_refresh::RefreshScheduler;
-use super::{ClientStats, Effect, Input, ClientTask};
+use super::{ClientStats, ClientTask, Effect, Input};
 
 /// A node is suspected if a response is due and it sends nothing at all for this long. Its peers
 /// take about as long to elect a new leader, so looking for one sooner would find nothing.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::MetadataProposal;
-use kore_model::{NodeId, PartitionId, NotAttempted, Request, Response, Timestamp};
+use kore_model::{NodeId, NotAttempted, PartitionId, Request, Response, Timestamp};
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 
 /// What a caller asks the dispatcher to do.

@@ -14,23 +14,23 @@
 //! See `journal/client.md` and `journal/failover.md`.
 
 mod backoff;
-mod read_confirmation;
 mod dispatcher;
-mod pending_call;
 mod follower_choice;
-mod owned_partitions;
 mod hot_homes;
 mod id_clock;
 mod io;
+mod metadata_refresh;
+mod owned_partitions;
+mod pending_call;
+mod read_confirmation;
 mod router;
 mod shedding;
 mod subscriptions;
-mod metadata_refresh;
 #[cfg(test)]
 mod tests;
 
 pub use dispatcher::Dispatcher;
 pub use follower_choice::FollowerChoice;
+pub use io::{ClientStats, ClientTask, Effect, Input};
 pub use owned_partitions::OwnedPartitions;
-pub use io::{ClientStats, Effect, Input, ClientTask};
 pub use subscriptions::{NewSubscription, SubscriptionId, TailSubscriptions};

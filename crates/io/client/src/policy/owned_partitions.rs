@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 
-use kore_model::group::{Assignment};
-use kore_model::{PartitionCommit, Generation, Offset, StreamPartition};
+use kore_model::group::Assignment;
+use kore_model::{Generation, Offset, PartitionCommit, StreamPartition};
 use kore_wire::{ReadPosition, Start};
 
 /// One consumer's assigned partitions and uncommitted offsets.

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use kore_control::{MetadataChange, ClusterMap, GroupId, MetadataProposal};
+use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal};
 use kore_model::{
-    Batch, Catalog, UnknownOutcome, Instant, Invalid, NodeId, PartitionId, NotAttempted, Request,
-    Response,
+    Batch, Catalog, Instant, Invalid, NodeId, NotAttempted, PartitionId, Request, Response,
+    UnknownOutcome,
 };
 use kore_wire::CallOptions;
 use rand::Rng;

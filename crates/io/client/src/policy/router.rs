@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Term, Instant, NodeId};
+use kore_model::{Instant, NodeId, Term};
 use kore_wire::{ClusterDescription, Leadership};
 
 /// The cluster map, with the presumed leaders and the suspected nodes.

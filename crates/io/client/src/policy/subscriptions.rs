@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kore_model::{NodeId, StreamPartition};
-use kore_wire::{Page, ReadPosition, TailRole, Start};
+use kore_wire::{Page, ReadPosition, Start, TailRole};
 
 /// Partitions that move to a node get a new subscription, so that those already there are not
 /// disturbed. Beyond this many subscriptions on one node, they are merged.

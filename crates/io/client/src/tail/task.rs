@@ -11,12 +11,12 @@ use std::time::Duration;
 use futures::{StreamExt, TryFutureExt, stream};
 use kore_control::GroupId;
 use kore_model::{Invalid, Name, NodeId, NotAttempted, StreamInfo};
-use kore_wire::{KEEP_ALIVE, Page, ReadPosition, Push, TailRole, PartitionStop, TailRequest};
+use kore_wire::{KEEP_ALIVE, Page, PartitionStop, Push, ReadPosition, TailRequest, TailRole};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::policy::{FollowerChoice, NewSubscription, SubscriptionId, TailSubscriptions};
-use crate::transport::{AbortOnDrop, PushReader, ConnectTarget};
+use crate::transport::{AbortOnDrop, ConnectTarget, PushReader};
 use crate::{Client, Error};
 
 /// After this long without a push, a subscription's partitions move if they have another leader.

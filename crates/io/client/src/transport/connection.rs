@@ -9,13 +9,13 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use hyper_util::rt::TokioIo;
 use kore_control::User;
-use kore_model::group::{GroupResult};
+use kore_model::group::GroupResult;
 use kore_model::{Invalid, Name, NotAttempted, Response};
 use kore_tls::MaybeTlsStream;
 use kore_wire::pb::kore_client::KoreClient;
 use kore_wire::{
-    AlterCluster, CallResponse, ClusterDescription, Fetch, GroupCall, GroupList, MESSAGE_BYTES_MAX,
-    NodeStatus, CallOptions, Page, login, pb,
+    AlterCluster, CallOptions, CallResponse, ClusterDescription, Fetch, GroupCall, GroupList,
+    MESSAGE_BYTES_MAX, NodeStatus, Page, login, pb,
 };
 use tonic::Status;
 use tonic::metadata::AsciiMetadataValue;

@@ -11,13 +11,13 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kore_model::{Instant, PartitionId, NotAttempted, Request, Response};
+use kore_model::{Instant, NotAttempted, PartitionId, Request, Response};
 use kore_wire::framed::MAGIC;
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use tokio::sync::mpsc;
 
 use super::send_queue::{QueuedMessage, SendQueue};
-use super::{AbortOnDrop, GrpcClient, ConnectTarget, responses, log_in};
+use super::{AbortOnDrop, ConnectTarget, GrpcClient, log_in, responses};
 
 const QUEUED_CHANGES_MAX: usize = 1 << 10;
 

@@ -1,13 +1,13 @@
 //! Connections to nodes. Nothing outside this module knows about gRPC or frames.
 
-mod responses;
 mod connection;
 mod link;
 mod maps;
-mod send_queue;
 mod pushes;
+mod responses;
+mod send_queue;
 
-pub use connection::{GrpcClient, Grpc};
+pub use connection::{Grpc, GrpcClient};
 pub use link::{Link, LinkReport};
 pub use pushes::PushReader;
 

@@ -5,9 +5,9 @@
 //! not the client uses Kafka's incremental fetch sessions. A client that does use them sends only
 //! what has changed, and is sent only the partitions with something to report.
 
-mod response;
 mod partition;
 mod partition_set;
+mod response;
 
 use std::time::Duration;
 
@@ -18,14 +18,14 @@ use kore_control::ClusterMap;
 use kore_model::{Name, limits};
 use tokio::time::{Instant, timeout_at};
 
-use self::response::FetchResponse;
 use self::partition::FetchContext;
 use self::partition_set::PartitionSet;
-use crate::session_budget::SMALL_BYTES;
+use self::response::FetchResponse;
 use crate::error::CloseReason;
-use crate::topic_partition::Topic;
 use crate::request::{RequestHead, millis};
 use crate::response::EncodedResponse;
+use crate::session_budget::SMALL_BYTES;
+use crate::topic_partition::Topic;
 use crate::{Broker, BrokerBackend};
 
 const RESPONSE_BYTES_MAX: usize = 8 << 20;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
 use kore_control::ClusterMap;
-use kore_model::{Invalid, NodeId, Offset, NotAttempted, StreamId, StreamPartition};
+use kore_model::{Invalid, NodeId, NotAttempted, Offset, StreamId, StreamPartition};
 use kore_wire::{Page, Start};
 
 use super::response::{PartitionResponse, TopicRef};

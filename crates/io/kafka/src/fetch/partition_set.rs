@@ -9,12 +9,12 @@ use kore_control::{ClusterMap, Permission, Right};
 use kore_model::limits;
 use tokio::time::Instant;
 
+use super::partition::{FetchContext, FetchPartition, SessionPartition};
 use super::response::{PartitionResponse, TopicRef};
-use super::partition::{FetchPartition, FetchContext, SessionPartition};
-use crate::session_budget::SessionClaim;
 use crate::error::CloseReason;
+use crate::session_budget::SessionClaim;
 use crate::topic_partition::Topic;
-use crate::{PartitionWatcher, Broker, BrokerBackend, TopicPartition};
+use crate::{Broker, BrokerBackend, PartitionWatcher, TopicPartition};
 
 /// How often every partition is read again, so that clients learn what retention has deleted.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);

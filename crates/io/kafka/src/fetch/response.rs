@@ -10,9 +10,9 @@ use uuid::Uuid;
 
 use crate::error::CloseReason;
 use crate::metadata::broker_id;
-use crate::topic_partition::Topic;
 use crate::request::RequestHead;
 use crate::response::EncodedResponse;
+use crate::topic_partition::Topic;
 
 /// The first version of Fetch that has each feature.
 const LOG_START_OFFSET_SINCE: i16 = 5;

@@ -8,14 +8,14 @@ use kafka_protocol::messages::list_groups_response::ListedGroup;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::StrBytes;
 use kore_model::group::{
-    GroupResponse, GroupError, GroupDescription, MemberDescription, GroupRequest, GroupState,
-    GroupSummary,
+    GroupDescription, GroupError, GroupRequest, GroupResponse, GroupState, GroupSummary,
+    MemberDescription,
 };
 
 use super::assignment::{self, CONSUMER};
 use super::{code_of, name};
-use crate::topic_partition::text;
 use crate::request::RequestHead;
+use crate::topic_partition::text;
 use crate::{Broker, BrokerBackend};
 
 const CLASSIC: &str = "Classic";

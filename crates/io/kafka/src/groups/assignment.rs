@@ -5,10 +5,10 @@ use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::messages::ConsumerProtocolAssignment;
 use kafka_protocol::messages::consumer_protocol_assignment::TopicPartition;
 use kafka_protocol::protocol::Encodable;
-use kore_model::group::{StreamPartitionRef};
+use kore_model::group::StreamPartitionRef;
 
-use crate::topic_partition::text;
 use crate::request::decode_part;
+use crate::topic_partition::text;
 
 pub const CONSUMER: &str = "consumer";
 /// We use version 0, because every later version starts with the same fields.

@@ -8,13 +8,13 @@ use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::StrBytes;
 use kore_model::group::{
-    MemberAssignment, GroupResponse, GroupError, JoinGroup, ClientInfo, GroupProtocol,
-    GroupRequest, JoinedMember, SyncGroup,
+    ClientInfo, GroupError, GroupProtocol, GroupRequest, GroupResponse, JoinGroup, JoinedMember,
+    MemberAssignment, SyncGroup,
 };
 
 use super::{assignment, code_of, member_identity, name};
-use crate::topic_partition::text;
 use crate::request::{RequestHead, millis};
+use crate::topic_partition::text;
 use crate::{Broker, BrokerBackend};
 
 /// The first version of LeaveGroup or JoinGroup that has each feature.

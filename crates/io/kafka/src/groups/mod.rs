@@ -10,7 +10,7 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::find_coordinator_response::Coordinator;
 use kafka_protocol::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
 use kafka_protocol::protocol::StrBytes;
-use kore_model::group::{MemberIdentity, GroupError, StreamPartitionRef};
+use kore_model::group::{GroupError, MemberIdentity, StreamPartitionRef};
 use kore_model::{Generation, Invalid, Name, NotAttempted, StreamPartition, limits};
 
 use crate::error::KafkaError;

@@ -10,13 +10,13 @@ use kafka_protocol::messages::offset_delete_response::*;
 use kafka_protocol::messages::offset_fetch_response::*;
 use kafka_protocol::messages::{OffsetCommitRequest, OffsetDeleteRequest, OffsetFetchRequest};
 use kore_control::ClusterMap;
-use kore_groups::{OFFSET_METADATA_BYTES};
-use kore_model::group::{GroupResponse, GroupError, StreamPartitionRef, GroupRequest};
-use kore_model::{Offset, CommittedOffset};
+use kore_groups::OFFSET_METADATA_BYTES;
+use kore_model::group::{GroupError, GroupRequest, GroupResponse, StreamPartitionRef};
+use kore_model::{CommittedOffset, Offset};
 
-use super::{code, code_of, member_identity, partition_refs, name};
-use crate::topic_partition::text;
+use super::{code, code_of, member_identity, name, partition_refs};
 use crate::request::RequestHead;
+use crate::topic_partition::text;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 /// The first version of OffsetFetch in which an error applies to the whole request, and not to each

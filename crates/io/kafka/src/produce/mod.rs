@@ -6,8 +6,8 @@
 //!   Each gets a [`ProduceTicket`], with which it waits for the one before it.
 
 mod compression;
-mod producer_id;
 mod produced_batch;
+mod producer_id;
 mod resumption;
 mod sequence;
 
@@ -27,8 +27,8 @@ use kore_model::{Append, Batch, Event, Offset, Request, Response, StreamId, Stre
 use tokio::sync::{Mutex, SemaphorePermit, oneshot};
 use tokio::task::yield_now;
 
-pub use self::producer_id::ProducerIdIssuer;
 pub use self::produced_batch::ProducedBatch;
+pub use self::producer_id::ProducerIdIssuer;
 use self::sequence::PriorSequence;
 pub use self::sequence::RoutingKeys;
 use crate::error::KafkaError;

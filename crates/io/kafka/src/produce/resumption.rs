@@ -25,7 +25,7 @@ use kafka_protocol::ResponseError as Code;
 use kore_model::{Batch, Expect, Key, Request, Response, limits};
 
 use super::producer_id;
-use super::sequence::{RETRY_UNCHANGED, PRODUCER_LIFETIME, ProducerState, ProducerSequence};
+use super::sequence::{PRODUCER_LIFETIME, ProducerSequence, ProducerState, RETRY_UNCHANGED};
 use crate::error::KafkaError;
 use crate::{Broker, BrokerBackend};
 

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::ResponseError as Code;
 use kore_model::{
-    Batch, Catalog, Event, Expect, Invalid, Key, Offset, PRODUCERS, NotAttempted, AbortReason,
+    AbortReason, Batch, Catalog, Event, Expect, Invalid, Key, NotAttempted, Offset, PRODUCERS,
     Request, RequestId, Response, StreamId,
 };
 use xxhash_rust::xxh3::Xxh3Default;

@@ -6,7 +6,7 @@ use kore_wire::pb::{NodeActivity, node_activity};
 use super::Api;
 use super::lag::GroupLag;
 use crate::metrics::hot_keys::{self, SampledKey};
-use crate::metrics::{KINDS, RequestOutcome, REASONS, total, total_distribution};
+use crate::metrics::{KINDS, REASONS, RequestOutcome, total, total_distribution};
 use crate::os::clock;
 
 const HOT_KEYS_MAX: usize = 16;

@@ -10,7 +10,7 @@ use kore_model::group::{GroupError, GroupResult};
 use kore_model::{Batch, GeneratedId, NotAttempted, Request, RequestId, Response};
 use kore_node::Job;
 use kore_wire::{
-    AlterCluster, CallResponse, Call, GroupCall, GroupList, NativeGroupRequest, CallOptions,
+    AlterCluster, Call, CallOptions, CallResponse, GroupCall, GroupList, NativeGroupRequest,
 };
 
 use super::{Api, TaskPermit};

@@ -9,11 +9,11 @@ use std::sync::{Arc, Weak};
 use futures::future::join_all;
 use kore_budget::ClientMemory;
 use kore_groups::{
-    GROUP_BATCH_TIMEOUT, GroupCaller, GroupBatchTag, GroupCoordinator, Effect, Input,
-    CoordinatorView, TICK,
+    CoordinatorView, Effect, GROUP_BATCH_TIMEOUT, GroupBatchTag, GroupCaller, GroupCoordinator,
+    Input, TICK,
 };
-use kore_model::group::{GroupResponse, GroupResult, GroupRequest, GroupSummary};
-use kore_model::{Batch, Name, PartitionId, NotAttempted, Resource};
+use kore_model::group::{GroupRequest, GroupResponse, GroupResult, GroupSummary};
+use kore_model::{Batch, Name, NotAttempted, PartitionId, Resource};
 use kore_node::Job;
 use parking_lot::Mutex;
 use slab::Slab;

@@ -12,7 +12,7 @@ use std::task::{Context, Poll, Waker, ready};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use http_body::{Body as _, Frame};
-use kore_budget::{MemoryClaim, ClientMemory, ConnectionSlot, Evictor, BudgetExceeded};
+use kore_budget::{BudgetExceeded, ClientMemory, ConnectionSlot, Evictor, MemoryClaim};
 use kore_wire::MESSAGE_BYTES_MAX;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tonic::Status;

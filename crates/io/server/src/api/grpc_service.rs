@@ -12,7 +12,7 @@ use kore_model::{Invalid, NotAttempted, Response};
 use kore_node::{Input, WorkerId};
 use kore_wire::login::to_status;
 use kore_wire::pb::kore_server::Kore;
-use kore_wire::{AlterCluster, CallResponse, Call, Fetch, GroupCall, Page, Push, TailRequest, pb};
+use kore_wire::{AlterCluster, Call, CallResponse, Fetch, GroupCall, Page, Push, TailRequest, pb};
 use prost::Message;
 use tonic::{Request, Status, Streaming};
 use tracing::warn;

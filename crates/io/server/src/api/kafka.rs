@@ -5,19 +5,19 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{MetadataChange, ClusterMap, Permission, MetadataProposal, Right};
-use kore_model::group::{GroupResult, GroupSummary};
+use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission, Right};
 use kore_kafka::{BrokerBackend, TopicPartition};
+use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::{
-    Invalid, Name, NodeId, Offset, PartitionId, NotAttempted, Request, Response, StreamId,
+    Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response, StreamId,
     Timestamp,
 };
-use kore_wire::{AlterCluster, Leadership, CallOptions, Page, Start};
+use kore_wire::{AlterCluster, CallOptions, Leadership, Page, Start};
 use tokio::time::{sleep, timeout};
 
 use super::Api;
-use crate::fanout::notifier::Watcher;
 use crate::fanout::cursor::ReadCursor;
+use crate::fanout::notifier::Watcher;
 use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use kore_model::group::{GroupResponse, StreamPartitionRef, GroupRequest, GroupSummary};
+use kore_model::group::{GroupRequest, GroupResponse, GroupSummary, StreamPartitionRef};
 use kore_model::{Name, Offset, Request, Response};
 use kore_wire::CallOptions;
 use tokio::sync::Mutex;

@@ -13,21 +13,21 @@
 //! not attempted, or whose outcome is unknown, gets an ordinary response and not a gRPC error. See
 //! `docs/api.md`.
 
-mod activity;
-mod status;
 mod acceptor;
+mod activity;
 mod calls;
 mod framed;
 mod groups;
 mod grpc_health;
 mod grpc_login;
 mod grpc_memory;
+mod grpc_pipeline;
+mod grpc_service;
 mod http;
 mod kafka;
 mod lag;
 mod pipeline;
-mod grpc_service;
-mod grpc_pipeline;
+mod status;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -46,20 +46,20 @@ use tonic_health::pb::health_server::HealthServer;
 use tower::layer::layer_fn;
 
 use self::acceptor::AcceptedSocket;
+pub use self::framed::FramedServer;
+pub use self::groups::GroupService;
 use self::grpc_health::HealthService;
 use self::grpc_login::{Authenticated, GrpcSocket};
 use self::grpc_memory::{EvictableSocket, MeteredService};
-use self::lag::LagCache;
 use self::grpc_service::GrpcService;
+pub use self::http::{HttpGateway, HttpSettings};
+pub use self::kafka::KafkaBackend;
+use self::lag::LagCache;
 use crate::disk::gauges::ResourceGauges;
 use crate::fanout::Fanout;
 use crate::peer::forwarder::Forwarder;
 use crate::shared::inbox::{BUSY, RequestCost};
 use crate::shared::node::Node;
-pub use self::framed::FramedServer;
-pub use self::groups::GroupService;
-pub use self::http::{HttpGateway, HttpSettings};
-pub use self::kafka::KafkaBackend;
 
 /// The memory for requests that have a task of their own, which is all but a pipeline's `direct`
 /// calls.

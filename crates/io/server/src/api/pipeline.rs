@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use kore_model::{UnknownOutcome, Instant, NotAttempted, Request, Response};
+use kore_model::{Instant, NotAttempted, Request, Response, UnknownOutcome};
 use kore_node::Job;
-use kore_wire::{CallResponse, Call, DEFAULT_TIMEOUT, PipelineRequest};
+use kore_wire::{Call, CallResponse, DEFAULT_TIMEOUT, PipelineRequest};
 
 use super::{Api, TaskPermit};
 use crate::metrics::{self, hot_keys};
@@ -15,7 +15,7 @@ use crate::peer::forwarder::may_be_new_name;
 use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost, Submission};
 use crate::shared::response_queue::copied_bytes;
-use crate::shared::responses::{PendingResponse, ResponseSink, ReplyTo};
+use crate::shared::responses::{PendingResponse, ReplyTo, ResponseSink};
 
 /// The most unanswered calls on one pipeline. More are refused as busy. To stop reading instead
 /// would let one stuck partition block the calls to all others.

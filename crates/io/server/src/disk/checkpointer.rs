@@ -14,11 +14,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::{NodeId, Offset, PartitionId, StreamId};
 use kore_node::{CheckpointCursor, Input, SnapshotChunk};
-use kore_storage::{Error, CheckpointPosition};
+use kore_storage::{CheckpointPosition, Error};
 use tracing::warn;
 
 use super::maintenance::is_disk_full_or_halt;
-use super::space::{SpaceShortage, DiskSpace};
+use super::space::{DiskSpace, SpaceShortage};
 use crate::halt;
 use crate::os::threads::spawn_background;
 use crate::shared::node::Node;

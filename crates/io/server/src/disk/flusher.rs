@@ -15,12 +15,12 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use kore_node::{WalPosition, Input, WorkerId};
+use kore_node::{Input, WalPosition, WorkerId};
 use kore_storage::{Error, Flush, Wal};
 
 use super::flush_queue::{FlushQueue, FlusherWork};
 use super::maintenance::is_disk_full_or_halt;
-use super::space::{SpaceShortage, DiskSpace};
+use super::space::{DiskSpace, SpaceShortage};
 use crate::os::threads::spawn;
 use crate::peer::Attestors;
 use crate::shared::batching_delay::{HelperThread, flush_gap};

@@ -10,7 +10,7 @@ use kore_storage::{Error, EventStore, WalPreallocator};
 use parking_lot::Mutex;
 use rustix::fs::statvfs;
 
-use super::space::{SpaceShortage, DiskSpace};
+use super::space::{DiskSpace, SpaceShortage};
 use crate::halt;
 use crate::shared::batching_delay;
 

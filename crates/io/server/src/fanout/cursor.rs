@@ -1,8 +1,8 @@
 //! Reads pages of events from this node's replicas: from memory if they are there, else from disk.
 
 use kore_control::ClusterMap;
-use kore_model::{Invalid, Name, Offset, PartitionId, NotAttempted, StreamId, StreamPartition};
-use kore_storage::{ReadMiss, Error, FetchedEvents, Hole, EventLookup};
+use kore_model::{Invalid, Name, NotAttempted, Offset, PartitionId, StreamId, StreamPartition};
+use kore_storage::{Error, EventLookup, FetchedEvents, Hole, ReadMiss};
 use kore_wire::{Page, ReadPosition, Start};
 use tracing::warn;
 

@@ -5,13 +5,13 @@
 use std::sync::Arc;
 
 use kore_control::{Permission, Right};
-use kore_model::{PartitionId, NotAttempted};
+use kore_model::{NotAttempted, PartitionId};
 use kore_wire::{Fetch, Page};
 use tokio::time::{Instant, timeout_at};
 
 use super::Fanout;
-use super::subscription::find_stream;
 use super::cursor::ReadCursor;
+use super::subscription::find_stream;
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
 

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use kore_budget::{MemoryClaim, Evictor};
+use kore_budget::{Evictor, MemoryClaim};
 use kore_tls::MaybeTlsStream;
-use kore_wire::pushes::{PushFrame, MAGIC};
+use kore_wire::pushes::{MAGIC, PushFrame};
 use kore_wire::{TailRequest, codec, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;

@@ -16,13 +16,13 @@
 pub mod backfill;
 pub mod cold_cache;
 pub mod cold_reader;
-pub mod subscription;
+pub mod cursor;
 pub mod fetch;
 pub mod follower_reads;
-pub mod notifier;
-pub mod cursor;
 pub mod framed_tail;
+pub mod notifier;
 pub mod remote_read;
+pub mod subscription;
 pub mod tail;
 pub mod tail_cache;
 

@@ -11,15 +11,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kore_control::ClusterMap;
-use kore_model::{Invalid, Name, NodeId, PartitionId, NotAttempted, StreamId};
-use kore_wire::{KEEP_ALIVE, Page, Push, TailRole, Start, PartitionStop};
+use kore_model::{Invalid, Name, NodeId, NotAttempted, PartitionId, StreamId};
+use kore_wire::{KEEP_ALIVE, Page, PartitionStop, Push, Start, TailRole};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
 use super::Fanout;
+use super::cursor::ReadCursor;
 use super::follower_reads::ReaderStats;
 use super::notifier::Watcher;
-use super::cursor::ReadCursor;
 use crate::shared::inbox::BUSY;
 
 /// A push takes no further pages once it is this large.

@@ -12,14 +12,14 @@ use futures::{StreamExt, TryFutureExt};
 use kore_client::Client;
 use kore_control::{Permission, Right};
 use kore_model::{Name, NotAttempted};
-use kore_wire::{KEEP_ALIVE, Page, ReadPosition, Push, TailRole, PartitionStop, TailRequest};
+use kore_wire::{KEEP_ALIVE, Page, PartitionStop, Push, ReadPosition, TailRequest, TailRole};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
 use super::Fanout;
-use super::subscription::{LocalSubscription, find_stream};
-use super::fetch::not_attempted;
 use super::cursor::ReadCursor;
+use super::fetch::not_attempted;
+use super::subscription::{LocalSubscription, find_stream};
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
 use crate::shared::inbox::BUSY;

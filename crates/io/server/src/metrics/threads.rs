@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 
 use super::hot_keys::KeySampler;
-use super::{Counter, Distribution, Histogram, KINDS, SOCKET_KINDS, OUTCOMES, REASONS, Traffic};
+use super::{Counter, Distribution, Histogram, KINDS, OUTCOMES, REASONS, SOCKET_KINDS, Traffic};
 
 static THREADS: Mutex<Vec<&'static ThreadMetrics>> = Mutex::new(Vec::new());
 

@@ -3,5 +3,5 @@
 pub mod clock;
 pub mod machine;
 pub mod poller;
-pub mod threads;
 pub mod sockets;
+pub mod threads;

@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, MetadataProposal};
-use kore_node::{WalPosition, Envelope, EpochOrder, Incarnation, Input, Job, LinkEvent, WorkerId};
+use kore_node::{Envelope, EpochOrder, Incarnation, Input, Job, LinkEvent, WalPosition, WorkerId};
 use kore_tls::MaybeTlsStream;
 use tracing::warn;
 
 use super::dial::post_accepted_before;
-use super::handshake::{self, HelloResponse, Hello, ConnectionPurpose, DialerInfo};
-use super::{Peers, reset_on_close, enable_keepalive};
+use super::handshake::{self, ConnectionPurpose, DialerInfo, Hello, HelloResponse};
+use super::{Peers, enable_keepalive, reset_on_close};
 use crate::cluster::node_info::NodeInfo;
 use crate::os::clock;
 use crate::shared::inbox::RequestCost;

@@ -25,7 +25,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
 use tracing::debug;
 
-use super::coalescing::{Coalescer, UrgencyCounts, SendLoad};
+use super::coalescing::{Coalescer, SendLoad, UrgencyCounts};
 use super::dial::dial;
 use super::handshake::ConnectionPurpose;
 use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Peers, reset_on_close};

@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 
 use kore_control::DiskId;
 use kore_model::NodeId;
-use kore_node::{WalPosition, Envelope, Epoch, Incarnation, Input, WorkerId};
+use kore_node::{Envelope, Epoch, Incarnation, Input, WalPosition, WorkerId};
 use kore_storage::MemoryDisk;
 use mio::Events;
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
-use super::handshake::{self, Hello, ConnectionPurpose, DialerInfo};
-use super::tests::{native_listener, map, node_with, open};
+use super::handshake::{self, ConnectionPurpose, DialerInfo, Hello};
+use super::tests::{map, native_listener, node_with, open};
 use super::{PeerInbound, PeerOutbox, Peers};
 use crate::shared::inbox::{InboxBatch, InboxMessage};
 use crate::shared::peer_connection::PeerLane;

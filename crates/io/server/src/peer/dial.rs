@@ -6,7 +6,7 @@ use kore_model::NodeId;
 use kore_node::{Epoch, Input, LinkEvent};
 use kore_tls::MaybeTlsStream;
 
-use super::handshake::{self, HelloResponse, Hello, ConnectionPurpose, DialerInfo};
+use super::handshake::{self, ConnectionPurpose, DialerInfo, Hello, HelloResponse};
 use super::{Peers, enable_keepalive};
 use crate::os::clock;
 use crate::{Error, halt};

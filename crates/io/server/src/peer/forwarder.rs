@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_client::Client;
-use kore_control::{MetadataChange, ClusterMap, MetadataProposal};
+use kore_control::{ClusterMap, MetadataChange, MetadataProposal};
 use kore_model::{Invalid, NotAttempted, Response};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};

@@ -31,13 +31,13 @@ use std::time::Duration;
 use kore_tls::MaybeTlsStream;
 use socket2::{SockRef, TcpKeepalive};
 
+use self::channel::Channels;
+use crate::shared::node::Node;
 pub use accept::{LocalNode, serve};
+pub use attestors::Attestors;
 pub use fence::Fence;
 pub use inbound::PeerInbound;
 pub use outbound::PeerOutbox;
-pub use attestors::Attestors;
-use self::channel::Channels;
-use crate::shared::node::Node;
 
 /// A connection whose bytes go unacknowledged for this long is dead. Redialling is quicker than
 /// waiting for TCP's own ever rarer retries.

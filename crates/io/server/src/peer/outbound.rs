@@ -8,7 +8,7 @@ use kore_node::{Envelope, WorkerId};
 use tokio::runtime::Handle;
 
 use super::channel::{Channel, Linger};
-use super::coalescing::{UrgencyCounts, LOAD_WINDOW};
+use super::coalescing::{LOAD_WINDOW, UrgencyCounts};
 use super::system::SystemConnection;
 use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Peers};
 use crate::metrics;

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kore_budget::ClientMemory;
-use kore_control::{ClusterId, ClusterMap, DiskId, ClusterMember, ClusterSettings};
+use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId};
 use kore_model::{NodeId, Timestamp};
 use kore_node::{
-    WalPosition, NodeConfig, DiskState, Effect, Envelope, Epoch, Incarnation, Input, LinkEvent,
+    DiskState, Effect, Envelope, Epoch, Incarnation, Input, LinkEvent, NodeConfig, WalPosition,
     Worker, WorkerId,
 };
 use kore_storage::{Checkpoints, EventStore, EventStoreConfig, MemoryDisk, RealDisk};
@@ -18,7 +18,7 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::task::block_in_place;
 
 use super::forwarder::Forwarder;
-use super::handshake::{self, HelloResponse, Hello, ConnectionPurpose, DialerInfo};
+use super::handshake::{self, ConnectionPurpose, DialerInfo, Hello, HelloResponse};
 use super::inbound::ChannelReader;
 use super::{Fence, PeerOutbox, Peers, reset_on_close};
 use crate::api::Api;

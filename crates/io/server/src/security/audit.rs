@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
-use kore_control::{MetadataChange, Grant, TokenHash, UserChange};
+use kore_control::{Grant, MetadataChange, TokenHash, UserChange};
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;

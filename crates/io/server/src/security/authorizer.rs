@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, Permission, ROOT, Right, Token, TokenHash, User};
-use kore_model::group::{GroupRequest};
+use kore_model::group::GroupRequest;
 use kore_model::{Invalid, Name, NotAttempted, Request};
 use tokio::time::{Instant, timeout, timeout_at};
 

@@ -26,10 +26,10 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
-use kore_client::{ClientBuilder, Client};
+use kore_client::{Client, ClientBuilder};
 use kore_control::{ROOT_HASH_FILE, TokenHash};
 use kore_model::Name;
-use kore_tls::{Connector, NodeCertificates, MaybeTlsStream};
+use kore_tls::{Connector, MaybeTlsStream, NodeCertificates};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -38,14 +38,14 @@ use tokio::time::timeout;
 use tracing::{info, warn};
 
 use self::audit::AuditLog;
+pub use self::audit::describe_change;
 pub use self::authorizer::Authorizer;
 use self::fair_queue::HandshakeQueue;
+pub use self::pending_logins::PendingLogin;
 use self::pending_logins::PendingLogins;
+pub use self::principal::{Principal, Protocol};
 use self::quota::QuotaUsage;
 use crate::Error;
-pub use self::audit::describe_change;
-pub use self::pending_logins::PendingLogin;
-pub use self::principal::{Principal, Protocol};
 
 /// The time allowed for the TLS handshake and the login together.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);

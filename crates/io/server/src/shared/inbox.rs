@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use kore_model::{Instant, NodeId, NotAttempted, Response};
-use kore_node::{Caller, Input, Job, WorkerStatus, WorkerId};
+use kore_node::{Caller, Input, Job, WorkerId, WorkerStatus};
 use mio::unix::SourceFd;
 use mio::{Events, Poll, Registry};
 use parking_lot::Mutex;

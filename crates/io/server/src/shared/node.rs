@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Term, Instant, NodeId, PartitionId, NotAttempted, Response};
-use kore_node::{NodeConfig, Job, WorkerId};
+use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Response, Term};
+use kore_node::{Job, NodeConfig, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
 use kore_wire::ClusterDescription;
 use tokio::sync::{oneshot, watch};
 
-use super::inbox::{RequestCost, Inbox, Submission};
+use super::inbox::{Inbox, RequestCost, Submission};
 use super::load::NodeLoad;
 use super::network_delay::NetworkDelay;
 use super::responses::ReplyTo;

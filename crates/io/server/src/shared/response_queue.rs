@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use std::task::Waker;
 
 use futures::task::AtomicWaker;
-use kore_budget::{ClientMemory, Evictor, MemoryClaim, BudgetExceeded, PROGRESS_BYTES};
-use kore_model::{FoundState, AbortReason, Response};
+use kore_budget::{BudgetExceeded, ClientMemory, Evictor, MemoryClaim, PROGRESS_BYTES};
+use kore_model::{AbortReason, FoundState, Response};
 use parking_lot::Mutex;
 
 use super::inbox::BUSY;

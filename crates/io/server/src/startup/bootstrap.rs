@@ -109,7 +109,7 @@ fn maps(responses: &[Option<NodeInfo>]) -> impl Iterator<Item = &ClusterMap> {
 #[cfg(test)]
 mod tests {
     use kore_control::{
-        ClusterId, DiskId, MetadataChange, MetadataProposal, ClusterSettings, NodeState,
+        ClusterId, ClusterSettings, DiskId, MetadataChange, MetadataProposal, NodeState,
     };
     use kore_model::NodeId;
 

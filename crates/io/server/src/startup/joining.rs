@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use kore_control::{MetadataChange, ClusterId, ClusterMap, MetadataProposal, ClusterSettings};
+use kore_control::{ClusterId, ClusterMap, ClusterSettings, MetadataChange, MetadataProposal};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
@@ -14,7 +14,7 @@ use super::bootstrap::{self, BootstrapStep};
 use super::planner;
 use crate::cluster::node_info::NodeInfo;
 use crate::error::IdentityMismatch;
-use crate::peer::handshake::{self, HelloResponse, Hello};
+use crate::peer::handshake::{self, Hello, HelloResponse};
 use crate::security::Security;
 use crate::shared::node::Node;
 use crate::{Error, halt};

@@ -20,16 +20,16 @@ use std::time::{Duration, Instant};
 use kore_budget::ClientMemory;
 use kore_control::DiskId;
 use kore_model::NodeId;
-use kore_node::{NodeConfig, DiskState, Worker};
+use kore_node::{DiskState, NodeConfig, Worker};
 use kore_storage::{
-    Checkpoints, Disk, EventStore, EventStoreConfig, WalHealth, RealDisk, Wal, WalConfig,
+    Checkpoints, Disk, EventStore, EventStoreConfig, RealDisk, Wal, WalConfig, WalHealth,
 };
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
-use self::flags::{ServerConfig, ServeArgs};
-use self::identity::{Identity, ClusterMembership};
+use self::flags::{ServeArgs, ServerConfig};
+use self::identity::{ClusterMembership, Identity};
 use crate::Error;
 use crate::api::{Api, HttpGateway};
 use crate::disk::gauges::ResourceGauges;

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_client::Client;
-use kore_control::{MetadataChange, ClusterMap, GroupId, Planner, MetadataProposal, ReplicaReports};
+use kore_control::{
+    ClusterMap, GroupId, MetadataChange, MetadataProposal, Planner, ReplicaReports,
+};
 use kore_model::{NodeId, Response};
 use kore_node::Job;
 use tokio::time::sleep;

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{Instant, NodeId, PartitionId, Response};
 use kore_node::{
-    WalPosition, Caller, Effect, Envelope, Input, JobKind, Now, WalSpan, WorkerStatus, Worker,
-    WorkerId,
+    Caller, Effect, Envelope, Input, JobKind, Now, WalPosition, WalSpan, Worker, WorkerId,
+    WorkerStatus,
 };
 use kore_storage::WalReader;
 use kore_wire::Leadership;
@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use tracing::{debug, warn};
 
 use super::outgoing::OutputBuffers;
-use crate::disk::checkpointer::{Checkpointer, CheckpointTask};
+use crate::disk::checkpointer::{CheckpointTask, Checkpointer};
 use crate::disk::flush_queue::FlushQueue;
 use crate::disk::maintenance::{TrimPoints, is_disk_full_or_halt};
 use crate::disk::wal_scrub;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_model::{NodeId, PartitionId, Response, StreamId};
-use kore_node::{Envelope, Input, WorkerStatus, WorkerId};
+use kore_node::{Envelope, Input, WorkerId, WorkerStatus};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -16,7 +16,7 @@ use crate::fanout::notifier::Notifier;
 use crate::os::threads::Runtimes;
 use crate::peer::{PeerOutbox, Peers};
 use crate::shared::node::Node;
-use crate::shared::responses::{ResponseBatch, ReplyTo};
+use crate::shared::responses::{ReplyTo, ResponseBatch};
 
 /// The most bytes of envelopes that are encoded for one local worker in an iteration. Further ones
 /// are posted unencoded and so share their values, because small reads can ask for gigabytes.

@@ -14,7 +14,7 @@ use kore_node::WorkerId;
 use parking_lot::Mutex;
 
 use super::cores::{CoreClaims, ThreadUsage};
-use super::scaling::{self, SMOOTHING, LoadSample, Scaler};
+use super::scaling::{self, LoadSample, SMOOTHING, Scaler};
 use super::task::WorkerTask;
 use crate::os::machine;
 use crate::os::poller::Wakeup;

@@ -15,7 +15,7 @@ use crate::os::clock;
 use crate::peer::{PeerInbound, Peers};
 use crate::shared::batching_delay::IterationStats;
 use crate::shared::client_connection::ConnectionId;
-use crate::shared::inbox::{InboxBatch, Inbox, InboxMessage};
+use crate::shared::inbox::{Inbox, InboxBatch, InboxMessage};
 use crate::shared::responses::PendingResponse;
 
 const EVENTS_PER_ITERATION: usize = 256;

@@ -21,8 +21,8 @@ use parking_lot::Mutex;
 
 pub use self::frame::CheckpointPosition;
 use self::frame::{CheckpointFrame, HEADER_BYTES};
-use crate::error::unless_damaged;
 use crate::checksummed;
+use crate::error::unless_damaged;
 use crate::{Disk, Error, File, Result};
 
 pub(crate) const DIRECTORY: &str = "checkpoints";

@@ -7,7 +7,7 @@ use kore_model::Offset;
 use parking_lot::Mutex;
 
 use super::EventStoreConfig;
-use super::file_name::{DIRECTORY, FileId, EventFileName, PartitionLogId};
+use super::file_name::{DIRECTORY, EventFileName, FileId, PartitionLogId};
 use crate::{Disk, Error, Result};
 
 /// What partition logs share: the disk, the configuration, file serial numbers and the directory's

@@ -12,9 +12,9 @@ use std::time::Duration;
 use kore_model::{Offset, Retention, Timestamp};
 
 use super::file_name::EventFileName;
+use super::partition_log::PartitionLog;
 use super::record_set::{RecordBatchRef, RecordSet};
 use super::segment::{EventSegment, SegmentLimits, verify};
-use super::partition_log::PartitionLog;
 use crate::error::unless_full;
 use crate::{Error, Result};
 

@@ -13,15 +13,15 @@
 //! See `journal/event-format.md` and `journal/history.md`.
 
 mod directory;
-mod index;
-mod segment_list;
 pub(crate) mod file_name;
+mod index;
+mod maintenance;
+mod partition_log;
 mod record_set;
 mod salvage;
 mod segment;
-mod partition_log;
+mod segment_list;
 mod tail;
-mod maintenance;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -34,8 +34,8 @@ use parking_lot::{Mutex, RwLock};
 
 use self::directory::EventDirectory;
 use self::file_name::PartitionLogId;
-use self::segment::EventSegment;
 use self::partition_log::PartitionLog;
+use self::segment::EventSegment;
 use self::tail::TailMemory;
 use crate::{Disk, Error, Result};
 

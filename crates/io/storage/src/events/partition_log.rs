@@ -13,11 +13,11 @@ use kore_model::{Event, Offset, Retention, Timestamp};
 use parking_lot::Mutex;
 
 use super::directory::EventDirectory;
-use super::segment_list::{SegmentList, subtract};
 use super::file_name::{EventFileName, PartitionLogId};
 use super::segment::EventSegment;
+use super::segment_list::{SegmentList, subtract};
 use super::tail::{MemoryTail, TailMemory};
-use super::{ReadMiss, FetchedEvents, EventLookup};
+use super::{EventLookup, FetchedEvents, ReadMiss};
 use crate::{Error, Result};
 
 /// The stored events of one stream partition, like the log of one Kafka partition. Its maintenance

@@ -16,12 +16,12 @@ use bytes::Bytes;
 use kore_model::{Offset, Timestamp};
 use kore_records::RecordBatch;
 
+use super::file_name::{EventFileName, FileId, SegmentSummary};
 use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, SparseIndex};
-use super::file_name::{FileId, EventFileName, SegmentSummary};
 use super::record_set::RecordBatchRef;
 use super::salvage::{LocatedBatch, valid_batches};
-use crate::error::unless_damaged;
 use crate::checksummed;
+use crate::error::unless_damaged;
 use crate::{Disk, Error, File, Result};
 
 const PAGE_BYTES: usize = 4096;

@@ -4,7 +4,7 @@
 use bytes::{Buf, Bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::block::{self, BlockAddress, BLOCK_BYTES, PAYLOAD_BYTES, BlockTrailer};
+use super::block::{self, BLOCK_BYTES, BlockAddress, BlockTrailer, PAYLOAD_BYTES};
 use super::scan::FlushBoundary;
 
 /// With this limit, the low 32 bits of a position cover the largest segment and one flush that runs

@@ -27,10 +27,10 @@ use bytes::Bytes;
 use self::block::BLOCK_BYTES;
 pub use self::flush::Flush;
 use self::flush::WriteHandle;
-pub use self::reader::{WalReplay, WalReader};
+pub use self::reader::{WalReader, WalReplay};
 use self::scan::{FlushBoundary, FlushScanner};
-pub use self::segment_pool::WalPreallocator;
 use self::segment_pool::SegmentPool;
+pub use self::segment_pool::WalPreallocator;
 use crate::{Disk, Result};
 
 /// The buffer of a flush larger than this is not kept for the next.

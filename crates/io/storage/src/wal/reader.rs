@@ -6,7 +6,7 @@ use std::vec;
 
 use bytes::Bytes;
 
-use super::block::{BlockAddress, BLOCK_BYTES, PAYLOAD_BYTES, BlockTrailer};
+use super::block::{BLOCK_BYTES, BlockAddress, BlockTrailer, PAYLOAD_BYTES};
 use super::layout::LocatedChunk;
 use super::scan::FlushScanner;
 use super::segment;

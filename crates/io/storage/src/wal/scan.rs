@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::block::{BlockAddress, BLOCK_BYTES, PAYLOAD_BYTES, BlockTrailer};
+use super::block::{BLOCK_BYTES, BlockAddress, BlockTrailer, PAYLOAD_BYTES};
 use super::layout::{self, LocatedChunk};
 use super::manifest::WalManifest;
 use super::segment::{self, IO_STEP_BYTES, WalSegment};

@@ -9,10 +9,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::block::{BlockAddress, BLOCK_BYTES};
+use super::block::{BLOCK_BYTES, BlockAddress};
+use crate::checksummed;
 use crate::disk::AlignedBuffer;
 use crate::error::unless_damaged;
-use crate::checksummed;
 use crate::{Disk, File, Result};
 
 pub const DIRECTORY: &str = "wal";

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use super::block::BlockAddress;
 use super::manifest::WalManifest;
 use super::scan::FlushBoundary;
-use super::segment::{self, DIRECTORY, HEADER_BYTES, WalSegmentHeader, WalSegment};
+use super::segment::{self, DIRECTORY, HEADER_BYTES, WalSegment, WalSegmentHeader};
 use crate::{Disk, Error, File, Result};
 
 /// The temporary name of a segment that is being preallocated.

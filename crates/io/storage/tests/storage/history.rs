@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::{Offset, PartitionId, Retention, Timestamp};
-use kore_storage::{ReadMiss, BadSector, Disk, EventStore, EventStoreConfig, Hole, MemoryDisk, Result};
+use kore_storage::{
+    BadSector, Disk, EventStore, EventStoreConfig, Hole, MemoryDisk, ReadMiss, Result,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 

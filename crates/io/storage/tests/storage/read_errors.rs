@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kore_model::PartitionId;
 use kore_storage::BadSector::{Permanent, Remapped};
-use kore_storage::{Checkpoints, Error, WalHealth, MemoryDisk, Result, identity};
+use kore_storage::{Checkpoints, Error, MemoryDisk, Result, WalHealth, identity};
 
 use crate::log::{HEADER_BYTES, filled, flush, noise, open, replay, segment};
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use bytes::Bytes;
-use kore_storage::{Error, WalHealth, RealDisk, Wal, WalConfig, identity};
+use kore_storage::{Error, RealDisk, Wal, WalConfig, WalHealth, identity};
 
 use crate::log::{flush, noise, replay};
 

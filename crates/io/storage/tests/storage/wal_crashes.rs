@@ -1,7 +1,7 @@
 //! No crash, at any step, loses an acknowledged flush, splits one, or looks like damage.
 
 use bytes::Bytes;
-use kore_storage::{Error, WalHealth, MemoryDisk, Result};
+use kore_storage::{Error, MemoryDisk, Result, WalHealth};
 use proptest::collection::vec;
 use proptest::prelude::*;
 

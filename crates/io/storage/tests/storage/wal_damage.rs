@@ -1,7 +1,7 @@
 //! Damage leaves a true prefix of the log, is reported until it is forgotten, and deletes nothing.
 
 use bytes::Bytes;
-use kore_storage::{Disk, Error, WalHealth, MemoryDisk};
+use kore_storage::{Disk, Error, MemoryDisk, WalHealth};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;

@@ -1,7 +1,7 @@
 //! Flushes that are under way together may reach the disk in any order.
 
 use bytes::Bytes;
-use kore_storage::{WalHealth, MemoryDisk, Wal};
+use kore_storage::{MemoryDisk, Wal, WalHealth};
 use proptest::collection::vec;
 use proptest::prelude::*;
 

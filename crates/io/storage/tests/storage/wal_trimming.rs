@@ -2,7 +2,7 @@
 //! its past, whichever step a crash follows.
 
 use bytes::Bytes;
-use kore_storage::{WalHealth, MemoryDisk, Result};
+use kore_storage::{MemoryDisk, Result, WalHealth};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kore_model::{
-    Add, Append, Batch, Mutation, Condition, Event, Expect, Header, Key, Name, Offset, PartitionId,
+    Add, Append, Batch, Condition, Event, Expect, Header, Key, Mutation, Name, Offset, PartitionId,
     StreamPartition, Version,
 };
 use serde::{Deserialize, Serialize};

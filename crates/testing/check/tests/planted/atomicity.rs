@@ -1,5 +1,5 @@
 use kore_check::Anomaly::*;
-use kore_check::record::{Answer, AbortReason};
+use kore_check::record::{AbortReason, Answer};
 
 use crate::story::{SECOND, Story};
 

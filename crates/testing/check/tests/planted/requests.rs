@@ -1,5 +1,5 @@
 use kore_check::Anomaly::*;
-use kore_check::record::{Answer, Call, Record, AbortReason, Request, Spell};
+use kore_check::record::{AbortReason, Answer, Call, Record, Request, Spell};
 
 use crate::story::{SECOND, Story, TERMS};
 

@@ -1,5 +1,5 @@
 use kore_check::Anomaly::*;
-use kore_check::record::{Answer, Condition, AbortReason, Request, Row};
+use kore_check::record::{AbortReason, Answer, Condition, Request, Row};
 
 use crate::story::{SECOND, Story};
 

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
 use kore_control::{ClusterMap, GroupId};
 use kore_local::Cluster;
-use kore_model::{NodeId, LogIndex};
+use kore_model::{LogIndex, NodeId};
 use kore_wire::{NodeStatus, ReplicaStatus};
 use tokio::time::{sleep, timeout};
 

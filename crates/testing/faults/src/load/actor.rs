@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{
-    Batch, UnknownOutcome, Event, Key, GeneratedId, Name, Offset, PartitionId, Receipt, Request,
-    RequestId, Response, Row, StreamPartition, Timestamp,
+    Batch, Event, GeneratedId, Key, Name, Offset, PartitionId, Receipt, Request, RequestId,
+    Response, Row, StreamPartition, Timestamp, UnknownOutcome,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};

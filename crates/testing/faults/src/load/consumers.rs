@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::Stage;
 use crate::clients::Clients;
 use crate::node::{self, Node, Stamped};
-use crate::{audit, wait, payload};
+use crate::{audit, payload, wait};
 
 const LIBRARY: &str = "tail";
 const PLAIN: &str = "plain-tail";

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::{native_member, kafka};
+use super::{kafka, native_member};
 use crate::clients::Clients;
 use crate::wait::{self, WAIT_TIMEOUT};
 use crate::{audit, transcribe};

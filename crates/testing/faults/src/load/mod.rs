@@ -3,9 +3,9 @@
 
 mod actor;
 mod consumers;
-mod native_member;
 mod groups;
 mod kafka;
+mod native_member;
 mod probes;
 mod workloads;
 

@@ -11,7 +11,9 @@ use anyhow::{Context, Result};
 use futures::FutureExt;
 use kore_check::record::{self, Advance, Grant, Record};
 use kore_client::{Consumer, ConsumerRecord};
-use kore_model::{Add, Batch, Key, Name, Outcome, OffsetCommit, Request, Response, StreamPartition};
+use kore_model::{
+    Add, Batch, Key, Name, OffsetCommit, Outcome, Request, Response, StreamPartition,
+};
 use tokio::time::{sleep, timeout};
 
 use super::groups::{Exit, SESSION};

@@ -9,7 +9,7 @@ use kore_model::{Batch, Request, StreamPartition};
 
 use super::Load;
 use super::actor::receipt;
-use crate::{wait, payload};
+use crate::{payload, wait};
 
 impl Load {
     /// Waits until each partition has committed a new event, and the library's tail has got it.

@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rand::Rng;
 
-use super::{Amnesia, cast, lagging_attestor, pause, pick, restart_in_turn, storm, take_away, trap};
+use super::{
+    Amnesia, cast, lagging_attestor, pause, pick, restart_in_turn, storm, take_away, trap,
+};
 use crate::lab::{Lab, say};
 
 /// The node must make use of the room with no restart, since the others cannot go on without it.

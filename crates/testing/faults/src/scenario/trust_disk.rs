@@ -22,7 +22,7 @@ use super::cast;
 use crate::clients::Clients;
 use crate::lab::{Lab, say};
 use crate::node::{self, Node};
-use crate::{wait, payload, transcribe};
+use crate::{payload, transcribe, wait};
 
 const TABLE: &str = "trusted-rows";
 const STREAM: &str = "trusted-events";

@@ -4,13 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{MetadataChange, ClusterMap, Permission, MetadataProposal};
-use kore_groups::{GroupCaller, GroupCoordinator, Effect, Input, CoordinatorView};
+use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission};
+use kore_groups::{CoordinatorView, Effect, GroupCaller, GroupCoordinator, Input};
+use kore_kafka::{BrokerBackend, PartitionWatcher, TopicPartition};
 use kore_model::group::{GroupError, GroupResult, GroupSummary};
-use kore_kafka::{PartitionWatcher, BrokerBackend, TopicPartition};
 use kore_model::{
-    Term, GeneratedId, Name, NodeId, Offset, PartitionId, NotAttempted, Request, RequestId,
-    Response, StreamId, Timestamp,
+    GeneratedId, Name, NodeId, NotAttempted, Offset, PartitionId, Request, RequestId, Response,
+    StreamId, Term, Timestamp,
 };
 use kore_node::Job;
 use kore_wire::{Leadership, Page, Start};

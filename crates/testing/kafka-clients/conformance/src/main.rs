@@ -4,11 +4,11 @@
 //! is held against a native read, so no client is the judge of its own work.
 
 mod member;
-mod wait;
 mod secured;
 mod story;
 mod tools;
 mod topic;
+mod wait;
 
 use std::path::{Path, PathBuf};
 use std::time::Instant;

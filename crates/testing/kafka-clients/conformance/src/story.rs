@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::member::Member;
 use crate::topic::{self, PARTITIONS, Topic};
-use crate::{wait, tools};
+use crate::{tools, wait};
 
 /// Often enough that some request is under way when a node is killed.
 const FLOW_PERIOD: Duration = Duration::from_millis(10);

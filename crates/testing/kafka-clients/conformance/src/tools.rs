@@ -5,8 +5,8 @@ use kore_drivers::lines::Record;
 use kore_drivers::{Client, Drivers, Isolation, Role};
 
 use crate::member::Member;
-use crate::wait;
 use crate::topic::{PARTITIONS, Topic};
+use crate::wait;
 
 const TOPICS: &str = "TopicCommand";
 const GROUPS: &str = "consumer.group.ConsumerGroupCommand";

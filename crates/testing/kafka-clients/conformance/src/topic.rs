@@ -3,7 +3,9 @@
 use anyhow::{Result, ensure};
 use kore_client::{Client, Fetch, Start};
 use kore_drivers::lines::Record;
-use kore_model::{Batch, Event, Expect, Header, Key, Name, Offset, Outcome, Retention, StreamPartition};
+use kore_model::{
+    Batch, Event, Expect, Header, Key, Name, Offset, Outcome, Retention, StreamPartition,
+};
 
 pub const PARTITIONS: u32 = 6;
 

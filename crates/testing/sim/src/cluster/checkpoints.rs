@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kore_model::{NodeId, Offset, PartitionId, StreamId};
 use kore_node::{CheckpointCursor, Input, SnapshotChunk};
-use kore_storage::{Checkpoints, Error, EventStore, CheckpointPosition};
+use kore_storage::{CheckpointPosition, Checkpoints, Error, EventStore};
 
 use super::disk::RETRY_PAUSE;
 use super::{Cluster, Due, HostId, Process};

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_node::{WalPosition, DiskState, Input, WalSpan, WorkerId};
-use kore_storage::{Error, WalHealth, Wal, WalConfig};
+use kore_node::{DiskState, Input, WalPosition, WalSpan, WorkerId};
+use kore_storage::{Error, Wal, WalConfig, WalHealth};
 use tracing::info;
 
 use super::{Cluster, Due, HostId, Observation};

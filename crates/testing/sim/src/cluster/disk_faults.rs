@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kore_control::DiskId;
 use kore_node::Epochs;
-use kore_storage::{BadSector, Checkpoints, WalHealth, MemoryDisk, Wal, WalConfig};
+use kore_storage::{BadSector, Checkpoints, MemoryDisk, Wal, WalConfig, WalHealth};
 use tracing::info;
 
 use super::{Cluster, HostId, events};

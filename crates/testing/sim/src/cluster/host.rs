@@ -11,7 +11,7 @@ use kore_storage::MemoryDisk;
 use tracing::info;
 
 use super::joining::Volume;
-use super::{Cluster, HostId, Process, Observation};
+use super::{Cluster, HostId, Observation, Process};
 use crate::wall_clock;
 
 /// How long a sound disk takes to sync, in microseconds.

@@ -4,7 +4,7 @@
 use std::mem::{replace, take};
 use std::time::Duration;
 
-use kore_control::{ClusterMap, DiskId, ClusterMember, ReplicaReports};
+use kore_control::{ClusterMap, ClusterMember, DiskId, ReplicaReports};
 use kore_model::NodeId;
 use kore_node::{DiskState, Epochs, Incarnation};
 use kore_storage::MemoryDisk;

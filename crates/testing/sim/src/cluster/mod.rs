@@ -6,9 +6,9 @@
 
 mod checkpoints;
 mod disk;
+mod disk_faults;
 mod events;
 mod fencing;
-mod disk_faults;
 mod host;
 mod joining;
 mod network;
@@ -21,19 +21,19 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{ClusterId, ClusterMap, DiskId, GroupId, ClusterMember};
+use kore_control::{ClusterId, ClusterMap, ClusterMember, DiskId, GroupId};
 use kore_model::{Event, NodeId, Offset, PartitionId, Response, StreamId, Timestamp};
 use kore_node::{Caller, DiskState, Epoch, Incarnation, Input, Job, WorkerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use disk_faults::{DiskCopy, DiskDamage};
 pub use host::{Host, SYNC_MICROS};
-pub use network::{Delivery, Network, Packet, Endpoint, NetworkConditions};
+pub use network::{Delivery, Endpoint, Network, NetworkConditions, Packet};
 pub use process::Process;
 
 use self::host::HostState;
-use crate::schedule::Schedule;
 use crate::rng::SimRng;
+use crate::schedule::Schedule;
 use crate::trace::set_trace_context;
 use crate::{Shape, Time};
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use derive_more::From;
 use kore_model::NodeId;
-use kore_node::{WalPosition, Envelope, Incarnation, Input, LinkEvent, Urgency, WorkerId};
+use kore_node::{Envelope, Incarnation, Input, LinkEvent, Urgency, WalPosition, WorkerId};
 use tracing::trace;
 
 use super::host::HostState;

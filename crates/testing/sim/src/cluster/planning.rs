@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{
-    MetadataChange, ClusterMap, ReplicaReport, GroupId, Planner, MetadataProposal, ReplicaReports,
+    ClusterMap, GroupId, MetadataChange, MetadataProposal, Planner, ReplicaReport, ReplicaReports,
 };
 use kore_model::NodeId;
 use kore_node::{Job, LocalReplicaStatus};

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Term, ClockStatus, NodeId, Resource, Slowness, Timestamp};
+use kore_model::{ClockStatus, NodeId, Resource, Slowness, Term, Timestamp};
 use kore_node::{
-    WalPosition, Caller, NodeConfig, DiskState, Effect, Epoch, Incarnation, Input,
-    LocalReplicaStatus, WorkerStatus, Worker, WorkerId,
+    Caller, DiskState, Effect, Epoch, Incarnation, Input, LocalReplicaStatus, NodeConfig,
+    WalPosition, Worker, WorkerId, WorkerStatus,
 };
 use kore_storage::EventStore;
 use kore_wire::{ClusterDescription, Leadership};

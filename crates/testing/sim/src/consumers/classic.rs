@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::mem::take;
 
 use kore_model::group::{
-    MemberAssignment, GroupResponse, MemberIdentity, GroupError, JoinGroup, JoinGroupResult,
-    ClientInfo, GroupProtocol, GroupRequest, SyncGroup,
+    ClientInfo, GroupError, GroupProtocol, GroupRequest, GroupResponse, JoinGroup, JoinGroupResult,
+    MemberAssignment, MemberIdentity, SyncGroup,
 };
-use kore_model::{Generation, Name, Offset, CommittedOffset, StreamPartition};
+use kore_model::{CommittedOffset, Generation, Name, Offset, StreamPartition};
 
 use super::{MemberFaults, SESSION_TIMEOUT, Thread, partition_ref, partitions};
 use crate::World;

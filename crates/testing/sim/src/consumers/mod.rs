@@ -10,14 +10,14 @@ mod native;
 
 use std::time::Duration;
 
-use kore_groups::{GroupCaller};
-use kore_model::group::{StreamPartitionRef, GroupResult, GroupRequest};
+use kore_groups::GroupCaller;
+use kore_model::group::{GroupRequest, GroupResult, StreamPartitionRef};
 use kore_model::{Name, StreamPartition};
 
 use self::classic::ClassicMember;
 use self::native::NativeMember;
-use crate::rng::SimRng;
 use crate::oracle::{Judgement, require};
+use crate::rng::SimRng;
 use crate::workload::STREAM;
 use crate::world::WorldEvent;
 use crate::{Time, World};

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use kore_client::policy::OwnedPartitions;
 use kore_model::group::{
-    GroupResponse, Assignment, GroupError, GroupHeartbeat, ClientInfo, GroupResult, GroupRequest,
+    Assignment, ClientInfo, GroupError, GroupHeartbeat, GroupRequest, GroupResponse, GroupResult,
     GroupSubscription,
 };
 use kore_model::{
-    Batch, Event, Generation, GeneratedId, Name, Offset, OffsetCommit, RequestId, Response,
+    Batch, Event, GeneratedId, Generation, Name, Offset, OffsetCommit, RequestId, Response,
     StreamPartition,
 };
 use kore_wire::{ReadPosition, Start};

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kore_control::{MetadataChange, GroupId, NodeState};
+use kore_control::{GroupId, MetadataChange, NodeState};
 use tracing::info;
 
 use super::{Fault, Nemesis};

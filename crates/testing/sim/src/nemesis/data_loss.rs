@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use kore_model::LogIndex;
 use kore_control::GroupId;
+use kore_model::LogIndex;
 use kore_node::Incarnation;
 use tracing::info;
 

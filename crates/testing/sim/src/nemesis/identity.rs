@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use super::Nemesis;
-use crate::{Cluster, HostId, Endpoint};
+use crate::{Cluster, Endpoint, HostId};
 
 impl Nemesis {
     /// One host, or two at once, boots with an empty directory and has its volume mounted later.

@@ -4,8 +4,8 @@
 //! lost data and not yet caught up, and at most one clock is wrong by less than a minute. Any other
 //! faults may overlap.
 
-mod data_loss;
 mod churn;
+mod data_loss;
 mod identity;
 mod scenarios;
 
@@ -15,14 +15,14 @@ use std::time::Duration;
 use kore_model::{PartitionId, Resource};
 use tracing::info;
 
-use self::data_loss::DataLoss;
 use self::churn::CHURN;
-use crate::schedule::Schedule;
-use crate::rng::SimRng;
+use self::data_loss::DataLoss;
 use crate::cluster::SYNC_MICROS;
+use crate::rng::SimRng;
+use crate::schedule::Schedule;
 use crate::traffic::Traffic;
 use crate::world::WorldEvent;
-use crate::{Cluster, HostId, Endpoint, Time, NetworkConditions, World};
+use crate::{Cluster, Endpoint, HostId, NetworkConditions, Time, World};
 
 /// A kind of fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

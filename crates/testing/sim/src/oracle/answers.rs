@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use kore_model::{
-    Batch, Condition, UnknownOutcome, Invalid, Name, NotAttempted, AbortReason, RequestId, Response,
+    AbortReason, Batch, Condition, Invalid, Name, NotAttempted, RequestId, Response, UnknownOutcome,
 };
 
 use super::history::Operation;

@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 
 use kore_model::{
-    Batch, Condition, FoundState, Key, Name, Offset, EventOffset, AbortReason, Request, Response,
+    AbortReason, Batch, Condition, EventOffset, FoundState, Key, Name, Offset, Request, Response,
     Row, StreamPartition, Version, WriteResult,
 };
 
-use super::history::{StreamPartitionKey, Operation};
+use super::history::{Operation, StreamPartitionKey};
 use super::{History, Judgement, OperationId, Violation, require};
 use crate::Time;
 

@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use kore_groups::{GroupCaller};
-use kore_model::group::{GroupResponse, GroupError, GroupResult, GroupRequest};
-use kore_model::{Generation, Name, Offset, AbortReason, StreamPartition};
+use kore_groups::GroupCaller;
+use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult};
+use kore_model::{AbortReason, Generation, Name, Offset, StreamPartition};
 
 use super::{History, Judgement, OperationId, require};
 use crate::Time;

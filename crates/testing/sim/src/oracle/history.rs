@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use derive_more::Display;
 use kore_model::{
-    Batch, Catalog, Event, Key, Name, Offset, PartitionId, Receipt, Request, Response, StreamInfo,
-    StreamId, Timestamp, FinalOutcome,
+    Batch, Catalog, Event, FinalOutcome, Key, Name, Offset, PartitionId, Receipt, Request,
+    Response, StreamId, StreamInfo, Timestamp,
 };
 
 use super::groups::GroupHistory;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use kore_model::{
-    Add, Batch, Catalog, UnknownOutcome, Event, Expect, Key, GeneratedId, Offset, PartitionId,
-    EventOffset, Receipt, NotAttempted, Request, RequestId, Response, Retention, Row, StreamInfo,
-    StreamId, StreamPartition, Timestamp, Version, WriteResult,
+    Add, Batch, Catalog, Event, EventOffset, Expect, GeneratedId, Key, NotAttempted, Offset,
+    PartitionId, Receipt, Request, RequestId, Response, Retention, Row, StreamId, StreamInfo,
+    StreamPartition, Timestamp, UnknownOutcome, Version, WriteResult,
 };
 
 use super::{History, Judgement, OperationId};

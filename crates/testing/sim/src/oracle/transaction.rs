@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use kore_model::{
-    Add, Batch, Mutation, Condition, Expect, FoundState, Key, Receipt, AbortReason, Request,
+    AbortReason, Add, Batch, Condition, Expect, FoundState, Key, Mutation, Receipt, Request,
     Response, Row, Version, WriteResult,
 };
 

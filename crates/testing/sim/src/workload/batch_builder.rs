@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{
-    Append, Batch, Catalog, Mutation, Condition, Event, Expect, Header, Key, GeneratedId, Name,
+    Append, Batch, Catalog, Condition, Event, Expect, GeneratedId, Header, Key, Mutation, Name,
     PartitionId, RequestId, StreamPartition, Timestamp, Write,
 };
 
 use super::{FOR_EVER, NARROW_STREAM, STREAM, TABLE, Workload};
-use crate::rng::SimRng;
 use crate::oracle::OperationId;
+use crate::rng::SimRng;
 use crate::{Time, wall_clock};
 
 /// A batch in the making, with all that its parts are drawn from.

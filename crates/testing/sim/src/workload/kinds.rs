@@ -1,6 +1,6 @@
 //! The kinds of request.
 
-use kore_model::{Add, Mutation, Condition, Expect, Key, Name, Request};
+use kore_model::{Add, Condition, Expect, Key, Mutation, Name, Request};
 
 use super::batch_builder::BatchBuilder;
 use super::{STREAM, TABLE};

@@ -10,15 +10,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::MetadataChange;
 use kore_model::{
-    Batch, Catalog, Mutation, Condition, FoundState, Key, Name, Offset, AbortReason, Request,
+    AbortReason, Batch, Catalog, Condition, FoundState, Key, Mutation, Name, Offset, Request,
     RequestId, Response, Retention, Row, StreamPartition, Version, WriteResult,
 };
 
 use self::batch_builder::BatchBuilder;
 use self::kinds::{KINDS, Kind};
 use crate::Time;
-use crate::rng::SimRng;
 use crate::oracle::OperationId;
+use crate::rng::SimRng;
 
 pub const TABLE: &str = "state";
 /// It spans every partition.

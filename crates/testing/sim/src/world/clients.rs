@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_client::policy::{Dispatcher, Effect, Input, ClientTask};
+use kore_client::policy::{ClientTask, Dispatcher, Effect, Input};
 use kore_control::{ClusterMap, MetadataProposal};
 use kore_model::{Instant, NodeId, PartitionId, Response};
 use kore_node::{Incarnation, Job};
@@ -17,12 +17,12 @@ use tracing::debug;
 
 use super::groups::GroupDue;
 use super::reads::Reader;
-use super::{WorldEvent, OpenJob, World};
-use crate::schedule::Schedule;
-use crate::rng::SimRng;
+use super::{OpenJob, World, WorldEvent};
 use crate::oracle::{Judgement, OperationId, require};
+use crate::rng::SimRng;
+use crate::schedule::Schedule;
 use crate::trace::set_trace_context;
-use crate::{HostId, Endpoint, Shape, Time, wall_clock};
+use crate::{Endpoint, HostId, Shape, Time, wall_clock};
 
 /// How late a call may finish: the library reviews its calls a few milliseconds apart.
 const LATENESS_MAX: Duration = Duration::from_millis(10);

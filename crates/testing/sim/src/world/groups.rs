@@ -5,16 +5,16 @@
 use std::time::Duration;
 
 use kore_groups::{
-    GROUP_BATCH_TIMEOUT, GroupCaller, GroupCoordinator, Effect, Input, CoordinatorView, TICK,
+    CoordinatorView, Effect, GROUP_BATCH_TIMEOUT, GroupCaller, GroupCoordinator, Input, TICK,
 };
-use kore_model::group::{GroupResult, GroupRequest};
-use kore_model::{Name, PartitionId, NotAttempted};
+use kore_model::group::{GroupRequest, GroupResult};
+use kore_model::{Name, NotAttempted, PartitionId};
 use kore_node::{Incarnation, Job};
 use tracing::debug;
 
 use super::clients::Due;
-use super::{WorldEvent, OpenJob, World};
-use crate::{HostId, Endpoint};
+use super::{OpenJob, World, WorldEvent};
+use crate::{Endpoint, HostId};
 
 pub(super) enum GroupDue {
     AtCoordinator(HostId, Incarnation, Input),

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_control::{MetadataChange, GroupId, Placement, NodeState};
+use kore_control::{GroupId, MetadataChange, NodeState, Placement};
 use kore_model::{
-    Append, Batch, UnknownOutcome, Event, Invalid, Key, Name, NodeId, Offset, PartitionId,
-    NotAttempted, Request, RequestId, Response, StreamId, StreamPartition,
+    Append, Batch, Event, Invalid, Key, Name, NodeId, NotAttempted, Offset, PartitionId, Request,
+    RequestId, Response, StreamId, StreamPartition, UnknownOutcome,
 };
 use kore_node::LocalReplicaStatus;
 use tracing::info;
@@ -15,7 +15,7 @@ use super::World;
 use crate::cluster::SYNC_MICROS;
 use crate::oracle::{Judgement, OperationId, Violation, require};
 use crate::workload::{FOR_EVER, NARROW_STREAM, STREAM, TABLE};
-use crate::{HostId, CALL_TIMEOUT, Process, wall_clock};
+use crate::{CALL_TIMEOUT, HostId, Process, wall_clock};
 
 /// The time allowed for each stage of recovery. It covers delayed packets, and the time until a
 /// corrected clock is trusted again.

@@ -4,8 +4,8 @@
 
 mod clients;
 mod groups;
-mod reads;
 mod liveness;
+mod reads;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,8 +13,8 @@ use std::time::Duration;
 use kore_client::policy::ClientTask;
 use kore_control::{MetadataChange, MetadataProposal};
 use kore_groups::{GroupBatchTag, GroupCoordinator};
-use kore_model::group::{GroupResult};
-use kore_model::{Offset, PartitionId, NotAttempted, Request, Response, StreamId, StreamPartition};
+use kore_model::group::GroupResult;
+use kore_model::{NotAttempted, Offset, PartitionId, Request, Response, StreamId, StreamPartition};
 use kore_node::{Caller, Job};
 use tracing::debug;
 
@@ -22,9 +22,9 @@ pub use clients::CallId;
 
 use self::clients::{Clients, ReturnPath};
 use self::reads::{Reader, UnconfirmedReads};
-use crate::rng::SimRng;
 use crate::cluster::Observation;
 use crate::oracle::{CopyId, History, Judgement, OperationId, Violation, require};
+use crate::rng::SimRng;
 use crate::trace::set_trace_context;
 use crate::workload::{STREAM, Workload};
 use crate::{Cluster, HostId, Shape, Time};

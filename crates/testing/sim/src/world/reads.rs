@@ -10,7 +10,7 @@ use kore_node::Job;
 use tracing::debug;
 
 use super::clients::ReturnPath;
-use super::{WorldEvent, OpenJob, World};
+use super::{OpenJob, World, WorldEvent};
 use crate::oracle::{CopyId, Judgement, OperationId, Violation, require};
 use crate::{HostId, Time};
 

@@ -19,17 +19,17 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use self::digest::{Appended, Reading};
-use self::summary::Step;
 pub use self::summary::CrowdReport;
+use self::summary::Step;
 use crate::Error;
 use crate::job::STREAM;
 use crate::load::{Clock, Executor, Work};
 use crate::measure::Latencies;
 use crate::node_flags::{NodeFlags, between};
 use crate::plan::cores;
-use kore_progress::Progress;
 use crate::run::{Meter, Testbed, own_cpu};
 use crate::seeds::Seeds;
+use kore_progress::Progress;
 
 const APPENDS_PER_EXECUTOR: u64 = 40_000;
 const WRITERS_PERIOD: Duration = Duration::from_micros(500);

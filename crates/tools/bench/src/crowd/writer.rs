@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kore_client::{Client, Error};
-use kore_model::{Batch, Event, Instant, Outcome, EventOffset};
+use kore_model::{Batch, Event, EventOffset, Instant, Outcome};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 

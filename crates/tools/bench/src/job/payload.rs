@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use kore_model::{
-    Add, Append, Batch, Catalog, Mutation, Condition, Event, Expect, Instant, Key, Name,
+    Add, Append, Batch, Catalog, Condition, Event, Expect, Instant, Key, Mutation, Name,
     PartitionId, Write,
 };
 use rand::rngs::SmallRng;

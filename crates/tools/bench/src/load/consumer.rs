@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_client::{Client, Consumer, Error, RecordRef, ConsumerBuilder, Page};
-use kore_model::{Invalid, Name, Offset, NotAttempted};
+use kore_client::{Client, Consumer, ConsumerBuilder, Error, Page, RecordRef};
+use kore_model::{Invalid, Name, NotAttempted, Offset};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 

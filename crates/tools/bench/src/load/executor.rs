@@ -16,8 +16,8 @@ use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-use crate::plan::cores;
 use crate::core_allocation::keep_to;
+use crate::plan::cores;
 
 thread_local! {
     static POLL_BEGAN: Cell<Instant> = Cell::new(Instant::now());

@@ -3,13 +3,13 @@
 pub mod audit;
 mod clock;
 mod consumer;
-mod update_task;
-mod gateway;
 mod executor;
+mod gateway;
 mod plant;
 mod replay;
 pub mod setup;
 mod shared;
+mod update_task;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -31,16 +31,16 @@ use tokio::sync::watch;
 
 pub use self::clock::Clock;
 use self::consumer::Group;
-use self::gateway::Gateway;
 use self::executor::ExecutorPool;
 pub use self::executor::{Executor, Work};
+use self::gateway::Gateway;
 pub use self::plant::Plant;
 pub use self::shared::Shared;
 use crate::Error;
+use crate::core_allocation::CoreAllocation;
 use crate::job::{GroupLayout, STREAM};
 use crate::measure::{Bystanders, Latencies, Tally};
 use crate::plan::Plan;
-use crate::core_allocation::CoreAllocation;
 use crate::seeds::Seeds;
 use crate::team::Team;
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kore_client::{Client, Error as ClientError};
-use kore_model::{Batch, Invalid, Key, Outcome, NotAttempted, Retention};
+use kore_model::{Batch, Invalid, Key, NotAttempted, Outcome, Retention};
 
 use super::audit::retrying;
 use super::plant::DECOY_STREAM;

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use kore_client::Client;
 use kore_model::{
-    Batch, UnknownOutcome, Expect, Instant, Outcome, NotAttempted, AbortReason, RequestId,
-    FinalOutcome,
+    AbortReason, Batch, Expect, FinalOutcome, Instant, NotAttempted, Outcome, RequestId,
+    UnknownOutcome,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

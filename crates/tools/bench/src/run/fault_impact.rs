@@ -10,8 +10,8 @@ use kore_model::Instant;
 use serde::{Deserialize, Serialize};
 
 use super::fault::IMPACT_WINDOW;
-use super::figures::{round, seconds};
 use super::fault_watcher::Outage;
+use super::figures::{round, seconds};
 use super::{Readings, Run};
 use crate::load::{Attempts, Shared};
 use crate::measure::{Bystanders, Moment, Timeline, WritePauses};

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use kore_model::Term;
 use kore_client::{Client, ClusterStatus, NodeStatus};
 use kore_control::GroupId;
+use kore_model::Term;
 use rustix::time::{ClockId, clock_gettime};
 
 #[derive(Debug)]

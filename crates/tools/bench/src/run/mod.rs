@@ -1,38 +1,38 @@
 //! One run, from an empty directory to its report.
 
-mod fault_impact;
-pub mod sampler;
 pub mod disk;
 mod fault;
-mod figures;
+mod fault_impact;
 mod fault_watcher;
-mod meter;
+mod figures;
 mod live_totals;
+mod meter;
 mod readings;
 mod rejoin;
+pub mod sampler;
 mod testbed;
 
 use std::pin::pin;
 
 use kore_client::Client;
 
-pub use self::fault_impact::FaultImpact;
-use self::sampler::Sampler;
 pub use self::fault::Fault;
+pub use self::fault_impact::FaultImpact;
 use self::figures::Account;
 pub use self::figures::round;
 pub use self::meter::{Meter, Usage, own_cpu};
 use self::readings::Readings;
 pub use self::rejoin::Rejoin;
+use self::sampler::Sampler;
 pub use self::testbed::Testbed;
 use crate::Error;
 use crate::load::{Load, audit, setup};
 use crate::measure::Tally;
 use crate::plan::{GiveUp, Place, Plan};
-use kore_progress::Progress;
 use crate::report::{Limit, Report};
 use crate::seeds::Seeds;
 use crate::team::Team;
+use kore_progress::Progress;
 
 struct Run<'a> {
     plan: &'a Plan,

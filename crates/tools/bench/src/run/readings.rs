@@ -5,8 +5,8 @@ use std::time::Duration;
 use kore_model::Instant;
 use serde::{Deserialize, Serialize};
 
-use super::fault_impact::Trace;
 use super::fault::Strike;
+use super::fault_impact::Trace;
 use super::fault_watcher::{FaultWatcher, Outage};
 use super::{Meter, Run, Testbed, own_cpu};
 use crate::Error;

@@ -12,10 +12,10 @@ use tokio::time::sleep;
 use super::disk;
 use super::fault::Fault;
 use crate::Error;
-use crate::plan::{GiveUp, Local, Plan};
-use kore_progress::Progress;
 use crate::core_allocation::CoreAllocation;
+use crate::plan::{GiveUp, Local, Plan};
 use crate::seeds::Seeds;
+use kore_progress::Progress;
 
 /// Checkpoints have settled when the nodes' files change by less than this in a second.
 const SETTLED_BYTES: u64 = 1 << 20;

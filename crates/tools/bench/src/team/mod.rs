@@ -7,8 +7,8 @@
 //!
 //! A generator that runs alone is a team of one, whose exchanges return at once.
 
-mod rendezvous;
 mod link;
+mod rendezvous;
 mod share;
 mod skew;
 
@@ -20,8 +20,8 @@ use kore_model::Instant;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::rendezvous::TeamFlags;
 use self::link::Link;
+pub use self::rendezvous::TeamFlags;
 pub use self::share::Share;
 use self::skew::Skew;
 use crate::Error;

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use bytes::Bytes;
 use kore_client::ConsumerRecord;
-use kore_model::{Event, Key, Name, EventOffset, Receipt, Row, Version, WriteResult};
+use kore_model::{Event, EventOffset, Key, Name, Receipt, Row, Version, WriteResult};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_client::Client;
-use kore_model::{Add, Batch, Event, Expect, Instant, Outcome, AbortReason, Version};
+use kore_model::{AbortReason, Add, Batch, Event, Expect, Instant, Outcome, Version};
 use rand::rngs::SmallRng;
 use rand::seq::index::sample;
 use rand::{Rng, RngCore, SeedableRng};

@@ -5,8 +5,8 @@
 //! pipelines deep.
 
 mod books;
-mod summary;
 mod client_loop;
+mod summary;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,9 +20,9 @@ use kore_model::{Instant, Offset, Retention, StreamPartition, limits};
 use serde::Serialize;
 
 use self::books::{Books, OPENING_BALANCE};
+use self::client_loop::ClientLoop;
 use self::summary::Score;
 pub use self::summary::Summary;
-use self::client_loop::ClientLoop;
 use crate::Error;
 use crate::job::STREAM;
 use crate::load::{Clock, Executor, audit, setup};

@@ -4,11 +4,11 @@
 //!   or several generators.
 //! - What it cannot judge is counted as unchecked, never passed: such a run is not verified.
 
-mod offset_history;
 mod digests;
 mod matcher;
-mod stored;
+mod offset_history;
 mod partial_findings;
+mod stored;
 #[cfg(test)]
 mod tests;
 mod violation;
@@ -19,14 +19,14 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use kore_model::{
-    Instant, Key, Offset, EventOffset, Receipt, Row, StreamPartition, Version, WriteResult,
+    EventOffset, Instant, Key, Offset, Receipt, Row, StreamPartition, Version, WriteResult,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use self::offset_history::OffsetHistory;
 use self::digests::Digests;
 use self::matcher::Matcher;
+use self::offset_history::OffsetHistory;
 pub use self::stored::Stored;
 pub use self::violation::Violation;
 use crate::job::{GroupLayout, MERCHANTS, Merchant, Order, TTL, Update, is_lasting_value};

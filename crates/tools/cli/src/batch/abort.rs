@@ -1,6 +1,6 @@
 //! Explains why a batch was aborted. It names the key, where the cluster gives only an index.
 
-use kore_model::{Batch, Condition, Expect, FoundState, Key, AbortReason};
+use kore_model::{AbortReason, Batch, Condition, Expect, FoundState, Key};
 use serde_json::json;
 
 use crate::data::JsonBytes;

@@ -8,11 +8,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use humantime::format_duration;
 use kore_client::Client;
-use kore_model::{Batch, UnknownOutcome, Outcome, PartitionId, NotAttempted, RequestId};
+use kore_model::{Batch, NotAttempted, Outcome, PartitionId, RequestId, UnknownOutcome};
 use tokio::signal::ctrl_c;
 
-use super::receipt::Committed;
 use super::abort;
+use super::receipt::Committed;
 use crate::connection::Connection;
 use crate::failure::{CHECK_NODES, Failure, Kind};
 use crate::output::{Output, note};

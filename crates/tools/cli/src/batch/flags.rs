@@ -3,7 +3,9 @@
 use std::fmt::Display;
 use std::str::FromStr;
 
-use kore_model::{Add, Batch, Condition, Event, Expect, Key, Name, Offset, StreamPartition, Version};
+use kore_model::{
+    Add, Batch, Condition, Event, Expect, Key, Name, Offset, StreamPartition, Version,
+};
 
 use crate::data::JsonBytes;
 use crate::failure::Failure;

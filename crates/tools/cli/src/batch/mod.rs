@@ -1,9 +1,9 @@
 //! `kore batch`. Every other command that writes also commits through this module.
 
+mod abort;
 mod commit;
 mod flags;
 mod receipt;
-mod abort;
 
 use std::path::{Path, PathBuf};
 

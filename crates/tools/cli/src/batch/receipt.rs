@@ -3,7 +3,7 @@
 use std::fmt;
 
 use kore_model::{
-    Append, Batch, Mutation, Key, Name, Offset, EventOffset, Receipt, Row, StreamPartition,
+    Append, Batch, EventOffset, Key, Mutation, Name, Offset, Receipt, Row, StreamPartition,
     Version, Write, WriteResult,
 };
 use serde::Serialize;

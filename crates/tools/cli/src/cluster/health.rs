@@ -4,8 +4,8 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use kore_client::{ClusterStatus, ResourceUsage, MemberStatus, NodeStatus, ReplicaStatus};
-use kore_control::{GroupId, ClusterMember, NodeState};
+use kore_client::{ClusterStatus, MemberStatus, NodeStatus, ReplicaStatus, ResourceUsage};
+use kore_control::{ClusterMember, GroupId, NodeState};
 use kore_health::Problem;
 use kore_model::NodeId;
 use serde::Serialize;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use kore_client::{Client, Error, StreamPartitionRef, ReadPosition, Start};
+use kore_client::{Client, Error, ReadPosition, Start, StreamPartitionRef};
 use kore_model::{Name, Offset, StreamPartition, Timestamp};
 use serde::Serialize;
 

@@ -3,8 +3,8 @@
 use std::fmt;
 
 use kore_client::{
-    GroupState, GroupStatus, GroupSummary, StreamPartitionRef, GroupPartitionStatus,
-    MemberDescription,
+    GroupPartitionStatus, GroupState, GroupStatus, GroupSummary, MemberDescription,
+    StreamPartitionRef,
 };
 use kore_model::{Generation, Name, Offset, StreamPartition};
 use serde::Serialize;

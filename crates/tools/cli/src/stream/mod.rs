@@ -6,7 +6,9 @@ use std::fmt;
 use std::time::Duration;
 
 use humantime::format_duration;
-use kore_model::{Append, Batch, Event, Header, Name, Offset, Retention, StreamInfo, StreamPartition};
+use kore_model::{
+    Append, Batch, Event, Header, Name, Offset, Retention, StreamInfo, StreamPartition,
+};
 use serde::Serialize;
 
 use self::read::Reading;

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use kore_client::{Error, Fetch, Start};
 use kore_model::{
-    Add, Batch, Event, Header, Invalid, Key, GeneratedId, Offset, Outcome, PartitionId,
-    NotAttempted, AbortReason, RequestId, Response, Retention, StreamPartition, Timestamp, limits,
+    AbortReason, Add, Batch, Event, GeneratedId, Header, Invalid, Key, NotAttempted, Offset,
+    Outcome, PartitionId, RequestId, Response, Retention, StreamPartition, Timestamp, limits,
 };
 use kore_wire::{CallResponse, pb};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::support::{Kore, TEST_TIMEOUT, STREAM, TABLE, committed, key};
+use crate::support::{Kore, STREAM, TABLE, TEST_TIMEOUT, committed, key};
 
 /// Sound parts, which a bad one must take down with it.
 fn bait(kore: &Kore) -> Batch {

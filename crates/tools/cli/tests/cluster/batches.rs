@@ -7,8 +7,8 @@ use futures::StreamExt;
 use futures::future::join_all;
 use kore_client::Start;
 use kore_model::{
-    Add, Batch, Condition, Event, Expect, FoundState, Key, Offset, Outcome, PartitionId,
-    EventOffset, AbortReason, Retention, Row, StreamPartition, WriteResult, limits,
+    AbortReason, Add, Batch, Condition, Event, EventOffset, Expect, FoundState, Key, Offset,
+    Outcome, PartitionId, Retention, Row, StreamPartition, WriteResult, limits,
 };
 
 use crate::support::{Kore, STREAM, committed, key, soon};

@@ -13,7 +13,7 @@ use kore_local::Options;
 use kore_model::Batch;
 
 use crate::support::load::Load;
-use crate::support::{Kore, TEST_TIMEOUT, STREAM, committed, until};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, until};
 
 /// A hundred of these fill the log.
 const VALUE_BYTES: usize = 10_000;

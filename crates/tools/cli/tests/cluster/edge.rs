@@ -8,14 +8,14 @@ use std::process::Command;
 
 use kore_local::Cluster;
 use kore_model::{
-    Batch, Event, Invalid, Key, Offset, NotAttempted, Request, Response, StreamPartition, limits,
+    Batch, Event, Invalid, Key, NotAttempted, Offset, Request, Response, StreamPartition, limits,
 };
 use kore_wire::pb::kore_client::KoreClient;
-use kore_wire::{CallResponse, Call, Fetch, ReadPosition, Push, TailRole, Start, TailRequest, pb};
+use kore_wire::{Call, CallResponse, Fetch, Push, ReadPosition, Start, TailRequest, TailRole, pb};
 use tonic::Streaming;
 use tonic::transport::Channel;
 
-use crate::support::{BINARY, Kore, TEST_TIMEOUT, STREAM, key, soon};
+use crate::support::{BINARY, Kore, STREAM, TEST_TIMEOUT, key, soon};
 
 async fn call(node: &mut KoreClient<Channel>, request: Request) -> CallResponse {
     let options = kore_wire::CallOptions {

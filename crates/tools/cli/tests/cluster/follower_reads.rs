@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use kore_client::{ReadPosition, Start};
-use kore_model::{Batch, Offset, NotAttempted, StreamPartition};
-use kore_wire::{Push, TailRole, TailRequest, pb};
+use kore_model::{Batch, NotAttempted, Offset, StreamPartition};
+use kore_wire::{Push, TailRequest, TailRole, pb};
 use tokio::time::sleep;
 
 use crate::support::{Kore, STREAM, committed, soon};

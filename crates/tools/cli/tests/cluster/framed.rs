@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kore_model::{Request, Response};
-use kore_wire::{CallResponse, Call, CallOptions, framed, pb};
+use kore_wire::{Call, CallOptions, CallResponse, framed, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 

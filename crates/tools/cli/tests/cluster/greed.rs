@@ -4,17 +4,17 @@ use futures::future::join_all;
 use futures::{SinkExt, stream};
 use kore_client::{Fetch, Start};
 use kore_model::{
-    Batch, Expect, FoundState, Outcome, PartitionId, NotAttempted, AbortReason, Request, RequestId,
+    AbortReason, Batch, Expect, FoundState, NotAttempted, Outcome, PartitionId, Request, RequestId,
     Response, StreamPartition, limits,
 };
-use kore_wire::{CallResponse, Call, MESSAGE_BYTES_MAX, CallOptions, framed, pb};
+use kore_wire::{Call, CallOptions, CallResponse, MESSAGE_BYTES_MAX, framed, pb};
 use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpSocket;
 use tonic::Code;
 use tonic::transport::Endpoint;
 
-use crate::support::{Kore, TEST_TIMEOUT, STREAM, committed, key, soon, until};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, soon, until};
 
 const MIB: u64 = 1 << 20;
 

@@ -3,15 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_client::{Consumer, ConsumerRecord, GroupError, Error, GroupState, ConsumerBuilder, Start};
+use kore_client::{
+    Consumer, ConsumerBuilder, ConsumerRecord, Error, GroupError, GroupState, Start,
+};
 use kore_model::{
-    Add, PartitionCommit, Batch, GroupTable, Invalid, Key, Offset, Outcome, OffsetCommit,
-    NotAttempted, AbortReason, Retention, StreamPartition,
+    AbortReason, Add, Batch, GroupTable, Invalid, Key, NotAttempted, Offset, OffsetCommit, Outcome,
+    PartitionCommit, Retention, StreamPartition,
 };
 use kore_wire::pb;
 use serde_json::json;
 
-use crate::support::{Kore, TEST_TIMEOUT, STREAM, committed, key, soon, until};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, soon, until};
 
 const GROUP: &str = "ledger";
 

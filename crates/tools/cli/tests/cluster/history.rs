@@ -10,7 +10,7 @@ use futures::StreamExt;
 use kore_client::{Error, Fetch, Page, Record, Start};
 use kore_disk_faults::BadSectors;
 use kore_local::Options;
-use kore_model::{Batch, Event, Invalid, Offset, NotAttempted, Retention, StreamPartition};
+use kore_model::{Batch, Event, Invalid, NotAttempted, Offset, Retention, StreamPartition};
 use kore_wire::pb;
 
 use crate::support::command::{command, finish};

@@ -7,7 +7,7 @@ use kore_wire::{CallResponse, pb};
 
 use crate::support::command::{command, finish};
 use crate::support::load::Load;
-use crate::support::{Kore, TEST_TIMEOUT, TABLE, key, until};
+use crate::support::{Kore, TABLE, TEST_TIMEOUT, key, until};
 
 /// One more node, which is not among the seeds.
 fn join(seeds: &Cluster) -> Cluster {

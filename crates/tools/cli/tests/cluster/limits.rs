@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use kore_model::{Batch, Event, Outcome, NotAttempted, Resource};
+use kore_model::{Batch, Event, NotAttempted, Outcome, Resource};
 
 use crate::support::{Kore, STREAM, committed, key, until};
 

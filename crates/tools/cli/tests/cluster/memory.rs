@@ -9,7 +9,7 @@ use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
 use kore_local::Options;
 use kore_local::stalled::{Transport, half_sent_request};
 use kore_model::{Batch, NotAttempted, Request, Response, limits};
-use kore_wire::{CallResponse, Call, framed, pb};
+use kore_wire::{Call, CallResponse, framed, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_model::{
-    Add, Batch, Mutation, Condition, Event, Expect, Key, Offset, Outcome, PartitionId,
-    NotAttempted, RequestId, Retention, StreamPartition, Version,
+    Add, Batch, Condition, Event, Expect, Key, Mutation, NotAttempted, Offset, Outcome,
+    PartitionId, RequestId, Retention, StreamPartition, Version,
 };
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

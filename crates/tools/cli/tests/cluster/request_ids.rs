@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use kore_local::Options;
-use kore_model::{Add, Batch, UnknownOutcome, Expect, Invalid, Offset, Outcome, RequestId};
+use kore_model::{Add, Batch, Expect, Invalid, Offset, Outcome, RequestId, UnknownOutcome};
 
 use crate::support::{Kore, STREAM, committed, key, until};
 

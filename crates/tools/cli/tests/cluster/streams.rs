@@ -5,9 +5,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use kore_client::{ConsumerRecord, Fetch, ReadPosition, Start};
-use kore_model::{Event, Header, Invalid, Offset, EventOffset, Retention, StreamPartition, Timestamp};
+use kore_model::{
+    Event, EventOffset, Header, Invalid, Offset, Retention, StreamPartition, Timestamp,
+};
 
-use crate::support::{Kore, TEST_TIMEOUT, STREAM, soon, until};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, soon, until};
 
 const FIRST: StreamPartition = StreamPartition(0);
 

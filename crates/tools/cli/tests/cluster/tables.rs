@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use kore_client::Error;
-use kore_model::{Add, Batch, Expect, FoundState, Invalid, Key, AbortReason, Response, Row, limits};
+use kore_model::{
+    AbortReason, Add, Batch, Expect, FoundState, Invalid, Key, Response, Row, limits,
+};
 use kore_wire::{CallResponse, pb};
 
 use crate::support::{Kore, TABLE, key, until};

@@ -11,7 +11,7 @@ use kore_local::Cluster;
 use kore_model::{Batch, Key, Offset, Outcome, PartitionId, RequestId, Response};
 use kore_wire::{CallResponse, pb};
 
-use crate::support::{Kore, TEST_TIMEOUT, STREAM, committed, soon, until};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, soon, until};
 
 const BRIEFLY: Duration = Duration::from_secs(2);
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Batch, Mutation, Event, Key, PartitionId, EventOffset, Row, FinalOutcome};
+use kore_model::{Batch, Event, EventOffset, FinalOutcome, Key, Mutation, PartitionId, Row};
 use kore_partition::{LocalRead, RowKey};
 
 use super::Scenario;

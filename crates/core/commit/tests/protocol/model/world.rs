@@ -6,12 +6,12 @@ use std::mem::take;
 use std::time::Duration;
 
 use kore_commit::Message;
-use kore_model::{Event, PartitionId, Response, FinalOutcome};
+use kore_model::{Event, FinalOutcome, PartitionId, Response};
 use kore_partition::Unordered;
 
 use super::Scenario;
 use super::promises::{self, Promise};
-use crate::cluster::{Cluster, Envelope, ClusterOutput, LeaderId, partitions};
+use crate::cluster::{Cluster, ClusterOutput, Envelope, LeaderId, partitions};
 
 /// Two of the first cause resends and Inquires. Two of the second exceed the vote timeout.
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(300)];

@@ -3,8 +3,8 @@
 use std::fmt;
 
 use kore_commit::Message;
-use kore_model::{FoundState, Receipt, NotAttempted, AbortReason, Response, Row, WriteResult};
-use kore_partition::{Ack, PartitionCommand, Decision, DecideResult, Vote};
+use kore_model::{AbortReason, FoundState, NotAttempted, Receipt, Response, Row, WriteResult};
+use kore_partition::{Ack, DecideResult, Decision, PartitionCommand, Vote};
 
 use crate::cluster::{Cluster, Envelope, partitions};
 

@@ -17,8 +17,8 @@ use kore_model::{Batch, GeneratedId, PartitionId, RequestId};
 use kore_partition::{Collection, PartitionCommand};
 
 use self::reads::Read;
-use self::step::{Step, LeaderName};
-use crate::cluster::{Caller, Cluster, Envelope, ClusterOutput, LeaderId, partitions};
+use self::step::{LeaderName, Step};
+use crate::cluster::{Caller, Cluster, ClusterOutput, Envelope, LeaderId, partitions};
 use crate::notation::{self, Result, STREAM, TABLE};
 
 const TICK: Duration = Duration::from_millis(10);

@@ -4,7 +4,7 @@ use std::mem::take;
 
 use kore_commit::BatchPlan;
 use kore_model::{PartitionId, Response};
-use kore_partition::{LocalRead, ApplyPosition, RowKey};
+use kore_partition::{ApplyPosition, LocalRead, RowKey};
 
 use super::{Story, TIMEOUT, format};
 use crate::cluster::LeaderId;

@@ -7,9 +7,9 @@ use std::time::Duration;
 use kore_model::{Instant, NodeId};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::{Incarnation, WalPosition};
+use crate::system::attestor::{Attestation, Attestor, WalMark};
 use crate::system::designation::{AttestorId, Designations};
-use crate::system::attestor::{WalMark, Attestation, Attestor};
+use crate::{Incarnation, WalPosition};
 
 const TICK: Duration = Duration::from_millis(600);
 const HORIZON: Duration = Duration::from_millis(2400);

@@ -1,7 +1,6 @@
 //! Tests of the policy, written as stories in which the test plays the nodes and the clock.
 
 mod chaos;
-mod unknown_outcomes;
 mod failover;
 mod fast_gets;
 mod hot_homes;
@@ -9,22 +8,23 @@ mod id_clock;
 mod load;
 mod names;
 mod tailing;
+mod unknown_outcomes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{
-    MetadataChange, ClusterId, ClusterMap, DiskId, GroupId, ClusterMember, MetadataProposal,
-    ClusterSettings,
+    ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, GroupId, MetadataChange,
+    MetadataProposal,
 };
 use kore_model::{
-    Term, Batch, UnknownOutcome, Instant, Key, NodeId, PartitionId, Receipt, NotAttempted, Request,
-    RequestId, Response, Timestamp,
+    Batch, Instant, Key, NodeId, NotAttempted, PartitionId, Receipt, Request, RequestId, Response,
+    Term, Timestamp, UnknownOutcome,
 };
 use kore_wire::{Call, ClusterDescription, Leadership};
 
-use super::{Dispatcher, Effect, Input, ClientTask};
+use super::{ClientTask, Dispatcher, Effect, Input};
 
 /// The first replica of partition 0 and of the control group.
 const A: NodeId = NodeId(1);

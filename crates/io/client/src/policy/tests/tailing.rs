@@ -1,7 +1,7 @@
 //! A tail resumes at exactly the next offset.
 
 use kore_model::{Offset, StreamPartition};
-use kore_wire::{Page, ReadPosition, TailRole, Start};
+use kore_wire::{Page, ReadPosition, Start, TailRole};
 
 use super::*;
 use crate::policy::TailSubscriptions;

@@ -1,6 +1,6 @@
 //! A call is reported as not attempted exactly when none of its copies can have been run.
 
-use kore_model::{Invalid, AbortReason, limits};
+use kore_model::{AbortReason, Invalid, limits};
 
 use super::*;
 

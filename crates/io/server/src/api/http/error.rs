@@ -11,7 +11,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use kore_model::{UnknownOutcome, FoundState, Invalid, NotAttempted, AbortReason};
+use kore_model::{AbortReason, FoundState, Invalid, NotAttempted, UnknownOutcome};
 use kore_wire::json::data::JsonBytes;
 use serde_json::{Value, json};
 

@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::error::HttpError;
-use super::{HttpGateway, GatewayState};
+use super::{GatewayState, HttpGateway};
 use crate::security::{Principal, Protocol};
 
 const PROBES: [&str; 2] = ["/livez", "/readyz"];

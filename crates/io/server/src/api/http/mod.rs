@@ -31,11 +31,11 @@ use serde::Serialize;
 
 use self::console::ConsoleCache;
 use self::error::HttpError;
+pub use self::probes::readiness;
 use super::Api;
 use crate::Error;
 use crate::os::sockets::DescriptorLimit;
 use crate::security::Security;
-pub use self::probes::readiness;
 
 const OPENAPI: &str = include_str!("../../../../../../proto/openapi.yaml");
 

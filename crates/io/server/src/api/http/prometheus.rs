@@ -20,7 +20,7 @@ use crate::api::Api;
 use crate::api::lag::GroupLag;
 use crate::metrics::exposition::{self, Exposition};
 use crate::metrics::{
-    Distribution, KINDS, SOCKET_KINDS, OUTCOMES, REASONS, all_threads, process, total,
+    Distribution, KINDS, OUTCOMES, REASONS, SOCKET_KINDS, all_threads, process, total,
     total_distribution,
 };
 use crate::os::clock;

@@ -17,7 +17,7 @@ use kore_model::{Header, Name, Offset, StreamPartition, Timestamp, limits};
 use kore_records::{DecodeError, Record};
 use kore_wire::json::data::JsonBytes;
 use kore_wire::json::document::EventHeader;
-use kore_wire::{Fetch, Page, ReadPosition, Push, TailRole, Start, TailRequest};
+use kore_wire::{Fetch, Page, Push, ReadPosition, Start, TailRequest, TailRole};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 

@@ -17,7 +17,7 @@ use kore_control::{Permission, Right};
 use kore_model::{Batch, Key, Receipt, Request, RequestId, Response, Row, WriteResult, limits};
 use kore_wire::json::data::JsonBytes;
 use kore_wire::json::document::JsonBatch;
-use kore_wire::{CallResponse, Call, DEFAULT_TIMEOUT, MESSAGE_BYTES_MAX, CallOptions};
+use kore_wire::{Call, CallOptions, CallResponse, DEFAULT_TIMEOUT, MESSAGE_BYTES_MAX};
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde_json::{Value, json};

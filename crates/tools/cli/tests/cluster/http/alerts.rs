@@ -10,7 +10,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::Value;
 
 use crate::support::tool::Tool;
-use crate::support::{Kore, TEST_TIMEOUT, STREAM, committed, key, until};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, until};
 
 const RULES: &str = include_str!("../../../../../../deploy/alerts.yml");
 const CONFIG: &str = include_str!("../../../../../../deploy/prometheus.yml");

@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::support::http::{Http, Lines};
-use crate::support::{Kore, TEST_TIMEOUT, STREAM, TABLE, key, soon, until};
+use crate::support::{Kore, STREAM, TABLE, TEST_TIMEOUT, key, soon, until};
 
 fn claim(order: &str) -> Value {
     json!({ "parts": [

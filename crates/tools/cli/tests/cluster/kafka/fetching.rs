@@ -8,7 +8,7 @@ use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListO
 use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, MetadataRequest};
 use kore_client::{Fetch, Page, Start};
 use kore_local::Options;
-use kore_model::{Event, PartitionId, NotAttempted, Retention, StreamPartition, Timestamp};
+use kore_model::{Event, NotAttempted, PartitionId, Retention, StreamPartition, Timestamp};
 use kore_wire::pb;
 
 use super::wire::*;

@@ -9,7 +9,7 @@ use kore_client::{Client, Connector};
 use kore_control::ClusterMap;
 use kore_local::{Cluster, Options};
 use kore_server::formats::{Hello, PEER_MAGIC, put_frame};
-use kore_tls::{NodeCertificates, MaybeTlsStream};
+use kore_tls::{MaybeTlsStream, NodeCertificates};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 

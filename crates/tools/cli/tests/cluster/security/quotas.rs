@@ -5,13 +5,13 @@ use std::time::Instant;
 
 use futures::StreamExt;
 use kore_client::{Quotas, Start, UserChange};
-use kore_model::{Offset, NotAttempted, Request, Response, StreamPartition};
+use kore_model::{NotAttempted, Offset, Request, Response, StreamPartition};
 use kore_wire::{
-    CallResponse, Call, CallOptions, ReadPosition, TailRole, TailRequest, framed, login, pb,
+    Call, CallOptions, CallResponse, ReadPosition, TailRequest, TailRole, framed, login, pb,
 };
 use tokio::io::AsyncWriteExt;
 
-use crate::support::{Kore, TEST_TIMEOUT, STREAM, key, soon, until};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, key, soon, until};
 
 #[tokio::test]
 async fn connections_beyond_the_quota_are_refused_until_one_closes() {

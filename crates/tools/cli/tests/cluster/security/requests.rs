@@ -4,18 +4,18 @@ use std::time::Duration;
 
 use futures::stream;
 use kore_client::{
-    Client, GroupError, Fetch, Grpc, StreamPartitionRef, ReadPosition, Start, Token, User,
+    Client, Fetch, GroupError, Grpc, ReadPosition, Start, StreamPartitionRef, Token, User,
     UserChange,
 };
 use kore_control::{MetadataChange, MetadataProposal, NodeState};
 use kore_model::{
-    Add, PartitionCommit, Batch, Condition, Event, Expect, Generation, Invalid, Key, NodeId,
-    Offset, Outcome, PRODUCERS, OffsetCommit, NotAttempted, Request, RequestId, Response,
-    Retention, CommittedOffset, StreamPartition,
+    Add, Batch, CommittedOffset, Condition, Event, Expect, Generation, Invalid, Key, NodeId,
+    NotAttempted, Offset, OffsetCommit, Outcome, PRODUCERS, PartitionCommit, Request, RequestId,
+    Response, Retention, StreamPartition,
 };
 use kore_wire::{
-    AlterCluster, CallResponse, Call, GroupCall, NativeGroupRequest, CallOptions, Page, Push,
-    TailRole, TailRequest, framed, login, pb, pushes,
+    AlterCluster, Call, CallOptions, CallResponse, GroupCall, NativeGroupRequest, Page, Push,
+    TailRequest, TailRole, framed, login, pb, pushes,
 };
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
@@ -24,7 +24,7 @@ use tokio::net::TcpStream;
 use super::{UNAUTHENTICATED, denied, refusal, until_closed};
 use crate::support::command::{command, finish};
 use crate::support::users::grants;
-use crate::support::{Kore, TEST_TIMEOUT, STREAM, TABLE, committed, key, until};
+use crate::support::{Kore, STREAM, TABLE, TEST_TIMEOUT, committed, key, until};
 
 const FIRST: StreamPartition = StreamPartition(0);
 const OPTIONS: CallOptions =

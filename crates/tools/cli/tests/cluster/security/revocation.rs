@@ -9,7 +9,7 @@ use tokio::io::AsyncWriteExt;
 use super::{UNAUTHENTICATED, denied, refusal, until_closed};
 use crate::support::command::finish;
 use crate::support::users::grants;
-use crate::support::{Kore, TEST_TIMEOUT, STREAM, key, soon, until};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, key, soon, until};
 
 const OLDEST: Start = Start::Offset(Offset(0));
 

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use std::thread::{available_parallelism, panicking};
 
 use bytes::Bytes;
-use kore_client::{ClientBuilder, Client, Fetch, Record, ReplicaStatus, Start};
+use kore_client::{Client, ClientBuilder, Fetch, Record, ReplicaStatus, Start};
 use kore_control::GroupId;
 use kore_local::{Cluster, Options};
 use kore_model::{Event, Key, Offset, PartitionId, Retention, StreamPartition};
@@ -15,7 +15,7 @@ use kore_wire::pb::kore_client::KoreClient;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tonic::transport::Channel;
 
-use super::{BINARY, TEST_TIMEOUT, STREAM, TABLE, key, until};
+use super::{BINARY, STREAM, TABLE, TEST_TIMEOUT, key, until};
 
 /// Bounds the clusters that run at once, and with them memory and disk.
 static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {

@@ -11,7 +11,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use kore_client::{Client, ConsumerRecord, Record, Start, Tail};
-use kore_model::{Add, Batch, Event, Expect, Key, Outcome, EventOffset, StreamPartition, WriteResult};
+use kore_model::{
+    Add, Batch, Event, EventOffset, Expect, Key, Outcome, StreamPartition, WriteResult,
+};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
 

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use kore_client::{ClientBuilder, Client, Connector, Grant, Grpc, Quotas, Token, UserChange};
+use kore_client::{Client, ClientBuilder, Connector, Grant, Grpc, Quotas, Token, UserChange};
 use kore_local::Options;
 use kore_tls::MaybeTlsStream;
 use serde_json::Value;

@@ -25,7 +25,7 @@ use tokio::sync::Mutex;
 use self::overview::ConsoleOverview;
 use self::rates::{ClusterRates, RequestRates};
 use super::error::HttpError;
-use super::{HttpGateway, GatewayState, json_response};
+use super::{GatewayState, HttpGateway, json_response};
 use crate::api::Api;
 use crate::security::Principal;
 

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kore_control::{ClusterMap, NodeState};
-use kore_health::{ProblemCause, ClusterHealth};
+use kore_health::{ClusterHealth, ProblemCause};
 use kore_model::{Key, Name, NodeId, PartitionId};
 use kore_wire::json::data::JsonBytes;
-use kore_wire::{ResourceUsage, NodeStatus, ReplicaStatus};
+use kore_wire::{NodeStatus, ReplicaStatus, ResourceUsage};
 use serde::Serialize;
 
 use super::ClusterSample;
