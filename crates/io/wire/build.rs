@@ -8,5 +8,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     std::fs::write(descriptors, protox::prost::Message::encode_to_vec(&files))?;
     let builder = tonic_prost_build::configure().bytes(".").codec_path("crate::codec::Codec");
     let builder = builder.boxed(".kore.v1.CallResponse.response.unconfirmed");
+    let builder = builder.boxed(".kore.v1.CallResponse.response.group");
+    let builder = builder.boxed(".kore.v1.Call.request.group");
+    let builder = builder.boxed(".kore.v1.Call.request.alter_cluster");
     Ok(builder.boxed(".kore.v1.CallResponse.response.description").compile_fds(files)?)
 }

@@ -10,6 +10,7 @@ use kore_model::{
 use crate::field::{required, short_millis};
 use crate::not_attempted::unknown_outcome;
 use crate::pb::{self, call, call_response};
+use crate::{AlterCluster, GroupCall};
 
 /// The timeout of a request that gives none.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,6 +55,14 @@ pub enum PipelineRequest {
     Invalid {
         correlation_id: u64,
         why: Invalid,
+    },
+    Group {
+        correlation_id: u64,
+        call: Box<GroupCall>,
+    },
+    AlterCluster {
+        correlation_id: u64,
+        request: Box<AlterCluster>,
     },
 }
 
@@ -114,9 +123,10 @@ impl TryFrom<pb::Call> for Call {
                 stream: of.stream.into(),
                 partition: StreamPartition(of.partition),
             },
-            call::Request::Describe(_) | call::Request::TermOfPartition(_) => {
-                required(None, "a request for a leader")?
-            }
+            call::Request::Describe(_)
+            | call::Request::TermOfPartition(_)
+            | call::Request::Group(_)
+            | call::Request::AlterCluster(_) => required(None, "a request for a leader")?,
         };
         Ok(Self { correlation_id, options: options.into(), request })
     }
@@ -125,6 +135,7 @@ impl TryFrom<pb::Call> for Call {
 impl From<pb::Call> for PipelineRequest {
     fn from(call: pb::Call) -> Self {
         let correlation_id = call.correlation_id;
+        let invalid = |why| Self::Invalid { correlation_id, why };
         match call.request {
             Some(call::Request::Describe(pb::DescribeRequest { known_version })) => {
                 Self::Describe { correlation_id, known_version }
@@ -132,9 +143,14 @@ impl From<pb::Call> for PipelineRequest {
             Some(call::Request::TermOfPartition(partition)) => {
                 Self::Term { correlation_id, partition: PartitionId(partition) }
             }
-            _ => {
-                call.try_into().map_or_else(|why| Self::Invalid { correlation_id, why }, Self::Call)
-            }
+            Some(call::Request::Group(request)) => GroupCall::try_from(*request)
+                .map_or_else(invalid, |call| Self::Group { correlation_id, call: call.into() }),
+            Some(call::Request::AlterCluster(request)) => AlterCluster::try_from(*request)
+                .map_or_else(invalid, |it| Self::AlterCluster {
+                    correlation_id,
+                    request: it.into(),
+                }),
+            _ => call.try_into().map_or_else(invalid, Self::Call),
         }
     }
 }
@@ -203,9 +219,9 @@ impl TryFrom<pb::CallResponse> for CallResponse {
                 Response::Unconfirmed(Box::new((*read).try_into()?))
             }
             call_response::Response::Term(report) => Response::Term(Box::new(report.into())),
-            call_response::Response::Description(_) | call_response::Response::LeaderUpdates(_) => {
-                required(None, "a leader's response")?
-            }
+            call_response::Response::Description(_)
+            | call_response::Response::LeaderUpdates(_)
+            | call_response::Response::Group(_) => required(None, "a leader's response")?,
         };
         Ok(Self {
             correlation_id,

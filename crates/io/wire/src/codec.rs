@@ -33,6 +33,8 @@ const BATCH: RepeatedFields =
     RepeatedFields(&[(3, NONE), (4, NONE), (5, NONE), (6, APPEND), (7, OFFSET_COMMIT)]);
 const ALTER_USER: RepeatedFields =
     RepeatedFields(&[(2, RepeatedFields(&[(1, NONE), (2, NONE)])), (4, ONE_LIST), (5, ONE_LIST)]);
+const GROUP_REQUEST: RepeatedFields = RepeatedFields(&[(5, ONE_LIST), (6, ONE_LIST)]);
+const ALTER_CLUSTER: RepeatedFields = RepeatedFields(&[(20, ALTER_USER)]);
 
 /// The codec that the generated client and server use.
 pub struct Codec<Out, In>(PhantomData<(Out, In)>);
@@ -63,11 +65,14 @@ pub fn decode_pipeline_request(bytes: Bytes) -> Result<PipelineRequest, Status> 
 impl RepeatedFields {
     fn of<M: 'static>() -> Self {
         let requests = [
-            (TypeId::of::<pb::Call>(), Self(&[(3, BATCH)])),
+            (
+                TypeId::of::<pb::Call>(),
+                Self(&[(3, BATCH), (30, GROUP_REQUEST), (31, ALTER_CLUSTER)]),
+            ),
             (TypeId::of::<pb::BatchRequest>(), Self(&[(1, BATCH)])),
-            (TypeId::of::<pb::GroupRequest>(), Self(&[(5, ONE_LIST), (6, ONE_LIST)])),
+            (TypeId::of::<pb::GroupRequest>(), GROUP_REQUEST),
             (TypeId::of::<pb::TailRequest>(), Self(&[(3, NONE)])),
-            (TypeId::of::<pb::AlterClusterRequest>(), Self(&[(20, ALTER_USER)])),
+            (TypeId::of::<pb::AlterClusterRequest>(), ALTER_CLUSTER),
         ];
         requests.into_iter().find(|(id, _)| *id == TypeId::of::<M>()).map_or(NONE, |(_, it)| it)
     }
@@ -154,6 +159,11 @@ mod tests {
                 assert_eq!(passes(pb::Call::from(request)), is_fine);
             }
             assert_eq!(passes(pb::TailRequest { from: list(len), ..Default::default() }), is_fine);
+            let partitions = pb::group_request::Partitions { partitions: list(len) };
+            let request = Some(pb::group_request::Request::FetchOffsets(partitions));
+            let group = pb::GroupRequest { request, ..Default::default() };
+            let request = Some(pb::call::Request::Group(group.into()));
+            assert_eq!(passes(pb::Call { request, ..Default::default() }), is_fine);
         }
     }
 

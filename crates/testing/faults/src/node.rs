@@ -50,7 +50,10 @@ impl Node {
         let exchange = async {
             let options = call.options;
             let answer = match call.request? {
-                pb::call::Request::Describe(_) | pb::call::Request::TermOfPartition(_) => {
+                pb::call::Request::Describe(_)
+                | pb::call::Request::TermOfPartition(_)
+                | pb::call::Request::Group(_)
+                | pb::call::Request::AlterCluster(_) => {
                     return None;
                 }
                 pb::call::Request::Batch(batch) => {

@@ -5,16 +5,19 @@
 
 use std::sync::Arc;
 
+use kore_model::group::GroupResult;
 use kore_model::{Instant, NotAttempted, Request, Response, UnknownOutcome};
 use kore_node::Job;
-use kore_wire::{Call, CallResponse, DEFAULT_TIMEOUT, PipelineRequest};
+use kore_wire::{
+    AlterCluster, Call, CallResponse, DEFAULT_TIMEOUT, GroupCall, PipelineRequest, pb,
+};
 
 use super::{Api, TaskPermit};
 use crate::metrics::{self, hot_keys};
 use crate::peer::forwarder::may_be_new_name;
 use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost, Submission};
-use crate::shared::response_queue::copied_bytes;
+use crate::shared::response_queue::{copied_bytes, message_bytes};
 use crate::shared::responses::{PendingResponse, ReplyTo, ResponseSink};
 
 /// The most unanswered calls on one pipeline. More are refused as busy. To stop reading instead
@@ -28,6 +31,8 @@ const UNCOUNTED_BYTES: usize = 1 << 10;
 enum Route {
     Worker { job: Job, deadline: Instant },
     Task(Call, TaskPermit),
+    Group(Box<GroupCall>, TaskPermit),
+    AlterCluster(Box<AlterCluster>, TaskPermit),
 }
 
 impl Api {
@@ -62,6 +67,19 @@ impl Api {
                 let deadline = now + DEFAULT_TIMEOUT;
                 (correlation_id, job.map(|job| Route::Worker { job, deadline }).map_err(Into::into))
             }
+            PipelineRequest::Group { correlation_id, .. }
+            | PipelineRequest::AlterCluster { correlation_id, .. }
+                if unanswered >= UNANSWERED_MAX =>
+            {
+                (correlation_id, Err(BUSY))
+            }
+            PipelineRequest::Group { correlation_id, call } => {
+                (correlation_id, self.reserve_task(cost).map(|permit| Route::Group(call, permit)))
+            }
+            PipelineRequest::AlterCluster { correlation_id, request } => {
+                let permit = self.reserve_task(cost);
+                (correlation_id, permit.map(|permit| Route::AlterCluster(request, permit)))
+            }
             PipelineRequest::Invalid { correlation_id, why } => (correlation_id, Err(why.into())),
             // No quota applies, or a client that is over its own could not find its leaders.
             PipelineRequest::Describe { correlation_id, known_version } => {
@@ -90,6 +108,22 @@ impl Api {
                     sink.deliver(api.count_forwarded(reply, is_read));
                 });
             }
+            Ok(Route::Group(call, permit)) => {
+                let (api, principal) = (self.clone(), principal.clone());
+                self.runtime.spawn(async move {
+                    let result = api.group(&principal, *call, None).await;
+                    sink.deliver(api.count_group_result(correlation_id, result));
+                    drop(permit);
+                });
+            }
+            Ok(Route::AlterCluster(request, permit)) => {
+                let (api, principal) = (self.clone(), principal.clone());
+                self.runtime.spawn(async move {
+                    let response = api.alter_cluster(&principal, *request, permit.cost).await;
+                    sink.deliver(PendingResponse::new(correlation_id, response));
+                    drop(permit);
+                });
+            }
             Err(why) => {
                 metrics::refused(&why);
                 sink.deliver(PendingResponse::new(correlation_id, Response::NotAttempted(why)));
@@ -111,6 +145,21 @@ impl Api {
             }
         }
         PendingResponse::Call(reply)
+    }
+
+    /// Like [`Self::count_forwarded`], for a group's response. Every group request is safe to repeat.
+    fn count_group_result(&self, correlation_id: u64, result: GroupResult) -> PendingResponse {
+        let response = Some(pb::call_response::Response::Group(Box::new(result.into())));
+        let message = pb::CallResponse { correlation_id, response, ..Default::default() };
+        let bytes = message_bytes(&message);
+        let permit = (bytes > UNCOUNTED_BYTES)
+            .then(|| self.forwarded_bytes.clone().try_acquire_many_owned(bytes as u32));
+        match permit.transpose() {
+            Ok(permit) => PendingResponse::Message(Box::new((message, permit))),
+            Err(_) => {
+                PendingResponse::new(correlation_id, Response::Unknown(UnknownOutcome::Interrupted))
+            }
+        }
     }
 
     fn route(

@@ -7,7 +7,9 @@ use std::task::Waker;
 use futures::task::AtomicWaker;
 use kore_budget::{BudgetExceeded, ClientMemory, Evictor, MemoryClaim, PROGRESS_BYTES};
 use kore_model::{AbortReason, FoundState, Response};
+use kore_wire::pb;
 use parking_lot::Mutex;
+use prost::Message;
 
 use super::inbox::BUSY;
 use super::responses::PendingResponse;
@@ -70,6 +72,8 @@ impl ResponseQueue {
             if is_row && copied > PROGRESS_BYTES && self.bytes > COPIES_BYTES_MAX {
                 (call.response, copied) = (Response::NotAttempted(BUSY), 0);
             }
+        } else if let PendingResponse::Message(message) = &pending {
+            copied = message_bytes(&message.0);
         }
         // The entry counts twice, because the queue grows by doubling.
         let bytes = 2 * size_of::<PendingResponse>() + copied;
@@ -97,6 +101,12 @@ impl ResponseQueue {
         let bytes = self.bytes / PROGRESS_BYTES * PROGRESS_BYTES;
         if bytes == self.claim.bytes() { Ok(()) } else { self.claim.set(bytes) }
     }
+}
+
+/// About the memory that a message takes before it is encoded. Its lists have short elements, which
+/// are several times larger in memory than on the wire.
+pub fn message_bytes(message: &pb::CallResponse) -> usize {
+    size_of_val(message) + 4 * message.encoded_len()
 }
 
 /// The memory that dropping the response would free. A row that is shared with the table counts for

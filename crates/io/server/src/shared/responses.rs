@@ -35,6 +35,9 @@ pub enum PendingResponse {
         correlation_id: u64,
         known_version: u64,
     },
+    /// A response with no form in the model's [`Response`]. A large one has a permit, as in
+    /// [`Self::Copied`].
+    Message(Box<(pb::CallResponse, Option<OwnedSemaphorePermit>)>),
 }
 
 /// The responses of one thread's iteration, gathered so that each destination is woken once.
@@ -75,6 +78,7 @@ impl PendingResponse {
     pub fn without_permit(self) -> Self {
         match self {
             Self::Copied(copied) => Self::Call(copied.0),
+            Self::Message(message) => Self::Message(Box::new((message.0, None))),
             other => other,
         }
     }
@@ -83,6 +87,7 @@ impl PendingResponse {
         match self {
             Self::Call(call) => call.into(),
             Self::Copied(copied) => copied.0.into(),
+            Self::Message(message) => message.0,
             Self::Description { correlation_id, known_version } => {
                 let description = Box::new(node.describe(known_version).into());
                 let response = Some(pb::call_response::Response::Description(description));

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use kore_model::{Request, Response};
-use kore_wire::{Call, CallOptions, CallResponse, framed, pb};
+use kore_client::Token;
+use kore_model::group::{GroupError, GroupResult};
+use kore_model::{Invalid, NotAttempted, Request, Response};
+use kore_wire::{Call, CallOptions, CallResponse, framed, login, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -64,4 +66,61 @@ async fn nonsense_ends_the_connection() {
         assert_eq!(soon(socket.read(&mut [0])).await.unwrap_or(0), 0);
     }
     assert_eq!(kore.value(&key("k")).await, None);
+}
+
+/// Logs in on a new pipeline, and sends one request.
+async fn ask(
+    kore: &Kore,
+    token: &Token,
+    request: pb::call::Request,
+) -> pb::call_response::Response {
+    let address = kore.nodes.address(0);
+    let socket = TcpStream::connect(address).await.unwrap();
+    let mut socket = kore.connector().handshake(socket, address).await.unwrap();
+    login::log_in(&mut socket, Some(token)).await.unwrap().unwrap();
+    let mut bytes = framed::MAGIC.to_vec();
+    let call = pb::Call { correlation_id: 7, options: None, request: Some(request) };
+    framed::put_message(&call, &mut bytes);
+    socket.write_all(&bytes).await.unwrap();
+    loop {
+        let mut message = vec![0; soon(socket.read_u32()).await.unwrap() as usize];
+        socket.read_exact(&mut message).await.unwrap();
+        let answer: pb::CallResponse = prost::Message::decode(&message[..]).unwrap();
+        if answer.correlation_id == 7 {
+            return answer.response.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn group_requests_and_metadata_changes_need_their_rights_on_a_pipeline() {
+    use pb::call_response::Response as Case;
+
+    let mut kore = Kore::secured(1).await;
+    kore.settle().await;
+    let token = kore.create_user("app", "read:group:ours admin:table:ours").await;
+    let is_denied = |why| matches!(why, NotAttempted::Invalid(Invalid::PermissionDenied { .. }));
+    for (name, is_allowed) in [("ours", true), ("theirs", false)] {
+        let request = Some(pb::group_request::Request::Describe(pb::Unit {}));
+        let request = pb::GroupRequest { group: name.into(), options: None, request };
+        let Case::Group(response) =
+            ask(&kore, &token, pb::call::Request::Group(request.into())).await
+        else {
+            panic!("a group request got another kind of response");
+        };
+        match GroupResult::try_from(*response).unwrap() {
+            Err(GroupError::UnknownGroup) => assert!(is_allowed),
+            Err(GroupError::NotAttempted(why)) => assert!(!is_allowed && is_denied(why)),
+            other => panic!("{other:?}"),
+        }
+
+        let change = Some(pb::alter_cluster_request::Change::CreateTable(name.into()));
+        let request = pb::AlterClusterRequest { change, ..Default::default() };
+        match ask(&kore, &token, pb::call::Request::AlterCluster(request.into())).await {
+            Case::MapVersion(_) => assert!(is_allowed),
+            Case::NotAttempted(why) => assert!(!is_allowed && is_denied(why.try_into().unwrap())),
+            other => panic!("{other:?}"),
+        }
+        assert_eq!(kore.client.tables().await.unwrap().contains(&name.into()), is_allowed);
+    }
 }
