@@ -7,10 +7,10 @@ use anyhow::Result;
 use xshell::Shell;
 
 /// Other directories at the top level are not ours: a developer may keep a cluster's data there.
-const TOP_LEVEL_DIRS: [&str; 8] =
-    [".ci", "compare", "crates", "deploy", "docs", "journal", "proto", "xtask"];
+const TOP_LEVEL_DIRS: [&str; 9] =
+    [".ci", "compare", "crates", "deploy", "docs", "journal", "proto", "sdk", "xtask"];
 /// Builds and fuzzers write these.
-const GENERATED_DIRS: [&str; 3] = ["target", "corpus", "artifacts"];
+const GENERATED_DIRS: [&str; 5] = ["target", "corpus", "artifacts", "__pycache__", ".venv"];
 
 /// Each file's text by its path from the root. The text of a binary file is empty.
 pub struct Tree(BTreeMap<String, String>);
