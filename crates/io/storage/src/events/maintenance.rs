@@ -192,8 +192,11 @@ impl PartitionLog {
         Ok(())
     }
 
+    /// Closes a finished segment, unless it has been quarantined. A backfill may then have put
+    /// another segment at its offsets, so the offsets alone do not show that it is intact. The
+    /// caller must hold `file_lock`, so that it cannot be quarantined after that check.
     fn close(&self, segment: &EventSegment) -> Result<()> {
-        if self.segment_list.lock().containing(segment.file_id.first).is_none() {
+        if !self.segment_list.lock().is_intact(segment) {
             return Ok(());
         }
         let closed = segment.close(&*self.directory.disk).map(|closed| {

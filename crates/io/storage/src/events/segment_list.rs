@@ -89,8 +89,17 @@ impl SegmentList {
         let index = self.index_of(segment.file_id.first);
         match self.intact.get_mut(index) {
             Some(old) if old.file_id == segment.file_id => *old = segment.into(),
-            _ => self.intact.insert(index, segment.into()),
+            next => {
+                let fits = next.is_none_or(|next| segment.summary.end <= next.file_id.first);
+                assert!(fits, "intact segments must not overlap");
+                self.intact.insert(index, segment.into())
+            }
         }
+    }
+
+    /// Whether this file is among the intact segments, under this name.
+    pub fn is_intact(&self, segment: &EventSegment) -> bool {
+        self.at_or_after(segment.file_id.first).is_some_and(|it| it.name() == segment.name())
     }
 
     pub fn put_quarantined(&mut self, segment: EventSegment) {
@@ -109,10 +118,9 @@ impl SegmentList {
     /// Quarantines the segment and returns true, unless it has been renamed or deleted since the
     /// caller looked it up.
     pub fn quarantine(&mut self, segment: &EventSegment) -> bool {
-        let index = self.index_of(segment.file_id.first);
-        let is_current = self.intact.get(index).is_some_and(|it| it.name() == segment.name());
+        let is_current = self.is_intact(segment);
         if is_current {
-            self.quarantined.extend(self.intact.remove(index));
+            self.quarantined.extend(self.intact.remove(self.index_of(segment.file_id.first)));
         }
         is_current
     }

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use kore_model::{Offset, PartitionId, Retention, Timestamp};
 use kore_storage::{
-    BadSector, Disk, EventStore, EventStoreConfig, Hole, MemoryDisk, ReadMiss, Result,
+    BadSector, Disk, Error, EventStore, EventStoreConfig, Hole, MemoryDisk, ReadMiss, Result,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
 
 use crate::events::{FIRST, STREAM, TINY, check, event};
+use crate::interleaved::InterleavedDisk;
 
 /// Where record batches begin in a segment, after its header and index.
 const BATCHES_AT: u64 = 44 << 10;
@@ -319,6 +320,27 @@ fn events_go_to_a_new_segment_if_the_end_of_the_last_cannot_be_read() {
     replica.backfill(&peer, usize::MAX).unwrap();
     replica.apply_retention(0, FOR_EVER).unwrap();
     assert!(replica.restart(0).has(0..200));
+}
+
+#[test]
+fn a_segment_that_is_quarantined_and_backfilled_during_a_sync_is_not_put_back() {
+    let (peer, disk) = (Arc::new(Replica::with(200)), InterleavedDisk::default());
+    let store = EventStore::open(Arc::new(disk.clone()), TINY).unwrap();
+    let replica = Arc::new(Replica { disk: disk.inner.clone(), store });
+    replica.publish(0, 200).unwrap();
+    replica.store.flush_if_due().unwrap();
+    // The sync finds the first segment damaged. While it is busy with the second, a backfill
+    // replaces the start of the first.
+    disk.before_open(".0.open", |path| Err(Error::Unreadable { path: path.into(), at: 0 }));
+    let (filling, from) = (replica.clone(), peer.clone());
+    disk.before_open(".open", move |_| filling.backfill(&from, 1));
+    replica.apply_retention(0, FOR_EVER).unwrap();
+    assert_eq!(replica.store.take_damage().len(), 1);
+    assert!(!replica.store.holes().is_empty(), "the damaged segment counts as intact again");
+
+    replica.backfill(&peer, usize::MAX).unwrap();
+    replica.store.sync(STREAM, FIRST).unwrap();
+    assert!(replica.missing() == 0 && replica.has(0..200) && replica.restart(0).has(0..200));
 }
 
 #[test]

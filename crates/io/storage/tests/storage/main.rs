@@ -4,6 +4,7 @@ mod checkpoints;
 mod events;
 mod history;
 mod identity;
+mod interleaved;
 mod log;
 mod memory_disk;
 mod read_errors;
