@@ -74,15 +74,15 @@ groups:
           summary: "An undecided batch has held its keys for {{ $value | humanizeDuration }}."
           runbook: docs/runbooks.md#korebatchesundecided
 
-      - alert: KoreRequestsRefused
+      - alert: KoreRequestsNotAttempted
         expr: |
-          sum by (job, reason) (rate(kore_refusals_total{reason!~"not_leader|invalid"}[1m]))
+          sum by (job, reason) (rate(kore_requests_not_attempted_total{reason!~"not_leader|invalid"}[1m]))
           > on (job) group_left 0.01 * sum by (job) (rate(kore_requests_total[1m]))
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "Over 1% of requests are refused as {{ $labels.reason }}."
-          runbook: docs/runbooks.md#korerequestsrefused
+          summary: "Over 1% of requests are not attempted, as {{ $labels.reason }}."
+          runbook: docs/runbooks.md#korerequestsnotattempted
 
       - alert: KoreSlowCommits
         expr: |

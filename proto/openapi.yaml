@@ -6,7 +6,7 @@ info:
   description: |
     Any node takes any request, and forwards it if it must. A batch has one of four outcomes:
     committed (200), aborted (409), unknown (504) or not attempted (any other error with a body from
-    Kore). The field `outcome` spells aborted as `rejected`, and not attempted as `refused`.
+    Kore). The field `outcome` says the same.
     If no response from Kore comes at all, the outcome is unknown.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
@@ -384,7 +384,7 @@ components:
       type: object
       required: [outcome, reason, message, retryable]
       properties:
-        outcome: { enum: [rejected, refused, unknown, absent] }
+        outcome: { enum: [aborted, not_attempted, unknown, absent] }
         reason: { type: string, examples: [condition_failed, busy, timed_out] }
         message: { type: string, description: For people. }
         retryable: { type: boolean, description: Whether sending the same request again may help. }

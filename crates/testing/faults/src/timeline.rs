@@ -48,7 +48,7 @@ pub fn draw(history: &History) -> String {
     let throughput = vec![
         line("commits", &|moment| rate(moment.latencies.len())),
         line("reads and aborts", &|moment| rate(moment.reads)),
-        line("refused or unknown", &|moment| rate(moment.failures)),
+        line("not attempted or unknown", &|moment| rate(moment.failures)),
     ];
     let latency = vec![
         line("median", &|moment| quantile(0.5, moment)),

@@ -78,7 +78,7 @@ impl Display for Story {
         writeln!(f, "\n{updates} updates ran, in a median of {median} each.")?;
         writeln!(
             f,
-            "When the node died, writes paused for {pause}; {failed} were refused or timed out.\n"
+            "When the node died, writes paused for {pause}; {failed} were not attempted or timed out.\n"
         )?;
         if !report.verified {
             return report.findings.fmt(f);
@@ -86,7 +86,7 @@ impl Display for Story {
         f.write_str(
             "Every answer was verified:
   ✓ each acknowledged update has its status and exactly one event
-  ✓ no rejected update has either
+  ✓ no aborted update has either
   ✓ batches that were sent twice were applied once
   ✓ offsets have no gaps, and each order's events are in order
   ✓ each merchant's balance is the sum of its payments

@@ -25,9 +25,7 @@ pub enum Kind {
     StdoutClosed = 0,
     Failed = 1,
     Malformed = 2,
-    #[serde(rename = "rejected")]
     Aborted = 3,
-    #[serde(rename = "refused")]
     NotAttempted = 4,
     Unknown = 5,
 }

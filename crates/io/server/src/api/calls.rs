@@ -35,8 +35,10 @@ impl Api {
             self.node.auth.charge(principal, permit.cost.request_bytes())?;
             self.respond(principal, &mut request, options, &mut generated_id, permit.cost).await
         };
-        let response =
-            response.await.inspect_err(metrics::refused).unwrap_or_else(Response::NotAttempted);
+        let response = response
+            .await
+            .inspect_err(metrics::not_attempted)
+            .unwrap_or_else(Response::NotAttempted);
         CallResponse { correlation_id, generated_id, response }
     }
 
@@ -183,7 +185,7 @@ impl Api {
         let change = request.proposal.change.clone();
         let outcome = |response: &Response| match response {
             Response::Changed { .. } => "done".into(),
-            Response::NotAttempted(why) => format!("refused: {why}"),
+            Response::NotAttempted(why) => format!("not attempted: {why}"),
             _ => "unknown".into(),
         };
         let response = async {

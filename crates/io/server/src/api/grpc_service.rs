@@ -37,7 +37,7 @@ impl GrpcService {
         let permit = self.0.reserve_task(RequestCost::of(message.encoded_len()));
         let admitted =
             permit.and_then(|permit| Ok((T::try_from(message).map_err(Into::into)?, permit)));
-        admitted.inspect_err(crate::metrics::refused)
+        admitted.inspect_err(crate::metrics::not_attempted)
     }
 
     /// Returns the principal that the login layer found from the request's token.

@@ -125,7 +125,7 @@ impl Api {
                 });
             }
             Err(why) => {
-                metrics::refused(&why);
+                metrics::not_attempted(&why);
                 sink.deliver(PendingResponse::new(correlation_id, Response::NotAttempted(why)));
             }
         }

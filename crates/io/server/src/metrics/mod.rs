@@ -20,7 +20,7 @@ pub use self::threads::{all_threads, local, total, total_distribution};
 
 /// The values of metric labels. This one is indexed by [`JobKind`].
 pub const KINDS: [&str; 6] = ["batch", "get", "end_offset", "admin", "coordinator", "term"];
-pub const OUTCOMES: [&str; 4] = ["ok", "rejected", "refused", "unknown"];
+pub const OUTCOMES: [&str; 4] = ["ok", "aborted", "not_attempted", "unknown"];
 pub const REASONS: [&str; 8] = [
     "not_leader",
     "busy",
@@ -98,15 +98,15 @@ pub fn answered(kind: JobKind, response: &Response, took: Duration) {
         match response {
             // These get no latency: they are mostly instant, and would make an overloaded node look
             // fast.
-            Response::NotAttempted(why) => it.refusals[reason_index(why)].add(1),
+            Response::NotAttempted(why) => it.not_attempted[reason_index(why)].add(1),
             _ => it.latency[kind as usize].record(took),
         }
     });
 }
 
 /// Records a request that was refused before it reached a worker.
-pub fn refused(why: &NotAttempted) {
-    local(|it| it.refusals[reason_index(why)].add(1));
+pub fn not_attempted(why: &NotAttempted) {
+    local(|it| it.not_attempted[reason_index(why)].add(1));
 }
 
 pub fn received(kind: SocketKind, bytes: usize) {

@@ -24,7 +24,7 @@ pub struct ThreadMetrics {
     is_in_use: AtomicBool,
     pub requests: [[Counter; OUTCOMES.len()]; KINDS.len()],
     pub latency: [Histogram; KINDS.len()],
-    pub refusals: [Counter; REASONS.len()],
+    pub not_attempted: [Counter; REASONS.len()],
     pub received: [Traffic; SOCKET_KINDS.len()],
     pub sent: [Traffic; SOCKET_KINDS.len()],
     pub peer_messages_sent: Counter,

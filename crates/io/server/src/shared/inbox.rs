@@ -192,7 +192,7 @@ impl Inbox {
             }
         });
         for submission in submissions {
-            metrics::refused(&BUSY);
+            metrics::not_attempted(&BUSY);
             submission.reply_to.deliver(Response::NotAttempted(BUSY));
         }
     }

@@ -135,7 +135,7 @@ async fn a_failure_has_its_own_exit_code_and_says_that_nothing_was_written() {
     let [rejected] = &lines(&kore.run("table put orders k 2 --if-absent --json").stdout)[..] else {
         panic!("a failure is one line of JSON");
     };
-    assert_eq!([&rejected["outcome"], &rejected["found"]["value"]], ["rejected", "first"]);
+    assert_eq!([&rejected["outcome"], &rejected["found"]["value"]], ["aborted", "first"]);
 
     kore.run("table add orders k 1").failed(3, &["does not hold a 64-bit decimal integer"]);
     kore.run("table put nowhere k v").failed(4, &["no table named", "Nothing was written"]);

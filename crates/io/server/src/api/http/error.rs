@@ -1,8 +1,7 @@
 //! Converts failures to HTTP status codes and JSON bodies.
 //!
 //! Each outcome has its own codes: 409 means aborted, 504 means unknown, and any other error means
-//! not attempted. The body's `outcome` says the same, as `rejected`, `unknown` or `refused`, and
-//! tells Kore's response from a proxy's.
+//! not attempted. The body's `outcome` says the same, and tells Kore's response from a proxy's.
 
 use std::time::Duration;
 
@@ -30,8 +29,8 @@ pub fn malformed(why: impl ToString) -> HttpError {
 
 impl HttpError {
     /// An error for a request that was not attempted, and that would fail again if it were retried.
-    pub fn refused(status: StatusCode, reason: &str, message: impl ToString) -> Self {
-        Self::new(status, "refused", reason, message)
+    pub fn not_attempted(status: StatusCode, reason: &str, message: impl ToString) -> Self {
+        Self::new(status, "not_attempted", reason, message)
     }
 
     pub fn with(mut self, field: &str, value: impl serde::Serialize) -> Self {
@@ -53,7 +52,7 @@ impl HttpError {
 
 impl From<AbortReason> for HttpError {
     fn from(abort: AbortReason) -> Self {
-        let because = |reason| Self::new(StatusCode::CONFLICT, "rejected", reason, &abort);
+        let because = |reason| Self::new(StatusCode::CONFLICT, "aborted", reason, &abort);
         match abort.clone() {
             AbortReason::ConditionFailed { condition, found } => {
                 let found = match found {
@@ -92,14 +91,14 @@ impl From<NotAttempted> for HttpError {
             }
             _ => (StatusCode::SERVICE_UNAVAILABLE, Some(Duration::ZERO)),
         };
-        let refused = Self::refused(status, metrics::reason(&why), &why);
-        Self { retry_after, ..refused.with("retryable", true) }
+        let error = Self::not_attempted(status, metrics::reason(&why), &why);
+        Self { retry_after, ..error.with("retryable", true) }
     }
 }
 
 impl From<Invalid> for HttpError {
     fn from(invalid: Invalid) -> Self {
-        let because = |status, reason| Self::refused(status, reason, &invalid);
+        let because = |status, reason| Self::not_attempted(status, reason, &invalid);
         match invalid {
             Invalid::Unauthenticated => because(StatusCode::UNAUTHORIZED, "unauthenticated"),
             Invalid::PermissionDenied { .. } => because(StatusCode::FORBIDDEN, "permission_denied"),

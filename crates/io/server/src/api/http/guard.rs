@@ -128,7 +128,11 @@ async fn log_in(
         if gateway.is_on_loopback && !headers.get(HOST).is_none_or(is_localhost_or_ip) {
             let why = "on loopback and without security, a node answers only to `localhost` or an \
                 IP address";
-            return Err(HttpError::refused(StatusCode::MISDIRECTED_REQUEST, "wrong_host", why));
+            return Err(HttpError::not_attempted(
+                StatusCode::MISDIRECTED_REQUEST,
+                "wrong_host",
+                why,
+            ));
         }
         return Ok(Principal::UNCHECKED);
     }

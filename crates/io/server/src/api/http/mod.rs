@@ -101,7 +101,7 @@ fn routes(gateway: Arc<HttpGateway>) -> Router {
         .route("/metrics", get(prometheus::scrape))
         .route("/openapi.yaml", get(async || ([(CONTENT_TYPE, "application/yaml")], OPENAPI)))
         .route_layer(from_fn_with_state(gateway.clone(), guard::require_cluster_read));
-    let refuse = |status, reason, why| async move || HttpError::refused(status, reason, why);
+    let refuse = |status, reason, why| async move || HttpError::not_attempted(status, reason, why);
     about_the_cluster
         .route("/v1/batch", post(tables::batch))
         .route("/v1/tables", get(tables::list))

@@ -63,14 +63,17 @@ fn requests(out: &mut Exposition) {
     }
     out.histogram(
         "kore_request_duration_seconds",
-        "From a request's arrival in a worker's queue to its answer, unless that is a refusal.",
+        "From a request's arrival in a worker's queue to its answer, if it was attempted.",
     );
     for (k, kind) in KINDS.into_iter().enumerate() {
         out.distribution(&[("kind", kind)], &total_distribution(|it| &it.latency[k]));
     }
-    out.counter("kore_refusals_total", "Requests that were refused, by a worker or before one.");
+    out.counter(
+        "kore_requests_not_attempted_total",
+        "Requests that were not attempted, by reason.",
+    );
     for (r, reason) in REASONS.into_iter().enumerate() {
-        out.labelled(&[("reason", reason)], total(|it| &it.refusals[r]));
+        out.labelled(&[("reason", reason)], total(|it| &it.not_attempted[r]));
     }
     out.counter("kore_events_appended_total", "Events that this node's replicas have stored.")
         .value(total(|it| &it.events_appended));

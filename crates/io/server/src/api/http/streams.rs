@@ -239,8 +239,9 @@ fn put_line(line: &Line, chunk: &mut Vec<u8>) {
 }
 
 fn events_of(page: &Page) -> impl Iterator<Item = Result<EventJson, HttpError>> {
-    let damaged =
-        |why: DecodeError| HttpError::refused(StatusCode::INTERNAL_SERVER_ERROR, "damaged", why);
+    let damaged = |why: DecodeError| {
+        HttpError::not_attempted(StatusCode::INTERNAL_SERVER_ERROR, "damaged", why)
+    };
     page.records().map(move |record| {
         let Record { offset, time, event } = record.map_err(damaged)?;
         let header = |Header { name, value }| EventHeader { name, value: value.map(JsonBytes) };

@@ -86,7 +86,8 @@ pub async fn get(
     match call(api, &principal, request, uri.path().len(), timeout).await?.response {
         Response::Row(Some(found)) => Ok(json_response(&row(found))),
         Response::Row(None) => {
-            let absent = HttpError::refused(StatusCode::NOT_FOUND, "absent", "the key is absent");
+            let absent =
+                HttpError::not_attempted(StatusCode::NOT_FOUND, "absent", "the key is absent");
             Err(absent.with("outcome", "absent"))
         }
         other => Err(other.into()),
@@ -115,7 +116,8 @@ async fn call(
     size: usize,
     timeout: Option<Duration>,
 ) -> Result<CallResponse, HttpError> {
-    let permit = api.reserve_task(RequestCost::of(size)).inspect_err(crate::metrics::refused)?;
+    let permit =
+        api.reserve_task(RequestCost::of(size)).inspect_err(crate::metrics::not_attempted)?;
     let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT);
     let call = Call {
         correlation_id: 0,
@@ -132,7 +134,7 @@ fn check_content_type(headers: &HeaderMap) -> Result<(), HttpError> {
         return Ok(());
     }
     let why = "a batch needs `Content-Type: application/json`";
-    Err(HttpError::refused(StatusCode::UNSUPPORTED_MEDIA_TYPE, "not_json", why))
+    Err(HttpError::not_attempted(StatusCode::UNSUPPORTED_MEDIA_TYPE, "not_json", why))
 }
 
 fn request_id(headers: &HeaderMap) -> Result<Option<RequestId>, HttpError> {

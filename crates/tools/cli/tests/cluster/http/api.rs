@@ -33,7 +33,7 @@ async fn each_outcome_has_its_status_and_a_retry_gets_the_first_answer() {
     assert_eq!(keyed(2, "pay-1").batch(&claim("order/2")).await.json(422)["reason"], "id_reused");
 
     let lost = keyed(1, "pay-2").batch(&claim("order/1")).await.json(409);
-    assert_eq!((&lost["outcome"], &lost["condition"]), (&json!("rejected"), &json!(0)));
+    assert_eq!((&lost["outcome"], &lost["condition"]), (&json!("aborted"), &json!(0)));
     assert_eq!(lost["found"], json!({ "version": first["writes"][0]["version"], "value": "paid" }));
 
     let unkeyed = kore.http(0).batch(&claim("order/3")).await.json(200);
@@ -48,7 +48,7 @@ async fn each_outcome_has_its_status_and_a_retry_gets_the_first_answer() {
     kore.nodes.freeze(1);
     let body = claim("order/4");
     let stuck = retrying.send("POST", "/v1/batch?timeout=300ms", Some(&body)).await.unwrap();
-    let expected = if stuck.status == 504 { (504, "unknown") } else { (503, "refused") };
+    let expected = if stuck.status == 504 { (504, "unknown") } else { (503, "not_attempted") };
     assert_eq!(stuck.json(expected.0)["outcome"], expected.1);
     kore.nodes.thaw(0);
     kore.nodes.thaw(1);
@@ -106,7 +106,7 @@ async fn mistakes_and_other_web_pages_are_refused_and_change_nothing() {
         (http.with("content-type", "text/plain"), &good, 415),
         (http.with("host", "rebound.example:7480"), &good, 421),
     ] {
-        assert_eq!(client.batch(body).await.json(status)["outcome"], "refused");
+        assert_eq!(client.batch(body).await.json(status)["outcome"], "not_attempted");
     }
     let stream = format!("/v1/streams/{STREAM}");
     for (path, status) in [
@@ -120,7 +120,7 @@ async fn mistakes_and_other_web_pages_are_refused_and_change_nothing() {
         ("/v1/batch".into(), 405),
         ("/v2".into(), 404),
     ] {
-        assert_eq!(http.get(&path).await.json(status)["outcome"], "refused", "{path}");
+        assert_eq!(http.get(&path).await.json(status)["outcome"], "not_attempted", "{path}");
     }
     assert_eq!(kore.value(&key("order/1")).await, None);
     assert!(kore.values(2).await.is_empty());

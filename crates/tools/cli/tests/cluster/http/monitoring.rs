@@ -32,10 +32,10 @@ async fn metrics_count_each_request_once_and_by_its_outcome() {
     let http = kore.http(0);
     for (series, count) in [
         (r#"kore_requests_total{kind="batch",outcome="ok"}"#, 20.0),
-        (r#"kore_requests_total{kind="batch",outcome="rejected"}"#, 1.0),
+        (r#"kore_requests_total{kind="batch",outcome="aborted"}"#, 1.0),
         (r#"kore_requests_total{kind="get",outcome="ok"}"#, 1.0),
         (r#"kore_request_duration_seconds_bucket{kind="batch",le="+Inf"}"#, 21.0),
-        (r#"kore_refusals_total{reason="invalid"}"#, 1.0),
+        (r#"kore_requests_not_attempted_total{reason="invalid"}"#, 1.0),
         (r#"kore_raft_groups{state="leader"}"#, 6.0),
     ] {
         assert_eq!(http.metric(series).await, count, "{series}");

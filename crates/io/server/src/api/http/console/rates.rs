@@ -18,9 +18,9 @@ pub struct RequestRates {
     /// The time of the sample, by the monotonic clock of the node that serves the console.
     time_ms: u64,
     pub committed: f64,
-    rejected: f64,
+    aborted: f64,
     gets: f64,
-    refused: f64,
+    not_attempted: f64,
     unknown: f64,
     p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
@@ -90,9 +90,9 @@ impl RequestRates {
         Self {
             time_ms: 0,
             committed: rate(|it| it.batches_committed),
-            rejected: rate(|it| it.batches_aborted),
+            aborted: rate(|it| it.batches_aborted),
             gets: rate(|it| it.gets),
-            refused: rate(|it| it.requests_not_attempted),
+            not_attempted: rate(|it| it.requests_not_attempted),
             unknown: rate(|it| it.requests_unknown),
             p50_ms: percentile_ms(durations, 0.5),
             p99_ms: percentile_ms(durations, 0.99),
@@ -102,9 +102,9 @@ impl RequestRates {
 
     fn add(&mut self, other: &Self) {
         self.committed += other.committed;
-        self.rejected += other.rejected;
+        self.aborted += other.aborted;
         self.gets += other.gets;
-        self.refused += other.refused;
+        self.not_attempted += other.not_attempted;
         self.unknown += other.unknown;
     }
 

@@ -47,11 +47,11 @@ function charts({ history }) {
   const now = history.at(-1);
   show('throughput', now ? rate(now.committed) : '–');
   show('latency', now?.p99_ms != null ? duration(now.p99_ms) : '–');
-  show('failures', now ? rate(now.refused + now.unknown) : '–');
-  const throughput = [['Committed', 'first', 'committed'], ['Gets', 'second', 'gets'], ['Aborted', 'warning', 'rejected']];
+  show('failures', now ? rate(now.not_attempted + now.unknown) : '–');
+  const throughput = [['Committed', 'first', 'committed'], ['Gets', 'second', 'gets'], ['Aborted', 'warning', 'aborted']];
   chart('throughput-chart', history, throughput, rate);
   chart('latency-chart', history, [['p99', 'first', 'p99_ms'], ['Median', 'second', 'p50_ms']], duration);
-  chart('failures-chart', history, [['Refused', 'warning', 'refused'], ['Unknown', 'alarm', 'unknown']], rate);
+  chart('failures-chart', history, [['Not attempted', 'warning', 'not_attempted'], ['Unknown', 'alarm', 'unknown']], rate);
 }
 
 /** Makes the grid hold so many tiles, about `aspect` times as wide as it is high. */
