@@ -42,6 +42,28 @@ pub struct Ownership<'a> {
 }
 
 impl Group {
+    /// Returns the value of the group's row. The instance names of native members follow the rest,
+    /// and only if there are any, so a version that does not know of them can still read the row.
+    pub fn encode(&self) -> Vec<u8> {
+        let row = postcard::to_stdvec(self).expect("memory has no limit");
+        let Members::Native(native) = &self.members else { return row };
+        match native.instances() {
+            instances if instances.is_empty() => row,
+            instances => postcard::to_extend(&instances, row).expect("memory has no limit"),
+        }
+    }
+
+    pub fn decode(row: &[u8]) -> Self {
+        let (mut group, rest): (Self, _) =
+            postcard::take_from_bytes(row).expect("a coordinator wrote it");
+        if let Members::Native(native) = &mut group.members
+            && !rest.is_empty()
+        {
+            native.restore_instances(postcard::from_bytes(rest).expect("a coordinator wrote it"));
+        }
+        group
+    }
+
     pub fn owners(&self) -> impl Iterator<Item = Ownership<'_>> {
         self.members.owners().filter(|owner| self.metadata.streams.has(owner.stream_partition.0))
     }

@@ -40,6 +40,13 @@ pub fn check_new_member(member: &str, others: usize) -> Result<(), Invalid> {
     at_most("a group's number of members", others + 1, MEMBERS).map(drop)
 }
 
+pub fn check_instance(instance: &str) -> Result<(), Invalid> {
+    if instance.is_empty() {
+        return Err(Invalid::Malformed("a static member's instance name is empty".into()));
+    }
+    at_most("an instance name's size in bytes", instance.len(), MEMBER_BYTES).map(drop)
+}
+
 /// As much of `text` as fits in `bytes`.
 pub fn truncate(text: &str, bytes: usize) -> Name {
     text.char_indices().take_while(|(at, c)| at + c.len_utf8() <= bytes).map(|(_, c)| c).collect()

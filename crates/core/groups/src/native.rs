@@ -4,6 +4,9 @@
 //! A rebalance never stops the group. A partition moves in two steps: its owner is told to release
 //! it, and it is assigned to another member once the owner has acknowledged that or left. No other
 //! partition changes owner, so the other members go on committing throughout.
+//!
+//! A *static* member also has an instance name. A member that joins with that name replaces it in
+//! one step, and gets its partitions in a new generation, which fences the old process.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,6 +48,9 @@ struct Member {
     releasing: BTreeMap<StreamPartition, Generation>,
     /// The generation in which it was last told to release any.
     revoked_in: Generation,
+    /// It is saved apart from the rest. See [`crate::group::Group::encode`].
+    #[serde(skip)]
+    instance: Option<Name>,
     #[serde(skip)]
     silence: Duration,
     #[serde(skip)]
@@ -131,11 +137,28 @@ impl NativeMembers {
     pub fn describe_members(&self, streams: &TrackedStreams) -> Vec<MemberDescription> {
         let describe = |(stream, name, member): (_, &Name, &Member)| MemberDescription {
             member: name.clone(),
+            instance: member.instance.clone(),
             client: member.client.clone(),
             partitions: member.held().filter_map(|(&p, _)| streams.name((stream, p))).collect(),
             ..MemberDescription::default()
         };
         self.members().map(describe).collect()
+    }
+
+    /// Returns the stream, member ID and instance name of each static member.
+    pub fn instances(&self) -> Vec<(StreamId, Name, Name)> {
+        let instance = |(stream, name, member): (_, &Name, &Member)| {
+            Some((stream, name.clone(), member.instance.clone()?))
+        };
+        self.members().filter_map(instance).collect()
+    }
+
+    /// The reverse of [`Self::instances`].
+    pub fn restore_instances(&mut self, instances: Vec<(StreamId, Name, Name)>) {
+        for (stream, name, instance) in instances {
+            let member = self.by_stream.get_mut(&stream).and_then(|it| it.members.get_mut(&name));
+            member.expect("it was saved with its instance").instance = Some(instance);
+        }
     }
 
     fn members(&self) -> impl Iterator<Item = (StreamId, &Name, &Member)> {
@@ -150,12 +173,18 @@ impl NativeMembers {
         heartbeat: &GroupHeartbeat,
         cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
+        let stream = cx.map.catalog.stream(&heartbeat.subscription.stream)?;
+        let replaced = self.by_stream.get(&stream.id).zip(heartbeat.instance.as_ref());
+        let replaced = replaced.and_then(|(subscribers, instance)| subscribers.holder_of(instance));
         if heartbeat.known_generation != Generation(0) {
-            return Err(GroupError::UnknownMember);
+            // A replaced process must not join again, or it would replace its own successor.
+            return Err(
+                replaced.map_or(GroupError::UnknownMember, |_| GroupError::InstanceReplaced)
+            );
         }
         limits::check_session(heartbeat.session_timeout)?;
-        limits::check_new_member(&heartbeat.member, self.len())?;
-        let stream = cx.map.catalog.stream(&heartbeat.subscription.stream)?;
+        limits::check_new_member(&heartbeat.member, self.len() - usize::from(replaced.is_some()))?;
+        heartbeat.instance.as_deref().map(limits::check_instance).transpose()?;
         let mut partitions = BTreeSet::new();
         for &partition in &heartbeat.subscription.partitions {
             cx.map.catalog.raft_partition(stream, partition)?;
@@ -172,7 +201,8 @@ impl NativeMembers {
             return Err(GroupError::Incompatible);
         }
         cx.track(&heartbeat.subscription.stream)?;
-        let member = Member {
+        let mut member = Member {
+            instance: heartbeat.instance.clone(),
             client: limits::truncate_client_info(&heartbeat.client),
             session_timeout: heartbeat.session_timeout,
             release_timeout: heartbeat.release_timeout,
@@ -181,6 +211,9 @@ impl NativeMembers {
         let subscribers = self.by_stream.entry(stream.id);
         let subscribers =
             subscribers.or_insert(Subscribers { partitions, members: BTreeMap::new() });
+        if let Some(old) = replaced.and_then(|name| subscribers.members.remove(&name)) {
+            member.take_over(old, cx);
+        }
         subscribers.members.insert(heartbeat.member.clone(), member);
         subscribers.balance(cx);
         Ok(())
@@ -207,6 +240,12 @@ impl NativeMembers {
 }
 
 impl Subscribers {
+    /// Returns the ID of the static member that has this instance name.
+    fn holder_of(&self, instance: &Name) -> Option<Name> {
+        let mut members = self.members.iter();
+        members.find(|(_, it)| it.instance.as_ref() == Some(instance)).map(|(name, _)| name.clone())
+    }
+
     /// Moves each member as close to an even share as it can get now. Those that own the most get
     /// the larger shares, so that as few partitions as possible move.
     fn balance(&mut self, cx: &mut GroupContext) {
@@ -235,6 +274,15 @@ impl Subscribers {
 }
 
 impl Member {
+    /// Takes the assignment of the static member that this one replaces. The partitions that the
+    /// old member was releasing become free.
+    fn take_over(&mut self, old: Self, cx: &mut GroupContext) {
+        cx.reply(old.parked, Err(GroupError::InstanceReplaced));
+        let generation = cx.next_generation();
+        let partitions = old.assignment.partitions.into_keys().map(|p| (p, generation)).collect();
+        self.assignment = Assignment { generation, partitions };
+    }
+
     fn held(&self) -> impl Iterator<Item = (&StreamPartition, &Generation)> {
         self.assignment.partitions.iter().chain(&self.releasing)
     }

@@ -97,7 +97,7 @@ impl GroupStore {
 
     /// Loads a group from its row. Every member's session starts afresh.
     pub fn load(slot: u32, row: &[u8]) -> (Name, Self) {
-        let group: Group = postcard::from_bytes(row).expect("a coordinator wrote it");
+        let group = Group::decode(row);
         let (name, owners, streams) =
             (group.name.clone(), owners(&group), group.metadata.streams.clone());
         let bytes = footprint::of_group(&group);
@@ -269,7 +269,7 @@ impl GroupStore {
         let Unsaved { is_changed, offsets, replies, .. } = take(&mut self.unsaved);
         let mut rows: Vec<(Key, Option<Bytes>)> = Vec::new();
         if is_changed {
-            let row = self.group().map(|it| postcard::to_stdvec(it).expect("memory has no limit"));
+            let row = self.group().map(Group::encode);
             rows.push((Self::key(self.slot), row.map(Bytes::from)));
             let before = std::mem::replace(&mut self.owners, owners(&self.group));
             let lost = before

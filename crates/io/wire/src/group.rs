@@ -112,6 +112,7 @@ impl From<GroupHeartbeat> for pb::GroupHeartbeat {
             release_timeout_ms: short_millis(heartbeat.release_timeout),
             known_generation: heartbeat.known_generation.0,
             acked_generation: heartbeat.acked_generation.0,
+            instance: heartbeat.instance.map(Into::into),
         }
     }
 }
@@ -127,6 +128,7 @@ impl From<pb::GroupHeartbeat> for GroupHeartbeat {
             release_timeout: Duration::from_millis(heartbeat.release_timeout_ms.into()),
             known_generation: Generation(heartbeat.known_generation),
             acked_generation: Generation(heartbeat.acked_generation),
+            instance: heartbeat.instance.map(Into::into),
         }
     }
 }
@@ -241,10 +243,10 @@ impl From<GroupError> for pb::GroupError {
             GroupError::Incompatible => Reason::Incompatible(Unit {}),
             GroupError::InvalidTimeout => Reason::InvalidTimeout(Unit {}),
             GroupError::NotEmpty => Reason::NotEmpty(Unit {}),
+            GroupError::InstanceReplaced => Reason::InstanceReplaced(Unit {}),
             GroupError::MemberIdRequired(_)
             | GroupError::StaleGeneration
-            | GroupError::Rebalancing
-            | GroupError::InstanceReplaced => return Self::default(),
+            | GroupError::Rebalancing => return Self::default(),
         };
         Self { reason: Some(reason) }
     }
@@ -264,6 +266,7 @@ impl TryFrom<pb::GroupError> for GroupError {
             Reason::Incompatible(_) => Self::Incompatible,
             Reason::InvalidTimeout(_) => Self::InvalidTimeout,
             Reason::NotEmpty(_) => Self::NotEmpty,
+            Reason::InstanceReplaced(_) => Self::InstanceReplaced,
         })
     }
 }

@@ -241,6 +241,7 @@ fn group_requests_and_responses_survive_the_wire() {
         release_timeout: Duration::from_secs(2),
         known_generation: Generation(4),
         acked_generation: Generation(3),
+        instance: Some("ledger-0".into()),
     };
     let requests = [
         NativeGroupRequest::Heartbeat(heartbeat),

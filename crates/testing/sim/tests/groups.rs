@@ -131,14 +131,23 @@ fn partition_ref() -> StreamPartitionRef {
 }
 
 fn heartbeat(member: &str) -> GroupRequest {
+    heartbeat_as(member, None, Generation(0))
+}
+
+fn heartbeat_as(
+    member: &str,
+    instance: Option<&str>,
+    known_generation: Generation,
+) -> GroupRequest {
     GroupRequest::Heartbeat(GroupHeartbeat {
         member: member.into(),
         client: ClientInfo::default(),
         subscription: GroupSubscription { stream: STREAM.into(), partitions: vec![FIRST] },
         session_timeout: SESSION,
         release_timeout: SESSION,
-        known_generation: Generation(0),
+        known_generation,
         acked_generation: Generation(0),
+        instance: instance.map(Into::into),
     })
 }
 
@@ -194,6 +203,30 @@ fn a_new_owner_is_told_only_once_the_batch_in_flight_has_ended() -> Judgement {
     story.0.cluster.network.heal();
     assert!(story.reply(new_owner)?.is_ok());
     assert_eq!(story.committed_offset()?, Some(Offset(7)));
+    story.0.recover_and_judge()
+}
+
+#[test]
+fn a_static_member_takes_over_from_its_predecessor_at_once_even_after_a_failover() -> Judgement {
+    let mut story = Story::new()?;
+    assert!(story.ask(heartbeat_as("old", Some("a"), Generation(0)))?.is_ok());
+    story.strand_a_batch()?;
+    assert!(story.ask(heartbeat("bystander"))?.is_ok());
+    let successor = story.send(heartbeat_as("new", Some("a"), Generation(0)));
+    assert_eq!(story.wait(successor, Duration::from_millis(500))?, None);
+    story.0.cluster.network.heal();
+    let owns_it = |reply| matches!(reply, Ok(GroupResponse::Assigned(it)) if it.partitions.contains_key(&FIRST));
+    assert!(owns_it(story.reply(successor)?));
+    assert_eq!(story.committed_offset()?, Some(Offset(7)));
+
+    let coordinator = story.coordinator();
+    story.0.cluster.pause(coordinator);
+    story.0.run_for(Duration::from_secs(2))?;
+    story.0.cluster.resume(coordinator);
+    story.0.run_for(Duration::from_secs(1))?;
+    let zombie = heartbeat_as("old", Some("a"), Generation(1));
+    assert_eq!(story.ask(zombie)?, Err(GroupError::InstanceReplaced));
+    assert!(owns_it(story.ask(heartbeat_as("newer", Some("a"), Generation(0)))?));
     story.0.recover_and_judge()
 }
 

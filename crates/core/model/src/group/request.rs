@@ -73,6 +73,9 @@ pub struct GroupHeartbeat {
     /// The generation of the latest assignment that the member has applied. It has released every
     /// partition that is not in that assignment.
     pub acked_generation: Generation,
+    /// The name of a static member, which stays the same when its process restarts. A member that
+    /// joins with it replaces the member that had it, and takes over its partitions.
+    pub instance: Option<Name>,
 }
 
 impl GroupHeartbeat {

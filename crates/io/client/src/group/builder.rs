@@ -17,6 +17,7 @@ pub struct ConsumerBuilder {
     pub(super) group: Name,
     pub(super) subscription: GroupSubscription,
     pub(super) name: Name,
+    pub(super) instance: Option<Name>,
     pub(super) start: Start,
     pub(super) session_timeout: Duration,
     pub(super) release_timeout: Duration,
@@ -33,6 +34,7 @@ impl Client {
             group: group.into(),
             subscription: GroupSubscription { stream: stream.into(), partitions: Vec::new() },
             name: "kore-client".into(),
+            instance: None,
             start: Start::OLDEST,
             session_timeout: Duration::from_secs(10),
             release_timeout: Duration::from_secs(30),
@@ -46,6 +48,16 @@ impl ConsumerBuilder {
     /// Sets the client ID that operators see.
     pub fn name(self, name: impl Into<Name>) -> Self {
         Self { name: name.into(), ..self }
+    }
+
+    /// Makes this a static member, like Kafka's `group.instance.id`. Give each process a name that
+    /// stays the same when it restarts, such as its pod's. After a restart it then has its
+    /// partitions back at once, and no other partition moves.
+    ///
+    /// If the process that had the name is still running, its commits are fenced, and its polls
+    /// fail with [`crate::GroupError::InstanceReplaced`].
+    pub fn instance(self, instance: impl Into<Name>) -> Self {
+        Self { instance: Some(instance.into()), ..self }
     }
 
     /// Makes the group read only these partitions. All its members must give the same ones.

@@ -89,6 +89,7 @@ impl GroupSession {
             release_timeout: self.config.release_timeout,
             known_generation: self.known_generation(),
             acked_generation,
+            instance: self.config.instance.clone(),
         };
         match client.call_group(group, NativeGroupRequest::Heartbeat(heartbeat)).await? {
             GroupResponse::Assigned(assignment) => Ok(assignment),

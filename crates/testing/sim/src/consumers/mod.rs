@@ -49,7 +49,11 @@ struct Thread {
 
 impl Consumers {
     pub fn new(mut rng: SimRng) -> Self {
-        let natives = (0..rng.within(1..=4)).map(|_| NativeMember::new(&mut rng)).collect();
+        let mut natives: Vec<_> =
+            (0..rng.within(1..=4)).map(|_| NativeMember::new(&mut rng)).collect();
+        if let Some(second) = natives.get_mut(1) {
+            second.instance = Some("static".into());
+        }
         let instance = |number| rng.percent(40).then(|| Name::from(format!("static-{number}")));
         let classics = (0..3).map(instance).map(ClassicMember::new).collect();
         let fault_percent = rng.pick(&[0, 3, 10, 25]);

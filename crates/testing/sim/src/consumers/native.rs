@@ -25,6 +25,8 @@ const GROUP: &str = "books";
 
 #[derive(Default)]
 pub struct NativeMember {
+    /// Set for a static member. It outlasts the member's process.
+    pub instance: Option<Name>,
     /// Its ID and its assignment, as its heartbeats have them.
     heard: (Name, Assignment),
     /// The same, as of its last poll.
@@ -108,6 +110,7 @@ impl NativeMember {
         let (member, assignment) = &self.heard;
         let heartbeat = GroupHeartbeat {
             member: member.clone(),
+            instance: self.instance.clone(),
             client: ClientInfo::default(),
             subscription: GroupSubscription { stream: STREAM.into(), partitions: Vec::new() },
             session_timeout: SESSION_TIMEOUT,
@@ -180,7 +183,7 @@ impl NativeMember {
                 let leave = GroupRequest::Leave { member: self.heard.0.clone(), instance: None };
                 self.heart.ask(GROUP, leave, faults, world);
             }
-            *self = Self::new(&mut faults.rng);
+            *self = Self { instance: self.instance.take(), ..Self::new(&mut faults.rng) };
         }
     }
 }
