@@ -6,7 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use crate::{Name, NodeId, Offset, PartitionId, StreamPartition, Timestamp, Version};
+use crate::{
+    Batch, Condition, Key, Name, NodeId, Offset, PartitionId, StreamPartition, Timestamp, Version,
+};
 
 /// What happened to a batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +93,36 @@ pub enum AbortReason {
     Fenced { index: u32 },
     #[error("offset commit {index} expected another committed offset, and found {found}")]
     OffsetMoved { index: u32, found: Offset },
+}
+
+impl AbortReason {
+    /// Returns the key whose condition or add aborted `batch`, if a key did.
+    pub fn key<'a>(&self, batch: &'a Batch) -> Option<&'a Key> {
+        match *self {
+            Self::ConditionFailed { condition, .. } => {
+                match batch.conditions.get(condition as usize)? {
+                    Condition::Key { key, .. } => Some(key),
+                    Condition::NextOffset { .. } => None,
+                }
+            }
+            Self::OutOfBounds { write, .. }
+            | Self::Overflow { write, .. }
+            | Self::NotACounter { write } => {
+                batch.writes.get(write as usize).map(|write| &write.key)
+            }
+            _ => None,
+        }
+    }
+
+    /// Describes the abort in a sentence. `key` comes from [`Self::key`].
+    pub fn describe(&self, key: Option<&Key>) -> String {
+        match key {
+            Some(Key { table, bytes, .. }) => {
+                format!("aborted by `{}` in {table}: {self}", bytes.escape_ascii())
+            }
+            None => format!("aborted: {self}"),
+        }
+    }
 }
 
 /// What a failed condition found in place of what it expected.

@@ -8,10 +8,9 @@
 use std::io::{self, ErrorKind};
 
 use kore_control::Token;
-use kore_model::{Invalid, NotAttempted};
+use kore_model::NotAttempted;
 use prost::Message;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tonic::{Code, Status};
 
 use crate::{framed, pb};
 
@@ -19,23 +18,6 @@ use crate::{framed, pb};
 pub const MAGIC: [u8; 7] = *b"\x03login1";
 /// This is several times the size of the longest token, and of the longest response.
 const BYTES_MAX: usize = 1 << 10;
-
-/// Returns the gRPC error for a caller that is refused, or for a request whose response has no
-/// field for [`NotAttempted`]. The error's details are the encoded reason.
-pub fn to_status(why: NotAttempted) -> Status {
-    let code = match why {
-        NotAttempted::Invalid(Invalid::Unauthenticated) => Code::Unauthenticated,
-        NotAttempted::Invalid(_) => Code::PermissionDenied,
-        NotAttempted::Busy { .. } => Code::ResourceExhausted,
-        _ => Code::Unavailable,
-    };
-    Status::with_details(code, why.to_string(), pb::NotAttempted::from(why).encode_to_vec().into())
-}
-
-/// The reverse of [`to_status`]. Returns `None` for any other status.
-pub fn from_status(status: &Status) -> Option<NotAttempted> {
-    pb::NotAttempted::decode(status.details()).ok()?.try_into().ok()
-}
 
 /// Logs in, on the client's side.
 pub async fn log_in(

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use kore_client::{ClientBuilder, Grpc};
 use kore_model::{Event, Request, Response, UnknownOutcome};
+use kore_wire::status::from_result;
 use kore_wire::{Call, CallOptions, CallResponse, NodeStatus, pb};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -66,7 +67,7 @@ impl Node {
                     grpc.end_offset(pb::EndOffsetRequest { partition: Some(of), options }).await
                 }
             };
-            Some(CallResponse::try_from(answer.ok()?.into_inner()).ok()?.response)
+            Some(CallResponse::try_from(from_result(answer).ok()?).ok()?.response)
         };
         let response = timeout(options.timeout + GRACE, exchange).await;
         response.ok().flatten().unwrap_or(Response::Unknown(UnknownOutcome::Interrupted))

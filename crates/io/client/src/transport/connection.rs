@@ -15,7 +15,7 @@ use kore_tls::MaybeTlsStream;
 use kore_wire::pb::kore_client::KoreClient;
 use kore_wire::{
     AlterCluster, CallOptions, CallResponse, ClusterDescription, Fetch, GroupCall, GroupList,
-    MESSAGE_BYTES_MAX, NodeStatus, Page, login, pb,
+    MESSAGE_BYTES_MAX, NodeStatus, Page, pb, status,
 };
 use tonic::Status;
 use tonic::metadata::AsciiMetadataValue;
@@ -98,12 +98,7 @@ impl GrpcClient {
 
     pub async fn alter_cluster(mut self, request: AlterCluster) -> Result<Response, Error> {
         let response = self.grpc.alter_cluster(pb::AlterClusterRequest::from(request)).await;
-        match self.received(response) {
-            Err(Error::NotAttempted(reason)) => Ok(Response::NotAttempted(reason)),
-            response => {
-                self.translate(Ok(response?)).map(|response: CallResponse| response.response)
-            }
-        }
+        self.translate(status::from_result(response)).map(|it: CallResponse| it.response)
     }
 
     pub async fn group(mut self, call: GroupCall) -> Result<GroupResult, Error> {
@@ -165,7 +160,7 @@ impl GrpcClient {
 
     fn received<M>(&self, response: Result<tonic::Response<M>, Status>) -> Result<M, Error> {
         response.map(tonic::Response::into_inner).map_err(|status| {
-            login::from_status(&status)
+            status::from_status(&status)
                 .map_or_else(|| unreachable(&self.address, &status), Into::into)
         })
     }

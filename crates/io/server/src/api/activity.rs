@@ -40,7 +40,9 @@ impl Api {
             batches_committed: count(batch, RequestOutcome::Ok),
             batches_aborted: count(batch, RequestOutcome::Aborted),
             gets: count(get, RequestOutcome::Ok),
-            requests_not_attempted: refusals.map(|reason| total(|it| &it.not_attempted[reason])).sum(),
+            requests_not_attempted: refusals
+                .map(|reason| total(|it| &it.not_attempted[reason]))
+                .sum(),
             requests_unknown: (0..KINDS.len())
                 .map(|kind| count(kind, RequestOutcome::Unknown))
                 .sum(),

@@ -187,7 +187,7 @@ where
             };
             match principal.await {
                 Ok(principal) => _ = head.extensions.insert(principal),
-                Err(why) => return Ok(kore_wire::login::to_status(why).into_http()),
+                Err(why) => return Ok(kore_wire::status::to_status(why).into_http()),
             }
             inner.call(Request::from_parts(head, body)).await
         })

@@ -10,8 +10,8 @@ use futures::stream::BoxStream;
 use kore_control::{Permission, Right};
 use kore_model::{Invalid, NotAttempted, Response};
 use kore_node::{Input, WorkerId};
-use kore_wire::login::to_status;
 use kore_wire::pb::kore_server::Kore;
+use kore_wire::status::{to_result, to_status};
 use kore_wire::{AlterCluster, Call, CallResponse, Fetch, GroupCall, Page, Push, TailRequest, pb};
 use prost::Message;
 use tonic::{Request, Status, Streaming};
@@ -70,7 +70,16 @@ impl GrpcService {
         let principal = self.principal(&request)?;
         match self.admit::<pb::Call, Call>(request.into_inner().into()) {
             Ok((call, permit)) => {
-                reply(self.0.node.network_delay.around(self.0.call(&principal, call, permit)).await)
+                let request = call.request.clone();
+                let responding = self.0.call(&principal, call, permit);
+                let response = self.0.node.network_delay.around(responding).await;
+                let key = match (&request, &response.response) {
+                    (kore_model::Request::Batch(batch), Response::Final(Err(why))) => {
+                        why.key(batch)
+                    }
+                    _ => None,
+                };
+                reply(to_result(response, key)?)
             }
             Err(why) => unary_response(Response::NotAttempted(why)),
         }
@@ -115,6 +124,12 @@ impl Kore for GrpcService {
         let principal = self.principal(&request)?;
         let subscription = TailRequest::try_from(request.into_inner())
             .map_err(|invalid| Status::invalid_argument(invalid.to_string()))?;
+        if subscription.from.is_empty() {
+            // A clean end would look like a stream that has no more events.
+            return Err(to_status(
+                Invalid::Malformed("a tail must name a partition".into()).into(),
+            ));
+        }
         let decoded = subscription.decoded;
         let pushes =
             self.0.fanout.tail(&principal, subscription).await.map(move |Push { pages, stops }| {
@@ -193,7 +208,7 @@ fn reply<T>(value: impl Into<T>) -> Reply<T> {
 }
 
 fn unary_response(response: Response) -> Reply<pb::CallResponse> {
-    reply(CallResponse { correlation_id: 0, generated_id: None, response })
+    reply(to_result(CallResponse { correlation_id: 0, generated_id: None, response }, None)?)
 }
 
 fn render(page: Page, decoded: bool) -> Result<pb::Page, Status> {

@@ -11,6 +11,7 @@ use kore_model::{
     AbortReason, Add, Batch, Event, GeneratedId, Header, Invalid, Key, NotAttempted, Offset,
     Outcome, PartitionId, RequestId, Response, Retention, StreamPartition, Timestamp, limits,
 };
+use kore_wire::status::from_result;
 use kore_wire::{CallResponse, pb};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -38,7 +39,7 @@ async fn refusal(kore: &Kore, batch: impl Into<pb::Batch>) -> Invalid {
         .into(),
     );
     let request = pb::BatchRequest { batch: Some(batch.into()), options };
-    let answer = kore.plain(0).await.batch(request).await.unwrap().into_inner();
+    let answer = from_result(kore.plain(0).await.batch(request).await).unwrap();
     match CallResponse::try_from(answer).unwrap().response {
         Response::NotAttempted(NotAttempted::Invalid(invalid)) => invalid,
         other => panic!("it was not refused as invalid: {other:?}"),
@@ -69,7 +70,7 @@ async fn whatever_is_over_a_limit_is_refused_with_that_limit() {
     }
     let far_too_large = (0..20).fold(bait(&kore), put_large);
     let request = pb::BatchRequest { batch: Some(far_too_large.clone().into()), options: None };
-    assert!(kore.plain(0).await.batch(request).await.is_err());
+    assert!(from_result(kore.plain(0).await.batch(request).await).is_err());
     let outcome = kore.client.commit(far_too_large).await;
     assert!(matches!(
         outcome,

@@ -19,6 +19,7 @@ mod framed;
 mod generators;
 mod greed;
 mod groups;
+mod grpc_errors;
 mod health;
 mod history;
 mod http;

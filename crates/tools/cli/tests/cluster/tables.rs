@@ -7,6 +7,7 @@ use kore_client::Error;
 use kore_model::{
     AbortReason, Add, Batch, Expect, FoundState, Invalid, Key, Response, Row, limits,
 };
+use kore_wire::status::from_result;
 use kore_wire::{CallResponse, pb};
 
 use crate::support::{Kore, TABLE, key, until};
@@ -162,7 +163,7 @@ async fn a_leader_that_slept_through_the_remaking_of_a_table_does_not_write_to_t
             kore.nodes.thaw(1);
         };
         let (answer, ()) = tokio::join!(put, wake);
-        let response = CallResponse::try_from(answer.unwrap().into_inner()).unwrap().response;
+        let response = CallResponse::try_from(from_result(answer).unwrap()).unwrap().response;
         kore.settle().await;
         if let Response::Final(Ok(_)) = response {
             assert_eq!(kore.value(&key).await, Some("new".into()), "in round {round}");

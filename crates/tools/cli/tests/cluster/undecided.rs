@@ -9,6 +9,7 @@ use futures::StreamExt;
 use kore_client::Start;
 use kore_local::Cluster;
 use kore_model::{Batch, Key, Offset, Outcome, PartitionId, RequestId, Response};
+use kore_wire::status::from_result;
 use kore_wire::{CallResponse, pb};
 
 use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, soon, until};
@@ -48,7 +49,7 @@ impl Stuck {
             let request = pb::BatchRequest { batch: Some(stuck.batch.clone().into()), options };
             set_followers(&mut kore.nodes, Cluster::freeze);
             let answer = tokio::time::timeout(BRIEFLY, leader.batch(request)).await;
-            let answer = answer.map(|it| CallResponse::try_from(it.unwrap().into_inner()).unwrap());
+            let answer = answer.map(|it| CallResponse::try_from(from_result(it).unwrap()).unwrap());
             // An intent outlives its batch's decision for a moment.
             let is_decided = answer.is_ok_and(|it| matches!(it.response, Response::Final(_)));
             if !is_decided && kore.replica(3, 3).await.intents == 1 {

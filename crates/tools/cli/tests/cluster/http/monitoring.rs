@@ -27,7 +27,7 @@ async fn metrics_count_each_request_once_and_by_its_outcome() {
     let lost = kore.client.commit(Batch::new().expect(key(0), Expect::Absent).delete(key(0))).await;
     assert!(matches!(lost, Outcome::Aborted(_)));
     kore.value(&key(1)).await.unwrap();
-    kore.plain(0).await.get(kore_wire::pb::GetRequest::default()).await.unwrap();
+    kore.plain(0).await.get(kore_wire::pb::GetRequest::default()).await.unwrap_err();
 
     let http = kore.http(0);
     for (series, count) in [

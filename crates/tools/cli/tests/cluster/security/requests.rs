@@ -172,7 +172,7 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
         })
     }
     .await;
-    tried.unwrap_or_else(|status| Some(login::from_status(&status).expect("a refusal")))
+    tried.unwrap_or_else(|status| Some(kore_wire::status::from_status(&status).expect("a refusal")))
 }
 
 async fn unary(grpc: &mut Grpc, request: Request) -> Result<pb::CallResponse, tonic::Status> {

@@ -90,7 +90,7 @@ async fn an_old_disk_does_not_bring_a_revoked_token_back() {
     kore.nodes.restart(2).unwrap();
     let describe = async |kore: &Kore, settings| {
         let described = kore.grpc(2, &settings).describe(pb::DescribeRequest::default()).await;
-        described.map(drop).map_err(|status| login::from_status(&status))
+        described.map(drop).map_err(|status| kore_wire::status::from_status(&status))
     };
     until("root is let in", async || describe(&kore, kore.client.to_builder()).await.is_ok()).await;
     let alone = describe(&kore, kore.settings(&token)).await;
