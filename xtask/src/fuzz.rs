@@ -11,7 +11,7 @@ use crate::tools;
 const HOOKS: &str = "crates/testing/fuzz/targets";
 /// An input that takes longer counts as a crash.
 const LIMITS: [&str; 2] = ["-timeout=20", "-max_len=8192"];
-/// Kore has no unsafe code for a sanitizer to check.
+/// The decoders have no unsafe code for a sanitizer to check.
 const BUILD: [&str; 3] = ["--sanitizer=none", "--debug-assertions", "--codegen-units=16"];
 
 /// Fuzz the decoders, and a real node through its API

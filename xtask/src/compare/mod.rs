@@ -3,6 +3,8 @@
 //!
 //! A result is one short line, and the table and plots come from those lines alone. So systems can
 //! be measured one at a time, and drawn on another machine.
+//!
+//! See `journal/peers.md`.
 
 mod plots;
 mod result;

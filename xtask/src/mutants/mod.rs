@@ -3,6 +3,8 @@
 //!
 //! The bugs are edits to a scratch copy, listed in `xtask/mutants/`. The source has no switch for
 //! any of them, so no build can turn one on.
+//!
+//! See `journal/mutants-and-models.md`.
 
 mod catalogue;
 mod copy;

@@ -4,6 +4,8 @@
 //!   seen the row gone.
 //! - No new vote depends on an expired row. Otherwise overlapping locks could keep a busy row for
 //!   ever. So a row outlives its TTL only until the batches that had already voted are resolved.
+//!
+//! See `journal/busy-keys.md`.
 
 use kore_model::Timestamp;
 

@@ -9,6 +9,8 @@
 //!
 //! Each [`BatchPart`] has its number among the batch's parts of that kind. Conditions come first,
 //! then reads, writes, events and offset commits.
+//!
+//! See `journal/cost-of-a-command.md`.
 
 use std::ops::Range;
 use std::time::Duration;

@@ -6,6 +6,8 @@
 //! help.
 //!
 //! The [`ledger`] is a test of its own, of an application as a user would write it.
+//!
+//! See `journal/fault-suite.md`.
 
 mod audit;
 mod clients;

@@ -2,9 +2,9 @@
 //! reads.
 //!
 //! If a quorum was in no later term at some time after a read arrived, then no later leader had
-//! committed anything when it arrived. The library's ReadIndex sends a heartbeat to every follower,
-//! and the responses set off appends. This one asks only as many voters as a quorum needs, and
-//! changes none of Raft's state.
+//! committed anything when it arrived. The `raft` library's ReadIndex sends a heartbeat to every
+//! follower, and the responses set off appends. This one asks only as many voters as a quorum
+//! needs, and changes none of Raft's state.
 //!
 //! A client can also collect the terms itself. See `journal/one-round-trip-reads.md`.
 
@@ -38,8 +38,8 @@ pub(super) struct ReadIndexState {
     /// The voters that have acknowledged the round, including this one.
     acked: Vec<NodeId>,
     retry_at: Instant,
-    /// Whether a follower has reported since the round began that it is ineligible. It may be about
-    /// to stop, so the next round asks every voter.
+    /// Whether a follower has reported since the round began that it cannot lead. Its node may be
+    /// about to stop, so the next round asks every voter.
     pub must_ask_all: bool,
 }
 
@@ -98,7 +98,7 @@ impl RaftGroup {
     }
 
     /// Acknowledges a round, unless we are in a later term. A replica in the first stage of
-    /// probation does not answer, because it may have forgotten a later term.
+    /// [probation](super::probation) does not answer, because it may have forgotten a later term.
     pub fn answer_read_index(&self, leader: NodeId, request: ReadIndexId, cx: &mut Context) {
         if self.knows_its_term() && self.term() <= request.term {
             self.send(leader, Message::ReadIndexAck(request), cx);

@@ -2,8 +2,8 @@
 //!
 //! Unlike Raft's InstallSnapshot, the message carries only metadata. The follower installs that at
 //! once, and takes new entries from then on. Meanwhile it is *restoring*: its shard fetches the
-//! data, which is a peer's checkpoint (`shard/snapshot_transfer.rs`). So one transfer is enough,
-//! however fast the log grows.
+//! data, which is a peer's checkpoint (`shard/snapshot_transfer.rs`), and installs that
+//! (`shard/checkpoints.rs`). So one transfer is enough, however fast the log grows.
 //!
 //! - A follower installs a snapshot only after it has checkpointed all that it helped to commit.
 //! - A replica that is restoring neither leads nor counts towards a commit.
@@ -72,14 +72,15 @@ impl RaftGroup {
         self.checkpoint_index < self.truncation_index()
     }
 
-    /// Sets the state that snapshots and truncation points carry, for a group with no checkpoint.
+    /// Sets the state that snapshots and truncation points carry. The control group uses this,
+    /// because it has no checkpoint file.
     pub fn set_state(&mut self, state: Bytes) {
         self.raft.mut_store().state = state;
     }
 
-    /// Commits up to an entry that a restoring peer knows to be committed. That peer can neither
-    /// lead nor help to commit, so we may have no other way to learn that we can apply as far as it
-    /// needs.
+    /// Commits up to an entry that a restoring peer knows to be committed. The peer needs a
+    /// checkpoint that includes this entry. It can neither lead nor help to commit, so the group
+    /// may have no leader to tell us that the entry is committed.
     pub fn learn_committed(&mut self, log_id: LogId) {
         raft_internals::commit_if_present(&mut self.raft, log_id);
     }

@@ -1,8 +1,9 @@
 //! Admission control: a fair queue for clients' jobs, which sheds load. See `journal/overload.md`.
 //!
-//! An iteration handles every message from a peer, because that work is already half done, but
-//! starts only a limited number of jobs. So under any load, iterations stay short and started work
-//! finishes. No work has been done for a queued job, so refusing it wastes nothing.
+//! A *job* is a client's request that has been validated and routed. An iteration of the event loop
+//! handles every message from a peer, because that work is already half done, but starts only a
+//! limited number of jobs. So under any load, iterations stay short and started work finishes. No
+//! work has been done for a queued job, so refusing it wastes nothing.
 //!
 //! - Each partition has one queue for reads and one for batches, and the queues are served
 //!   round-robin. So a hot partition delays only itself. Clients that read before they write are

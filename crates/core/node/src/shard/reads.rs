@@ -4,8 +4,9 @@
 //! read arrived, and after the log is applied as far as it was committed then. All the reads that
 //! arrive during one round share the next round.
 //!
-//! A get that its client will confirm skips the round, and nothing else. See
-//! [`kore_model::UnconfirmedRead`] and `journal/one-round-trip-reads.md`.
+//! An *unconfirmed* get skips the round, because its client checks the quorum itself. It still
+//! waits for the log to be applied, and for intents. See [`kore_model::UnconfirmedRead`] and
+//! `journal/one-round-trip-reads.md`.
 
 use std::collections::VecDeque;
 use std::mem::take;
@@ -44,7 +45,8 @@ pub(super) struct ReadQueue {
     is_round_open: bool,
     /// The confirmed reads, with the index that must be applied before they are served.
     confirmed: VecDeque<(LogIndex, Vec<PendingRead>)>,
-    /// The reads that wait only for intents, which were made by the given position.
+    /// The reads that wait only for intents. Each ignores intents that were made after its
+    /// position.
     waiting: Vec<(ApplyPosition, PendingRead)>,
 }
 
@@ -89,6 +91,7 @@ impl ReadQueue {
     }
 
     /// Answers the reads that can be answered, and returns those that must go through the log.
+    /// Those are gets that met undecided adds, and must lock the counter to read it.
     pub fn serve(
         &mut self,
         partition: &Partition,

@@ -1,6 +1,8 @@
 //! Fetches a snapshot of a partition, which is a peer's checkpoint file, one chunk at a time. See
 //! `journal/catch-up.md`.
 //!
+//! `shard/checkpoints.rs` has the sender's side, and installs the result.
+//!
 //! The receiver asks for each chunk. So it sets the pace, a lost message costs one chunk, and the
 //! sender keeps no state. Followers are asked before the leader, which has other work.
 

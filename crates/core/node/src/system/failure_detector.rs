@@ -1,12 +1,16 @@
 //! The failure detector, which tells a neighbour that has stopped from one that is only busy. Only
 //! the speed of failover depends on it, never safety.
 //!
+//! It is for a node that freezes or is cut off. A process that ends is noticed sooner, by its
+//! closed connection (`note_link` in `system/mod.rs`). Either way the shards are told, and their
+//! followers campaign (`replica/election.rs`).
+//!
 //! Node heartbeats wait for the disk, and Raft's heartbeats wait for a shard that may be busy, so
 //! the absence of either proves little. But a system worker has almost nothing to do. The detector
 //! pings a peer whose heartbeat is late, and that peer's system worker answers at once if it is
 //! running and can be reached.
 //!
-//! Silence is counted in our own ticks, so a node that was itself paused suspects nobody.
+//! Silence is counted in our own ticks of 10 ms, so a node that was itself paused suspects nobody.
 //!
 //! See `journal/failover.md`.
 

@@ -2,8 +2,8 @@
 //!
 //! A refusal over the network costs both ends much of what serving the call would. So for each call
 //! that ends as busy, a few more of its class fail without being sent, until the node refuses only
-//! one in six of those that it gets. Nothing is shed until some caller has been refused anyway. See
-//! `journal/overload.md`.
+//! one in six of those that it gets: a refusal raises the shed rate five times as much as a served
+//! call lowers it. Nothing is shed before some call has failed as busy. See `journal/overload.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -5,8 +5,8 @@
 //!
 //! A shard only records that a partition has changed, which costs the same for any number of
 //! watchers. One task then wakes the watchers of all changed partitions, and pauses. This coalesces
-//! the wake-ups: consumers wake together and share the tail cache, and each push carries the events
-//! of many partitions. See `journal/tails.md`.
+//! the wake-ups: consumers wake together and share the tail cache, and each *push*, one message to
+//! a subscriber, carries a *page* of events from each of many partitions. See `journal/tails.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -30,9 +30,10 @@ const CPU_PAUSE_MAX: Duration = Duration::from_millis(16);
 /// proportion, up to `PACKET_FACTOR_MAX` times, which leaves it under 2,000 pushes a second.
 const PACKETS_PER_SECOND_USUAL: f64 = 8_000.0;
 const PACKET_FACTOR_MAX: f64 = 3.0;
-/// The bounds of the longest pause. The target from send to consumer is 50 ms: 20 to commit, 24
-/// here, and 6 for the read and the network. Where commits are too slow for that, often because the
-/// network is short of packets, an event may wait for twice as long as its commit took.
+/// The pause is limited to twice the time that a commit takes, within these bounds. The target from
+/// send to consumer is 50 ms: 20 to commit, 24 here, and 6 for the read and the network. Where
+/// commits are too slow for that, often because the network limits packets a second, a longer pause
+/// saves packets.
 const PAUSE_LIMIT_MIN: Duration = Duration::from_millis(24);
 const PAUSE_LIMIT_MAX: Duration = Duration::from_millis(80);
 /// How often the tail caches drop old pages. A reader can miss a few wake-ups in this time, and

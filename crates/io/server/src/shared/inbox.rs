@@ -3,6 +3,8 @@
 //! Jobs from clients and envelopes from peers each have a quota of bytes. Beyond it, clients are
 //! refused as busy, and peers' envelopes are dropped or their sender waits. The node's own threads
 //! have no quota, because each of their inputs answers something that was admitted before.
+//!
+//! See `journal/threads-and-connections.md`.
 
 use std::io;
 use std::os::fd::AsRawFd;

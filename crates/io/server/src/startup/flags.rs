@@ -20,6 +20,7 @@ use crate::worker::pool::PoolSettings;
 
 const LISTEN: &str = "127.0.0.1:7420";
 const DATA_DIR: &str = "kore-data";
+/// A larger log overflowed the host's disk cache. See `journal/disk-footprint.md`.
 const LOG_SIZE: ByteSize = ByteSize::gib(2);
 const CATCH_UP_RATE: ByteSize = ByteSize::mib(256);
 /// The default is about as many batches a second as a whole node coordinates on a busy cluster.

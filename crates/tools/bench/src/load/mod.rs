@@ -1,4 +1,6 @@
 //! The load generator: real clients and consumers, spread over a few threads.
+//!
+//! See `journal/load-generator.md`.
 
 pub mod audit;
 mod clock;

@@ -6,6 +6,8 @@
 //!   others' are from its own.
 //!
 //! A generator that runs alone is a team of one, whose exchanges return at once.
+//!
+//! See `journal/fleet.md`.
 
 mod link;
 mod rendezvous;

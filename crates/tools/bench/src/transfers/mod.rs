@@ -3,6 +3,8 @@
 //! Clients move money between accounts, each as fast as it is answered. With few accounts they
 //! race for them. Other flags make it mostly reads, its values or batches large, or its
 //! pipelines deep.
+//!
+//! See `journal/other-traffic.md`.
 
 mod books;
 mod client_loop;
