@@ -21,6 +21,9 @@ Read these five first:
 | [hot-home](hot-home.md) | Who coordinates the batches of a hot partition? | A participant's leader does, and sends home only the Decide. | Stands. |
 | [busy-keys](busy-keys.md) | How does a row expire while it is always locked? | A batch deletes the expired rows that it depends on. | Stands. |
 | [routing-keys](routing-keys.md) | How do two keys share a partition? | By a separate routing key. Keys are hashed whole, as in Kafka. | Stands. |
+| [inspecting-outcomes](inspecting-outcomes.md) | How does a restarted caller learn whether its batch committed? | It inspects the request ID, or cancels it to make "no" final. | Stands. |
+| [scans](scans.md) | How is a hash table listed? | From an ordered index that exists only while it is used, a bounded step for each request. | Stands. |
+| [change-streams](change-streams.md) | How does a table publish its changes and expiries? | The command that changes a row publishes the event, on the same partition. | Stands. |
 | [names](names.md) | How are names safe when a node's map is stale? | A dropped name stays reserved until every partition has logged the drop. Only the control group's leader may say that a name does not exist. | Stands. |
 | [one-round-trip-reads](one-round-trip-reads.md) | Can a linearizable get take one round trip, with no lease? | Yes. The client asks a follower for its term while it asks the leader for the row. | Stands. |
 

@@ -339,6 +339,7 @@ components:
       properties:
         outcome: { const: committed }
         request_id: { type: [string, "null"] }
+        replayed: { type: boolean, description: Another request with this ID committed the batch. This one changed nothing. }
         reads:
           type: array
           items:
@@ -389,6 +390,7 @@ components:
         message: { type: string, description: For people. }
         retryable: { type: boolean, description: Whether sending the same request again may help. }
         request_id: { type: [string, "null"] }
+        replayed: { type: boolean, description: Another request with this ID brought the abort about. }
         condition: { type: integer, description: "The index of the condition that failed, counting from 0." }
         found:
           description: What that condition saw instead. Null if the key is absent.

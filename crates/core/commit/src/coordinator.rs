@@ -443,7 +443,11 @@ fn reply_to_all<C>(batch: InflightBatch<C>, response: Response, cx: &mut TxnCont
     let is_not_attempted = matches!(response, Response::NotAttempted(_));
     let response = if is_not_attempted && batch.is_in_doubt { INTERRUPTED } else { response };
     let responses = std::iter::repeat_n(response, batch.callers.len());
-    for ((caller, _), response) in batch.callers.into_iter().zip(responses) {
-        cx.reply(caller, response);
+    for (nth, ((caller, _), response)) in batch.callers.into_iter().zip(responses).enumerate() {
+        match response {
+            // The copies that joined the batch changed nothing themselves.
+            Response::Final(outcome) if nth > 0 => cx.reply(caller, Response::Replayed(outcome)),
+            response => cx.reply(caller, response),
+        }
     }
 }

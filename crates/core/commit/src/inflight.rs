@@ -407,7 +407,7 @@ pub(crate) fn redirect_to_home(home: PartitionId) -> Response {
 
 pub(crate) fn response_to_duplicate(duplicate: Duplicate) -> Response {
     match duplicate {
-        Duplicate::Final(outcome) => Response::Final(outcome),
+        Duplicate::Final(outcome) => Response::Replayed(outcome),
         Duplicate::Reused => Response::NotAttempted(Invalid::IdReused.into()),
         Duplicate::FromFuture => Response::NotAttempted(Invalid::IdFromFuture.into()),
         Duplicate::TooOld => Response::Unknown(UnknownOutcome::TooOld),

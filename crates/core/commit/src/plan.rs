@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kore_model::{
-    Batch, Catalog, Condition, GroupTable, Invalid, Key, PRODUCERS, PartitionCommit, PartitionId,
-    RequestId, limits,
+    Batch, Catalog, Condition, GroupTable, Invalid, Key, Name, PRODUCERS, PartitionCommit,
+    PartitionId, RequestId, StreamInfo, limits,
 };
 use kore_partition::{
     BatchPart, IdLifetime, KeyRef, RequestIdPart, RowKey, SubBatch, SubBatchHeader,
@@ -150,6 +150,25 @@ impl BatchPlan {
             read_bytes_max,
             bytes,
         }
+    }
+
+    /// A plan that aborts the request ID unless it has an outcome already. It takes the ID's lock
+    /// like any batch, so exactly one of it and a batch with that ID stores the outcome.
+    pub fn cancel(catalog: &Catalog, id: &RequestId) -> Result<Self, Invalid> {
+        limits::check_id(id)?;
+        let (home, id) = (catalog.partition_of_id(id)?, Some(RequestIdPart::cancellation(id)));
+        let (header, mut sub_batches) = (SubBatchHeader { id, read_limit: None }, Vec::new());
+        // The ID may be kept for years, so it is refused when memory is short, as a row is.
+        let own = SubBatchMeta::encode(home, header, [], &mut sub_batches);
+        Ok(Self {
+            sub_batches: sub_batches.into(),
+            own: SubBatchMeta { adds: true, ..own },
+            away: SmallVec::new(),
+            id,
+            has_reads: false,
+            read_bytes_max: header.read_bytes_max(),
+            bytes: PART_BYTES,
+        })
     }
 
     /// A plan that changes nothing, and only looks up the outcome of this plan's generated ID.
@@ -306,7 +325,7 @@ fn locate_parts<'a>(
                 (partition, BatchPart::Expect(row, expect.into()))
             }
             Condition::NextOffset { stream, partition, offset } => {
-                let stream = catalog.stream(stream)?;
+                let stream = writable_stream(catalog, stream)?;
                 (
                     catalog.raft_partition(stream, *partition)?,
                     BatchPart::NextOffset(stream.id, *offset),
@@ -324,12 +343,22 @@ fn locate_parts<'a>(
         parts.push((partition, (number, BatchPart::Write(row, (&write.mutation).into()))));
     }
     for (number, append) in (0..).zip(&batch.events) {
-        let stream = catalog.stream(&append.stream)?;
+        let stream = writable_stream(catalog, &append.stream)?;
         let partition = stream.partition_of(append);
         let event = BatchPart::Event(stream.id, partition, (&append.event).into());
         parts.push((catalog.raft_partition(stream, partition)?, (number, event)));
     }
     Ok(())
+}
+
+/// Finds a stream that a batch may append to, or hold at an offset. A change stream is neither: it
+/// must have only its table's changes, and those take no lock on it.
+fn writable_stream<'a>(catalog: &'a Catalog, name: &Name) -> Result<&'a StreamInfo, Invalid> {
+    let stream = catalog.stream(name)?;
+    if stream.id.changed_table().is_some() {
+        return Err(Invalid::Malformed(format!("`{name}` is a change stream, and is read-only")));
+    }
+    Ok(stream)
 }
 
 /// Computes the request ID's digest and the batch's fingerprint. Leaves `scratch` empty.
@@ -344,11 +373,8 @@ fn request_id_part(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> Requ
         _ => postcard::to_io(&body, scratch),
     };
     let body = body.expect("memory has no limit");
-    let lifetime = match *id {
-        RequestId::Generated(id) => IdLifetime::Generated { created: id.created() },
-        RequestId::Chosen { keep, .. } => IdLifetime::Chosen { keep },
-    };
-    let (digest, fingerprint) = (id.digest().to_be_bytes(), xxh3_64(body).to_le_bytes());
+    // The highest fingerprint is that of a cancellation.
+    let fingerprint = xxh3_64(body).min(u64::MAX - 1).to_le_bytes();
     body.clear();
-    RequestIdPart { digest, fingerprint, lifetime }
+    RequestIdPart::new(id, fingerprint)
 }

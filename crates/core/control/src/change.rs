@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kore_model::{
     Collection, Invalid, Name, NodeId, NotAttempted, PartitionId, Retention, StreamId, StreamInfo,
-    TableId, Timestamp, limits,
+    TableId, Timestamp, changes, limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +90,12 @@ pub enum MetadataChange {
     /// Replaces the map with a newer one, whose entries the log has lost. Only the control group's
     /// leader proposes it, after an operator has trusted a disk.
     Restore(Box<ClusterMap>),
+    /// Creates a table together with its change stream.
+    CreateTableWithChanges {
+        table: Name,
+        stream: Name,
+        retention: Retention,
+    },
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -141,6 +147,9 @@ impl ClusterMap {
                 let id = self.allocate_name_id(&name, self.catalog.tables.contains_key(&name))?;
                 self.catalog.tables.insert(name, TableId(id));
             }
+            MetadataChange::CreateTableWithChanges { table, stream, retention } => {
+                self.create_table_with_changes(table, stream, retention)?;
+            }
             MetadataChange::DropTable { name } => {
                 let id = self.catalog.tables.remove(&name);
                 let id = id.ok_or_else(|| Invalid::UnknownTable(name.clone()))?;
@@ -151,6 +160,11 @@ impl ClusterMap {
             }
             MetadataChange::DropStream { name } => {
                 let id = self.catalog.stream(&name)?.id;
+                if let Some(table) = self.catalog.changed_table_of(id) {
+                    let why =
+                        format!("`{name}` is the change stream of `{table}`: drop that first");
+                    return Err(Invalid::Malformed(why).into());
+                }
                 self.catalog.streams.remove(&name);
                 self.dropping.insert(Collection::Stream(id), name);
             }
@@ -218,8 +232,32 @@ impl ClusterMap {
         Ok(())
     }
 
+    /// The stream spans all partitions from the first, so that a row and its events share one.
+    fn create_table_with_changes(
+        &mut self,
+        table: Name,
+        stream: Name,
+        retention: Retention,
+    ) -> Result<(), NotAttempted> {
+        self.check_new_name(&table, self.catalog.tables.contains_key(&table))?;
+        let number = self.allocate_name_id(&stream, self.catalog.streams.contains_key(&stream))?;
+        let (id, partitions) = (changes::FIRST_ID + number, self.catalog.partitions);
+        self.catalog.tables.insert(table, TableId(id));
+        let info = StreamInfo { id: StreamId(id), first: PartitionId(0), partitions, retention };
+        self.catalog.streams.insert(stream, info);
+        Ok(())
+    }
+
     /// Checks a new name, and gives it the next table or stream ID.
     fn allocate_name_id(&mut self, name: &Name, taken: bool) -> Result<u32, NotAttempted> {
+        self.check_new_name(name, taken)?;
+        let (next, highest) = (self.last_name_id as usize + 1, changes::FIRST_ID as usize - 1);
+        limits::at_most("the next ID of a table or stream", next, highest)?;
+        self.last_name_id += 1;
+        Ok(self.last_name_id)
+    }
+
+    fn check_new_name(&self, name: &Name, taken: bool) -> Result<(), NotAttempted> {
         limits::check_name(name)?;
         if taken {
             return Err(Invalid::AlreadyExists(name.clone()).into());
@@ -234,8 +272,7 @@ impl ClusterMap {
             let (size, limit) = (names as u64, NAMES_MAX as u64);
             return Err(Invalid::TooLarge { what, size, limit }.into());
         }
-        self.last_name_id += 1;
-        Ok(self.last_name_id)
+        Ok(())
     }
 }
 

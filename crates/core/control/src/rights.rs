@@ -67,6 +67,10 @@ impl<'a> Permission<'a> {
         Self { right, scope: Scope::Group, name }
     }
 
+    /// The right to write something, whatever it is. It takes the place of `write:cluster`, which
+    /// no grant can name.
+    const ANY_WRITE: Self = Self { right: Right::Write, scope: Scope::Cluster, name: "" };
+
     /// Whether it is for one of Kore's own tables, which no grant covers.
     pub fn is_internal(&self) -> bool {
         self.scope == Scope::Table && self.name.starts_with('$')
@@ -81,6 +85,11 @@ impl<'a> Permission<'a> {
         let batch = match request {
             Request::Get(key) => return check(Self::table(Read, &key.table)),
             Request::EndOffset { stream, .. } => return check(Self::stream(Read, stream)),
+            Request::Scan(scan) => return check(Self::table(Read, &scan.table)),
+            // A request ID is private to its user, who can learn only its own batches' outcomes.
+            Request::Inspect(_) => return Ok(()),
+            // A cancellation is stored for as long as the caller likes, so a reader may not.
+            Request::Cancel(_) => return check(Self::ANY_WRITE),
             Request::Batch(batch) => batch,
         };
         // Every field is named, so that a new kind of part cannot go unchecked.
@@ -125,6 +134,9 @@ impl<'a> Permission<'a> {
             MetadataChange::CreateTable { name } | MetadataChange::DropTable { name } => {
                 Self::table(Right::Admin, name)
             }
+            MetadataChange::CreateTableWithChanges { table, .. } => {
+                Self::table(Right::Admin, table)
+            }
             MetadataChange::CreateStream { name, .. } | MetadataChange::DropStream { name } => {
                 Self::stream(Right::Admin, name)
             }
@@ -137,6 +149,9 @@ impl Grant {
     /// Whether it includes the permission. An admin of the cluster could grant itself anything, so
     /// that grant covers everything.
     pub fn covers(&self, needed: Permission<'_>) -> bool {
+        if needed == Permission::ANY_WRITE {
+            return self.right != Right::Read;
+        }
         if self.scope != needed.scope {
             return (self.scope, self.right) == (Scope::Cluster, Right::Admin);
         }
@@ -181,6 +196,7 @@ impl Grant {
 impl fmt::Display for Permission<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.scope {
+            _ if *self == Self::ANY_WRITE => f.write_str("write:table:<any>"),
             Scope::Cluster => write!(f, "{}:{}", self.right, self.scope),
             // Truncate the name, because a request's sizes are checked only after its permissions.
             _ => write!(f, "{}:{}:{:.3$}", self.right, self.scope, self.name, limits::NAME_BYTES),

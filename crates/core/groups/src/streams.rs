@@ -50,7 +50,7 @@ impl TrackedStreams {
     pub fn take_dropped(&mut self, map: &ClusterMap) -> Self {
         let is_dropped = |id: &StreamId, tracked: &TrackedStream| {
             let named = map.catalog.streams.get(&tracked.name);
-            id.0 <= map.last_name_id && named.is_none_or(|stream| stream.id != *id)
+            id.number() <= map.last_name_id && named.is_none_or(|stream| stream.id != *id)
         };
         let dropped = self.0.iter().filter(|(id, tracked)| is_dropped(id, tracked));
         let dropped: BTreeMap<_, _> = dropped.map(|(id, it)| (*id, it.clone())).collect();

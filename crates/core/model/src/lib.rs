@@ -5,6 +5,7 @@
 
 mod batch;
 mod catalog;
+pub mod changes;
 pub mod group;
 mod ids;
 pub mod limits;
@@ -14,6 +15,7 @@ mod read_quorum;
 mod request;
 mod request_id;
 mod routing;
+mod scan;
 mod slowness;
 mod time;
 
@@ -31,5 +33,7 @@ pub use outcome::{
 pub use read_quorum::{NodeIncarnation, TermReport, UnconfirmedRead};
 pub use request::{Request, Response};
 pub use request_id::{GeneratedId, RequestId};
+pub use routing::unqualify;
+pub use scan::{Scan, ScanDetail, ScanPage, ScannedRow};
 pub use slowness::{Bottleneck, Slowness};
 pub use time::{ClockState, ClockStatus, Instant, SkippedTime, Timestamp};

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use crate::{
-    Append, Batch, Condition, Event, Expect, Invalid, Key, Mutation, OffsetCommit, RequestId,
+    Append, Batch, Condition, Event, Expect, Invalid, Key, Mutation, OffsetCommit, RequestId, Scan,
 };
 
 /// The longest name of a table, stream or group. It is Kafka's limit for a topic.
@@ -30,6 +30,10 @@ pub const READ_BYTES: usize = 4 << 20;
 /// A final outcome is stored for as long as its request ID. So a batch that has an ID may read only
 /// this much more than its own size, and a failed condition returns no value larger than this.
 pub const STORED_OUTCOME_BYTES: usize = 64 << 10;
+/// The most rows in one page of a scan.
+pub const SCAN_ROWS: usize = 1000;
+/// A page of a scan ends with the row that takes its keys and values to this size.
+pub const SCAN_BYTES: usize = 256 << 10;
 /// The largest chosen request ID, including its routing key.
 pub const CHOSEN_ID_BYTES: usize = 256;
 /// The longest TTL, and the longest time to keep a chosen ID.
@@ -73,14 +77,7 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
     if check_parts(batch)? == 0 {
         return malformed("the batch is empty");
     }
-    if let Some(RequestId::Chosen { name, routing_key, keep }) = &batch.id {
-        let size = name.len() + check_routing_key(routing_key.as_deref())?;
-        at_most("a request ID's size in bytes", size, CHOSEN_ID_BYTES)?;
-        if name.is_empty() {
-            return malformed("the request ID is empty");
-        }
-        check_lifetime(*keep)?;
-    }
+    batch.id.as_ref().map(check_id).transpose()?;
     let mut size = 0;
     for condition in &batch.conditions {
         size += check_condition(condition)?;
@@ -105,6 +102,28 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
         return malformed("the batch writes one key twice");
     }
     at_most("a batch's size in bytes", size, BATCH_BYTES)
+}
+
+/// Checks a request ID under which an outcome is to be stored.
+pub fn check_id(id: &RequestId) -> Result<(), Invalid> {
+    check_id_name(id)?;
+    if let RequestId::Chosen { keep, .. } = id { check_lifetime(*keep) } else { Ok(()) }
+}
+
+/// Checks a request ID that is only looked up, so that its time to keep does not matter.
+pub fn check_id_name(id: &RequestId) -> Result<(), Invalid> {
+    let RequestId::Chosen { name, routing_key, .. } = id else { return Ok(()) };
+    let size = name.len() + check_routing_key(routing_key.as_deref())?;
+    at_most("a request ID's size in bytes", size, CHOSEN_ID_BYTES)?;
+    if name.is_empty() { malformed("the request ID is empty") } else { Ok(()) }
+}
+
+pub fn check_scan(scan: &Scan) -> Result<(), Invalid> {
+    check_name_size(&scan.table)?;
+    let size = scan.prefix.len() + check_routing_key(scan.routing_key.as_deref())?;
+    at_most("a scan's prefix and routing key in bytes", size, KEY_BYTES)?;
+    // A cursor is a stored key, which is a few bytes longer than the key.
+    at_most("a cursor's size in bytes", scan.cursor.len(), 2 * KEY_BYTES).map(drop)
 }
 
 pub fn check_name_size(name: &str) -> Result<usize, Invalid> {

@@ -93,6 +93,8 @@ pub enum AbortReason {
     Fenced { index: u32 },
     #[error("offset commit {index} expected another committed offset, and found {found}")]
     OffsetMoved { index: u32, found: Offset },
+    #[error("the request ID was cancelled before any batch had run under it")]
+    Cancelled,
 }
 
 impl AbortReason {

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, FinalOutcome, Key, Name, NotAttempted, Offset, Outcome, Row, StreamPartition,
-    TermReport, UnconfirmedRead, UnknownOutcome,
+    Batch, FinalOutcome, Key, Name, NotAttempted, Offset, Outcome, RequestId, Row, Scan, ScanPage,
+    StreamPartition, TermReport, UnconfirmedRead, UnknownOutcome,
 };
 
 /// A request for a partition's leader.
@@ -18,6 +18,12 @@ pub enum Request {
         stream: Name,
         partition: StreamPartition,
     },
+    /// Looks up the outcome of a request ID, linearizably, and changes nothing.
+    Inspect(RequestId),
+    /// Aborts the request ID unless it has an outcome already, and returns its final outcome.
+    Cancel(RequestId),
+    /// Reads one page of a table's rows on one partition.
+    Scan(Box<Scan>),
 }
 
 /// The response to a [`Request`], or to a change of the cluster's metadata.
@@ -39,9 +45,39 @@ pub enum Response {
     Unconfirmed(Box<UnconfirmedRead>),
     /// A follower's term, with which the client confirms such a get.
     Term(Box<TermReport>),
+    /// The final outcome that another request with the same ID brought about. This one changed
+    /// nothing. Of all the responses for one ID, at most one is [`Self::Final`].
+    Replayed(FinalOutcome),
+    /// The inspected request ID has no outcome so far. It may still get one.
+    NoOutcome,
+    /// The result of a scan.
+    Scanned(Box<ScanPage>),
+}
+
+impl Request {
+    /// The request ID that it runs under, or asks about.
+    pub fn id_mut(&mut self) -> Option<&mut RequestId> {
+        match self {
+            Self::Batch(batch) => batch.id.as_mut(),
+            Self::Inspect(id) | Self::Cancel(id) => Some(id),
+            Self::Get(_) | Self::EndOffset { .. } | Self::Scan(_) => None,
+        }
+    }
 }
 
 impl Response {
+    pub fn is_replayed(&self) -> bool {
+        matches!(self, Self::Replayed(_))
+    }
+
+    /// Turns [`Self::Replayed`] into [`Self::Final`], for a caller to whom they are the same.
+    pub fn ignoring_replay(self) -> Self {
+        match self {
+            Self::Replayed(outcome) => Self::Final(outcome),
+            other => other,
+        }
+    }
+
     /// Returns the report, if any, whose incarnations must be set before the response leaves the
     /// node.
     pub fn term_report_mut(&mut self) -> Option<&mut TermReport> {

@@ -31,6 +31,22 @@ pub(crate) fn qualify(routing_key: Option<&[u8]>, name: &[u8]) -> Option<Bytes> 
     Some([&[ESCAPE][..], &length, routing_key.unwrap_or_default(), name].concat().into())
 }
 
+/// Splits a stored key into the key's bytes and its routing key. It is the inverse of
+/// [`Key::qualified`]. Bytes that no key is stored under are returned as they are.
+pub fn unqualify(stored: &[u8]) -> (&[u8], Option<&[u8]>) {
+    let split = || {
+        let (length, rest) = stored.strip_prefix(&[ESCAPE])?.split_first_chunk()?;
+        match u32::from_be_bytes(*length).checked_sub(1) {
+            None => Some((rest, None)),
+            Some(length) => {
+                let (routing_key, name) = rest.split_at_checked(length as usize)?;
+                Some((name, Some(routing_key)))
+            }
+        }
+    };
+    split().unwrap_or((stored, None))
+}
+
 impl StreamInfo {
     pub fn partition_of_key(&self, key: &[u8]) -> StreamPartition {
         StreamPartition(hash_to_partition(key, self.partitions))
@@ -102,6 +118,8 @@ impl Catalog {
         match request {
             Request::Batch(batch) => self.home(batch),
             Request::Get(key) => Ok(self.partition_of_row(key)),
+            Request::Inspect(id) | Request::Cancel(id) => self.partition_of_id(id),
+            Request::Scan(scan) => self.existing(scan.partition),
             Request::EndOffset { stream, partition } => {
                 self.raft_partition(self.stream(stream)?, *partition)
             }
@@ -154,6 +172,10 @@ mod tests {
         }
         let stored = keys.iter().map(|key| key.qualified().unwrap_or(key.bytes.clone()));
         assert_eq!(stored.collect::<std::collections::BTreeSet<_>>().len(), keys.len());
+        for key in keys {
+            let stored = key.qualified().unwrap_or(key.bytes.clone());
+            assert_eq!(unqualify(&stored), (&*key.bytes, key.routing_key.as_deref()));
+        }
     }
 
     #[test]

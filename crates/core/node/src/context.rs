@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
 use crate::replica::CatchUpBudget;
+use crate::shard::ScanBudget;
 use crate::system::{DiskTrust, NodeClocks};
 use crate::wal::{WalLocation, WorkerWal};
 use crate::{
@@ -65,6 +66,7 @@ pub(crate) struct WorkerState {
     pub inputs: u64,
     pub wal: WorkerWal,
     pub rng: ChaCha8Rng,
+    pub scan_budget: ScanBudget,
 }
 
 /// What a worker's functions need besides their own state: the time, the worker's view of the
@@ -107,6 +109,7 @@ impl WorkerState {
             inputs: 0,
             wal: WorkerWal::default(),
             rng,
+            scan_budget: ScanBudget::default(),
         }
     }
 

@@ -2,8 +2,8 @@
 
 use kore_commit::BatchPlan;
 use kore_control::{ClusterMap, GroupId, MetadataProposal};
-use kore_model::{Batch, Invalid, Name, PartitionId, Request, StreamId, limits};
-use kore_partition::RowKey;
+use kore_model::{Batch, Invalid, Name, PartitionId, Request, Scan, StreamId, TableId, limits};
+use kore_partition::{RequestIdPart, RowKey};
 
 /// A request that has been validated, with its names resolved and its Raft group chosen.
 #[derive(Debug)]
@@ -26,6 +26,8 @@ pub enum JobKind {
     Coordinator,
     /// A client that confirms a get asks for a replica's term.
     Term,
+    Inspect,
+    Scan,
 }
 
 /// The request inside a [`Job`].
@@ -46,6 +48,8 @@ pub(crate) enum JobBody {
 pub(crate) enum ReadQuery {
     Row(Name, RowKey),
     EndOffset(Name, StreamId),
+    Outcome(RequestIdPart),
+    Scan(TableId, Box<Scan>),
 }
 
 impl JobBody {
@@ -56,6 +60,7 @@ impl JobBody {
                 Self::Batch(plan) => plan.bytes(),
                 Self::Read(ReadQuery::Row(_, key))
                 | Self::UnconfirmedRead(ReadQuery::Row(_, key)) => key.bytes.len(),
+                Self::Read(ReadQuery::Scan(_, scan)) => scan.prefix.len() + scan.cursor.len(),
                 Self::Read(_) | Self::UnconfirmedRead(_) | Self::Term | Self::AlterCluster(_) => 0,
             }
     }
@@ -79,6 +84,20 @@ impl Job {
             }
             Request::EndOffset { stream, .. } => {
                 let query = ReadQuery::EndOffset(stream.clone(), catalog.stream(stream)?.id);
+                (catalog.route(request)?, JobBody::Read(query))
+            }
+            Request::Inspect(id) => {
+                limits::check_id_name(id)?;
+                let query = ReadQuery::Outcome(RequestIdPart::cancellation(id));
+                (catalog.route(request)?, JobBody::Read(query))
+            }
+            Request::Cancel(id) => {
+                let plan = BatchPlan::cancel(catalog, id)?;
+                (plan.home(), JobBody::Batch(plan))
+            }
+            Request::Scan(scan) => {
+                limits::check_scan(scan)?;
+                let query = ReadQuery::Scan(catalog.table(&scan.table)?, scan.clone());
                 (catalog.route(request)?, JobBody::Read(query))
             }
         };
@@ -138,6 +157,8 @@ impl Job {
             JobBody::Read(ReadQuery::Row(..)) | JobBody::UnconfirmedRead(_) => JobKind::Get,
             JobBody::Term => JobKind::Term,
             JobBody::Read(ReadQuery::EndOffset(..)) => JobKind::EndOffset,
+            JobBody::Read(ReadQuery::Outcome(_)) => JobKind::Inspect,
+            JobBody::Read(ReadQuery::Scan(..)) => JobKind::Scan,
             JobBody::AlterCluster(_) => JobKind::Admin,
         }
     }

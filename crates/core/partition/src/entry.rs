@@ -112,6 +112,7 @@ impl Partition {
             PartitionCommand::Drop(collection) => self.drop_collection(collection, out),
         }
         self.wake_queued(out);
+        self.publish_changes(out);
         Ok(rest)
     }
 }

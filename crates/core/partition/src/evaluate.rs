@@ -45,6 +45,9 @@ impl Partition {
         if sub_batch.id.is_some_and(|id| matches!(id.lifetime, IdLifetime::Lookup { .. })) {
             return Err(Duplicate::FromFuture.into());
         }
+        if sub_batch.id.is_some_and(|id| id.is_cancellation()) {
+            return Err(AbortReason::Cancelled.into());
+        }
         if !self.dropped.is_empty()
             && sub_batch.parts().any(|(_, part)| self.dropped.contains(&part.collection()))
         {
@@ -218,10 +221,14 @@ impl Partition {
                 (sum.as_bytes(), self.row(key).and_then(|row| row.expires))
             }
             ChangeRef::Delete => {
-                return self.tables.entry(key.table).or_default().delete(key.bytes);
+                if self.tables.entry(key.table).or_default().delete(key.bytes) {
+                    self.changes.deleted(key, version);
+                }
+                return;
             }
         };
         let row = RowRef { key: key.bytes, value, version, expires };
+        self.changes.put(key.table, row);
         self.tables.entry(key.table).or_default().put(row);
     }
 }

@@ -34,7 +34,8 @@ impl Partition {
         let (now, mut limit) = (self.time_bounds.earliest, EXPIRED_MAX);
         self.request_ids.expire(now, limit);
         for (&table, rows) in &mut self.tables {
-            limit -= rows.expire(now, limit, |bytes| self.locks.is_free(KeyRef { table, bytes }));
+            let is_free = |bytes: &[u8]| self.locks.is_free(KeyRef { table, bytes });
+            limit -= rows.expire(now, limit, is_free, |row| self.changes.expired(table, row));
         }
     }
 
@@ -53,7 +54,9 @@ impl Partition {
                 rare!("a batch conflicted with an expiry");
                 return Err(EvalError::Conflict);
             }
-            self.tables.get_mut(&key.table).expect("it has the row").delete(key.bytes);
+            let rows = self.tables.get_mut(&key.table).expect("it has the row");
+            self.changes.expired(key.table, rows.get(key.bytes).expect("it has the row"));
+            rows.delete(key.bytes);
         }
         Ok(())
     }

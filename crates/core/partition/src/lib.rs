@@ -9,6 +9,7 @@
 //! Start with [`PartitionCommand`], which is what the log holds, and [`Partition::apply`]. `home`
 //! applies a Decide, and `participant` applies a Prepare and a Resolve.
 
+mod changes;
 mod checkpoint;
 mod command;
 mod entry;
@@ -25,6 +26,7 @@ mod participant;
 mod partition;
 mod request_ids;
 mod results;
+mod scan;
 mod sub_batch;
 mod table;
 mod txn_record;

@@ -4,10 +4,13 @@
 //! partition. So a read waits for the intents that existed when it began. It need not wait for
 //! later ones: they voted after it began, so it can be ordered before them.
 
-use kore_model::{Offset, Row, StreamId};
+use kore_model::{Offset, Row, StreamId, TableId};
 
-use crate::locks::{LockMode, LockTarget};
-use crate::{ApplyPosition, Collection, KeyRef, Partition, RowKey};
+use crate::intent::IntentState;
+use crate::locks::{Lock, LockMode, LockTarget};
+use crate::{
+    ApplyPosition, BatchPart, Collection, Duplicate, KeyRef, Partition, RequestIdPart, RowKey, Vote,
+};
 
 /// The result of trying to serve a read from the applied state.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,9 +51,42 @@ impl Partition {
         } else if self.pending_writes(LockTarget::stream(stream)).any(|(staged, _)| staged <= began)
         {
             LocalRead::Wait
+        } else if stream.changed_table().is_some_and(|it| self.is_writing(it, began, |_| true)) {
+            // A change is published when its write is applied, which may be after the batch has
+            // been acknowledged.
+            LocalRead::Wait
         } else {
             LocalRead::Found(self.next_offset(stream))
         }
+    }
+
+    /// Looks up what is stored under a request ID. `began` is as for [`Self::get`].
+    pub fn outcome(&self, id: RequestIdPart, began: ApplyPosition) -> LocalRead<Option<Duplicate>> {
+        let stored = self.duplicate(&id);
+        // A batch holds its ID's lock from its vote until its outcome is stored here, and may have
+        // committed in between.
+        let mut holders = self.locks.queue(Lock::of_id(id).target).iter();
+        let is_locked = holders.any(|(attempt, _)| self.intents.all[attempt].position <= began);
+        if is_locked && !matches!(stored, Some(Duplicate::Final(_))) {
+            return LocalRead::Wait;
+        }
+        LocalRead::Found(stored)
+    }
+
+    /// Whether an intent made at or before `began` has voted to write a wanted key of the table, and
+    /// is not yet applied. Locks are hashes, so this reads the intents themselves.
+    pub(crate) fn is_writing(
+        &self,
+        table: TableId,
+        began: ApplyPosition,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> bool {
+        let writes = |(_, part)| matches!(part, BatchPart::Write(key, _) if key.table == table && is_wanted(key.bytes));
+        self.intents.all.values().any(|intent| {
+            intent.position <= began
+                && matches!(intent.state, IntentState::Voted(Vote::Yes { .. }))
+                && intent.sub_batch.open().parts().any(writes)
+        })
     }
 
     /// The writes to `target` that have been voted for, and not yet applied.

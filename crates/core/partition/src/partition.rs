@@ -6,6 +6,7 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use kore_model::{Event, LogIndex, Offset, PartitionId, Row, StreamId, TableId, Term, Timestamp};
 
+use crate::changes::PendingChanges;
 use crate::intent::Intents;
 use crate::locks::Locks;
 use crate::output::Outputs;
@@ -38,6 +39,7 @@ pub struct Partition {
     pub(crate) records: Unordered<HashMap<Attempt, TxnRecord>>,
     /// See [`Self::membership`].
     pub(crate) membership: Vec<u8>,
+    pub(crate) changes: PendingChanges,
 }
 
 /// Counts of what a partition holds.
@@ -71,6 +73,7 @@ impl Partition {
             wake_candidates: BTreeSet::new(),
             records: Unordered::default(),
             membership: Vec::new(),
+            changes: PendingChanges::default(),
         }
     }
 

@@ -92,6 +92,13 @@ pub(crate) enum RequestIdDelta {
 }
 
 impl StoredOutcome {
+    /// Whether the request is a retry of the one that stored this, or either is a cancellation.
+    fn answers(&self, id: &RequestIdPart) -> bool {
+        self.fingerprint == id.fingerprint
+            || self.fingerprint == RequestIdPart::CANCELLATION
+            || id.is_cancellation()
+    }
+
     fn bytes(&self) -> usize {
         size_of::<Self>() + self.outcome.len().saturating_sub(self.outcome.inline_size())
     }
@@ -135,7 +142,7 @@ impl RequestIds {
 
     pub fn duplicate(&self, id: &RequestIdPart, now: Timestamp) -> Option<Duplicate> {
         match (self.find(id), id.lifetime) {
-            (Some(stored), _) if stored.fingerprint == id.fingerprint => {
+            (Some(stored), _) if stored.answers(id) => {
                 let outcome = postcard::from_bytes(&stored.outcome).expect("we encoded it");
                 Some(Duplicate::Final(outcome))
             }

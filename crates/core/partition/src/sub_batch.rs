@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Timestamp, limits};
+use kore_model::{RequestId, Timestamp, limits};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::BatchPart;
@@ -69,6 +69,30 @@ pub(crate) struct SubBatchRef<'a> {
     bytes: &'a [u8],
     /// The buffer that `bytes` is a slice of.
     pub buffer: &'a Bytes,
+}
+
+impl RequestIdPart {
+    /// The fingerprint of a cancellation, which no batch has. It matches every fingerprint: a
+    /// cancellation gets any batch's stored outcome, and any batch gets a stored cancellation.
+    pub(crate) const CANCELLATION: [u8; 8] = [0xff; 8];
+
+    pub fn new(id: &RequestId, fingerprint: [u8; 8]) -> Self {
+        let lifetime = match *id {
+            RequestId::Generated(id) => IdLifetime::Generated { created: id.created() },
+            RequestId::Chosen { keep, .. } => IdLifetime::Chosen { keep },
+        };
+        Self { digest: id.digest().to_be_bytes(), fingerprint, lifetime }
+    }
+
+    /// The ID as a cancellation has it. An inspection uses it too, to match any batch.
+    pub fn cancellation(id: &RequestId) -> Self {
+        Self::new(id, Self::CANCELLATION)
+    }
+
+    /// Whether the sub-batch only aborts this ID, unless it has an outcome already.
+    pub fn is_cancellation(&self) -> bool {
+        self.fingerprint == Self::CANCELLATION
+    }
 }
 
 impl SubBatchHeader {

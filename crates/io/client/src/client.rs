@@ -139,8 +139,14 @@ impl Client {
         }
     }
 
-    /// Sends any request, with routing and retries. All the methods above use this.
+    /// Sends any request, with routing and retries. All the methods above use this. A replayed
+    /// outcome is returned as [`Response::Final`].
     pub async fn call(&self, request: Request, timeout: Duration) -> Response {
+        self.forward(request, timeout).await.ignoring_replay()
+    }
+
+    /// Like [`Self::call`], but returns a replayed outcome as [`Response::Replayed`].
+    pub async fn forward(&self, request: Request, timeout: Duration) -> Response {
         self.driver.run(request.into(), timeout).await
     }
 

@@ -107,6 +107,9 @@ impl From<Call> for pb::Call {
                 let of = pb::StreamPartitionRef { stream: stream.into(), partition: partition.0 };
                 call::Request::EndOffset(of)
             }
+            Request::Inspect(id) => call::Request::Inspect(id.into()),
+            Request::Cancel(id) => call::Request::Cancel(id.into()),
+            Request::Scan(scan) => call::Request::Scan((*scan).into()),
         };
         Self { correlation_id, options: Some(options.into()), request: Some(request) }
     }
@@ -127,6 +130,9 @@ impl TryFrom<pb::Call> for Call {
             | call::Request::TermOfPartition(_)
             | call::Request::Group(_)
             | call::Request::AlterCluster(_) => required(None, "a request for a leader")?,
+            call::Request::Inspect(id) => Request::Inspect(id.try_into()?),
+            call::Request::Cancel(id) => Request::Cancel(id.try_into()?),
+            call::Request::Scan(scan) => Request::Scan(Box::new(scan.try_into()?)),
         };
         Ok(Self { correlation_id, options: options.into(), request })
     }
@@ -173,11 +179,34 @@ impl From<pb::EndOffsetRequest> for pb::Call {
     }
 }
 
+impl From<pb::InspectRequest> for pb::Call {
+    fn from(pb::InspectRequest { id, options }: pb::InspectRequest) -> Self {
+        Self { correlation_id: 0, options, request: id.map(call::Request::Inspect) }
+    }
+}
+
+impl From<pb::CancelRequest> for pb::Call {
+    fn from(pb::CancelRequest { id, options }: pb::CancelRequest) -> Self {
+        Self { correlation_id: 0, options, request: id.map(call::Request::Cancel) }
+    }
+}
+
+impl From<pb::ScanRequest> for pb::Call {
+    fn from(pb::ScanRequest { scan, options }: pb::ScanRequest) -> Self {
+        Self { correlation_id: 0, options, request: scan.map(call::Request::Scan) }
+    }
+}
+
 impl From<CallResponse> for pb::CallResponse {
     fn from(CallResponse { correlation_id, generated_id, response }: CallResponse) -> Self {
+        let replayed = response.is_replayed();
         let response = match response {
-            Response::Final(Ok(receipt)) => call_response::Response::Committed(receipt.into()),
-            Response::Final(Err(aborted)) => call_response::Response::Aborted(aborted.into()),
+            Response::Final(outcome) | Response::Replayed(outcome) => match outcome {
+                Ok(receipt) => call_response::Response::Committed(receipt.into()),
+                Err(aborted) => call_response::Response::Aborted(aborted.into()),
+            },
+            Response::NoOutcome => call_response::Response::NoOutcome(pb::Unit {}),
+            Response::Scanned(page) => call_response::Response::Scan(Box::new((*page).into())),
             Response::Row(row) => call_response::Response::Read(row.into()),
             Response::Offset(offset) => call_response::Response::EndOffset(offset.0),
             Response::Changed { map_version } => call_response::Response::MapVersion(map_version),
@@ -195,6 +224,7 @@ impl From<CallResponse> for pb::CallResponse {
             generated_id: generated_id.map(Into::into),
             response: Some(response),
             has_spare_capacity: None,
+            replayed,
         }
     }
 }
@@ -203,11 +233,14 @@ impl TryFrom<pb::CallResponse> for CallResponse {
     type Error = Invalid;
 
     fn try_from(
-        pb::CallResponse { correlation_id, generated_id, response, .. }: pb::CallResponse,
+        pb::CallResponse { correlation_id, generated_id, response, replayed, .. }: pb::CallResponse,
     ) -> Result<Self, Invalid> {
+        let decided = if replayed { Response::Replayed } else { Response::Final };
         let response = match required(response, "the response")? {
-            call_response::Response::Committed(receipt) => Response::Final(Ok(receipt.try_into()?)),
-            call_response::Response::Aborted(aborted) => Response::Final(Err(aborted.try_into()?)),
+            call_response::Response::Committed(receipt) => decided(Ok(receipt.try_into()?)),
+            call_response::Response::Aborted(aborted) => decided(Err(aborted.try_into()?)),
+            call_response::Response::NoOutcome(_) => Response::NoOutcome,
+            call_response::Response::Scan(page) => Response::Scanned(Box::new((*page).try_into()?)),
             call_response::Response::Read(lookup) => Response::Row(lookup.into()),
             call_response::Response::EndOffset(offset) => Response::Offset(Offset(offset)),
             call_response::Response::MapVersion(map_version) => Response::Changed { map_version },

@@ -167,6 +167,13 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
                 Kind::ChooseVoters(ChooseVoters { nodes: node_numbers(&voters) })
             }
             MetadataChange::CreateTable { name } => Kind::CreateTable(name.into()),
+            MetadataChange::CreateTableWithChanges { table, stream, retention } => {
+                Kind::CreateTableWithChanges(alter_cluster_request::CreateTableWithChanges {
+                    table: table.into(),
+                    stream: stream.into(),
+                    retention: Some(retention.into()),
+                })
+            }
             MetadataChange::DropTable { name } => Kind::DropTable(name.into()),
             MetadataChange::CreateStream { name, partitions, retention } => {
                 let retention = Some(retention.into());
@@ -206,6 +213,11 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
             },
             Kind::ChooseVoters(voters) => MetadataChange::ChooseVoters(nodes(voters.nodes)),
             Kind::CreateTable(name) => MetadataChange::CreateTable { name: name.into() },
+            Kind::CreateTableWithChanges(create) => MetadataChange::CreateTableWithChanges {
+                table: create.table.into(),
+                stream: create.stream.into(),
+                retention: create.retention.map(Into::into).unwrap_or_default(),
+            },
             Kind::DropTable(name) => MetadataChange::DropTable { name: name.into() },
             Kind::CreateStream(CreateStream { name, partitions, retention }) => {
                 let retention = retention.map(Into::into).unwrap_or_default();

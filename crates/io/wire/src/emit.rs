@@ -33,6 +33,9 @@ pub fn call(number: u64, options: CallOptions, request: &Request, out: &mut Vec<
         Request::EndOffset { stream, partition } => {
             call.message(5, |it| it.bytes(1, stream.as_bytes()).varint(2, partition.0))
         }
+        Request::Inspect(id) => call.message(8, |it| it.id(id)),
+        Request::Cancel(id) => call.message(9, |it| it.id(id)),
+        Request::Scan(scan) => call.bytes(10, &pb::Scan::from(*scan.clone()).encode_to_vec()),
     };
 }
 

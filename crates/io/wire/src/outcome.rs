@@ -100,6 +100,7 @@ impl From<AbortReason> for pb::AbortReason {
             AbortReason::NotACounter { write } => Reason::NotACounter(write),
             AbortReason::ReadsTooLarge => Reason::ReadsTooLarge(Unit {}),
             AbortReason::Dropped => Reason::Dropped(Unit {}),
+            AbortReason::Cancelled => Reason::Cancelled(Unit {}),
             AbortReason::Fenced { index } => Reason::Fenced(index),
             AbortReason::OffsetMoved { index, found } => {
                 Reason::OffsetMoved(OffsetMoved { index, found: found.0 })
@@ -123,6 +124,7 @@ impl TryFrom<pb::AbortReason> for AbortReason {
             Reason::NotACounter(write) => Self::NotACounter { write },
             Reason::ReadsTooLarge(_) => Self::ReadsTooLarge,
             Reason::Dropped(_) => Self::Dropped,
+            Reason::Cancelled(_) => Self::Cancelled,
             Reason::Fenced(index) => Self::Fenced { index },
             Reason::OffsetMoved(OffsetMoved { index, found }) => {
                 Self::OffsetMoved { index, found: Offset(found) }

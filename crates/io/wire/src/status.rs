@@ -41,7 +41,7 @@ struct Any {
 /// abort, for the error's message.
 pub fn to_result(mut call: CallResponse, key: Option<&Key>) -> Result<pb::CallResponse, Status> {
     let (code, mut message) = match &mut call.response {
-        Response::Final(Err(reason)) => {
+        Response::Final(Err(reason)) | Response::Replayed(Err(reason)) => {
             if let AbortReason::ConditionFailed {
                 found: FoundState::Present { value, .. }, ..
             } = reason
@@ -56,6 +56,7 @@ pub fn to_result(mut call: CallResponse, key: Option<&Key>) -> Result<pb::CallRe
             let code = if is_timeout { Code::DeadlineExceeded } else { Code::Unknown };
             (code, format!("the outcome is unknown: {why}"))
         }
+        Response::NoOutcome => (Code::NotFound, "the request ID has no outcome so far".into()),
         _ => return Ok(call.into()),
     };
     message

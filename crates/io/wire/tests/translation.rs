@@ -78,6 +78,15 @@ fn calls() -> Vec<Call> {
     let requests = [
         Request::Batch(batch.clone().commit_offsets(commit)),
         Request::Batch(batch.clone().with_id(generated)),
+        Request::Inspect(routed.clone()),
+        Request::Cancel(routed.clone()),
+        Request::Scan(Box::new(kore_model::Scan {
+            partition: PartitionId(3),
+            cursor: "pb".into(),
+            limit: 5,
+            detail: kore_model::ScanDetail::Keys,
+            ..kore_model::Scan::new("t").with_prefix("p").routed_by("m")
+        })),
         Request::Batch(batch.clone().with_id(routed)),
         Request::Batch(batch.with_id(chosen)),
         Request::Get(key),
@@ -133,7 +142,15 @@ fn responses() -> Vec<CallResponse> {
         AbortReason::Fenced { index: 0 },
         AbortReason::OffsetMoved { index: 1, found: Offset(2) },
     ]);
+    let (key, routing_key) = ("k".into(), Some("m".into()));
+    let rows = vec![kore_model::ScannedRow { key, routing_key, row: row.clone(), value_bytes: 4 }];
+    let page =
+        kore_model::ScanPage { rows, count: 1, stored_bytes: 9, cursor: "k".into(), is_done: true };
     let successes = [
+        Response::Scanned(page.into()),
+        Response::NoOutcome,
+        Response::Replayed(Ok(receipt.clone())),
+        Response::Replayed(Err(AbortReason::Cancelled)),
         Response::Final(Ok(receipt)),
         Response::Row(Some(row)),
         Response::Row(None),
@@ -163,6 +180,7 @@ fn proposals() -> impl Iterator<Item = MetadataProposal> {
         MetadataChange::DropStream { name: "s".into() },
         MetadataChange::CreateTable { name: "u".into() },
         MetadataChange::CreateStream { name: "r".into(), partitions: Some(3), retention },
+        MetadataChange::CreateTableWithChanges { table: "v".into(), stream: "w".into(), retention },
     ];
     (1..).zip(changes).map(|(token, change)| MetadataProposal { token, change })
 }

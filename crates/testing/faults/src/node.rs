@@ -57,6 +57,15 @@ impl Node {
                 | pb::call::Request::AlterCluster(_) => {
                     return None;
                 }
+                pb::call::Request::Inspect(id) => {
+                    grpc.inspect(pb::InspectRequest { id: Some(id), options }).await
+                }
+                pb::call::Request::Cancel(id) => {
+                    grpc.cancel(pb::CancelRequest { id: Some(id), options }).await
+                }
+                pb::call::Request::Scan(scan) => {
+                    grpc.scan(pb::ScanRequest { scan: Some(scan), options }).await
+                }
                 pb::call::Request::Batch(batch) => {
                     grpc.batch(pb::BatchRequest { batch: Some(batch), options }).await
                 }
@@ -67,7 +76,7 @@ impl Node {
                     grpc.end_offset(pb::EndOffsetRequest { partition: Some(of), options }).await
                 }
             };
-            Some(CallResponse::try_from(from_result(answer).ok()?).ok()?.response)
+            Some(CallResponse::try_from(from_result(answer).ok()?).ok()?.response.ignoring_replay())
         };
         let response = timeout(options.timeout + GRACE, exchange).await;
         response.ok().flatten().unwrap_or(Response::Unknown(UnknownOutcome::Interrupted))

@@ -16,13 +16,20 @@ pub fn request(request: &Request, catalog: &Catalog) -> record::Request {
         Request::Batch(sent) => record::Request::Batch(batch(sent, catalog).into()),
         Request::Get(wanted) => record::Request::Get(key(wanted)),
         Request::EndOffset { stream, partition } => record::Request::End(log(stream, *partition)),
+        Request::Inspect(_) | Request::Cancel(_) | Request::Scan(_) => {
+            unreachable!("the history has no such calls")
+        }
     }
 }
 
 pub fn answer(response: &Response) -> Answer {
     match response {
-        Response::Final(Ok(given)) => Answer::Committed(receipt(given).into()),
-        Response::Final(Err(given)) => Answer::Aborted(abort_reason(given)),
+        Response::Final(Ok(given)) | Response::Replayed(Ok(given)) => {
+            Answer::Committed(receipt(given).into())
+        }
+        Response::Final(Err(given)) | Response::Replayed(Err(given)) => {
+            Answer::Aborted(abort_reason(given))
+        }
         Response::Row(found) => Answer::Row(found.as_ref().map(row)),
         Response::Offset(end) => Answer::End(end.0),
         Response::NotAttempted(NotAttempted::Invalid(Invalid::IdReused)) => Answer::IdReused,
@@ -30,9 +37,10 @@ pub fn answer(response: &Response) -> Answer {
         Response::Unknown(UnknownOutcome::TooOld) => Answer::TooOld,
         Response::Unknown(_) => Answer::Unknown,
         Response::Changed { .. } => Answer::Aborted(record::AbortReason::Other("changed".into())),
-        Response::Unconfirmed(_) | Response::Term(_) => {
-            Answer::Aborted(record::AbortReason::Other("unconfirmed".into()))
-        }
+        Response::Unconfirmed(_)
+        | Response::Term(_)
+        | Response::NoOutcome
+        | Response::Scanned(_) => Answer::Aborted(record::AbortReason::Other("unconfirmed".into())),
     }
 }
 

@@ -219,7 +219,7 @@ impl Rig {
         match effect {
             Effect::Reply { caller, response } => {
                 assert!(self.unanswered.remove(&caller), "a job gets one reply");
-                self.responses.push(response);
+                self.responses.push(response.ignoring_replay());
             }
             Effect::Send { to, envelope } => {
                 self.envelopes.push(envelope.clone());

@@ -188,7 +188,7 @@ impl Cluster {
                         .push(ClusterOutput::Replied(caller, Response::NotAttempted(reason)));
                 }
                 TxnAction::Reply { caller, response } => {
-                    self.outputs.push(ClusterOutput::Replied(caller, response));
+                    self.outputs.push(ClusterOutput::Replied(caller, response.ignoring_replay()));
                 }
             }
         }

@@ -13,6 +13,9 @@ use crate::{Corrupt, Effect};
 
 /// An entry is closed once it is this large, to keep messages modest.
 const ENTRY_BYTES: usize = 256 << 10;
+/// A record batch of a change stream is closed once it is this large. A small entry can expire
+/// thousands of rows, and a reader must be able to fetch any record batch whole.
+const CHANGES_BYTES: usize = 256 << 10;
 
 /// How long a command that nobody waits for may linger, so as to share an entry with later ones.
 const LINGER: Duration = Duration::from_millis(10);
@@ -80,8 +83,16 @@ pub(super) fn apply(
         }
         return Ok(());
     }
-    let earlier = effects.len();
+    let (mut earlier, mut change_bytes) = (effects.len(), 0);
     Ok(partition.apply(entry.term(), &entry.payload, |output, partition| {
+        if let ApplyOutput::Published { stream, event, .. } = &output
+            && stream.changed_table().is_some()
+        {
+            if change_bytes >= CHANGES_BYTES {
+                (earlier, change_bytes) = (effects.len(), 0);
+            }
+            change_bytes += event.size();
+        }
         if let Some(other) = publish(output, partition.id(), effects, earlier) {
             observe(other, partition);
         }
@@ -89,7 +100,7 @@ pub(super) fn apply(
 }
 
 /// Merges consecutive events of one stream into one effect, but not into the first `earlier`
-/// effects, which belong to earlier entries. Returns an output of any other kind.
+/// effects, which are closed. Returns an output of any other kind.
 fn publish(
     output: ApplyOutput,
     partition: PartitionId,

@@ -195,7 +195,7 @@ impl LeaderState {
                 }
             }
         }
-        !self.actions.is_empty() || self.entries.is_due(now)
+        !self.actions.is_empty() || self.entries.is_due(now) || !self.reads.scans.is_empty()
     }
 
     /// Takes the next entry to propose, if one is due. A lingering Resolve is due at once if a read
@@ -312,8 +312,10 @@ fn is_from_future(plan: &BatchPlan, cx: &Context) -> bool {
 /// new, and our map is behind.
 fn is_dropped(collection: Collection, map: &ClusterMap) -> bool {
     let (number, is_named) = match collection {
-        Collection::Table(id) => (id.0, map.catalog.tables.values().any(|table| *table == id)),
-        Collection::Stream(id) => (id.0, map.catalog.streams.values().any(|it| it.id == id)),
+        Collection::Table(id) => {
+            (id.number(), map.catalog.tables.values().any(|table| *table == id))
+        }
+        Collection::Stream(id) => (id.number(), map.catalog.streams.values().any(|it| it.id == id)),
     };
     number <= map.last_name_id && !is_named
 }

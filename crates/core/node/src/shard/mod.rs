@@ -28,6 +28,7 @@ mod partition_replica;
 mod reads;
 mod replica_table;
 mod routes;
+mod scans;
 mod snapshot_transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,6 +48,7 @@ pub use self::migration::Migration;
 use self::partition_replica::{LeaderInput, PartitionReplica};
 use self::replica_table::{PartitionSlot, ReplicaTable};
 use self::routes::LeaderRoutes;
+pub(crate) use self::scans::ScanBudget;
 pub(crate) use self::snapshot_transfer::TransferMessage;
 use self::snapshot_transfer::TransferThrottle;
 use crate::context::{Context, Interval, WorkerState};

@@ -12,6 +12,7 @@ use super::checkpoint_scheduler::CheckpointScheduler;
 use super::checkpoints::CheckpointPermits;
 use super::leader_state::{BUSY, LeaderState};
 use super::routes::LeaderRoutes;
+use super::scans::Scanner;
 use super::snapshot_transfer::SnapshotTransfer;
 use crate::context::{Context, Interval};
 use crate::envelope::{PeerMessage, TxnMessage};
@@ -36,6 +37,7 @@ pub(super) struct PartitionReplica {
     /// The inputs that wait for the partition to have a leader, each with the time that it arrived.
     held: VecDeque<(Instant, LeaderInput)>,
     requests: u64,
+    scanner: Scanner,
     /// The bytes applied recently. The count is halved at each Raft tick.
     pub load: usize,
     pub raft_timer: Interval,
@@ -67,6 +69,7 @@ impl PartitionReplica {
             leader_state: None,
             held: VecDeque::new(),
             requests: 0,
+            scanner: Scanner::default(),
             load: 0,
             raft_timer: Interval::staggered(id, cx.now.instant, RAFT_TICK),
             is_ready: false,
@@ -148,6 +151,7 @@ impl PartitionReplica {
         }
         self.raft.retry_read_index(cx);
         let raft_has_work = self.raft.tick_fast_election(cx);
+        self.scanner.tick(&mut self.applier.partition, cx);
         let partition = &self.applier.partition;
         let leader_has_work = self.leader_state.as_mut().is_some_and(|it| it.tick(partition, cx));
         raft_has_work || leader_has_work
@@ -177,6 +181,8 @@ impl PartitionReplica {
                 let partition = &self.applier.partition;
                 leader_state.reads.advance_read_index(&mut self.raft, cx);
                 leader_state.serve_reads(partition, &self.raft, cx);
+                self.scanner.serve(&mut leader_state.reads.scans, &mut self.applier.partition, cx);
+                let partition = &self.applier.partition;
                 let is_ending = self.raft.transferee().is_some();
                 if is_ending {
                     leader_state.flush_lingering(partition, routes, cx);

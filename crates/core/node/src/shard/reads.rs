@@ -12,8 +12,8 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use kore_commit::BatchPlan;
-use kore_model::{Instant, Invalid, LogIndex, NotAttempted, Response};
-use kore_partition::{ApplyPosition, LocalRead, Partition, rare};
+use kore_model::{Instant, Invalid, LogIndex, NotAttempted, Response, UnknownOutcome};
+use kore_partition::{ApplyPosition, Duplicate, LocalRead, Partition, rare};
 
 use super::leader_state::BUSY;
 use crate::Caller;
@@ -24,6 +24,8 @@ use crate::replica::RaftGroup;
 /// The most reads that may wait. That is far more than one round gathers, unless the quorum is lost
 /// or a key stays locked.
 const READS_MAX: usize = 16_384;
+/// The most scans that may wait. Each costs far more than a get, even while it waits.
+const SCANS_MAX: usize = 32;
 
 /// A read that has yet to be answered.
 #[derive(Debug)]
@@ -48,6 +50,8 @@ pub(super) struct ReadQueue {
     /// The reads that wait only for intents. Each ignores intents that were made after its
     /// position.
     waiting: Vec<(ApplyPosition, PendingRead)>,
+    /// Scans take this last step in place of `waiting`. See [`super::scans`].
+    pub scans: Vec<(ApplyPosition, PendingRead)>,
 }
 
 impl ReadQueue {
@@ -61,7 +65,7 @@ impl ReadQueue {
 
     /// Whether any read waits for an intent to be resolved.
     pub fn is_waiting(&self) -> bool {
-        !self.waiting.is_empty()
+        !self.waiting.is_empty() || !self.scans.is_empty()
     }
 
     /// Whether no ReadIndex round is open.
@@ -100,7 +104,15 @@ impl ReadQueue {
     ) -> Vec<(Caller, BatchPlan, Instant)> {
         while self.confirmed.front().is_some_and(|(index, _)| *index <= raft.applied_index()) {
             let (_, reads) = self.confirmed.pop_front().expect("it is there");
-            self.waiting.extend(reads.into_iter().map(|read| (partition.position(), read)));
+            for read in reads {
+                match read.query {
+                    ReadQuery::Scan(..) if self.scans.len() == SCANS_MAX => {
+                        cx.refuse(read.caller, BUSY)
+                    }
+                    ReadQuery::Scan(..) => self.scans.push((partition.position(), read)),
+                    _ => self.waiting.push((partition.position(), read)),
+                }
+            }
         }
         let (mut locking, mut blocked) = (Vec::new(), 0);
         self.waiting.retain(|(began, PendingRead { caller, query, deadline, is_unconfirmed })| {
@@ -112,6 +124,10 @@ impl ReadQueue {
                     let lookup = partition.end_offset(*stream, *began);
                     (lookup.map(Response::Offset), Invalid::UnknownStream)
                 }
+                ReadQuery::Outcome(id) => {
+                    (partition.outcome(*id, *began).map(inspection), Invalid::UnknownTable)
+                }
+                ReadQuery::Scan(..) => unreachable!("scans have a queue of their own"),
             };
             match (lookup, query) {
                 (LocalRead::Found(Response::Row(row)), _) if *is_unconfirmed => {
@@ -121,6 +137,7 @@ impl ReadQueue {
                 (LocalRead::Dropped, ReadQuery::Row(name, _) | ReadQuery::EndOffset(name, _)) => {
                     cx.refuse(*caller, dropped(name.clone()).into());
                 }
+                (LocalRead::Dropped, _) => unreachable!("only tables and streams are dropped"),
                 (LocalRead::Lock, ReadQuery::Row(_, key)) => {
                     rare!("a get met pending adds, and locked");
                     locking.push((
@@ -157,5 +174,16 @@ impl ReadQueue {
         self.current_round.retain(&mut keep);
         self.confirmed.iter_mut().for_each(|(_, reads)| reads.retain(&mut keep));
         self.waiting.retain(|(_, read)| keep(read));
+        self.scans.retain(|(_, read)| keep(read));
+    }
+}
+
+/// The response to an inspection that found this under its request ID.
+fn inspection(stored: Option<Duplicate>) -> Response {
+    match stored {
+        None => Response::NoOutcome,
+        Some(Duplicate::Final(outcome)) => Response::Replayed(outcome),
+        Some(Duplicate::TooOld) => Response::Unknown(UnknownOutcome::TooOld),
+        Some(other) => unreachable!("an inspection matches any batch, and runs none: {other:?}"),
     }
 }

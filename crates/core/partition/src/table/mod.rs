@@ -2,6 +2,7 @@
 //! checkpoints. See `journal/memory-layout.md`.
 
 mod expiries;
+mod order;
 mod page;
 mod row;
 mod store;
@@ -16,6 +17,8 @@ use kore_model::{Row, Timestamp};
 
 use self::expiries::Expiries;
 pub(crate) use self::expiries::Expiry;
+use self::order::KeyOrder;
+pub(crate) use self::order::OrderedKey;
 pub(crate) use self::row::RowRef;
 use self::store::{RowStore, SlotId};
 
@@ -29,6 +32,8 @@ pub(crate) struct Table {
     store: RowStore,
     expiries: Expiries,
     tombstones: Tombstones,
+    /// It is `None` unless this replica has scanned the table lately.
+    order: Option<Box<KeyOrder>>,
 }
 
 /// A key's hash. The index stores it, so that the index can grow without reading any row.
@@ -90,6 +95,34 @@ impl Table {
         self.find(key).map(|(_, slot_id)| self.store.read(slot_id))
     }
 
+    /// The key's row, and its share of [`Self::bytes`].
+    pub fn get_with_size(&self, key: &[u8]) -> Option<(RowRef<'_>, usize)> {
+        self.find(key).map(|(_, slot_id)| (self.store.get(slot_id), self.store.size(slot_id)))
+    }
+
+    /// Does up to about `steps_max` steps of building an ordered index of the keys with the prefix,
+    /// and returns how many.
+    pub fn build_order(&mut self, prefix: &[u8], steps_max: usize) -> usize {
+        let order = self.order.get_or_insert_with(|| KeyOrder::new(prefix).into());
+        order.build(prefix, &self.store, steps_max)
+    }
+
+    /// The keys with the prefix that come after the cursor, in order. Returns `None` until
+    /// [`Self::build_order`] has finished.
+    pub fn keys_after<'a>(
+        &'a self,
+        prefix: &'a [u8],
+        cursor: &[u8],
+    ) -> Option<impl Iterator<Item = &'a OrderedKey> + use<'a>> {
+        self.order.as_ref()?.keys_after(prefix, cursor)
+    }
+
+    /// Frees up to `steps_max` keys of the ordered index, and returns whether it is gone.
+    pub fn release_order(&mut self, steps_max: usize) -> bool {
+        self.order.take_if(|order| order.release(steps_max));
+        self.order.is_none()
+    }
+
     pub fn put(&mut self, row: RowRef) {
         self.insert(row);
         self.compact();
@@ -102,11 +135,14 @@ impl Table {
         self.compact();
     }
 
-    pub fn delete(&mut self, key: &[u8]) {
-        if let Some(entry) = self.find(key) {
+    /// Returns whether there was a row.
+    pub fn delete(&mut self, key: &[u8]) -> bool {
+        let found = self.find(key);
+        if let Some(entry) = found {
             self.remove_with_tombstone(entry);
         }
         self.compact();
+        found.is_some()
     }
 
     /// Deletes a row that a checkpoint says is gone, and so leaves no tombstone.
@@ -138,16 +174,18 @@ impl Table {
         self.expired(now, may_expire).next().is_some()
     }
 
-    /// Deletes up to `limit` expired rows for which `may_expire` is true, oldest first. Returns how
-    /// many.
+    /// Deletes up to `limit` expired rows for which `may_expire` is true, oldest first, and shows
+    /// each to `observe`. Returns how many.
     pub fn expire(
         &mut self,
         now: Timestamp,
         limit: usize,
         may_expire: impl Fn(&[u8]) -> bool,
+        mut observe: impl FnMut(RowRef),
     ) -> usize {
         let expired: Vec<_> = self.expired(now, may_expire).take(limit).collect();
         for &(expiry, entry @ (_, slot_id)) in &expired {
+            observe(self.store.get(slot_id));
             // Usually the checkpoint has this version of the row, and no row with an earlier expiry
             // remains. The shared tombstone then covers it.
             if !self.store.is_dirty(slot_id) && self.expiries.first() == Some(expiry) {
@@ -225,6 +263,9 @@ impl Table {
         if let Some(expiry) = row.expiry() {
             self.expiries.insert(expiry, hash);
         }
+        if let Some(order) = &mut self.order {
+            order.insert(row.key);
+        }
         slot_id
     }
 
@@ -242,6 +283,9 @@ impl Table {
         if let Some(expiry) = self.store.get(slot_id).expiry() {
             self.expiries.remove(expiry);
         }
+        if let Some(order) = &mut self.order {
+            order.remove(self.store.key(slot_id));
+        }
         self.store.remove(slot_id);
         if self.index.len() < self.index.capacity() / 8 {
             self.index.shrink_to(2 * self.index.len(), |(hash, _)| hash.wide());
@@ -253,6 +297,9 @@ impl Table {
             let hash = KeyHash::of(key, &self.hasher);
             let entry = self.index.find_mut(hash.wide(), |it| *it == (hash, from));
             entry.expect("the moved row is in the index").1 = to;
+            if let Some(order) = &mut self.order {
+                order.insert(key);
+            }
         });
     }
 }

@@ -99,6 +99,23 @@ impl RowStore {
         self.pages[page].read(slot)
     }
 
+    /// The size of the row's slot. These add up to [`Self::bytes`].
+    pub fn size(&self, slot_id: SlotId) -> usize {
+        let (page, slot) = slot_id.split();
+        self.pages[page].slot(slot).len()
+    }
+
+    /// The keys of the rows on the page with this number, if there is one.
+    pub fn keys_on(&self, page: usize) -> impl Iterator<Item = &[u8]> {
+        let page = self.pages.get(page).into_iter();
+        page.flat_map(|page| set_bits(page.used).map(|slot| RowRef::unpack_key(page.slot(slot))))
+    }
+
+    /// Whether there may be a page with this number or a higher one.
+    pub fn has_pages_from(&self, page: usize) -> bool {
+        page < self.pages.capacity()
+    }
+
     pub fn insert(&mut self, row: RowRef) -> SlotId {
         let slot_size = SlotSize::of(row.packed_len());
         let class = self.classes.entry(slot_size).or_default();

@@ -70,7 +70,7 @@ proptest! {
                         .collect();
                     due.sort();
                     prop_assert_eq!(table.has_expired(now, may_expire), !due.is_empty());
-                    prop_assert_eq!(table.expire(now, limit, may_expire), due.len().min(limit));
+                    prop_assert_eq!(table.expire(now, limit, may_expire, |_| {}), due.len().min(limit));
                     for (.., key) in due.iter().take(limit) { map.remove(key); }
                 }
                 Step::Save { mut limit } => table.save(|change| {
@@ -91,6 +91,33 @@ proptest! {
             prop_assert!(table.dirty_count() > 0 || rows(&loaded) == map);
             prop_assert!(table.dirty_count() > 0 || loaded.bytes() == table.bytes());
             prop_assert_eq!(loaded.dirty_count(), 0);
+        }
+    }
+}
+
+proptest! {
+    /// The index is built a little at a time, between writes that move rows to other pages.
+    #[test]
+    fn an_ordered_index_has_the_keys_with_its_prefix(steps in steps(), prefix in 0..3u8) {
+        let (mut table, mut versions) = (Table::default(), (1..).map(Version));
+        let prefix = &[prefix][..usize::from(prefix < 2)];
+        for (now, (step, first, count, n)) in (1..).map(Timestamp).zip(steps) {
+            let keys = (first..first + count).step_by(n).map(u16::to_be_bytes);
+            match step {
+                Step::Put { len, ttl } => for (key, version) in keys.zip(&mut versions) {
+                    let expires = ttl.map(|ttl| Timestamp(now.0 + ttl));
+                    table.put(RowRef { key: &key, version, expires, value: &vec![0; len] });
+                },
+                Step::Delete => keys.for_each(|key| _ = table.delete(&key)),
+                Step::Expire { limit } => _ = table.expire(now, limit, |_| true, |_| {}),
+                Step::Save { limit } => _ = table.build_order(prefix, limit / 4),
+                Step::MarkAllDirty => _ = table.release_order(count.into()),
+            }
+            let mut finished = table.clone();
+            finished.build_order(prefix, usize::MAX);
+            let indexed = finished.keys_after(prefix, &[]).unwrap().map(|key| key.stored().to_vec());
+            let wanted = rows(&table).into_keys().filter(|key| key.starts_with(prefix));
+            prop_assert!(indexed.eq(wanted));
         }
     }
 }

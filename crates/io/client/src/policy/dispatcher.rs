@@ -618,5 +618,8 @@ fn check(request: &Request) -> Result<(), Invalid> {
         Request::Batch(batch) => limits::check_batch(batch).map(drop),
         Request::Get(key) => limits::check_key(key).map(drop),
         Request::EndOffset { stream, .. } => limits::check_name(stream),
+        Request::Inspect(id) => limits::check_id_name(id),
+        Request::Cancel(id) => limits::check_id(id),
+        Request::Scan(scan) => limits::check_scan(scan),
     }
 }

@@ -161,7 +161,7 @@ impl PendingCall {
         let (ClientTask::Request(request), partition) = (&self.task, group.partition()?) else {
             return None;
         };
-        let is_batch = matches!(**request, Request::Batch(_));
+        let is_batch = matches!(**request, Request::Batch(_) | Request::Cancel(_));
         Some((
             if is_batch { CallClass::BatchFor(partition) } else { CallClass::ReadAt(node) },
             partition,

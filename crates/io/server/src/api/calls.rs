@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use kore_control::{ClusterMap, Permission, Right};
+use kore_control::{ClusterMap, MetadataChange, Permission, Right};
 use kore_model::group::{GroupError, GroupResult};
 use kore_model::{Batch, GeneratedId, NotAttempted, Request, RequestId, Response};
 use kore_node::Job;
@@ -21,7 +21,7 @@ use crate::security::{Principal, describe_change};
 use crate::shared::inbox::RequestCost;
 
 impl Api {
-    /// Authorizes a batch, a get or a request for an end offset, charges its quota, and runs it.
+    /// Authorizes a request for a partition's leader, charges its quota, and runs it.
     pub(super) async fn call(
         &self,
         principal: &Principal,
@@ -77,7 +77,7 @@ impl Api {
             self.forwarder.look_up(look_up_timeout(), direct, |map| Job::new(map, request)).await?;
         Ok(match self.node.run(job, cost, deadline).await {
             Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
-                self.forwarder.client().call(request.clone(), deadline - clock::instant()).await
+                self.forwarder.client().forward(request.clone(), deadline - clock::instant()).await
             }
             response => {
                 hot_keys::observe(request);
@@ -191,6 +191,9 @@ impl Api {
         let response = async {
             self.node.auth.check_token(principal)?;
             self.node.auth.charge(principal, cost.request_bytes())?;
+            if let MetadataChange::CreateTableWithChanges { stream, .. } = &change {
+                self.node.auth.authorize(principal, Permission::stream(Right::Admin, stream))?;
+            }
             let proposal = self.propose(request, cost);
             let Some(needed) = Permission::for_change(&change) else {
                 return Ok(proposal.await);

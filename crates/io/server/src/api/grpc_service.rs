@@ -74,9 +74,10 @@ impl GrpcService {
                 let responding = self.0.call(&principal, call, permit);
                 let response = self.0.node.network_delay.around(responding).await;
                 let key = match (&request, &response.response) {
-                    (kore_model::Request::Batch(batch), Response::Final(Err(why))) => {
-                        why.key(batch)
-                    }
+                    (
+                        kore_model::Request::Batch(batch),
+                        Response::Final(Err(why)) | Response::Replayed(Err(why)),
+                    ) => why.key(batch),
                     _ => None,
                 };
                 reply(to_result(response, key)?)
@@ -100,6 +101,18 @@ impl Kore for GrpcService {
     }
 
     async fn end_offset(&self, request: Request<pb::EndOffsetRequest>) -> Reply<pb::CallResponse> {
+        self.call(request).await
+    }
+
+    async fn inspect(&self, request: Request<pb::InspectRequest>) -> Reply<pb::CallResponse> {
+        self.call(request).await
+    }
+
+    async fn cancel(&self, request: Request<pb::CancelRequest>) -> Reply<pb::CallResponse> {
+        self.call(request).await
+    }
+
+    async fn scan(&self, request: Request<pb::ScanRequest>) -> Reply<pb::CallResponse> {
         self.call(request).await
     }
 

@@ -106,7 +106,7 @@ impl BrokerBackend for KafkaBackend {
             .0
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, RequestCost::of(size))
             .await;
-        response.unwrap_or_else(Response::NotAttempted)
+        response.map_or_else(Response::NotAttempted, Response::ignoring_replay)
     }
 
     async fn alter_cluster(&self, change: MetadataChange, timeout: Duration) -> Response {

@@ -185,8 +185,8 @@ impl Api {
                 Err(invalid) => return Err(invalid.into()),
             }
             // The task starts afresh, and must not make the ID private twice.
-            if let (Request::Batch(batch), Some(id)) = (&mut call.request, given_id) {
-                batch.id = Some(id);
+            if let Some((private, given)) = call.request.id_mut().zip(given_id) {
+                *private = given;
             }
         }
         Ok(Route::Task(call, self.reserve_task(cost)?))
@@ -196,5 +196,11 @@ impl Api {
 /// Whether the request changes nothing, so that it can be reported as not attempted after it has
 /// run.
 fn is_plain_read(request: &Request) -> bool {
-    !matches!(request, Request::Batch(batch) if batch.id.is_some() || !batch.is_read_only())
+    match request {
+        Request::Batch(batch) => batch.id.is_none() && batch.is_read_only(),
+        Request::Cancel(_) => false,
+        Request::Get(_) | Request::EndOffset { .. } | Request::Inspect(_) | Request::Scan(_) => {
+            true
+        }
+    }
 }

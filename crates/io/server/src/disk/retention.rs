@@ -26,7 +26,8 @@ pub fn apply_retention(node: &Node) {
         let stretch = |it: Retention| Retention { age: skipped.stretch(it.age, now), ..it };
         let retentions: BTreeMap<_, _> = streams.map(|it| (it.id, stretch(it.retention))).collect();
         // A stream that is missing from our map was dropped, unless it is newer than the map.
-        node.events.remove(|id, _| id.0 <= map.last_name_id && !retentions.contains_key(&id));
+        node.events
+            .remove(|id, _| id.number() <= map.last_name_id && !retentions.contains_key(&id));
         is_disk_full_or_halt(node.events.apply_retention(now, |id| retentions.get(&id).copied()));
         for damage in node.events.take_damage() {
             warn!("{damage}, and will be fetched again from another replica");

@@ -133,7 +133,9 @@ fn keys_of(request: &Request) -> Vec<SampledKey> {
     let batch = match request {
         Request::Batch(batch) => batch,
         Request::Get(key) => return vec![row(key)],
-        Request::EndOffset { .. } => return Vec::new(),
+        Request::EndOffset { .. } | Request::Inspect(_) | Request::Cancel(_) | Request::Scan(_) => {
+            return Vec::new();
+        }
     };
     let events = batch.events.iter().take(KEYS_PER_SAMPLE_MAX).filter_map(event);
     let mut keys: Vec<_> = batch.keys().take(KEYS_PER_SAMPLE_MAX).map(row).chain(events).collect();

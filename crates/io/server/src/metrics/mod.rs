@@ -19,8 +19,9 @@ pub use self::counter::{BUCKET_BOUNDS_MICROS, Counter, Distribution, Histogram};
 pub use self::threads::{all_threads, local, total, total_distribution};
 
 /// The values of metric labels. This one is indexed by [`JobKind`].
-pub const KINDS: [&str; 6] = ["batch", "get", "end_offset", "admin", "coordinator", "term"];
 pub const OUTCOMES: [&str; 4] = ["ok", "aborted", "not_attempted", "unknown"];
+pub const KINDS: [&str; 8] =
+    ["batch", "get", "end_offset", "admin", "coordinator", "term", "inspect", "scan"];
 pub const REASONS: [&str; 8] = [
     "not_leader",
     "busy",
@@ -89,6 +90,7 @@ fn reason_index(why: &NotAttempted) -> usize {
 pub fn answered(kind: JobKind, response: &Response, took: Duration) {
     let outcome = match response {
         Response::Final(Err(_)) => RequestOutcome::Aborted,
+        Response::Replayed(Err(_)) if kind == JobKind::Batch => RequestOutcome::Aborted,
         Response::NotAttempted(_) => RequestOutcome::NotAttempted,
         Response::Unknown(_) => RequestOutcome::Unknown,
         _ => RequestOutcome::Ok,

@@ -157,6 +157,9 @@ pub fn describe_change(change: &MetadataChange) -> String {
     }
     match change {
         MetadataChange::CreateTable { name } => format!("create table {name}"),
+        MetadataChange::CreateTableWithChanges { table, stream, .. } => {
+            format!("create table {table} with change stream {stream}")
+        }
         MetadataChange::DropTable { name } => format!("drop table {name}"),
         MetadataChange::CreateStream { name, .. } => format!("create stream {name}"),
         MetadataChange::DropStream { name } => format!("drop stream {name}"),

@@ -7,7 +7,7 @@
 //! The hash must never change: a retry has to get the same ID as its first attempt.
 
 use bytes::Bytes;
-use kore_model::{Batch, GeneratedId, Request, RequestId, limits};
+use kore_model::{GeneratedId, Request, RequestId, limits};
 
 use super::Principal;
 
@@ -15,9 +15,9 @@ use super::Principal;
 const ROUTING_KEY_BYTES_MAX: usize = limits::CHOSEN_ID_BYTES - blake3::OUT_LEN;
 
 impl Principal {
-    /// Replaces a batch's request ID with this user's private one. Returns the original, if it did.
+    /// Replaces a request's ID with this user's private one. Returns the original, if it did.
     pub fn make_id_private(&self, request: &mut Request) -> Option<RequestId> {
-        let Request::Batch(Batch { id: Some(id), .. }) = request else { return None };
+        let id = request.id_mut()?;
         let private = private(self.user()?, id)?;
         Some(std::mem::replace(id, private))
     }
@@ -59,7 +59,7 @@ fn private(user: &str, id: &RequestId) -> Option<RequestId> {
 mod tests {
     use std::time::Duration;
 
-    use kore_model::{Catalog, Key, PartitionId, Timestamp};
+    use kore_model::{Batch, Catalog, Key, PartitionId, Timestamp};
 
     use super::*;
 

@@ -6,7 +6,7 @@ use std::task::Waker;
 
 use futures::task::AtomicWaker;
 use kore_budget::{BudgetExceeded, ClientMemory, Evictor, MemoryClaim, PROGRESS_BYTES};
-use kore_model::{AbortReason, FoundState, Response};
+use kore_model::{AbortReason, FinalOutcome, FoundState, Response};
 use kore_wire::pb;
 use parking_lot::Mutex;
 use prost::Message;
@@ -68,7 +68,10 @@ impl ResponseQueue {
         let (mut pending, mut copied) = (pending.without_permit(), 0);
         if let PendingResponse::Call(call) = &mut pending {
             copied = copied_bytes(&call.response);
-            let is_row = matches!(call.response, Response::Row(_) | Response::Unconfirmed(_));
+            let is_row = matches!(
+                call.response,
+                Response::Row(_) | Response::Unconfirmed(_) | Response::Scanned(_)
+            );
             if is_row && copied > PROGRESS_BYTES && self.bytes > COPIES_BYTES_MAX {
                 (call.response, copied) = (Response::NotAttempted(BUSY), 0);
             }
@@ -119,17 +122,28 @@ pub fn copied_bytes(response: &Response) -> usize {
             size_of_val(&**read) + TERM_REPORT_BYTES + copy.map_or(0, |row| row.value.len())
         }
         Response::Term(_) => TERM_REPORT_BYTES,
-        Response::Final(Ok(receipt)) => {
+        Response::Scanned(page) => {
+            let bytes: usize = page.rows.iter().map(|it| it.key.len() + it.row.value.len()).sum();
+            bytes + size_of_val(&*page.rows) + page.cursor.len()
+        }
+        Response::Final(outcome) | Response::Replayed(outcome) => outcome_bytes(outcome),
+        _ => 0,
+    }
+}
+
+fn outcome_bytes(outcome: &FinalOutcome) -> usize {
+    match outcome {
+        Ok(receipt) => {
             let values: usize = receipt.reads.iter().flatten().map(|row| row.value.len()).sum();
             values
                 + size_of_val(&*receipt.reads)
                 + size_of_val(&*receipt.writes)
                 + size_of_val(&*receipt.events)
         }
-        Response::Final(Err(AbortReason::ConditionFailed {
+        Err(AbortReason::ConditionFailed {
             found: FoundState::Present { value: Some(value), .. },
             ..
-        })) => value.len(),
+        }) => value.len(),
         _ => 0,
     }
 }

@@ -65,7 +65,7 @@ impl Cluster {
         let Some(Process { events: ours, map, .. }) = self[host].process() else { return };
         // As the server does. A replica that skipped the drop of a stream is never told of it.
         let is_named = |id| map.catalog.streams.values().any(|stream| stream.id == id);
-        ours.remove(|id, _| id.0 <= map.last_name_id && !is_named(id));
+        ours.remove(|id, _| id.number() <= map.last_name_id && !is_named(id));
         for mut hole in ours.holes() {
             while !hole.offsets.is_empty() {
                 let read = |store| page(store, (hole.stream, hole.partition), hole.offsets.start);

@@ -82,7 +82,7 @@ impl Operation {
     pub fn batch(&self) -> Option<&Batch> {
         match &self.request {
             Request::Batch(batch) => Some(batch),
-            Request::Get(_) | Request::EndOffset { .. } => None,
+            _ => None,
         }
     }
 

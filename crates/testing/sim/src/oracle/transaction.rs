@@ -153,6 +153,7 @@ impl<'a> Transaction<'a> {
                 return Ok(self);
             }
             AbortReason::ReadsTooLarge
+            | AbortReason::Cancelled
             | AbortReason::Fenced { .. }
             | AbortReason::OffsetMoved { .. } => None,
             AbortReason::Dropped => return Ok(self),

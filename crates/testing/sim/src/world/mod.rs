@@ -290,6 +290,7 @@ impl World {
             Observation::Replied { host, caller, response } => {
                 let unasked = || Violation(format!("{host} replied twice: {response:?}"));
                 let job = self.jobs.remove(&caller).ok_or_else(unasked)?;
+                let response = response.ignoring_replay();
                 self.collect_evidence(&job, &response)?;
                 let is_final = !matches!(response, Response::Unconfirmed(_));
                 if let Some(copy) = job.copy.filter(|_| is_final && !self.cluster.has_lost_writes) {

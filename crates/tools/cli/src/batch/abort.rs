@@ -27,6 +27,7 @@ pub fn explain(batch: &Batch, abort_reason: AbortReason) -> Failure {
         AbortReason::NotACounter { .. } => ("not_a_counter", json!(null)),
         AbortReason::ReadsTooLarge => ("reads_too_large", json!(null)),
         AbortReason::Dropped => ("dropped", json!(null)),
+        AbortReason::Cancelled => ("cancelled", json!(null)),
         AbortReason::Fenced { .. } => ("fenced", json!(null)),
         AbortReason::OffsetMoved { found, .. } => ("moved", json!({ "position": found })),
     };
@@ -56,6 +57,7 @@ fn describe(batch: &Batch, abort_reason: &AbortReason) -> Option<String> {
         }
         AbortReason::ReadsTooLarge
         | AbortReason::Dropped
+        | AbortReason::Cancelled
         | AbortReason::Fenced { .. }
         | AbortReason::OffsetMoved { .. } => return None,
     })

@@ -80,7 +80,8 @@ async fn one_node_serves_partitions_that_it_neither_leads_nor_holds() {
         assert!(matches!(first.response, Response::Final(Ok(_))), "{first:?}");
         let again =
             call(&mut node, Request::Batch(batch.with_id(first.generated_id.unwrap()))).await;
-        assert_eq!(again.response, first.response);
+        assert!(again.response.is_replayed(), "{again:?}");
+        assert_eq!(again.response.ignoring_replay(), first.response);
         assert!(matches!(
             call(&mut node, Request::Get(key)).await.response,
             Response::Row(Some(_))

@@ -51,7 +51,7 @@ async fn flood(kore: &Kore, request: Request, copies: u64) {
             CallResponse::try_from(soon(answers.message()).await.unwrap().unwrap()).unwrap();
         refused += u64::from(matches!(answer.response, Response::NotAttempted(_)));
         match answer.response {
-            Response::Row(_) | Response::Final(Ok(_)) => {}
+            Response::Row(_) | Response::Final(Ok(_)) | Response::Replayed(Ok(_)) => {}
             Response::NotAttempted(NotAttempted::Busy { .. }) => {}
             other => panic!("{other:?}"),
         }

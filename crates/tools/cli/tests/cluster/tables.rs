@@ -165,7 +165,7 @@ async fn a_leader_that_slept_through_the_remaking_of_a_table_does_not_write_to_t
         let (answer, ()) = tokio::join!(put, wake);
         let response = CallResponse::try_from(from_result(answer).unwrap()).unwrap().response;
         kore.settle().await;
-        if let Response::Final(Ok(_)) = response {
+        if let Response::Final(Ok(_)) = response.ignoring_replay() {
             assert_eq!(kore.value(&key).await, Some("new".into()), "in round {round}");
         }
     }

@@ -51,7 +51,8 @@ impl Stuck {
             let answer = tokio::time::timeout(BRIEFLY, leader.batch(request)).await;
             let answer = answer.map(|it| CallResponse::try_from(from_result(it).unwrap()).unwrap());
             // An intent outlives its batch's decision for a moment.
-            let is_decided = answer.is_ok_and(|it| matches!(it.response, Response::Final(_)));
+            let is_decided = answer
+                .is_ok_and(|it| matches!(it.response, Response::Final(_) | Response::Replayed(_)));
             if !is_decided && kore.replica(3, 3).await.intents == 1 {
                 return stuck;
             }

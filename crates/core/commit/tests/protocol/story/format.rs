@@ -72,9 +72,7 @@ pub fn response(response: &Response) -> String {
         }
         Response::NotAttempted(reason) => format!("not attempted: {reason}"),
         Response::Unknown(reason) => format!("unknown: {reason}"),
-        Response::Changed { .. } | Response::Unconfirmed(_) | Response::Term(_) => {
-            unreachable!("stories have no control group")
-        }
+        other => unreachable!("no story asks for {other:?}"),
     }
 }
 

@@ -73,6 +73,7 @@ impl From<AbortReason> for HttpError {
             AbortReason::NotACounter { write } => because("not_a_counter").with("write", write),
             AbortReason::ReadsTooLarge => because("reads_too_large"),
             AbortReason::Dropped => because("dropped"),
+            AbortReason::Cancelled => because("cancelled"),
             AbortReason::Fenced { .. } => because("fenced"),
             AbortReason::OffsetMoved { .. } => because("offset_moved"),
         }

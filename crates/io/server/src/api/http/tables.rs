@@ -65,8 +65,12 @@ pub async fn batch(
     let CallResponse { generated_id, response, .. } =
         call(api, &principal, request, size, time).await?;
     let id = id.or(generated_id).map(|id| id.to_string());
-    match response {
-        Response::Final(Ok(receipt)) => Ok(json_response(&committed(id, receipt))),
+    let replayed = response.is_replayed();
+    match response.ignoring_replay() {
+        Response::Final(Ok(receipt)) => Ok(json_response(&committed(id, receipt, replayed))),
+        Response::Final(Err(why)) => {
+            Err(HttpError::from(why).with("request_id", id).with("replayed", replayed))
+        }
         other => Err(HttpError::from(other).with("request_id", id)),
     }
 }
@@ -180,7 +184,8 @@ async fn read_batch(body: Body, mut claim: MemoryClaim) -> Result<(Batch, usize)
     Ok((batch, bytes.len()))
 }
 
-fn committed(request_id: Option<String>, Receipt { reads, writes, events }: Receipt) -> Value {
+pub fn committed(request_id: Option<String>, receipt: Receipt, replayed: bool) -> Value {
+    let Receipt { reads, writes, events } = receipt;
     let reads: Vec<_> = reads.into_iter().map(|found| found.map(row)).collect();
     let written = |written| match written {
         WriteResult::Version(version) => json!({ "version": version }),
@@ -191,6 +196,7 @@ fn committed(request_id: Option<String>, Receipt { reads, writes, events }: Rece
     json!({
         "outcome": "committed",
         "request_id": request_id,
+        "replayed": replayed,
         "reads": reads,
         "writes": writes,
         "events": events,

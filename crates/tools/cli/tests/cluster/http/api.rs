@@ -22,6 +22,13 @@ fn claim(order: &str) -> Value {
     ] })
 }
 
+/// What a retry gets, if this was the first response.
+pub fn replay_of(first: &Value) -> Value {
+    let mut replay = first.clone();
+    replay["replayed"] = true.into();
+    replay
+}
+
 #[tokio::test]
 async fn each_outcome_has_its_status_and_a_retry_gets_the_first_answer() {
     let mut kore = Kore::start_with_http(3).await;
@@ -29,7 +36,7 @@ async fn each_outcome_has_its_status_and_a_retry_gets_the_first_answer() {
     let first = keyed(0, "pay-1").batch(&claim("order/1")).await.json(200);
     assert_eq!((&first["outcome"], &first["request_id"]), (&json!("committed"), &json!("pay-1")));
     assert_eq!(first["events"], json!([{ "partition": 2, "offset": 0 }]));
-    assert_eq!(keyed(1, "\"pay-1\"").batch(&claim("order/1")).await.json(200), first);
+    assert_eq!(keyed(1, "\"pay-1\"").batch(&claim("order/1")).await.json(200), replay_of(&first));
     assert_eq!(keyed(2, "pay-1").batch(&claim("order/2")).await.json(422)["reason"], "id_reused");
 
     let lost = keyed(1, "pay-2").batch(&claim("order/1")).await.json(409);
@@ -38,7 +45,7 @@ async fn each_outcome_has_its_status_and_a_retry_gets_the_first_answer() {
 
     let unkeyed = kore.http(0).batch(&claim("order/3")).await.json(200);
     let again = kore.http(1).with("kore-request-id", unkeyed["request_id"].as_str().unwrap());
-    assert_eq!(again.batch(&claim("order/3")).await.json(200), unkeyed);
+    assert_eq!(again.batch(&claim("order/3")).await.json(200), replay_of(&unkeyed));
     assert_eq!(kore.values(2).await, ["order/1", "order/3"]);
 
     // Without a majority, an attempt is refused or unknown. Once that is back, its retry settles

@@ -206,7 +206,7 @@ async fn an_idempotency_key_is_private_to_its_user_on_every_node() {
     assert_eq!(first["request_id"], "pay-1");
     pay(1, &bob, "bob's").await;
     for node in 0..3 {
-        assert_eq!(pay(node, &alice, "alice's").await, first);
+        assert_eq!(pay(node, &alice, "alice's").await, super::api::replay_of(&first));
     }
     assert_eq!(kore.values(0).await, ["alice's", "bob's"]);
 }

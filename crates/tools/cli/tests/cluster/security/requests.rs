@@ -75,12 +75,21 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
     let alter = |name: &str, change| {
         Rpc::AlterCluster(MetadataChange::AlterUser { name: name.into(), change })
     };
+    let scan = || Request::Scan(kore_model::Scan::new(TABLE).into());
+    let id = || RequestId::chosen("pay/7".into(), TEST_TIMEOUT);
+    let (table, stream) = ("new".into(), TABLE.into());
+    let with_changes = MetadataChange::CreateTableWithChanges { table, stream, retention };
     let admin = Some("admin:cluster");
     vec![
         (Rpc::Call(put()), Some("write:table:orders")),
         (Rpc::Pipeline(put()), Some("write:table:orders")),
         (Rpc::Call(Request::Get(key("k"))), Some("read:table:orders")),
         (Rpc::Call(end), Some("read:stream:payments")),
+        (Rpc::Call(scan()), Some("read:table:orders")),
+        (Rpc::Pipeline(scan()), Some("read:table:orders")),
+        (Rpc::Call(Request::Inspect(id())), None),
+        (Rpc::Call(Request::Cancel(id())), None),
+        (Rpc::AlterCluster(with_changes), Some("admin:table:new")),
         (Rpc::Fetch, Some("read:stream:payments")),
         (Rpc::Tail, Some("read:stream:payments")),
         (Rpc::Group(NativeGroupRequest::Describe), Some("read:group:ledger")),
@@ -176,7 +185,7 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
 }
 
 async fn unary(grpc: &mut Grpc, request: Request) -> Result<pb::CallResponse, tonic::Status> {
-    use pb::call::Request::{Batch, EndOffset, Get};
+    use pb::call::Request::{Batch, Cancel, EndOffset, Get, Inspect, Scan};
     let pb::Call { options, request, .. } = call(request);
     let answer = match request.unwrap() {
         Batch(batch) => grpc.batch(pb::BatchRequest { batch: Some(batch), options }).await,
@@ -184,6 +193,9 @@ async fn unary(grpc: &mut Grpc, request: Request) -> Result<pb::CallResponse, to
         EndOffset(of) => {
             grpc.end_offset(pb::EndOffsetRequest { partition: Some(of), options }).await
         }
+        Inspect(id) => grpc.inspect(pb::InspectRequest { id: Some(id), options }).await,
+        Cancel(id) => grpc.cancel(pb::CancelRequest { id: Some(id), options }).await,
+        Scan(scan) => grpc.scan(pb::ScanRequest { scan: Some(scan), options }).await,
         other => panic!("{other:?}"),
     };
     Ok(answer?.into_inner())
@@ -233,6 +245,10 @@ async fn every_rpc_refuses_a_missing_wrong_or_revoked_token_and_a_missing_right(
     assert_eq!(refusal(client.consumer("ledger2", STREAM).join().await), {
         denied("other", "read:stream:payments")
     });
+    let reader = kore.create_user("reader", "read:table:* read:stream:* read:cluster").await;
+    let cancel = Rpc::Call(Request::Cancel(RequestId::chosen("pay/7".into(), TEST_TIMEOUT)));
+    let refused = try_rpc(kore.grpc(0, &kore.settings(&reader)), cancel).await;
+    assert_eq!(refused, Some(denied("reader", "write:table:<any>")));
     assert_eq!(state(&kore).await, before);
 }
 
@@ -341,7 +357,8 @@ async fn a_request_id_is_private_to_its_user_by_every_route_and_token() {
     // The node generates this one.
     let CallResponse { generated_id, response, .. } = send(&ann, 1, batch("ann")).await;
     let by_node = generated_id.unwrap();
-    assert_eq!(send(&ann, 2, batch("ann").with_id(by_node.clone())).await.response, response);
+    let again = send(&ann, 2, batch("ann").with_id(by_node.clone())).await.response;
+    assert_eq!(again.ignoring_replay(), response.ignoring_replay());
 
     let chosen = RequestId::chosen("pay/7".into(), Duration::from_secs(600));
     for id in [by_node, kore.client.generate_id(&batch("")), chosen] {
@@ -352,7 +369,7 @@ async fn a_request_id_is_private_to_its_user_by_every_route_and_token() {
         committed(kore.client.commit(with_id("root")).await);
         for node in 0..3 {
             let retry = send(&ann_again, node, with_id("ann")).await.response;
-            assert_eq!(retry, Response::Final(Ok(first.clone())));
+            assert_eq!(retry, Response::Replayed(Ok(first.clone())));
         }
         let reused = send(&ann, 0, with_id("other")).await.response;
         assert_eq!(reused, Response::NotAttempted(Invalid::IdReused.into()));

@@ -1,0 +1,99 @@
+//! One page of a scan of a table, on one partition. See `docs/tables.md`.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Name, PartitionId, Row};
+
+/// Asks for a table's rows on one partition, in order of key and then of routing key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scan {
+    pub table: Name,
+    pub partition: PartitionId,
+    /// Only the keys whose [`crate::Key::bytes`] begin with this.
+    pub prefix: Bytes,
+    /// If set, only the keys with this routing key. Otherwise all keys, with one or without.
+    pub routing_key: Option<Bytes>,
+    /// Empty for the first page, and then the previous page's [`ScanPage::cursor`].
+    pub cursor: Bytes,
+    /// The most rows to return, up to [`crate::limits::SCAN_ROWS`]. 0 stands for that maximum.
+    pub limit: u32,
+    pub detail: ScanDetail,
+}
+
+/// How much a scan returns of each row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ScanDetail {
+    #[default]
+    Rows,
+    /// Everything but the value, which is left empty.
+    Keys,
+    /// No rows, but only their count and size.
+    Count,
+}
+
+/// The response to a [`Scan`]. It may be empty and yet not be the last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanPage {
+    pub rows: Vec<ScannedRow>,
+    /// How many rows the page covers.
+    pub count: u64,
+    /// The size of those rows as stored, which is a little more than their keys and values.
+    pub stored_bytes: u64,
+    /// Where the next page begins. It is valid at any leader, and at any later time.
+    pub cursor: Bytes,
+    /// Whether the partition has no more rows that match.
+    pub is_done: bool,
+}
+
+/// A row with its key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScannedRow {
+    pub key: Bytes,
+    pub routing_key: Option<Bytes>,
+    pub row: Row,
+    /// The size of the value, even if the value is left out.
+    pub value_bytes: u32,
+}
+
+impl Scan {
+    /// A scan of every row of the table on partition 0.
+    pub fn new(table: impl Into<Name>) -> Self {
+        Self { table: table.into(), ..Self::default() }
+    }
+
+    pub fn with_prefix(self, prefix: impl Into<Bytes>) -> Self {
+        Self { prefix: prefix.into(), ..self }
+    }
+
+    pub fn routed_by(self, routing_key: impl Into<Bytes>) -> Self {
+        Self { routing_key: Some(routing_key.into()), ..self }
+    }
+
+    pub fn with_detail(self, detail: ScanDetail) -> Self {
+        Self { detail, ..self }
+    }
+
+    /// The most rows that one page may have.
+    pub fn rows_max(&self) -> usize {
+        match self.limit as usize {
+            0 => crate::limits::SCAN_ROWS,
+            limit => limit.min(crate::limits::SCAN_ROWS),
+        }
+    }
+
+    /// Whether it only counts all the partition's rows, which needs no index and only one page.
+    pub fn counts_whole_table(&self) -> bool {
+        self.detail == ScanDetail::Count
+            && self.prefix.is_empty()
+            && self.routing_key.is_none()
+            && self.cursor.is_empty()
+    }
+
+    /// Whether the scan asks for this key, wherever its cursor is.
+    pub fn matches(&self, key: &[u8], routing_key: Option<&[u8]>) -> bool {
+        key.starts_with(&self.prefix)
+            && self.routing_key.as_deref().is_none_or(|wanted| routing_key == Some(wanted))
+    }
+}

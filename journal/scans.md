@@ -1,0 +1,40 @@
+# Scans
+
+**The decision.** A scan reads one partition at a time, in key order, from an ordered index that the leader
+builds when it is first asked and frees ten seconds after the last page. The cursor is the last key.
+
+## The problem
+
+An independent review tried Kore as a new user would, and could not list a table. A table is a hash index
+over slabs of rows ([memory-layout](memory-layout.md)), so it has no order. The hash is seeded differently on
+each replica, and rows move between slots when they grow or when a slab is compacted. A scan had to return
+every key that stays for its whole length, across failovers, at no cost to a table that nobody scans.
+
+## The options
+
+These were argued, and only the last was built.
+
+| option | |
+|---|---|
+| A B-tree in place of the hash index, as etcd has | Every get and put of the main job would pay for it, in time and in memory. |
+| A cursor over hash buckets, as Redis's `SCAN` has | It needs one hash on every replica, and the random seed is what resists crafted keys. It also returns keys twice, and cannot seek to a prefix. |
+| A cursor over slots | A row that moves behind the cursor is missed, and the cursor means nothing to the next leader. |
+| No index: each page passes over all rows for the smallest keys after the cursor | It takes no memory, but an export is quadratic, and one pass over a large partition stalls the shard. |
+| **An index that exists only while it is used** | A table without one pays a test of a null pointer for each write. |
+
+The index covers only the prefix that was asked for, so a narrow scan of a large table takes little memory.
+A second scan widens it to the two prefixes' common start. It never narrows, or two scans could keep undoing
+each other's work.
+
+## Not stalling a shard
+
+Each request does at most 2,048 steps of building or reading, and answers with what it has. While the index
+is being built, that is an empty page that is not the last, as with DynamoDB's filtered scans. So the node needs
+no background task, and an abandoned scan stops costing at once. All of a shard's scans share one budget, and
+an index is freed in steps too.
+
+## No snapshot
+
+Kore keeps one version of each row. A snapshot of a table would need either old versions, or locks on every
+partition at once. So each row is as fresh as a get's, and the scan as a whole is not one instant. A reader that
+needs an exact copy combines a scan with the table's [change stream](change-streams.md).
