@@ -57,6 +57,54 @@ paths:
               schema: { $ref: "#/components/schemas/Error" }
         "504": { $ref: "#/components/responses/Unknown" }
         default: { $ref: "#/components/responses/NotAttempted" }
+  /v1/batch/outcome:
+    get:
+      operationId: inspectBatch
+      summary: Looks up a batch's outcome by its request ID, and changes nothing.
+      parameters:
+        - { name: Idempotency-Key, in: header, description: The key that the batch was sent with., schema: { type: string } }
+        - { name: Kore-Request-Id, in: header, description: Or the ID that a node generated for it., schema: { type: string } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The batch committed.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Receipt" }
+        "409":
+          description: The batch was aborted or cancelled, and nothing will be written under this ID.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Error" }
+        "404":
+          description: The ID has no outcome so far, and `reason` is `no_outcome`. This is not final.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Error" }
+        "504": { $ref: "#/components/responses/Unknown" }
+        default: { $ref: "#/components/responses/NotAttempted" }
+  /v1/batch/cancel:
+    post:
+      operationId: cancelBatch
+      summary: Aborts a request ID unless it has an outcome, and returns the batch's final outcome.
+      parameters:
+        - { name: Idempotency-Key, in: header, description: The key that the batch was sent with., schema: { type: string } }
+        - { name: Idempotency-Keep, in: header, description: How long the key stays cancelled., schema: { type: string, default: 24h } }
+        - { name: Kore-Request-Id, in: header, description: Or the ID that a node generated for it., schema: { type: string } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The batch committed.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Receipt" }
+        "409":
+          description: The batch was aborted or cancelled, and nothing will be written under this ID.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Error" }
+        "504": { $ref: "#/components/responses/Unknown" }
+        default: { $ref: "#/components/responses/NotAttempted" }
   /v1/tables:
     get:
       operationId: listTables
@@ -77,6 +125,7 @@ paths:
                       required: [name]
                       properties:
                         name: { type: string }
+                        change_stream: { type: string, description: Only if the table has one. }
         default: { $ref: "#/components/responses/NotAttempted" }
   /v1/tables/{table}/keys/{key}:
     get:
@@ -103,6 +152,64 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Error" }
         "504": { $ref: "#/components/responses/Unknown" }
+        default: { $ref: "#/components/responses/NotAttempted" }
+  /v1/tables/{table}/rows:
+    get:
+      operationId: scanTable
+      summary: Lists a page of rows. A scan is not a snapshot, and keys are in order only within a partition.
+      parameters:
+        - { name: table, in: path, required: true, schema: { type: string } }
+        - { name: prefix, in: query, description: Only the keys that begin with this., schema: { type: string } }
+        - { name: prefix_base64, in: query, description: "The same, for any bytes.", schema: { type: string } }
+        - { name: routing_key, in: query, description: Only the keys with this routing key., schema: { type: string } }
+        - $ref: "#/components/parameters/timeout"
+        - { name: cursor, in: query, description: The previous page's `cursor`., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+        - { name: keys_only, in: query, description: Makes every `value` null., schema: { type: boolean, default: false } }
+      responses:
+        "200":
+          description: Go on until `cursor` is null. A page that is short or empty need not be the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, cursor]
+                properties:
+                  cursor: { type: [string, "null"] }
+                  rows:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, routing_key, value, value_bytes, version, expires]
+                      properties:
+                        key: { $ref: "#/components/schemas/Bytes" }
+                        routing_key: { $ref: "#/components/schemas/OptionalBytes" }
+                        value: { $ref: "#/components/schemas/OptionalBytes" }
+                        value_bytes: { type: integer }
+                        version: { type: integer, format: int64 }
+                        expires: { type: [string, "null"], format: date-time }
+        default: { $ref: "#/components/responses/NotAttempted" }
+  /v1/tables/{table}/count:
+    get:
+      operationId: countRows
+      summary: Counts rows, and the bytes that they take on one replica.
+      parameters:
+        - { name: table, in: path, required: true, schema: { type: string } }
+        - { name: prefix, in: query, description: Only the keys that begin with this., schema: { type: string } }
+        - { name: prefix_base64, in: query, description: "The same, for any bytes.", schema: { type: string } }
+        - { name: routing_key, in: query, description: Only the keys with this routing key., schema: { type: string } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The sum over all partitions, each counted at a different instant.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, stored_bytes]
+                properties:
+                  rows: { type: integer, format: int64 }
+                  stored_bytes: { type: integer, format: int64 }
         default: { $ref: "#/components/responses/NotAttempted" }
   /v1/streams:
     get:

@@ -55,6 +55,18 @@ impl Client {
         self.change(MetadataChange::CreateTable { name: name.into() }).await
     }
 
+    /// Creates a table together with its change stream. [`kore_model::changes::Change::parse`] reads
+    /// that stream's events.
+    pub async fn create_table_with_changes(
+        &self,
+        table: impl Into<Name>,
+        stream: impl Into<Name>,
+        retention: Retention,
+    ) -> Result<(), Error> {
+        let (table, stream) = (table.into(), stream.into());
+        self.change(MetadataChange::CreateTableWithChanges { table, stream, retention }).await
+    }
+
     pub async fn drop_table(&self, name: impl Into<Name>) -> Result<(), Error> {
         self.change(MetadataChange::DropTable { name: name.into() }).await
     }

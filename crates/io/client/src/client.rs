@@ -43,12 +43,7 @@ impl Client {
     /// [`Outcome::NotAttempted`] means that no copy sent by this call was run. To be able to retry
     /// after [`Outcome::Unknown`], first give the batch an ID from [`Self::generate_id`].
     pub async fn commit(&self, batch: Batch) -> Outcome {
-        match self.call(Request::Batch(batch), self.timeout).await {
-            Response::Final(outcome) => outcome.into(),
-            Response::NotAttempted(reason) => Outcome::NotAttempted(reason),
-            Response::Unknown(unknown) => Outcome::Unknown(unknown),
-            _ => Outcome::Unknown(UnknownOutcome::Interrupted),
-        }
+        crate::outcomes::outcome(self.call(Request::Batch(batch), self.timeout).await)
     }
 
     /// Returns a new request ID for this batch. The batch can be retried with it for the length of

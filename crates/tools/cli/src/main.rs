@@ -16,6 +16,7 @@ mod input;
 mod kernel;
 mod names;
 mod output;
+mod scan;
 mod serve;
 mod stream;
 mod table;

@@ -1,9 +1,10 @@
 //! `kore table`. Each write is a batch of one part, and at most one condition.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use kore_model::{Add, Batch, Expect, Mutation, Name, Version};
+use kore_model::{Add, Batch, Expect, Mutation, Name, Retention, Version};
 use serde::Serialize;
 
 use crate::batch::{Lookup, Retry};
@@ -12,14 +13,26 @@ use crate::data::JsonBytes;
 use crate::document::table_key;
 use crate::failure::Failure;
 use crate::input::Value;
-use crate::names;
 use crate::output::{Output, columns, or_dash};
+use crate::{names, scan};
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
     /// Create an empty table
-    #[command(after_help = "Example:\n  kore table create orders")]
-    Create { table: Name },
+    #[command(after_help = "\
+Examples:
+  kore table create orders
+  kore table create holds --changes hold-changes --retention 30d")]
+    Create {
+        table: Name,
+        /// Also create this stream, which gets an event for every write and expiry in the table
+        #[arg(long, value_name = "STREAM")]
+        changes: Option<Name>,
+        /// Keep the change stream's events at least this long [default: 7d]
+        #[arg(long, value_name = "TIME", requires = "changes")]
+        #[arg(value_parser = humantime::parse_duration)]
+        retention: Option<Duration>,
+    },
     /// Drop a table, and all its keys for good
     #[command(after_help = "Example:\n  kore table drop orders")]
     Drop { table: Name },
@@ -69,6 +82,8 @@ Examples:
         #[arg(long, value_name = "N")]
         ceiling: Option<i64>,
     },
+    #[command(flatten)]
+    Scan(scan::Verb),
 }
 
 #[derive(clap::Args)]
@@ -104,8 +119,16 @@ struct Condition {
 impl Verb {
     pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
         match self {
-            Self::Create { table: name } => {
-                let result = connection.open().await?.create_table(name.clone()).await;
+            Self::Create { table: name, changes, retention } => {
+                let client = connection.open().await?;
+                let age = retention.unwrap_or(Retention::default().age);
+                let result = match changes {
+                    None => client.create_table(name.clone()).await,
+                    Some(stream) => {
+                        let retention = Retention { age, bytes: None };
+                        client.create_table_with_changes(name.clone(), stream, retention).await
+                    }
+                };
                 names::Change { outcome: "created", kind: "table", name }.report(result, output)
             }
             Self::Drop { table: name } => {
@@ -113,8 +136,14 @@ impl Verb {
                 names::Change { outcome: "dropped", kind: "table", name }.report(result, output)
             }
             Self::List => {
-                let tables = connection.open().await?.tables().await?;
-                Ok(output.print(&Tables { tables })?)
+                let catalog = &connection.open().await?.describe().await?.catalog;
+                let with_stream = |(name, id): (&Name, _)| {
+                    Some((name.clone(), catalog.change_stream_of(id)?.clone()))
+                };
+                let tables = catalog.tables.iter().map(|(name, id)| (name, *id));
+                let change_streams = tables.filter_map(with_stream).collect();
+                let tables = catalog.tables.keys().cloned().collect();
+                Ok(output.print(&Tables { tables, change_streams })?)
             }
             Self::Get { table, keys, routing_key } => {
                 let keys: Vec<_> = keys
@@ -129,6 +158,7 @@ impl Verb {
                 let put = Mutation::Put { value: value.read()?.into(), ttl };
                 target.write(put, connection, output).await
             }
+            Self::Scan(verb) => verb.run(connection, output).await,
             Self::Delete(target) => target.write(Mutation::Delete, connection, output).await,
             Self::Add { target, delta, floor, ceiling } => {
                 target.write(Mutation::Add(Add { delta, floor, ceiling }), connection, output).await
@@ -165,6 +195,8 @@ impl Condition {
 #[derive(Serialize)]
 struct Tables {
     tables: Vec<Name>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    change_streams: BTreeMap<Name, Name>,
 }
 
 #[derive(Serialize)]
@@ -174,7 +206,10 @@ struct Reads {
 
 impl fmt::Display for Tables {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.tables.iter().try_for_each(|name| writeln!(f, "{name}"))
+        self.tables.iter().try_for_each(|name| match self.change_streams.get(name) {
+            Some(stream) => writeln!(f, "{name}  (changes in {stream})"),
+            None => writeln!(f, "{name}"),
+        })
     }
 }
 

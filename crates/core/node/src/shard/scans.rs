@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::job::ReadQuery;
 
 /// A shard does [`Partition::SCAN_STEPS_MAX`] steps in this time, and at most one page more.
-const BUDGET_PERIOD: Duration = Duration::from_millis(2);
+const BUDGET_PERIOD: Duration = Duration::from_millis(5);
 /// What even an empty page counts for.
 const PAGE_STEPS: usize = 16;
 /// A table's ordered index is freed once it has not been scanned for this long.

@@ -43,19 +43,22 @@ impl Retry {
         let given = self.id()?;
         let client = connection.open().await?;
         batch.id = given.or_else(|| (!batch.is_read_only()).then(|| client.generate_id(&batch)));
-        let outcome = tokio::select! {
-            outcome = client.commit(batch.clone()) => outcome,
-            Ok(()) = ctrl_c() => Outcome::Unknown(UnknownOutcome::Interrupted),
+        let (outcome, is_replay) = tokio::select! {
+            report = client.commit_with_report(batch.clone()) => (report.outcome, report.is_replay),
+            Ok(()) = ctrl_c() => (Outcome::Unknown(UnknownOutcome::Interrupted), false),
         };
         let failure = match outcome {
             Outcome::Committed(receipt) => {
                 // A failure to print must not look like a failure to commit.
-                if let Err(why) = output.print(&Committed::new(&batch, receipt)) {
+                if let Err(why) = output.print(&Committed::new(&batch, receipt, is_replay)) {
                     note(format!("The batch committed, but its result cannot be printed: {why}"));
                 }
                 return Ok(());
             }
-            Outcome::Aborted(why) => abort::explain(&batch, why),
+            Outcome::Aborted(why) if is_replay => abort::explain(&batch, why)
+                .with_cause("a replay of an earlier attempt's outcome")
+                .with_fact("replayed", true),
+            Outcome::Aborted(why) => abort::explain(&batch, why).with_fact("replayed", false),
             Outcome::NotAttempted(refusal) => self.not_attempted(&client, refusal).await,
             Outcome::Unknown(unknown_outcome) => unknown(&client, &batch, unknown_outcome).await,
         };

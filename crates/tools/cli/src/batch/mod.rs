@@ -3,6 +3,7 @@
 mod abort;
 mod commit;
 mod flags;
+mod inspect;
 mod receipt;
 
 use std::path::{Path, PathBuf};
@@ -28,6 +29,7 @@ use crate::output::Output;
   kore batch --add accounts balance 30 --routing-key accounts balance merchant/3 \
     --append payments merchant/3 'paid 30'
   kore batch --file refund.json
+  kore batch inspect transfer-5
 
 A file has the same parts as the flags. Bytes are a string, or {"base64": "..."}:
   {"parts": [
@@ -38,6 +40,8 @@ A file has the same parts as the flags. Bytes are a string, or {"base64": "..."}
                 "partition": 0, "headers": [{"name": "kind", "value": "refund"}]}}
   ]}"#)]
 pub struct Args {
+    #[command(subcommand)]
+    verb: Option<inspect::Verb>,
     /// Take parts from this JSON file, or from stdin if it is `-`. Flags add to them
     #[arg(long, short, value_name = "FILE")]
     file: Option<PathBuf>,
@@ -53,6 +57,12 @@ impl Args {
     pub async fn run(self, output: Output) -> Result<(), Failure> {
         let batch = self.file.as_deref().map(read).transpose()?.unwrap_or_default();
         let batch = self.flags.add_to(batch)?;
+        if let Some(verb) = self.verb {
+            if batch != Batch::new() {
+                return Err(Failure::usage("`inspect` and `cancel` take an ID, and no batch"));
+            }
+            return verb.run(&self.connection, output).await;
+        }
         if batch == Batch::new() {
             return Err(Failure::usage("the batch has no parts"));
         }

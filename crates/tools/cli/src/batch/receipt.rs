@@ -15,6 +15,7 @@ use crate::output::{Time, columns, or_dash};
 #[serde(tag = "outcome", rename = "committed")]
 pub struct Committed {
     request_id: Option<String>,
+    replayed: bool,
     reads: Vec<Lookup>,
     writes: Vec<Stored>,
     events: Vec<Published>,
@@ -52,10 +53,11 @@ struct Published {
 }
 
 impl Committed {
-    pub fn new(batch: &Batch, receipt: Receipt) -> Self {
+    pub fn new(batch: &Batch, receipt: Receipt, replayed: bool) -> Self {
         let Batch { id, reads, writes, events, .. } = batch.clone();
         Self {
             request_id: id.map(|id| id.to_string()),
+            replayed,
             reads: reads.into_iter().zip(receipt.reads).map(Lookup::from).collect(),
             writes: writes.into_iter().zip(receipt.writes).map(Stored::from).collect(),
             events: events.into_iter().zip(receipt.events).map(Published::from).collect(),
@@ -108,6 +110,9 @@ impl From<(Append, EventOffset)> for Published {
 impl fmt::Display for Committed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.request_id {
+            Some(id) if self.replayed => {
+                writeln!(f, "committed as request {id} by an earlier attempt; this is a replay")?
+            }
             Some(id) => writeln!(f, "committed as request {id}")?,
             None => writeln!(f, "committed")?,
         }

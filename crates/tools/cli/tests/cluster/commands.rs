@@ -102,7 +102,9 @@ async fn a_batch_takes_its_parts_from_flags_and_from_json() {
         (&json!("committed"), &json!("transfer-5"))
     );
     assert_eq!(first["writes"][2]["sum"], -30);
-    assert_eq!(kore.run(flags).json(), first);
+    let mut replay = first.clone();
+    replay["replayed"] = true.into();
+    assert_eq!(kore.run(flags).json(), replay);
 
     let partition = &first["events"][0]["partition"];
     let document = json!({"parts": [

@@ -136,6 +136,11 @@ impl From<kore_model::Response> for HttpError {
             kore_model::Response::Final(Err(abort)) => abort.into(),
             kore_model::Response::NotAttempted(why) => why.into(),
             kore_model::Response::Unknown(unknown) => unknown.into(),
+            kore_model::Response::NoOutcome => {
+                let message = "no batch has an outcome under this ID so far, but one may yet";
+                Self::new(StatusCode::NOT_FOUND, "unknown", "no_outcome", message)
+                    .with("retryable", true)
+            }
             _ => UnknownOutcome::Interrupted.into(),
         }
     }

@@ -12,6 +12,7 @@ mod listener;
 mod metering;
 mod probes;
 mod prometheus;
+mod scans;
 mod streams;
 mod tables;
 
@@ -104,8 +105,12 @@ fn routes(gateway: Arc<HttpGateway>) -> Router {
     let refuse = |status, reason, why| async move || HttpError::not_attempted(status, reason, why);
     about_the_cluster
         .route("/v1/batch", post(tables::batch))
+        .route("/v1/batch/outcome", get(tables::outcome))
+        .route("/v1/batch/cancel", post(tables::cancel))
         .route("/v1/tables", get(tables::list))
         .route("/v1/tables/{table}/keys/{*key}", get(tables::get))
+        .route("/v1/tables/{table}/rows", get(scans::page))
+        .route("/v1/tables/{table}/count", get(scans::count))
         .route("/v1/streams", get(streams::list))
         .route("/v1/streams/{stream}/partitions/{partition}/events", get(streams::page))
         .route("/v1/streams/{stream}/tail", get(streams::tail))

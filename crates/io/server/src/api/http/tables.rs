@@ -1,4 +1,4 @@
-//! The routes for batches and gets. A batch has the same JSON as for `kore batch --file`.
+//! The routes for batches, their outcomes, and gets. A batch has the same JSON as for `kore batch --file`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -64,7 +64,40 @@ pub async fn batch(
     let request = Request::Batch(Batch { id: id.clone(), ..batch });
     let CallResponse { generated_id, response, .. } =
         call(api, &principal, request, size, time).await?;
-    let id = id.or(generated_id).map(|id| id.to_string());
+    respond(id.or(generated_id), response)
+}
+
+/// Looks up the outcome of the request ID in the headers.
+pub async fn outcome(
+    State(gateway): GatewayState,
+    Extension(principal): Extension<Principal>,
+    parameters: Result<Query<BatchParameters>, QueryRejection>,
+    headers: HeaderMap,
+) -> Result<HttpResponse, HttpError> {
+    let (api, id) = (gateway.api()?, required_id(&headers)?);
+    let request = Request::Inspect(id.clone());
+    respond(Some(id), call(api, &principal, request, 0, parameters?.timeout).await?.response)
+}
+
+/// Cancels the request ID in the headers. Another site's page cannot send those headers.
+pub async fn cancel(
+    State(gateway): GatewayState,
+    Extension(principal): Extension<Principal>,
+    parameters: Result<Query<BatchParameters>, QueryRejection>,
+    headers: HeaderMap,
+) -> Result<HttpResponse, HttpError> {
+    let (api, id) = (gateway.api()?, required_id(&headers)?);
+    let request = Request::Cancel(id.clone());
+    respond(Some(id), call(api, &principal, request, 0, parameters?.timeout).await?.response)
+}
+
+fn required_id(headers: &HeaderMap) -> Result<RequestId, HttpError> {
+    request_id(headers)?.ok_or_else(|| malformed("send Idempotency-Key or Kore-Request-Id"))
+}
+
+/// Reports a batch's outcome. The status is 200 only if it committed, whichever route was asked.
+fn respond(id: Option<RequestId>, response: Response) -> Result<HttpResponse, HttpError> {
+    let id = id.map(|id| id.to_string());
     let replayed = response.is_replayed();
     match response.ignoring_replay() {
         Response::Final(Ok(receipt)) => Ok(json_response(&committed(id, receipt, replayed))),
@@ -109,7 +142,11 @@ pub async fn list(
     let names = map.catalog.tables.keys();
     let readable =
         names.filter(|name| api.node.auth.allows(&principal, Permission::table(Right::Read, name)));
-    let tables: Vec<_> = readable.map(|name| json!({ "name": name })).collect();
+    let listed = |name| match map.catalog.change_stream_of(map.catalog.tables[name]) {
+        Some(stream) => json!({ "name": name, "change_stream": stream }),
+        None => json!({ "name": name }),
+    };
+    let tables: Vec<_> = readable.map(listed).collect();
     Ok(json_response(&json!({ "tables": tables })))
 }
 
@@ -184,7 +221,7 @@ async fn read_batch(body: Body, mut claim: MemoryClaim) -> Result<(Batch, usize)
     Ok((batch, bytes.len()))
 }
 
-pub fn committed(request_id: Option<String>, receipt: Receipt, replayed: bool) -> Value {
+fn committed(request_id: Option<String>, receipt: Receipt, replayed: bool) -> Value {
     let Receipt { reads, writes, events } = receipt;
     let reads: Vec<_> = reads.into_iter().map(|found| found.map(row)).collect();
     let written = |written| match written {
@@ -203,6 +240,6 @@ pub fn committed(request_id: Option<String>, receipt: Receipt, replayed: bool) -
     })
 }
 
-fn row(Row { value, version, expires }: Row) -> Value {
+pub fn row(Row { value, version, expires }: Row) -> Value {
     json!({ "value": JsonBytes(value), "version": version, "expires": expires.map(rfc3339) })
 }

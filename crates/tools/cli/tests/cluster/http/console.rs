@@ -189,6 +189,34 @@ async fn it_shows_hostile_keys_events_and_names_as_plain_text() {
     assert_eq!(browser.run(slip, json!([])).await, "TypeError");
 }
 
+#[tokio::test]
+#[ignore = "it needs Chromium"]
+async fn it_lists_keys_by_prefix_a_page_at_a_time() {
+    let kore = Kore::start_with_http(1).await;
+    let names = (0..30).map(|n| format!("order/{n}")).chain([HOSTILE[0].into()]);
+    let batch = names.fold(Batch::new(), |batch, name| batch.put(key(name), "paid"));
+    committed(kore.client.commit(batch).await);
+    let browser = open(&kore, 0).await;
+    browser.click("nav a[href='#keys']").await;
+    browser.wait_for("#scan-form select", TABLE).await;
+    browser.type_into("#scan-form [name=prefix]", "order/").await;
+    browser.click("#scan-form button").await;
+    browser.wait_for("#key-list", "order/").await;
+    browser.wait_for("#table-size", "31 keys").await;
+    assert_eq!(browser.count("#key-list a").await, 25);
+    browser.screenshot("keys").await;
+    browser.click("#more-keys").await;
+    let is_last_page = async || browser.count("#key-list a").await == 5;
+    crate::support::until("the last page shows", is_last_page).await;
+    browser.click("#key-list a").await;
+    browser.wait_for("#row", "paid").await;
+
+    browser.type_into("#scan-form [name=prefix]", &HOSTILE[0][..2]).await;
+    browser.click("#scan-form button").await;
+    browser.wait_for("#key-list", HOSTILE[0]).await;
+    assert_eq!(browser.errors().await, [""; 0]);
+}
+
 /// No test machine holds 1,000 nodes, so the page is given a live overview, multiplied.
 #[tokio::test]
 #[ignore = "it needs Chromium"]

@@ -35,14 +35,18 @@ const CLUSTER_ROUTES: [&str; 13] = [
     "/readyz",
 ];
 /// They need a right on what they name.
-const DATA_ROUTES: [&str; 4] = [
+const DATA_ROUTES: [&str; 6] = [
     "/v1/batch",
+    "/v1/tables/{table}/rows",
+    "/v1/tables/{table}/count",
     "/v1/tables/{table}/keys/{key}",
     "/v1/streams/{stream}/partitions/{partition}/events",
     "/v1/streams/{stream}/tail",
 ];
 /// They show only what the caller may read.
 const LISTS: [&str; 2] = ["/v1/tables", "/v1/streams"];
+/// They concern only the caller's own request IDs. `outcomes.rs` tests that they are private.
+const ID_ROUTES: [&str; 2] = ["/v1/batch/outcome", "/v1/batch/cancel"];
 
 pub async fn secured(nodes: usize, flags: &[&str]) -> Kore {
     let flags = flags.iter().map(|&flag| flag.into()).collect();
@@ -69,8 +73,11 @@ fn payment(order: &str) -> Value {
 async fn status(http: &Http, route: &str) -> u16 {
     let path = route.replace("{table}", TABLE).replace("{stream}", STREAM);
     let path = path.replace("{key}", "present").replace("{partition}", "0");
+    let keyed = http.with("idempotency-key", "tried");
     let opened = match route {
-        "/v1/batch" => http.open("POST", "/v1/batch?timeout=55s", Some(&payment("tried"))).await,
+        "/v1/batch" => keyed.open("POST", "/v1/batch?timeout=55s", Some(&payment("tried"))).await,
+        "/v1/batch/outcome" => keyed.open("GET", route, None).await,
+        "/v1/batch/cancel" => keyed.open("POST", route, None).await,
         _ => http.open("GET", &path, None).await,
     };
     opened.unwrap().status().as_u16()
@@ -78,7 +85,7 @@ async fn status(http: &Http, route: &str) -> u16 {
 
 #[tokio::test]
 async fn every_route_refuses_missing_wrong_and_revoked_tokens_and_missing_rights() {
-    let routes = [&CLUSTER_ROUTES[..], &DATA_ROUTES, &LISTS].concat();
+    let routes = [&CLUSTER_ROUTES[..], &DATA_ROUTES, &LISTS, &ID_ROUTES].concat();
     let documented = OPENAPI.lines().filter_map(|line| line.strip_prefix("  ")?.strip_suffix(':'));
     for route in documented.filter(|it| it.starts_with('/')) {
         assert!(routes.contains(&route), "{route} is not tested");
@@ -110,6 +117,8 @@ async fn every_route_refuses_missing_wrong_and_revoked_tokens_and_missing_rights
     assert_eq!(elsewhere.get("/v1/streams/unknown/tail").await.status, 403);
     assert_eq!(elsewhere.get("/v1/tables").await.json(200), json!({ "tables": [] }));
     assert_eq!(elsewhere.get("/v1/streams").await.json(200), json!({ "streams": [] }));
+    let reader = bearer(&anonymous, &user(&kore, "reader", &["read:table:*"]).await);
+    assert_eq!(status(&reader, "/v1/batch/cancel").await, 403);
     let half = bearer(&anonymous, &user(&kore, "half", &["write:table:*"]).await);
     assert_eq!(status(&half, "/v1/batch").await, 403);
     let unencrypted = bearer(&Http::new(&kore.nodes.http_address(0).unwrap()), &good);

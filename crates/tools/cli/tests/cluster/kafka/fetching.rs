@@ -280,3 +280,26 @@ async fn the_earliest_offset_can_be_fetched_from_a_new_node_that_lacks_its_histo
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_change_stream_is_a_read_only_topic_with_tombstones() {
+    use crate::changes::{CHANGES, HOLDS, with_holds};
+    let kore = with_holds(1).await;
+    let hold = kore_model::Key::new(HOLDS, kore.key_on(0, "hold").bytes);
+    kore.client.put_with_ttl(hold.clone(), "30", Duration::from_millis(1)).await.unwrap();
+    let end = async || kore.client.end_offset(CHANGES, StreamPartition(0)).await.unwrap().0;
+    until("the hold has expired", async || end().await == 2).await;
+
+    let (mut wire, mut request) = (Wire::to(&kore, 0).await, fetch(&[(0, 0)]));
+    request.topics[0].topic = text(CHANGES);
+    let fetched = records(&wire.fetch(&request).await[0]);
+    let [put, expired] = &fetched[..] else { panic!("{fetched:?}") };
+    assert_eq!((&put.key, &put.value), (&Some(hold.bytes), &Some("30".into())));
+    assert_eq!((&expired.key, &expired.value), (&put.key, &None));
+    assert_eq!(expired.headers[0], Some("expire".into()));
+
+    let mut forged = produce(0, batch(&events(["forged"])));
+    forged.topic_data[0].name = text(CHANGES);
+    assert!(!appended(wire.call(PRODUCE, &forged).await).unwrap_err().is_retriable());
+    assert_eq!(end().await, 2);
+}

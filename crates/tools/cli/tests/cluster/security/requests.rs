@@ -198,7 +198,7 @@ async fn unary(grpc: &mut Grpc, request: Request) -> Result<pb::CallResponse, to
         Scan(scan) => grpc.scan(pb::ScanRequest { scan: Some(scan), options }).await,
         other => panic!("{other:?}"),
     };
-    Ok(answer?.into_inner())
+    kore_wire::status::from_result(answer)
 }
 
 /// All that the requests above could change.
@@ -223,6 +223,7 @@ async fn every_rpc_refuses_a_missing_wrong_or_revoked_token_and_a_missing_right(
     let near = "admin:table:order admin:table:payments admin:stream:orders admin:group:ledger2*";
     let other = kore.create_user("other", near).await;
     kore.alter_user("other", UserChange::Grant(Vec::new())).await;
+    let reader = kore.create_user("reader", "read:table:* read:stream:* read:cluster").await;
     let before = state(&kore).await;
 
     let wrong = [Token::new("root", [7; 32]), Token::new("other", [7; 32]), "junk".into(), revoked];
@@ -245,10 +246,11 @@ async fn every_rpc_refuses_a_missing_wrong_or_revoked_token_and_a_missing_right(
     assert_eq!(refusal(client.consumer("ledger2", STREAM).join().await), {
         denied("other", "read:stream:payments")
     });
-    let reader = kore.create_user("reader", "read:table:* read:stream:* read:cluster").await;
     let cancel = Rpc::Call(Request::Cancel(RequestId::chosen("pay/7".into(), TEST_TIMEOUT)));
     let refused = try_rpc(kore.grpc(0, &kore.settings(&reader)), cancel).await;
     assert_eq!(refused, Some(denied("reader", "write:table:<any>")));
+    let created = client.create_table_with_changes("order", "changes", Retention::default()).await;
+    assert_eq!(refusal(created), denied("other", "admin:stream:changes"));
     assert_eq!(state(&kore).await, before);
 }
 

@@ -1,9 +1,11 @@
 // The pages for keys and events. They use the public HTTP API, with the rights of whoever logged in.
 
-import { byId, data, element, getJson, request, show, table } from './dom.js';
+import { byId, bytes, count, data, element, getJson, request, show, table } from './dom.js';
 
 const PAGE_EVENTS = 25;
+const PAGE_KEYS = 25;
 const keyForm = byId('key-form');
+const scanForm = byId('scan-form');
 const eventForm = byId('event-form');
 
 /** Aborted when something else is asked for, so that a slow answer cannot overwrite a newer one. */
@@ -46,9 +48,47 @@ function submitTo(page, form) {
   };
 }
 
-export const openKeys = (parameters) => attempt('row', async (signal) => {
+/** A link that reads the key. The form cannot take a routing key that is not text. */
+function keyLink(name, { key, routing_key: routing }) {
+  if (routing?.base64) return data(key, 200);
+  const encoding = typeof key === 'string' ? 'text' : 'base64';
+  const link = element('a', data(key, 200));
+  link.href = `#keys?${new URLSearchParams({ table: name, key: key.base64 ?? key, routing: routing ?? '', encoding })}`;
+  return link;
+}
+
+/** A scan builds an index on the leaders, so the page lists keys only when it is asked to. */
+async function listKeys(parameters, signal) {
+  const [name, prefix] = [parameters.get('scan'), parameters.get('prefix') ?? ''];
+  const path = `v1/tables/${encodeURIComponent(name)}`;
+  let [rows, cursor] = [[], parameters.get('cursor') ?? undefined];
+  byId('more-keys').disabled = true;
+  show('key-list', element('p.empty', 'Scanning…'));
+  const size = await getJson(`${path}/count`, { signal });
+  show('table-size', `The table has ${count(size.rows, 'key')}, in ${bytes(size.stored_bytes)}. Keys are in order within each partition.`);
+  while (rows.length < PAGE_KEYS && cursor !== null) {
+    const query = { prefix, keys_only: true, limit: PAGE_KEYS - rows.length, ...(cursor && { cursor }) };
+    const page = await getJson(`${path}/rows?${new URLSearchParams(query)}`, { signal });
+    [rows, cursor] = [[...rows, ...page.rows], page.cursor];
+  }
+  table('key-list', [
+    ['Key', 'wrap', (it) => keyLink(name, it)],
+    ['Routing key', 'wrap', (it) => data(it.routing_key, 200)],
+    ['Version', 'number', (it) => it.version],
+    ['Bytes', 'number', (it) => it.value_bytes],
+    ['Expires', 'muted', (it) => it.expires ?? 'never'],
+  ], rows, { empty: 'No keys here.', most: PAGE_KEYS });
+  byId('more-keys').disabled = cursor === null;
+  byId('more-keys').onclick = () => {
+    location.hash = `#keys?${new URLSearchParams({ scan: name, prefix, cursor })}`;
+  };
+}
+
+export const openKeys = (parameters) => attempt(parameters.has('scan') ? 'key-list' : 'row', async (signal) => {
   const { tables } = await getJson('v1/tables', { signal });
   fill(keyForm, 'table', tables.map((it) => it.name), parameters);
+  fill(scanForm, 'scan', tables.map((it) => it.name), parameters);
+  if (parameters.has('scan')) return listKeys(parameters, signal);
   if (!parameters.has('key')) return show('row', tables.length ? '' : element('p.empty', 'There is no table that you may read.'));
   const text = parameters.get('key');
   const key = parameters.get('encoding') === 'base64' ? { base64: text } : text;
@@ -125,5 +165,6 @@ const follow = () => attempt('event-list', async (signal) => {
 });
 
 submitTo('keys', keyForm);
+submitTo('keys', scanForm);
 submitTo('events', eventForm);
 byId('follow').onclick = () => (byId('follow').textContent.startsWith('Stop') ? leave() : follow());

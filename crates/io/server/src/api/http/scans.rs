@@ -1,0 +1,124 @@
+//! The routes that list and count a table's rows. The node walks the partitions for the caller.
+
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::response::Response as HttpResponse;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use kore_client::{Client, Error, TablePage, TableSize};
+use kore_control::{Permission, Right};
+use kore_model::{NotAttempted, Scan, ScanDetail, ScannedRow, limits};
+use kore_wire::DEFAULT_TIMEOUT;
+use kore_wire::json::data::JsonBytes;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::error::{HttpError, malformed};
+use super::{GatewayState, json_response, tables};
+use crate::api::{Api, TaskPermit};
+use crate::security::Principal;
+use crate::shared::inbox::RequestCost;
+
+const LIMIT_DEFAULT: u32 = 100;
+/// The memory that a walk reserves: the page that it returns, and those that it has asked for.
+const WALK_BYTES: usize = 16 * limits::SCAN_BYTES;
+
+/// The query parameters of a scan or a count.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ScanParameters {
+    #[serde(default, with = "humantime_serde")]
+    timeout: Option<Duration>,
+    prefix: Option<String>,
+    prefix_base64: Option<String>,
+    routing_key: Option<String>,
+    cursor: Option<String>,
+    limit: Option<u32>,
+    #[serde(default)]
+    keys_only: bool,
+}
+
+pub async fn page(
+    State(gateway): GatewayState,
+    Extension(principal): Extension<Principal>,
+    table: Result<Path<String>, PathRejection>,
+    parameters: Result<Query<ScanParameters>, QueryRejection>,
+) -> Result<HttpResponse, HttpError> {
+    let (api, Path(table), Query(parameters)) = (gateway.api()?, table?, parameters?);
+    let (client, scan, _permit) = admit(api, &principal, table, &parameters)?;
+    let cursor = parameters.cursor.as_deref().map(str::parse).transpose()?.unwrap_or_default();
+    let TablePage { rows, next } = client.scan_page(&scan, cursor).await.map_err(failure)?;
+    let rows: Vec<_> = rows.into_iter().map(|it| row(it, parameters.keys_only)).collect();
+    Ok(json_response(&json!({ "rows": rows, "cursor": next.map(|it| it.to_string()) })))
+}
+
+pub async fn count(
+    State(gateway): GatewayState,
+    Extension(principal): Extension<Principal>,
+    table: Result<Path<String>, PathRejection>,
+    parameters: Result<Query<ScanParameters>, QueryRejection>,
+) -> Result<HttpResponse, HttpError> {
+    let (api, Path(table), Query(parameters)) = (gateway.api()?, table?, parameters?);
+    if parameters.cursor.is_some() || parameters.limit.is_some() {
+        return Err(malformed("a count has no cursor and no limit"));
+    }
+    let (client, scan, _permit) = admit(api, &principal, table, &parameters)?;
+    let counted = tokio::time::timeout(parameters.timeout(), client.count(&scan)).await;
+    let late = NotAttempted::Unavailable { partition: None };
+    let TableSize { rows, stored_bytes } = counted.map_err(|_| late)?.map_err(failure)?;
+    Ok(json_response(&json!({ "rows": rows, "stored_bytes": stored_bytes })))
+}
+
+impl ScanParameters {
+    fn timeout(&self) -> Duration {
+        self.timeout.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT)
+    }
+}
+
+/// Checks the caller's right and quota. The walk itself then runs with the node's own rights.
+fn admit(
+    api: &Api,
+    principal: &Principal,
+    table: String,
+    parameters: &ScanParameters,
+) -> Result<(Client, Scan, TaskPermit), HttpError> {
+    api.node.auth.authorize(principal, Permission::table(Right::Read, &table))?;
+    api.node.auth.charge(principal, 0)?;
+    let prefix: Bytes = match (&parameters.prefix, &parameters.prefix_base64) {
+        (Some(_), Some(_)) => return Err(malformed("send prefix or prefix_base64, not both")),
+        (None, Some(encoded)) => BASE64_STANDARD.decode(encoded).map_err(malformed)?.into(),
+        (text, None) => text.clone().unwrap_or_default().into(),
+    };
+    let scan = Scan {
+        prefix,
+        routing_key: parameters.routing_key.clone().map(Bytes::from),
+        limit: parameters.limit.unwrap_or(LIMIT_DEFAULT),
+        detail: if parameters.keys_only { ScanDetail::Keys } else { ScanDetail::Rows },
+        ..Scan::new(table)
+    };
+    let permit = api.reserve_task(RequestCost::of(WALK_BYTES));
+    let permit = permit.inspect_err(crate::metrics::not_attempted)?;
+    Ok((api.forwarder.client().with_timeout(parameters.timeout()), scan, permit))
+}
+
+/// A scan changes nothing, so its outcome is never unknown.
+fn failure(error: Error) -> HttpError {
+    match error {
+        Error::NotAttempted(why) => why.into(),
+        _ => NotAttempted::Unavailable { partition: None }.into(),
+    }
+}
+
+fn row(ScannedRow { key, routing_key, row, value_bytes }: ScannedRow, keys_only: bool) -> Value {
+    let mut fields = tables::row(row);
+    fields["key"] = json!(JsonBytes(key));
+    fields["routing_key"] = json!(routing_key.map(JsonBytes));
+    fields["value_bytes"] = json!(value_bytes);
+    if keys_only {
+        fields["value"] = Value::Null;
+    }
+    fields
+}

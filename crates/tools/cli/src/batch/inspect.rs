@@ -1,0 +1,197 @@
+//! `kore batch inspect` and `kore batch cancel`. The exit code is that of the batch, as if it had
+//! been sent again: 0 only if it committed.
+
+use std::fmt;
+use std::time::Duration;
+
+use humantime::format_duration;
+use kore_client::{Error, Inspection};
+use kore_model::{Batch, EventOffset, Receipt, RequestId, UnknownOutcome, Version, WriteResult};
+use serde::Serialize;
+
+use super::abort;
+use crate::connection::Connection;
+use crate::data::JsonBytes;
+use crate::failure::{CHECK_NODES, Failure, Kind};
+use crate::output::{Output, columns};
+
+#[derive(clap::Subcommand)]
+pub enum Verb {
+    /// Say whether the batch with this request ID committed. It changes nothing
+    #[command(after_help = "\
+Example:
+  kore batch inspect transfer-5
+
+The exit code is 0 if it committed, 3 if it was aborted, and 5 if it has no outcome so far or is
+forgotten. Only 0 and 3 are final.")]
+    Inspect {
+        #[command(flatten)]
+        id: Id,
+        /// The ID is a name of your own, even though it has 32 hex digits
+        #[arg(long)]
+        chosen: bool,
+    },
+    /// Make sure that the batch with this request ID does not commit, unless it already has
+    #[command(after_help = "\
+Example:
+  kore batch cancel transfer-5 --keep 7d
+
+The exit code is 0 if the batch had committed, and 3 if it never will.")]
+    Cancel {
+        #[command(flatten)]
+        id: Id,
+        /// For a name of your own: how long it is to stay cancelled, such as `24h`
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        keep: Option<Duration>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Id {
+    /// An ID that Kore generated, or a name of your own
+    #[arg(value_name = "REQUEST_ID")]
+    name: JsonBytes,
+    /// The routing key that a name of your own was given
+    #[arg(long, value_name = "KEY")]
+    routing_key: Option<JsonBytes>,
+}
+
+/// A receipt without its batch. Kore stores only the results, so each is known by its number.
+#[derive(Serialize)]
+#[serde(tag = "outcome", rename = "committed")]
+struct Committed {
+    request_id: String,
+    reads: Vec<Option<Read>>,
+    writes: Vec<Written>,
+    events: Vec<EventOffset>,
+}
+
+#[derive(Serialize)]
+struct Read {
+    value: JsonBytes,
+    version: Version,
+}
+
+#[derive(Serialize)]
+struct Written {
+    version: Option<Version>,
+    sum: Option<i64>,
+}
+
+impl Verb {
+    pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
+        let (id, is_cancel) = match self {
+            Self::Inspect { id, chosen } => match id.generated().filter(|_| !chosen) {
+                Some(generated) => (generated, false),
+                None => (id.chosen(Duration::ZERO), false),
+            },
+            Self::Cancel { id, keep: Some(keep) } => (id.chosen(keep), true),
+            Self::Cancel { id, keep: None } => {
+                let advice = "say with --keep how long a name of your own is to stay cancelled";
+                (id.generated().ok_or_else(|| Failure::usage(advice))?, true)
+            }
+        };
+        let client = connection.open().await?;
+        let found = match is_cancel {
+            false => client.inspect(id.clone()).await,
+            true => client.cancel(id.clone()).await.map(|outcome| match outcome {
+                Ok(receipt) => Inspection::Committed(receipt),
+                Err(reason) => Inspection::Aborted(reason),
+            }),
+        };
+        let failure = match found {
+            Ok(Inspection::Committed(receipt)) => {
+                return Ok(output.print(&Committed::new(&id, receipt))?);
+            }
+            Ok(Inspection::Aborted(reason)) => abort::explain(&Batch::new(), reason),
+            Ok(Inspection::NoOutcome) => no_outcome(&id),
+            Ok(Inspection::Forgotten) | Err(Error::Unknown(UnknownOutcome::TooOld)) => {
+                forgotten(client.map().settings.id_window)
+            }
+            // Exit code 4 would read as "the batch was not attempted".
+            Err(error) if error.is_retryable() => Failure::new(Kind::Unknown, error)
+                .advise("This says nothing about the batch. Run the command again.")
+                .advise(CHECK_NODES),
+            Err(error) => error.into(),
+        };
+        Err(failure.with_fact("request_id", id.to_string()))
+    }
+}
+
+impl Id {
+    fn generated(&self) -> Option<RequestId> {
+        let text = str::from_utf8(&self.name.0).ok().filter(|_| self.routing_key.is_none())?;
+        text.parse().ok().map(RequestId::Generated)
+    }
+
+    fn chosen(self, keep: Duration) -> RequestId {
+        let routing_key = self.routing_key.map(Into::into);
+        RequestId::Chosen { name: self.name.into(), routing_key, keep }
+    }
+}
+
+fn no_outcome(id: &RequestId) -> Failure {
+    let failure = Failure::new(Kind::Unknown, "no batch has an outcome under this ID so far")
+        .with_fact("reason", "no_outcome")
+        .advise("That is not final: a copy of the batch may still be on its way.")
+        .advise("To make it final, use `kore batch cancel`.");
+    match id {
+        RequestId::Generated(_) => {
+            failure.advise("If this is a name of your own, and not a generated ID, add --chosen.")
+        }
+        RequestId::Chosen { .. } => failure
+            .advise("A batch that committed longer ago than its --keep has no outcome either."),
+    }
+}
+
+fn forgotten(window: Duration) -> Failure {
+    Failure::new(Kind::Unknown, UnknownOutcome::TooOld)
+        .with_fact("reason", "too_old")
+        .advise(format!("A generated ID is remembered for {}.", format_duration(window)))
+        .advise("The batch may have committed, and will not now. Read its keys to find out.")
+        .advise("If this is a name of your own, add --chosen to inspect it, or --keep to cancel.")
+}
+
+impl Committed {
+    fn new(id: &RequestId, Receipt { reads, writes, events }: Receipt) -> Self {
+        let read =
+            |row: kore_model::Row| Read { value: JsonBytes(row.value), version: row.version };
+        let written = |result| match result {
+            WriteResult::Version(version) => Written { version: Some(version), sum: None },
+            WriteResult::Counter { version, value } => {
+                Written { version: Some(version), sum: Some(value) }
+            }
+            WriteResult::Added => Written { version: None, sum: None },
+        };
+        Self {
+            request_id: id.to_string(),
+            reads: reads.into_iter().map(|row| row.map(read)).collect(),
+            writes: writes.into_iter().map(written).collect(),
+            events,
+        }
+    }
+}
+
+impl fmt::Display for Committed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "request {} committed", self.request_id)?;
+        let reads = self.reads.iter().map(|read| match read {
+            Some(Read { value, version }) => format!("version {version}: {value}"),
+            None => "absent".into(),
+        });
+        let writes = self.writes.iter().map(|written| match (written.version, written.sum) {
+            (Some(version), Some(sum)) => format!("version {version}, sum {sum}"),
+            (Some(version), None) => format!("version {version}"),
+            (None, _) => "added".into(),
+        });
+        let events = self
+            .events
+            .iter()
+            .map(|at| format!("partition {}, offset {}", at.partition, at.offset));
+        let numbered = |kind| move |(number, result)| [format!("{kind} {number}"), result];
+        let rows = (reads.enumerate().map(numbered("read")))
+            .chain(writes.enumerate().map(numbered("write")))
+            .chain(events.enumerate().map(numbered("event")));
+        columns(f, ["PART", "RESULT"], rows)
+    }
+}

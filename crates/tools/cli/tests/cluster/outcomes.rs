@@ -1,0 +1,129 @@
+//! A caller that has lost its batch can still learn the outcome, and can make "no" final.
+
+use std::time::Duration;
+
+use kore_client::{Error, Inspection};
+use kore_local::Options;
+use kore_model::{AbortReason, Batch, Expect, Outcome, RequestId, UnknownOutcome};
+use kore_wire::pb;
+use tonic::Code;
+
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, until};
+
+fn chosen(name: &str) -> RequestId {
+    RequestId::chosen(name.to_owned().into(), 60 * TEST_TIMEOUT)
+}
+
+fn pay(kore: &Kore, order: &str) -> Batch {
+    let batch = Batch::new().expect(key(order), Expect::Absent).put(key(order), "paid");
+    batch.append(STREAM, kore.event_on(0, order))
+}
+
+#[tokio::test]
+async fn an_outcome_is_found_by_its_id_after_a_failover_and_a_replay_says_so() {
+    let mut kore = Kore::start(3).await;
+    let batch = pay(&kore, "order/1").with_id(chosen("pay-1"));
+    assert_eq!(kore.client.inspect(chosen("pay-1")).await, Ok(Inspection::NoOutcome));
+    let receipt = committed(kore.client.commit(batch.clone()).await);
+    let lost = kore.client.commit_with_report(pay(&kore, "order/1")).await;
+    let Outcome::Aborted(why) = lost.outcome else { panic!("{lost:?}") };
+
+    kore.nodes.kill(0);
+    let client = kore.stranger().await;
+    let keepless = RequestId::chosen("pay-1".into(), Duration::ZERO);
+    assert_eq!(client.inspect(keepless).await, Ok(Inspection::Committed(receipt.clone())));
+    assert_eq!(client.cancel(chosen("pay-1")).await, Ok(Ok(receipt.clone())));
+    let again = client.commit_with_report(batch).await;
+    assert_eq!((again.outcome, again.is_replay), (Outcome::Committed(receipt), true));
+    match client.inspect(lost.id.unwrap()).await.unwrap() {
+        // A very slow machine may have taken longer than the ID window.
+        Inspection::Forgotten => {}
+        found => assert_eq!(found, Inspection::Aborted(why)),
+    }
+}
+
+#[tokio::test]
+async fn a_batch_and_its_cancellation_agree_on_one_outcome() {
+    let kore = Kore::start(3).await;
+    let races = (0..200).map(async |n| {
+        let (order, id) = (format!("order/{n}"), chosen(&format!("pay-{n}")));
+        let cancel = async {
+            tokio::time::sleep(Duration::from_micros(200 * n)).await;
+            kore.client.cancel(id.clone()).await.unwrap()
+        };
+        let commit = kore.client.commit(pay(&kore, &order).with_id(id.clone()));
+        let (cancelled, outcome) = tokio::join!(cancel, commit);
+        assert_eq!(outcome, cancelled.clone().into());
+        assert_eq!(kore.value(&key(&order)).await.is_some(), cancelled.is_ok());
+        cancelled.is_ok()
+    });
+    let commits = futures::future::join_all(races).await.into_iter().filter(|it| *it).count();
+    assert_eq!(kore.values(0).await.len(), commits);
+
+    let late = pay(&kore, "late");
+    let id = kore.client.generate_id(&late);
+    assert_eq!(kore.client.cancel(id.clone()).await, Ok(Err(AbortReason::Cancelled)));
+    let outcome = kore.client.commit(late.with_id(id.clone())).await;
+    assert_eq!(outcome, Outcome::Aborted(AbortReason::Cancelled));
+
+    // Over unary gRPC, only a batch that committed is not an error.
+    for (id, code) in [(id, Code::Aborted), (chosen("never"), Code::NotFound)] {
+        let request = pb::InspectRequest { id: Some(id.into()), options: None };
+        assert_eq!(kore.plain(1).await.inspect(request).await.unwrap_err().code(), code);
+    }
+}
+
+#[tokio::test]
+async fn a_generated_id_is_forgotten_and_never_reported_as_having_no_outcome() {
+    let id_window = Some(Duration::from_secs(3));
+    let kore = Kore::start_with(Options { id_window, ..Kore::options(1) }).await;
+    let report = kore.client.commit_with_report(pay(&kore, "order/1")).await;
+    let (id, receipt) = (report.id.unwrap(), committed(report.outcome));
+    until("it is forgotten", async || match kore.client.inspect(id.clone()).await.unwrap() {
+        Inspection::Forgotten => true,
+        found => {
+            assert_eq!(found, Inspection::Committed(receipt.clone()));
+            false
+        }
+    })
+    .await;
+    assert_eq!(kore.client.cancel(id.clone()).await, Err(Error::Unknown(UnknownOutcome::TooOld)));
+    kore.run(&format!("batch inspect {id}")).failed(5, &["remembered for 3s"]);
+}
+
+#[tokio::test]
+async fn an_id_is_inspected_and_cancelled_only_for_its_own_user() {
+    let kore = Kore::secured(3).await;
+    let rights = "read,write:table:* write:stream:*";
+    let ann = kore.log_in(&kore.create_user("ann", rights).await).await;
+    let bob = kore.log_in(&kore.create_user("bob", rights).await).await;
+    assert_eq!(bob.cancel(chosen("pay-1")).await, Ok(Err(AbortReason::Cancelled)));
+    let receipt = committed(ann.commit(pay(&kore, "order/1").with_id(chosen("pay-1"))).await);
+    assert_eq!(ann.inspect(chosen("pay-1")).await, Ok(Inspection::Committed(receipt)));
+    assert_eq!(bob.inspect(chosen("pay-1")).await, Ok(Inspection::Aborted(AbortReason::Cancelled)));
+    assert_eq!(kore.client.inspect(chosen("pay-1")).await, Ok(Inspection::NoOutcome));
+}
+
+#[tokio::test]
+async fn the_command_and_http_report_the_batch_and_not_the_question() {
+    let kore = Kore::start_with_http(3).await;
+    let put = "table put orders order/1 paid --request-id pay-1 --keep 1h";
+    kore.run("batch inspect pay-1").failed(5, &["not final", "kore batch cancel"]);
+    let first = kore.run(&format!("{put} --json")).json();
+    assert!(kore.run(put).text().contains("this is a replay"));
+    let found = kore.run("batch inspect pay-1 --json").json();
+    assert_eq!(found["outcome"], "committed");
+    assert_eq!(found["writes"][0]["version"], first["writes"][0]["version"]);
+    assert!(kore.run("batch cancel pay-1 --keep 1h").text().contains("pay-1 committed"));
+    kore.run("batch cancel pay-2").failed(2, &["--keep"]);
+    kore.run("batch cancel pay-2 --keep 1h").failed(3, &["cancelled"]);
+    kore.run(&put.replace("pay-1", "pay-2")).failed(3, &["cancelled", "replay"]);
+
+    let keyed = |id| kore.http(1).with("idempotency-key", id);
+    assert_eq!(keyed("pay-1").get("/v1/batch/outcome").await.json(200)["replayed"], true);
+    assert_eq!(keyed("pay-3").get("/v1/batch/outcome").await.json(404)["reason"], "no_outcome");
+    let cancelled = keyed("pay-3").send("POST", "/v1/batch/cancel", None).await.unwrap();
+    assert_eq!(cancelled.json(409)["reason"], "cancelled");
+    assert_eq!(keyed("pay-3").get("/v1/batch/outcome").await.json(409)["reason"], "cancelled");
+    assert_eq!(kore.http(1).get("/v1/batch/outcome").await.status, 400);
+}

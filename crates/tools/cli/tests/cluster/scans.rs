@@ -1,0 +1,144 @@
+//! A scan returns each key that stays exactly once, whatever else happens to the table.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use kore_client::{Error, ScanCursor};
+use kore_model::{Batch, Invalid, Key, Scan, ScanDetail, ScannedRow};
+use serde_json::json;
+
+use crate::support::{Kore, TABLE, committed, key};
+
+async fn put_all(kore: &Kore, keys: impl IntoIterator<Item = Key>, value: &[u8]) {
+    for keys in keys.into_iter().collect::<Vec<_>>().chunks(1000) {
+        let put = |batch: Batch, key: &Key| batch.put(key.clone(), value.to_vec());
+        committed(kore.client.commit(keys.iter().fold(Batch::new(), put)).await);
+    }
+}
+
+async fn all(kore: &Kore, scan: Scan) -> Vec<ScannedRow> {
+    kore.client.scan(scan).try_collect().await.unwrap()
+}
+
+#[tokio::test]
+async fn keys_that_stay_come_once_through_writes_and_a_failover() {
+    let mut kore = Kore::start(3).await;
+    let (staying, passing) = (|n| key(format!("k/{n}/stays")), |n| key(format!("k/{n}/passes")));
+    put_all(&kore, (0..8000).flat_map(|n| [staying(n), passing(n)]), b"v").await;
+    let scan = Scan { limit: 700, ..Scan::new(TABLE).with_prefix("k/") };
+    let (mut cursor, mut seen) = (Some(ScanCursor::default()), Vec::new());
+    for round in 0.. {
+        let Some(from) = cursor else { break };
+        // The cursor is used as another process would have it.
+        let page = kore.client.scan_page(&scan, from.to_string().parse().unwrap()).await.unwrap();
+        assert!(page.rows.len() <= 700);
+        seen.extend(page.rows.into_iter().map(|row| row.key));
+        cursor = page.next;
+        // Deletes compact the rows, and longer values move them.
+        let some = 400 * round..(400 * round + 400).min(8000);
+        if !some.is_empty() {
+            let batch = some.fold(Batch::new(), |batch, n| {
+                batch.delete(passing(n)).put(staying(7999 - n), vec![0; 100])
+            });
+            committed(kore.client.commit(batch).await);
+        }
+        if round == 6 {
+            kore.nodes.kill(1);
+        }
+    }
+    let distinct: BTreeSet<_> = seen.iter().collect();
+    assert_eq!(distinct.len(), seen.len());
+    assert!((0..8000).all(|n| distinct.contains(&staying(n).bytes)));
+}
+
+#[tokio::test]
+async fn prefixes_routing_keys_counts_and_sizes_agree() {
+    let kore = Kore::start(1).await;
+    let binary = Key::new(TABLE, &b"\xff\x00"[..]);
+    let routed = [key("a/1").routed_by("m1"), key("a/1").routed_by("m2"), key("b").routed_by("m1")];
+    put_all(&kore, (0..3000).map(|n| key(format!("a/{n}"))), b"four").await;
+    put_all(&kore, routed.into_iter().chain([binary]), b"four").await;
+    put_all(&kore, (0..6).map(|n| key(format!("large/{n}"))), &[7; 600_000]).await;
+
+    let scan = Scan::new(TABLE);
+    for (scan, rows) in [
+        (scan.clone().with_prefix("a/1"), 1111 + 2),
+        (scan.clone().routed_by("m1"), 2),
+        (scan.clone().routed_by("m1").with_prefix("b"), 1),
+        (scan.clone().with_prefix(&b"\xff"[..]), 1),
+        (scan.clone().with_prefix("large"), 6),
+        (scan.clone().with_prefix("none"), 0),
+        (scan.clone(), 3010),
+    ] {
+        let (found, size) =
+            (all(&kore, scan.clone()).await, kore.client.count(&scan).await.unwrap());
+        assert_eq!((found.len(), size.rows as usize), (rows, rows), "{scan:?}");
+        let bytes: usize = found.iter().map(|it| it.key.len() + it.row.value.len()).sum();
+        assert!((bytes..=bytes + 32 * rows).contains(&(size.stored_bytes as usize)), "{size:?}");
+    }
+    let keys = all(&kore, scan.with_prefix("large").with_detail(ScanDetail::Keys)).await;
+    assert!(keys.iter().all(|it| it.value_bytes == 600_000 && it.row.value.is_empty()));
+    let missing = kore.client.count(&Scan::new("missing")).await;
+    assert_eq!(missing, Err(Error::from(Invalid::UnknownTable("missing".into()))));
+}
+
+#[tokio::test]
+async fn a_scan_sees_a_batch_that_a_participant_has_yet_to_apply() {
+    let kore = Kore::start(3).await;
+    for n in 0..50 {
+        let away = kore.key_on(1, &format!("new/{n}"));
+        let batch = Batch::new().put(kore.key_on(0, "home"), "v").put(away.clone(), "v");
+        committed(kore.client.commit(batch).await);
+        let scan = Scan { partition: kore_model::PartitionId(1), ..Scan::new(TABLE) };
+        let page = kore.client.scan_partition(scan).await.unwrap();
+        assert!(page.rows.iter().any(|row| row.key == away.bytes), "in round {n}");
+    }
+}
+
+#[tokio::test]
+async fn an_export_is_imported_with_its_bytes_routing_keys_and_expiries() {
+    let kore = Kore::start(1).await;
+    let odd = Key::new(TABLE, &b"\xff\n"[..]).routed_by(&b"\xfe"[..]);
+    put_all(&kore, (0..2500).map(key).chain([odd]), b"\x00\xff").await;
+    kore.client.put_with_ttl(key("timer"), "", Duration::from_secs(3600)).await.unwrap();
+    let export = kore.run("table export orders");
+    kore.run("table create copy").text();
+    let imported = kore.feed("table import copy - --json", export.text().as_bytes()).json();
+    assert_eq!(imported["rows"], 2502);
+
+    let (original, copy) =
+        (all(&kore, Scan::new(TABLE)).await, all(&kore, Scan::new("copy")).await);
+    assert_eq!(original.len(), copy.len());
+    for (a, b) in original.iter().zip(&copy) {
+        assert_eq!((&a.key, &a.routing_key, &a.row.value), (&b.key, &b.routing_key, &b.row.value));
+        assert_eq!(a.row.expires.is_some(), b.row.expires.is_some());
+        let apart = a.row.expires.zip(b.row.expires).map(|(a, b)| a.0.abs_diff(b.0));
+        assert!(apart.unwrap_or(0) < 60_000);
+    }
+    kore.feed("table import copy -", br#"{"key":"k","value":"v","expiry":null}"#)
+        .failed(1, &["line 1 is not a row"]);
+    assert_eq!(kore.client.get(Key::new("copy", Bytes::from("k"))).await, Ok(None));
+}
+
+#[tokio::test]
+async fn the_command_and_http_page_through_a_table() {
+    let kore = Kore::start_with_http(3).await;
+    put_all(&kore, (0..25).map(|n| key(format!("order/{n}"))).chain([key("other")]), b"paid").await;
+    let first = kore.run("table scan orders --prefix order/ --limit 20 --json").json();
+    let cursor = first["cursor"].as_str().unwrap();
+    let rest =
+        kore.run(&format!("table scan orders --prefix order/ --cursor {cursor} --json")).json();
+    let count = |page: &serde_json::Value| page["rows"].as_array().unwrap().len();
+    assert_eq!((count(&first), count(&rest), &rest["cursor"]), (20, 5, &json!(null)));
+    assert!(kore.run("table scan orders --prefix oth").text().contains("paid"));
+    assert!(kore.run("table count orders").text().starts_with("26 rows"));
+
+    let (http, query) = (kore.http(2), "prefix=order/&timeout=55s");
+    let page = http.get(&format!("/v1/tables/orders/rows?{query}&cursor={cursor}")).await.json(200);
+    assert_eq!((count(&page), &page["rows"][0]["key"]), (5, &rest["rows"][0]["key"]));
+    assert_eq!(http.get(&format!("/v1/tables/orders/count?{query}")).await.json(200)["rows"], 25);
+    assert_eq!(http.get("/v1/tables/orders/rows?cursor=junk").await.status, 400);
+    assert_eq!(http.get("/v1/tables/missing/rows").await.json(404)["reason"], "unknown_table");
+}
