@@ -96,6 +96,13 @@ pub enum MetadataChange {
         stream: Name,
         retention: Retention,
     },
+    /// Sets [`ClusterMap::trusts_disks`].
+    TrustDisks(bool),
+    /// Records that a node has restarted at another address.
+    SetAddress {
+        node: NodeId,
+        address: String,
+    },
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -143,6 +150,8 @@ impl ClusterMap {
             MetadataChange::Advertise { node, kafka } => self.advertise(node, kafka)?,
             MetadataChange::SetNodeState { node, state } => self.set_node_state(node, state)?,
             MetadataChange::ChooseVoters(voters) => self.choose_voters(voters)?,
+            MetadataChange::TrustDisks(is_on) => self.trusts_disks = is_on,
+            MetadataChange::SetAddress { node, address } => self.set_address(node, address)?,
             MetadataChange::CreateTable { name } => {
                 let id = self.allocate_name_id(&name, self.catalog.tables.contains_key(&name))?;
                 self.catalog.tables.insert(name, TableId(id));

@@ -74,6 +74,13 @@ pub struct ClusterMap {
     pub recent_tokens: VecDeque<u64>,
     /// The users. Only nodes have them: a client's copy of the map has none.
     pub users: Users,
+    /// An operator has declared that no disk is ever replaced with an old copy. A restarted replica
+    /// then needs only a quorum of its peers, as in plain Raft.
+    pub trusts_disks: bool,
+    /// The address that each founder had in the first map, if it has moved since.
+    pub first_addresses: BTreeMap<NodeId, String>,
+    /// The retired members that an operator declared lost. They can never come back.
+    pub lost: BTreeSet<NodeId>,
 }
 
 impl GroupId {
@@ -140,6 +147,9 @@ impl ClusterMap {
             last_name_id: 0,
             recent_tokens: VecDeque::new(),
             users: Users::default(),
+            trusts_disks: false,
+            first_addresses: BTreeMap::new(),
+            lost: BTreeSet::new(),
         };
         map.control = Placement::new(map.interleave(&map.ring).into_iter().take(voters).collect());
         map.place_when_ready();
@@ -148,8 +158,10 @@ impl ClusterMap {
 
     /// Rebuilds the cluster's first map, from which the control group's log starts.
     pub fn first(&self) -> Self {
-        let founders = self.members.range(..=self.last_founder).map(|(_, member)| member);
-        let founders = founders.map(|it| ClusterMember::new(it.disk, &it.address, &it.rack));
+        let founders = self.members.range(..=self.last_founder).map(|(node, it)| {
+            let address = self.first_addresses.get(node).unwrap_or(&it.address);
+            ClusterMember::new(it.disk, address, &it.rack)
+        });
         Self::bootstrap(self.cluster, self.settings, founders.collect())
     }
 
@@ -190,7 +202,8 @@ impl ClusterMap {
 
     /// The member that has this address now.
     pub fn node_at(&self, address: &str) -> Option<NodeId> {
-        self.nodes().find(|(_, member)| member.address == address).map(|(id, _)| id)
+        let found = self.nodes().find(|(_, member)| member.address == address);
+        found.map(|(id, _)| id).filter(|_| !address.is_empty())
     }
 
     pub fn is_retired(&self, node: NodeId) -> bool {

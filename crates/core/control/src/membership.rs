@@ -17,7 +17,7 @@ const LABEL_BYTES_MAX: usize = 300;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMember {
     pub disk: DiskId,
-    /// `host:port`, for clients and peers alike.
+    /// `host:port`, for clients and peers alike. It is empty if another member has moved there.
     pub address: String,
     /// `host:port`, for Kafka's clients. It may change when the node restarts.
     pub kafka: Option<String>,
@@ -123,6 +123,21 @@ impl ClusterMap {
         self.members
             .entry(node)
             .and_modify(|member| member.kafka = Some(kafka).filter(|it| !it.is_empty()));
+        Ok(())
+    }
+
+    /// Moves a member. Another that had the address cannot be there any more, and is left with
+    /// none until it reports its own. So no two members ever share one.
+    pub(crate) fn set_address(&mut self, node: NodeId, address: String) -> Result<(), Invalid> {
+        ClusterMember { address: address.clone(), ..self.member(node)?.clone() }.check()?;
+        let displaced = self.node_at(&address).map(|other| (other, String::new()));
+        for (node, address) in displaced.into_iter().chain([(node, address)]) {
+            let member = self.members.get_mut(&node).expect("it is a member");
+            let old = std::mem::replace(&mut member.address, address);
+            if node <= self.last_founder {
+                self.first_addresses.entry(node).or_insert(old);
+            }
+        }
         Ok(())
     }
 

@@ -247,3 +247,18 @@ fn maps_reach_the_nodes_beside_one_on_the_ring() {
     map.partitions.truncate(1);
     assert!(map.neighbours(NodeId(8)).is_superset(&nodes(&[1, 7, 9]).into_iter().collect()));
 }
+
+#[test]
+fn a_node_that_moves_displaces_another_and_leaves_the_first_map_as_it_was() {
+    let founders = (1..=3).map(|it| ClusterMember::new(DiskId(it), format!("host{it}"), ""));
+    let first = ClusterMap::bootstrap(ClusterId(1), ClusterSettings::default(), founders.collect());
+    let mut map = first.clone();
+    let set =
+        |node, to: &str| MetadataChange::SetAddress { node: NodeId(node), address: to.into() };
+    apply(&mut map, set(1, "host2")).unwrap();
+    assert_eq!([map.node_at("host2"), map.node_at("")], [Some(NodeId(1)), None]);
+    apply(&mut map, set(2, "host1")).unwrap();
+    assert_eq!(map.node_at("host1"), Some(NodeId(2)));
+    assert!(apply(&mut map, set(3, "")).is_err());
+    assert_eq!(map.first(), first);
+}

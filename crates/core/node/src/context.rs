@@ -15,7 +15,7 @@ use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
 use crate::replica::CatchUpBudget;
 use crate::shard::ScanBudget;
-use crate::system::{DiskTrust, NodeClocks};
+use crate::system::{DiskTrust, NodeClocks, StopRecord};
 use crate::wal::{WalLocation, WorkerWal};
 use crate::{
     Caller, DiskState, Effect, Envelope, Input, LocalEnvelope, NodeConfig, Now, TICK,
@@ -45,6 +45,8 @@ pub(crate) struct WorkerState {
     /// Another incarnation of this node has run since the last one that this disk knows of. No
     /// attestation can then clear the disk.
     pub missed_an_incarnation: bool,
+    /// How the previous incarnation stopped, if it did so cleanly while peers were absent.
+    pub last_stop: Option<StopRecord>,
     pub is_disk_full: bool,
     pub is_at_disk_limit: bool,
     /// The nodes that are near a limit, this one included.
@@ -95,6 +97,7 @@ impl WorkerState {
             trust: if config.disk == DiskState::New { DiskTrust::Full } else { DiskTrust::None },
             pending_attestors: Vec::new(),
             missed_an_incarnation: false,
+            last_stop: None,
             is_disk_full: false,
             is_at_disk_limit: false,
             near_limit: BTreeMap::new(),
@@ -140,7 +143,10 @@ impl WorkerState {
                 self.catching_up_until = self.catching_up_until.max(*until)
             }
             LocalMessage::SlowNodes(nodes) => self.slow_nodes.clone_from(nodes),
-            LocalMessage::MigrationDone(_)
+            LocalMessage::LastStop(stop) => self.last_stop = Some(stop.clone()),
+            LocalMessage::Halt
+            | LocalMessage::Halted
+            | LocalMessage::MigrationDone(_)
             | LocalMessage::LoadProbe { .. }
             | LocalMessage::LoadReport { .. }
             | LocalMessage::PeerDown(_)

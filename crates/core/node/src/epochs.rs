@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::Incarnation;
 
 /// Orders the processes of one node. No two have the same epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch {
     pub number: u64,
     /// Breaks the tie between two processes that started from copies of one disk.
@@ -42,7 +42,7 @@ pub enum EpochOrder {
 }
 
 /// The latest two epochs of each node, this one included. They only ever rise.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Epochs {
     latest: BTreeMap<NodeId, Epoch>,
     previous: BTreeMap<NodeId, Epoch>,

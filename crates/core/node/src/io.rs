@@ -112,6 +112,9 @@ pub enum Input {
     /// Tells every worker that the process will soon end. Its groups transfer their leadership
     /// where they can, and do not take it back.
     Stopping,
+    /// Tells the system worker to halt all the workers, and to record a clean stop. From then on
+    /// they answer only [`Input::Status`], so the process must end, at [`Effect::Stopped`] or sooner.
+    Stop,
     /// Tells the system worker that an operator declares this node's disk to have forgotten
     /// nothing.
     TrustDisk,
@@ -316,4 +319,6 @@ pub enum Effect {
     /// The node has recovered from its peers all that a damaged log lost, so the log's remains may
     /// be deleted.
     Repaired,
+    /// Answers [`Input::Stop`].
+    Stopped,
 }

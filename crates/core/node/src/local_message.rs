@@ -6,7 +6,7 @@ use kore_control::ClusterMap;
 use kore_model::{Instant, NodeId, PartitionId, Resource};
 
 use crate::WorkerId;
-use crate::system::{DiskTrust, NodeClocks};
+use crate::system::{DiskTrust, NodeClocks, StopRecord};
 
 /// A message from one worker to another on the same node. Its contents are hidden from the driver.
 #[derive(Clone, Debug)]
@@ -40,6 +40,10 @@ pub(crate) enum LocalMessage {
     /// The attestors that may not yet have noticed this incarnation. The first of these comes
     /// before the first map.
     PendingAttestors(Vec<NodeId>),
+    /// The previous incarnation stopped cleanly. This comes before the first map.
+    LastStop(StopRecord),
+    /// Tells a shard to do nothing more after this iteration, and to answer with `Halted`.
+    Halt,
     /// The node is near this limit, or is no longer near any.
     NearLimit(NodeId, Option<Resource>),
     /// The nodes that are demoted for being slow, among this node and its neighbours.
@@ -64,6 +68,8 @@ pub(crate) enum LocalMessage {
     Leaderless(PartitionId),
     /// Tells the shard from which the partition migrated that the sender has taken it over.
     MigrationDone(PartitionId),
+    /// Answers `Halt`.
+    Halted,
     /// Tells the system worker that every replica that this map gives the shard has ended its
     /// probation.
     Proven {

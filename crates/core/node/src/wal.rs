@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::replica::{EpochGap, LogEntry, TruncationPoint};
-use crate::system::{SavedTime, WalMark};
+use crate::system::{SavedTime, StopRecord, WalMark};
 use crate::{Effect, WalSpan};
 
 /// A disk that has synced nothing for this long is taken to be hung, and its replicas stop taking
@@ -65,6 +65,8 @@ pub(crate) enum WalRecord {
     /// The replica had committed an entry in this gap. Its earlier records are void, and so is any
     /// checkpoint from before the gap's end.
     Diverged(EpochGap),
+    /// The incarnation acted on nothing that follows.
+    Stop(StopRecord),
 }
 
 /// Numbers the chunks that one worker has replayed or written, in order.

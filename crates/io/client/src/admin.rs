@@ -95,6 +95,12 @@ impl Client {
         self.change(MetadataChange::ChooseVoters(voters)).await
     }
 
+    /// Declares that no disk is ever replaced with an old copy or cloned, or takes that back. If one
+    /// is while this holds, acknowledged writes can be lost.
+    pub async fn always_trust_disks(&self, is_on: bool) -> Result<(), Error> {
+        self.change(MetadataChange::TrustDisks(is_on)).await
+    }
+
     pub async fn tables(&self) -> Result<Vec<Name>, Error> {
         Ok(self.describe().await?.catalog.tables.keys().cloned().collect())
     }

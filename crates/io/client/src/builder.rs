@@ -56,10 +56,11 @@ impl ClientBuilder {
         self,
         seeds: impl IntoIterator<Item = impl ToString>,
     ) -> Result<Client, Error> {
-        let seeds = seeds.into_iter().map(|seed| seed.to_string()).collect();
-        let description = self.describe(seeds).await?;
+        let seeds: Vec<_> = seeds.into_iter().map(|seed| seed.to_string()).collect();
+        let description = self.describe(seeds.clone()).await?;
         let no_map = || Invalid::Malformed("the seed sent no map of its cluster".into());
-        let client = self.with_map(description.map.clone().ok_or_else(no_map)?);
+        let client = self.clone().with_map(description.map.clone().ok_or_else(no_map)?);
+        client.driver.set_seeds(self, seeds);
         client.driver.with(|dispatcher| dispatcher.learn(client.driver.now(), description));
         Ok(client)
     }
@@ -78,7 +79,10 @@ impl ClientBuilder {
         target.grpc(endpoint.connect_with_connector_lazy(target.clone()))
     }
 
-    async fn describe(&self, mut seeds: Vec<String>) -> Result<ClusterDescription, Error> {
+    pub(crate) async fn describe(
+        &self,
+        mut seeds: Vec<String>,
+    ) -> Result<ClusterDescription, Error> {
         let credentials = Arc::new(self.credentials.clone());
         seeds.shuffle(&mut rand::rng());
         let mut failure = Invalid::Malformed("no address to connect to was given".into()).into();

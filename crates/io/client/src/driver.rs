@@ -4,7 +4,7 @@
 //! performs its effects, none of which blocks. See `journal/client-cost.md`.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
@@ -14,12 +14,17 @@ use kore_wire::{Fetch, Page};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
+use crate::ClientBuilder;
 use crate::policy::{ClientTask, Dispatcher, Effect, Input};
 use crate::transport::{ClientCredentials, ConnectTarget, GrpcClient, Link, LinkReport};
 
 /// How often a client refreshes its metadata when nothing is wrong. Without this, a client that was
 /// idle while all the nodes that it knows were replaced could not find the cluster again.
 const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+/// Once this many nodes have failed in a row, or all that there are, they may all have moved. The
+/// client then asks its seeds again, at most once in `REBOOTSTRAP_INTERVAL`.
+const FAILURES_BEFORE_REBOOTSTRAP: usize = 5;
+const REBOOTSTRAP_INTERVAL: Duration = Duration::from_secs(1);
 
 type Waiter = oneshot::Sender<Response>;
 
@@ -42,6 +47,10 @@ struct State {
     dispatcher: Dispatcher<Waiter>,
     links: BTreeMap<NodeId, (LinkId, Link)>,
     last_link: LinkId,
+    /// The nodes whose links have failed since any node last described the cluster.
+    failed: BTreeSet<NodeId>,
+    /// How the client first connected. It is taken out while the seeds are being asked again.
+    seeds: Option<(ClientBuilder, Vec<String>)>,
     /// The timer's current deadline, and the channel that tells the timer's task of a new one.
     timer: (Option<Instant>, watch::Sender<Option<Instant>>),
 }
@@ -57,6 +66,8 @@ impl Driver {
             dispatcher: Dispatcher::new(map, rand::random()),
             links: BTreeMap::new(),
             last_link: LinkId(0),
+            failed: BTreeSet::new(),
+            seeds: None,
             timer: (None, timer),
         };
         let origin = tokio::time::Instant::now();
@@ -67,6 +78,10 @@ impl Driver {
             weak_self: weak_self.clone(),
         })
         .spawn_timer_task(deadlines)
+    }
+
+    pub fn set_seeds(&self, builder: ClientBuilder, seeds: Vec<String>) {
+        self.state.lock().seeds = Some((builder, seeds));
     }
 
     /// Returns a target that accepts only this member, and no other node that may be at its
@@ -181,8 +196,34 @@ impl Driver {
         let mut state = self.state.lock();
         if state.links.get(&node).is_some_and(|(current, _)| *current == link) {
             let input = state.input(node, report);
+            let has_failed = matches!(input, Input::Broken(_) | Input::Unreachable(_));
             self.step(&mut state, input);
+            if has_failed {
+                self.rebootstrap_if_lost(&mut state, node);
+            }
         }
+    }
+
+    /// Asks the seeds for a map, if no node in ours can be reached. A seed's name may lead to
+    /// wherever the nodes have gone.
+    fn rebootstrap_if_lost(&self, state: &mut State, failed: NodeId) {
+        state.failed.insert(failed);
+        let known = state.dispatcher.map().nodes().take(FAILURES_BEFORE_REBOOTSTRAP).count();
+        let is_lost = state.failed.len() >= known;
+        let Some((builder, seeds)) = state.seeds.take_if(|_| is_lost) else { return };
+        let driver = self.weak_self.clone();
+        tokio::spawn(async move {
+            let described = builder.describe(seeds.clone()).await;
+            if let (Ok(description), Some(driver)) = (described, driver.upgrade())
+                && driver.with(|dispatcher| dispatcher.map().cluster) == description.cluster
+            {
+                driver.with(|dispatcher| dispatcher.learn(driver.now(), description));
+            }
+            tokio::time::sleep(REBOOTSTRAP_INTERVAL).await;
+            if let Some(driver) = driver.upgrade() {
+                driver.set_seeds(builder, seeds);
+            }
+        });
     }
 
     /// Starts the task that delivers [`Input::Timer`]. The task ends when the driver is dropped.
@@ -225,7 +266,10 @@ impl State {
             LinkReport::Responded { correlation_id, response } => {
                 Input::Responded { node, correlation_id, response }
             }
-            LinkReport::Described(description) => Input::Described { node, description },
+            LinkReport::Described(description) => {
+                self.failed.clear();
+                Input::Described { node, description }
+            }
             LinkReport::LeaderUpdates(leaders) => Input::LeaderUpdates { node, leaders },
             LinkReport::HotPartitions(partitions) => Input::HotPartitions(partitions),
             LinkReport::Capacity { has_spare } => Input::Capacity { node, has_spare },

@@ -155,7 +155,11 @@ impl Display for Problem {
                     f,
                     "  It has restarted, and cannot tell that its disk is not an old copy."
                 )?;
-                write!(f, "  Start what it waits for, or see `kore cluster trust-disk {address}`.")
+                write!(
+                    f,
+                    "  Start what it waits for, or see `kore cluster trust-disk {address}`, or \
+                     `--all`."
+                )
             }
             ProblemCause::Unreachable { node, why, fate } => {
                 write!(f, "Node {node} is unreachable: {why}.\n  {fate}")

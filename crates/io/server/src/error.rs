@@ -77,7 +77,7 @@ pub enum IdentityMismatch {
          aside and start it with --seeds that name live nodes, and it will join as a new node"
     )]
     Retired,
-    #[error("it belongs to the node at {0}; start it with that address")]
+    #[error("another directory has replaced it at {0}; it can take its place back only there")]
     OtherAddress(String),
 }
 

@@ -181,12 +181,14 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             }
             MetadataChange::DropStream { name } => Kind::DropStream(name.into()),
             MetadataChange::AlterUser { name, change } => Kind::AlterUser((name, change).into()),
+            MetadataChange::TrustDisks(is_on) => Kind::TrustDisks(is_on),
             // Only nodes may propose these. They become an empty request, which is invalid.
             MetadataChange::Join { .. }
             | MetadataChange::Replace { .. }
             | MetadataChange::Advertise { .. }
             | MetadataChange::FreeName { .. }
             | MetadataChange::Restore(_)
+            | MetadataChange::SetAddress { .. }
             | MetadataChange::RecordLiveness(_)
             | MetadataChange::StartMoves(_)
             | MetadataChange::FinishMoves(_) => return Self::default(),
@@ -207,6 +209,7 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
         use alter_cluster_request::{Change as Kind, CreateStream};
         let change = match required(request.change, "the metadata change")? {
             Kind::Barrier(_) => MetadataChange::Barrier,
+            Kind::TrustDisks(is_on) => MetadataChange::TrustDisks(is_on),
             Kind::SetNodeState(set) => MetadataChange::SetNodeState {
                 node: NodeId(set.node),
                 state: node_state(set.state)?,

@@ -40,7 +40,10 @@ impl Destination {
     /// own had been given a new disk.
     pub fn is_served_by(self, node: NodeId, map: &ClusterMap) -> bool {
         let address = |node| map.members.get(&node).map(|member| &member.address);
-        self.cluster == map.cluster && address(self.node) == address(node)
+        // Several nodes may be without an address.
+        let is_replaced = map.members.get(&self.node).is_some_and(|it| !it.address.is_empty())
+            && address(self.node) == address(node);
+        self.cluster == map.cluster && (self.node == node || is_replaced)
     }
 }
 

@@ -1,4 +1,5 @@
-//! Translates the cluster map. Its users are left out, because only nodes may see them.
+//! Translates the cluster map. Its users are left out, because only nodes may see them, and so are
+//! the founders' first addresses, which only nodes need.
 
 use std::time::Duration;
 
@@ -49,6 +50,8 @@ impl From<&ClusterMap> for pb::ClusterMap {
             last_initial_node: map.last_founder.0,
             ring: node_numbers(&map.ring),
             voters_are_chosen: map.voters_are_chosen,
+            trusts_disks: map.trusts_disks,
+            lost: map.lost.iter().map(|node| node.0).collect(),
         }
     }
 }
@@ -77,6 +80,9 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
             recent_tokens: map.recent_change_ids.into(),
             last_founder: NodeId(map.last_initial_node),
             users: Default::default(),
+            trusts_disks: map.trusts_disks,
+            first_addresses: Default::default(),
+            lost: map.lost.into_iter().map(NodeId).collect(),
         })
     }
 }

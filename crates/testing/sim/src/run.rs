@@ -25,6 +25,8 @@ const CLOCK_JUMPS_PERCENT: u32 = 25;
 const IDENTITY_FAULTS_PERCENT: u32 = 25;
 const GROUPS_PERCENT: u32 = 40;
 const MISPLACED_TRUST_PERCENT: u32 = 15;
+/// The share of runs that have a second phase of faults, with clean stops.
+const CLEAN_STOPS_PERCENT: u32 = 25;
 
 /// The statistics of one run, or the sum of many.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -68,8 +70,13 @@ pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     let report = Report { rare_paths, ..report };
     // A node recovers a lost log from its peers, so no other check would show that Kore itself had
     // lost one.
-    let disk_faults =
-        [Fault::DamagedDisk, Fault::OldDisk, Fault::OldDiskTrap, Fault::MisplacedTrust];
+    let disk_faults = [
+        Fault::DamagedDisk,
+        Fault::OldDisk,
+        Fault::OldDiskTrap,
+        Fault::MisplacedTrust,
+        Fault::CleanStopTrap,
+    ];
     require!(
         disk_faults.iter().any(|damage| report.faults.contains_key(damage))
             || !report.rare_paths.contains_key("damage left a log without its truncation point"),
@@ -136,6 +143,18 @@ fn simulate(seed: u64, subscriber: &TraceSubscriber) -> Judgement<Report> {
     if world.cluster.map().nodes().count() > 1 && rng.percent(MISPLACED_TRUST_PERCENT) {
         *nemesis.inflicted.entry(Fault::MisplacedTrust).or_default() += 1;
         misplaced_trust::play(&mut world, &mut traffic, &mut rng)?;
+    } else if shape.replicas() >= 3 && rng.percent(CLEAN_STOPS_PERCENT) {
+        let mut second = Nemesis::of_clean_stops(rng.fork(), &world.cluster);
+        let end = world.now() + FAULT_PHASE / 2;
+        while world.now() < end {
+            world.step()?;
+            traffic.act(&mut world)?;
+            second.act(&mut world, &mut traffic);
+        }
+        world.recover_and_judge()?;
+        for (fault, count) in second.inflicted {
+            *nemesis.inflicted.entry(fault).or_default() += count;
+        }
     }
     Ok(Report {
         runs: 1,

@@ -6,10 +6,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_control::GroupId;
+use kore_control::{GroupId, MetadataChange};
 use kore_model::{Batch, Event, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::LocalReplicaStatus;
-use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World};
+use kore_sim::{
+    CALL_TIMEOUT, Cluster, Delivery, DiskDamage, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE,
+    World,
+};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
@@ -188,8 +191,127 @@ fn the_write_moves(loss: Loss) -> Judgement {
     world.recover_and_judge()
 }
 
+/// Whichever node is down, in whatever way, and however shortly before. A's machine is off between
+/// its two processes, so no attestor can help.
 #[test]
 fn a_restart_while_another_node_is_down_needs_no_operator() -> Judgement {
+    for down in [B, C] {
+        for take_down in [Cluster::cut_power, Cluster::kill, Cluster::pause, Cluster::isolate] {
+            for gap in [0, 5, 300, 3000].map(Duration::from_millis) {
+                let mut world = an_order_that_is_pending()?;
+                take_down(&mut world.cluster, down);
+                world.run_for(gap)?;
+                for next in ["paid", "shipped"] {
+                    stop_cleanly(&mut world, &[A])?;
+                    world.cluster.start(A);
+                    commit(&mut world, next)?;
+                    assert_eq!(status(&mut world)?, next);
+                }
+                world.recover_and_judge()?;
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_does_a_restart_of_all_the_other_nodes() -> Judgement {
+    for (nodes, down) in [(3, A), (3, C), (7, B)] {
+        let mut world = World::new(Shape::plain(nodes, 8), 0)?;
+        commit(&mut world, "paid")?;
+        world.cluster.cut_power(down);
+        let others: Vec<_> = world.cluster.hosts().filter(|&host| host != down).collect();
+        stop_cleanly(&mut world, &others)?;
+        others.iter().for_each(|&host| world.cluster.start(host));
+        world.check_available()?;
+        world.recover_and_judge()?;
+    }
+    Ok(())
+}
+
+/// The copy ends with a clean stop, at which C was absent. A then ran again, with B.
+#[test]
+fn a_copy_from_a_clean_stop_does_not_go_on_with_the_peer_that_was_absent() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    cut_off(&mut world);
+    stop_cleanly(&mut world, &[A])?;
+    let copy = world.cluster.copy_disk(A);
+    world.cluster.start(A);
+    commit(&mut world, "paid")?;
+
+    world.cluster.put_back(A, &copy);
+    only_b_knows(world)
+}
+
+/// B was absent at the stop, and alone has what A's next process wrote. C met that process.
+#[test]
+fn nor_with_the_required_peer_once_that_has_met_a_later_process() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    world.cluster.isolate(B);
+    stop_cleanly(&mut world, &[A])?;
+    let copy = world.cluster.copy_disk(A);
+    world.cluster.network.heal();
+    world.cluster.start(A);
+    commit(&mut world, "due")?;
+    world.run_for(10 * A_MOMENT)?;
+    lagging(&mut world);
+    commit(&mut world, "paid")?;
+
+    world.cluster.put_back(A, &copy);
+    only_b_knows(world)
+}
+
+/// Each of two pairs could be the second to go on from these disks, so neither may.
+#[test]
+fn a_cluster_that_was_stopped_as_a_whole_waits_for_all_its_nodes() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    stop_cleanly(&mut world, &[A, B, C])?;
+    [A, C].into_iter().for_each(|host| world.cluster.start(host));
+    nothing_is_answered(&mut world)?;
+    world.recover_and_judge()
+}
+
+#[test]
+fn where_disks_are_always_trusted_any_majority_serves_after_a_power_cut() -> Judgement {
+    for down in [A, B, C] {
+        let mut world = an_order_that_is_pending()?;
+        world.alter_cluster(MetadataChange::TrustDisks(true), CALL_TIMEOUT)?;
+        commit(&mut world, "paid")?;
+        world.run_for(A_MOMENT)?;
+        [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+        [A, B, C].into_iter().filter(|&it| it != down).for_each(|it| world.cluster.start(it));
+        world.check_available()?;
+        assert_eq!(status(&mut world)?, "paid");
+        world.recover_and_judge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn but_a_log_that_is_known_to_be_damaged_still_waits() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    world.alter_cluster(MetadataChange::TrustDisks(true), CALL_TIMEOUT)?;
+    world.run_for(A_MOMENT)?;
+    stopped(&mut world);
+    world.run_for(A_MOMENT)?;
+    // The last place that a later flush covers, so that the log keeps the setting.
+    let (copy, files) = (world.cluster.copy_disk(A), world.cluster[A].disk.files());
+    let logs = files.into_iter().filter(|(path, _)| path.ends_with(".wal"));
+    let flips = logs.flat_map(|(path, size)| {
+        (8..size / 512)
+            .map(move |block| DiskDamage::FlipBit { path: path.clone(), bit: 8 * 512 * block })
+    });
+    let flip = flips.rev().find(|flip| copy.clone().damaged(flip).shows_damage());
+    commit(&mut world, "paid")?;
+    world.cluster.kill(A);
+    flip.expect("the log has several flushes").inflict(&world.cluster[A].disk);
+    assert!(world.cluster.copy_disk(A).shows_damage());
+    only_b_knows(world)
+}
+
+/// B, which loses power just before, is not the attestor that A has named.
+#[test]
+fn a_killed_node_needs_no_operator_while_its_attestor_is_up() -> Judgement {
     let mut world = an_order_that_is_pending()?;
     world.cluster.cut_power(B);
     commit(&mut world, "paid")?;
@@ -340,6 +462,17 @@ fn an_order_that_is_pending() -> Judgement<World> {
     commit(&mut world, "pending")?;
     world.run_for(3 * A_MOMENT)?;
     Ok(world)
+}
+
+/// As SIGTERM does, with the server's grace period. The machines are then switched off.
+fn stop_cleanly(world: &mut World, hosts: &[HostId]) -> Judgement {
+    hosts.iter().for_each(|&host| world.cluster.begin_stopping(host));
+    world.run_for(Duration::from_millis(500))?;
+    hosts.iter().for_each(|&host| world.cluster.finish_stopping(host));
+    world
+        .expect("they stop", |it| hosts.iter().all(|&host| it.cluster[host].process().is_none()))?;
+    hosts.iter().for_each(|&host| world.cluster.cut_power(host));
+    world.run_for(5 * A_MOMENT)
 }
 
 fn boot(world: &mut World, host: HostId) -> Judgement {

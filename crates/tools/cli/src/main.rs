@@ -7,6 +7,7 @@ mod batch;
 mod bench;
 mod certs;
 mod cluster;
+mod confirm;
 mod connection;
 mod dev;
 mod discovery;

@@ -81,6 +81,20 @@ impl Cluster {
         self.restart(node).map(|()| node)
     }
 
+    /// Gives a node that is not running a new port, as if it had been rescheduled to another machine.
+    pub fn change_address(&mut self, node: usize) -> Result<(), Error> {
+        let reservation = ports::reserve()?;
+        self.hosts[node].address = reservation.address.clone();
+        self.reservations.push(reservation);
+        let file = self.dir.join(ADDRESSES);
+        fs::write(&file, self.addresses().join("\n")).map_err(Error::io("write", &file))
+    }
+
+    /// Gives each of two nodes that are not running the other's address.
+    pub fn swap_addresses(&mut self, one: usize, other: usize) {
+        self.hosts.swap(one, other);
+    }
+
     /// For a node that should end by itself, as one that is removed from the cluster does. It is
     /// killed if it outlasts [`Options::timeout`].
     pub fn await_end(&mut self, node: usize) -> Option<ExitStatus> {

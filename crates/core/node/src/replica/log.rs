@@ -267,7 +267,11 @@ impl LogStorage {
                 replayed.truncated_at = Some((LogIndex(base.index), meta.state.clone()));
                 self.restore_meta(meta);
             }
-            WalRecord::Discard | WalRecord::Map(_) | WalRecord::Mark(_) | WalRecord::Time(_) => {}
+            WalRecord::Discard
+            | WalRecord::Map(_)
+            | WalRecord::Mark(_)
+            | WalRecord::Time(_)
+            | WalRecord::Stop(_) => {}
             WalRecord::Diverged(gap) => *self = Self::after_divergence(gap),
         }
         Ok(replayed)

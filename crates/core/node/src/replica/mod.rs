@@ -166,7 +166,7 @@ impl RaftGroup {
             group,
             highest_synced_index: log.last(),
             raft: Raft::new(&config, log, &logger).expect("the settings are valid"),
-            probation: Some(Probation::new(is_newcomer, cx)),
+            probation: Some(Probation::new(is_newcomer, placement, cx)),
             last_before_removal: LogId::default(),
             arrival: None,
             election: Election::default(),

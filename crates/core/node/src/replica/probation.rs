@@ -11,10 +11,10 @@
 //!    *floor*: the end of the longest log reported. Probation ends when its own log reaches the
 //!    floor. The replica is then *proven*.
 //!
-//! There are two shortcuts through the first stage. If a peer has attested the disk, responses from
-//! a quorum are enough. And a node that is leaving the group, which may be dead, need not respond
-//! once the other voters have shown a leader to be the latest: that leader's log has all that ever
-//! committed.
+//! There are two shortcuts through the first stage. If the disk is known to be complete, responses
+//! from a quorum are enough: see [`RaftGroup::is_disk_complete`]. And a node that is leaving the
+//! group, which may be dead, need not respond once the other voters have shown a leader to be the
+//! latest: that leader's log has all that ever committed.
 //!
 //! This is safe while only a minority has lost data. If a majority is known to have, the replica
 //! waits until an operator lets it go on in a new [epoch](super::divergence).
@@ -23,7 +23,7 @@
 
 use std::time::Duration;
 
-use kore_control::GroupId;
+use kore_control::{GroupId, Placement};
 use kore_model::{NodeId, Term};
 use kore_partition::rare;
 use raft::INVALID_ID;
@@ -60,10 +60,14 @@ pub(super) struct Probation {
     /// Whether this node may once have had a log of the group and discarded it. If so, an intact
     /// disk proves nothing.
     is_newcomer: bool,
+    /// The peers that must respond in any case, if the node stopped cleanly while others were
+    /// absent.
+    required: Option<Vec<NodeId>>,
 }
 
 impl Probation {
-    pub fn new(is_newcomer: bool, cx: &Context) -> Self {
+    pub fn new(is_newcomer: bool, placement: &Placement, cx: &Context) -> Self {
+        let last_stop = cx.state.last_stop.as_ref();
         Self {
             recovery: RecoveryRound::new(cx.state.config.incarnation),
             floor: None,
@@ -71,6 +75,7 @@ impl Probation {
             request_interval: Interval::default(),
             round_interval: Interval::default(),
             is_newcomer,
+            required: last_stop.and_then(|stop| stop.required_peers(cx.id(), placement)),
         }
     }
 }
@@ -234,7 +239,7 @@ impl RaftGroup {
         let votes = |(node, response): &(&NodeId, &RecoveryResponse)| {
             response.membership.1.has_voter(**node)
         };
-        let is_excused = cx.state.trust == DiskTrust::Attested
+        let is_excused = Self::is_disk_complete(probation, cx)
             && !cx.state.missed_an_incarnation
             && !probation.is_newcomer
             && probation.floor.is_none()
@@ -242,6 +247,21 @@ impl RaftGroup {
         let has_heard_enough = is_excused || recovery.unanswered().next().is_none();
         recovery.has_found_latest_leader(cx.id())
             || (has_heard_enough && self.majority_with_data_loss(probation, cx).is_empty())
+    }
+
+    /// Whether the disk holds all that the node has acted on, unless a peer reports an incarnation
+    /// that it has missed. A peer may attest that, a clean stop may show it, or an operator may have
+    /// declared it of all disks.
+    fn is_disk_complete(probation: &Probation, cx: &Context) -> bool {
+        let is_attested = cx.state.trust == DiskTrust::Attested;
+        let is_shown = match probation.required.as_ref().zip(cx.state.last_stop.as_ref()) {
+            Some((required, stop)) => {
+                (stop.is_final || is_attested)
+                    && required.iter().all(|node| probation.recovery.responses.contains_key(node))
+            }
+            None => is_attested,
+        };
+        is_shown || (cx.state.map.trusts_disks && cx.state.config.disk == DiskState::Intact)
     }
 
     /// Whether we lead, no change of membership is under way, and no removed voter can be elected.

@@ -83,6 +83,9 @@ pub(crate) struct Shard {
     /// The version of a map for which we have yet to tell the system worker that every replica has
     /// ended its probation.
     unreported_map_version: Option<u64>,
+    /// The node is stopping cleanly, and this iteration is the shard's last.
+    is_halting: bool,
+    is_halted: bool,
 }
 
 /// A partition's state and Raft log, as rebuilt from its checkpoint and the write-ahead log.
@@ -160,6 +163,9 @@ impl Shard {
     }
 
     pub fn step(&mut self, input: Input, cx: &mut Context) {
+        if self.is_halted && !matches!(input, Input::Status { .. }) {
+            return;
+        }
         if let Some(PartitionSlot::Elsewhere(to)) =
             input.partition().map(|id| self.replicas.slot(id))
         {
@@ -233,6 +239,7 @@ impl Shard {
             | Input::NearLimit(_)
             | Input::PacketLoss { .. }
             | Input::Stopping
+            | Input::Stop
             | Input::AcceptClocks
             | Input::TrustDisk => {}
         }
@@ -247,6 +254,9 @@ impl Shard {
     }
 
     pub fn finish(&mut self, cx: &mut Context) {
+        if self.is_halted {
+            return;
+        }
         while let Some((id, request)) = self.admission.pop_next(cx) {
             self.start(id, request, cx);
         }
@@ -263,6 +273,10 @@ impl Shard {
         if let Some(map_version) = self.unreported_map_version.take_if(all_proven) {
             let proven = LocalMessage::Proven { shard: cx.state.worker, map_version };
             cx.send_local(WorkerId::SYSTEM, proven);
+        }
+        if self.is_halting {
+            self.is_halted = true;
+            cx.send_local(WorkerId::SYSTEM, LocalMessage::Halted);
         }
     }
 
@@ -342,6 +356,7 @@ impl Shard {
             }
             LocalMessage::Leaderless(partition) => self.routes.note_leaderless(partition),
             LocalMessage::MigrationDone(partition) => _ = self.migrating.remove(&partition),
+            LocalMessage::Halt => self.is_halting = true,
             LocalMessage::LoadProbe { sent, .. } => {
                 let logged_bytes = cx.state.wal.written();
                 let (shard, work) = (cx.state.worker, cx.state.work());
@@ -354,11 +369,14 @@ impl Shard {
             | LocalMessage::EmptyDisk(_)
             | LocalMessage::PeerJoined(_)
             | LocalMessage::Trust(_)
+            | LocalMessage::LastStop(_)
             | LocalMessage::PendingAttestors(_)
             | LocalMessage::SlowNodes(_)
             | LocalMessage::CatchingUp(_)
             | LocalMessage::NearLimit(..) => {}
-            LocalMessage::Proven { .. } | LocalMessage::LoadReport { .. } => {
+            LocalMessage::Proven { .. }
+            | LocalMessage::LoadReport { .. }
+            | LocalMessage::Halted => {
                 unreachable!("this is for the system worker")
             }
         }

@@ -27,7 +27,7 @@ use crate::Incarnation;
 /// This is a tenth more than [`WATCH_GAP_MAX`], because another machine's clock measures that.
 const ATTESTATION_DELAY: Duration = WATCH_GAP_MAX.saturating_add(Duration::from_millis(100));
 /// A neighbour that is silent for this long, which is three heartbeats, is no longer designated.
-const CANDIDATE_TIMEOUT: Duration = Duration::from_millis(300);
+pub(super) const CANDIDATE_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// A process that could be an attestor, and how many attestations it has counted so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

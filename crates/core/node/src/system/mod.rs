@@ -4,11 +4,15 @@
 //! - Heartbeats between nodes (`neighbours`), and what they show: a peer that has stopped
 //!   (`failure_detector`), or that this node is slow (`slow_node`).
 //! - Cluster time (`cluster_time`), and which nodes are near a limit (`pressure`).
-//! - Whether the node's disk holds all that its last incarnation acted on (`attestor`).
+//! - Whether the node's disk holds all that its last incarnation acted on (`attestor`, and
+//!   `clean_stop`).
 
 mod attestor;
 #[cfg(test)]
 mod attestor_model;
+mod clean_stop;
+#[cfg(test)]
+mod clean_stop_model;
 mod clock;
 mod cluster_time;
 mod control;
@@ -28,6 +32,8 @@ use kore_model::NodeId;
 use kore_partition::rare;
 
 pub(crate) use self::attestor::{DiskTrust, WalMark};
+use self::clean_stop::CleanStop;
+pub(crate) use self::clean_stop::StopRecord;
 pub(crate) use self::clock::NodeClocks;
 use self::cluster_time::ClusterTime;
 pub(crate) use self::cluster_time::SavedTime;
@@ -45,7 +51,9 @@ use crate::job::JobBody;
 use crate::local_message::LocalMessage;
 use crate::replica::{RAFT_TICK, RaftGroup};
 use crate::wal::{REWRITE_AGE, WalLocation, WalRecord};
-use crate::{Corrupt, DiskState, Effect, Input, LinkEvent, NodeConfig, WorkerStatus};
+use crate::{
+    Corrupt, DiskState, Effect, Input, LinkEvent, LocalEnvelope, NodeConfig, WorkerStatus,
+};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 
@@ -79,6 +87,7 @@ pub(crate) struct SystemWorker {
     time_reports: Interval,
     clock_reports: Interval,
     samples: Interval,
+    stop: Option<CleanStop>,
 }
 
 impl SystemWorker {
@@ -105,6 +114,7 @@ impl SystemWorker {
             time_reports: Interval::default(),
             clock_reports: Interval::default(),
             samples: Interval::default(),
+            stop: None,
         }
     }
 
@@ -118,13 +128,20 @@ impl SystemWorker {
                 (self.previous.mark, self.mark_at) = (Some(mark), Some(location))
             }
             WalRecord::Time(time) => self.saved_time = Some(time),
+            WalRecord::Stop(stop) => self.previous.stop = Some(stop),
             record => self.control.replay(record, location)?,
         }
         Ok(())
     }
 
     pub fn step(&mut self, input: Input, cx: &mut Context) {
+        if self.stop.is_some() && !matches!(input, Input::Status { .. }) {
+            return self.step_halted(input, cx);
+        }
         match input {
+            Input::Stop => {
+                self.stop = Some(CleanStop::begin(self.neighbours.absent(cx.now.instant), cx))
+            }
             Input::Start => {
                 let map = self.next_map.take().expect("a node starts with a map");
                 self.previous.start(&map, cx);
@@ -212,6 +229,9 @@ impl SystemWorker {
     /// Ends an iteration: applies the control group's entries, writes the WAL, and installs any new
     /// map.
     pub fn finish(&mut self, cx: &mut Context) {
+        if self.stop.is_some() {
+            return;
+        }
         let earlier = cx.effects.len();
         let replies = self.control.process_ready(cx);
         if self.control.map.version > self.newest_version(cx) {
@@ -236,6 +256,23 @@ impl SystemWorker {
         }
         for (caller, response) in replies {
             cx.reply(caller, response);
+        }
+    }
+
+    /// Advances a clean stop, and ignores all else.
+    fn step_halted(&mut self, input: Input, cx: &mut Context) {
+        let is_proven = self.is_proven(cx);
+        let Some(stop) = &mut self.stop else { return };
+        match input {
+            Input::Written { position } => {
+                cx.state.wal.synced(position);
+                stop.note_synced(cx);
+            }
+            Input::Local(LocalEnvelope(LocalMessage::Halted)) => stop.note_halted(is_proven, cx),
+            Input::Local(LocalEnvelope(LocalMessage::Proven { shard, map_version })) => {
+                self.proven[shard.0 - 1] = Some(map_version)
+            }
+            _ => {}
         }
     }
 
@@ -369,11 +406,16 @@ impl SystemWorker {
         }
     }
 
+    /// Whether every replica of the node is past probation.
+    fn is_proven(&self, cx: &Context) -> bool {
+        cx.state.map.is_formed()
+            && self.proven.iter().all(|version| *version == Some(cx.state.map.version))
+            && self.control.replica.as_ref().is_none_or(RaftGroup::is_proven)
+    }
+
     /// Writes the next mark. The heartbeats go out when it is synced.
     fn write_mark(&mut self, cx: &mut Context) {
-        let proven = cx.state.map.is_formed()
-            && self.proven.iter().all(|version| *version == Some(cx.state.map.version))
-            && self.control.replica.as_ref().is_none_or(RaftGroup::is_proven);
+        let proven = self.is_proven(cx);
         self.marks += 1;
         let (incarnation, designation) =
             (cx.state.config.incarnation, self.neighbours.designate(cx));

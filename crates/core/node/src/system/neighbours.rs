@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::attestor::{Attestation, Attestor, WATCH_GAP_MAX, WalMark};
 use super::clock::ClockBounds;
 use super::cluster_time::{PeerClocks, TimeEstimate, TimeReport};
-use super::designation::{AttestorId, Designation, Designations};
+use super::designation::{AttestorId, CANDIDATE_TIMEOUT, Designation, Designations};
 use super::slow_node::SpeedReport;
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
@@ -112,6 +112,16 @@ impl Neighbours {
         let last = |node| self.peers.get(node).and_then(|peer| peer.last);
         let is_heard = |node| last(node).is_some_and(|(heard, _)| now - heard <= STATUS_TIMEOUT);
         self.placed.iter().filter(|&node| !is_heard(node)).copied().collect()
+    }
+
+    /// The neighbours that have missed three heartbeats, the one that was heard least recently
+    /// first.
+    pub fn absent(&self, now: Instant) -> Vec<NodeId> {
+        let heard = |node: &NodeId| Some(self.peers.get(node)?.last?.0);
+        let mut absent = Vec::from_iter(self.placed.iter().copied());
+        absent.retain(|node| heard(node).is_none_or(|at| now - at > CANDIDATE_TIMEOUT));
+        absent.sort_by_key(heard);
+        absent
     }
 
     pub fn attestor(&mut self, peer: NodeId) -> &mut Attestor {

@@ -11,9 +11,9 @@ use std::collections::BTreeSet;
 use kore_control::ClusterMap;
 use kore_model::{Instant, NodeId};
 
-use super::announce;
 use super::attestor::{Attestation, NOTICE_WAIT, WalMark};
 use super::designation::AttestorId;
+use super::{StopRecord, announce};
 use crate::context::Context;
 use crate::local_message::LocalMessage;
 use crate::{DiskState, WalPosition};
@@ -23,6 +23,8 @@ use crate::{DiskState, WalPosition};
 pub(super) struct PreviousIncarnation {
     /// The last mark that an earlier incarnation left.
     pub mark: Option<WalMark>,
+    /// The last record of a clean stop, which may be older than that mark.
+    pub stop: Option<StopRecord>,
     /// The position at which the replayed WAL ended.
     end: WalPosition,
     /// When this incarnation started.
@@ -35,6 +37,10 @@ impl PreviousIncarnation {
     pub fn start(&mut self, map: &ClusterMap, cx: &mut Context) {
         (self.end, self.started) = (cx.state.wal.end(), cx.now.instant);
         self.attestors = map.neighbours(cx.id());
+        let last = self.last_mark(cx).map(|mark| mark.incarnation);
+        if let Some(stop) = self.stop.take().filter(|stop| Some(stop.incarnation) == last) {
+            announce(LocalMessage::LastStop(stop), cx);
+        }
         announce(LocalMessage::PendingAttestors(self.attestors.iter().copied().collect()), cx);
     }
 
@@ -53,16 +59,22 @@ impl PreviousIncarnation {
         attestation: Attestation,
         cx: &Context,
     ) -> bool {
-        let config = &cx.state.config;
-        let Some(mark) = self.mark else { return false };
-        config.disk == DiskState::Intact
-            && self.attestors.contains(&attestor.node)
-            // The saved node epoch must be of the same incarnation as the mark. Otherwise we could
-            // not tell from the epochs that peers accepted whether a clone has run since.
-            && config.previous.map(|it| it.incarnation) == Some(mark.incarnation)
-            && attestation.to == config.incarnation
+        let Some(mark) = self.last_mark(cx) else { return false };
+        self.attestors.contains(&attestor.node)
+            && attestation.to == cx.state.config.incarnation
             && attestation.fits(mark, self.end)
-&& mark.designation.admits(attestor, attestation.designation())
+            && mark.designation.admits(attestor, attestation.designation())
+    }
+
+    /// The last mark, if the disk is whole enough to be compared with what peers know.
+    fn last_mark(&self, cx: &Context) -> Option<WalMark> {
+        let config = &cx.state.config;
+        // The saved node epoch must be of the same incarnation as the mark. Otherwise we could not
+        // tell from the epochs that peers accepted whether a clone has run since.
+        self.mark.filter(|mark| {
+            config.disk == DiskState::Intact
+                && config.previous.map(|it| it.incarnation) == Some(mark.incarnation)
+        })
     }
 }
 

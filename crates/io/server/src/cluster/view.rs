@@ -15,6 +15,7 @@ use kore_wire::Leadership;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 
+use super::addresses::AddressBook;
 use crate::os::clock;
 
 /// How many leader updates are kept. A client that has missed more learns the rest from `NotLeader`
@@ -25,6 +26,7 @@ const LEADER_UPDATES_MAX: usize = 1024;
 pub struct LocalView {
     map: ArcSwap<ClusterMap>,
     map_changed: Notify,
+    pub addresses: AddressBook,
     leaders: RwLock<BTreeMap<GroupId, Leadership>>,
     /// The latest elections, oldest first. `elections` counts all that there have been.
     leader_updates: RwLock<VecDeque<Leadership>>,
@@ -49,6 +51,7 @@ impl LocalView {
         Self {
             map,
             map_changed: Notify::new(),
+            addresses: AddressBook::default(),
             leaders: RwLock::default(),
             leader_updates: RwLock::default(),
             elections: ElectionCount::default(),
@@ -71,7 +74,9 @@ impl LocalView {
     }
 
     pub fn set_map(&self, map: Arc<ClusterMap>) {
-        self.map.rcu(|old| if map.version > old.version { map.clone() } else { old.clone() });
+        let old =
+            self.map.rcu(|old| if map.version > old.version { map.clone() } else { old.clone() });
+        self.addresses.follow_map(&old, &self.map());
         self.changes.fetch_add(1, Release);
         self.map_changed.notify_waiters();
     }

@@ -5,9 +5,12 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use kore_control::{ClusterMap, MetadataProposal};
-use kore_node::{Envelope, EpochOrder, Incarnation, Input, Job, LinkEvent, WalPosition, WorkerId};
+use kore_control::{ClusterMap, DiskId, MetadataProposal};
+use kore_node::{
+    Envelope, Epoch, EpochOrder, Incarnation, Input, Job, LinkEvent, WalPosition, WorkerId,
+};
 use kore_tls::MaybeTlsStream;
+use tokio::time::timeout;
 use tracing::warn;
 
 use super::dial::post_accepted_before;
@@ -20,6 +23,8 @@ use crate::shared::peer_frames::{FrameReader, malformed};
 
 /// How long an admission may take. It is well within the caller's timeout, and the caller retries.
 const ADMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The address that a node has left often answers nothing at all.
+const OLD_ADDRESS_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// How far this node has got with starting, and so what it can tell a caller. The listener supplies
 /// it.
@@ -97,39 +102,50 @@ pub async fn serve(
 /// Returns `None` if we accept this process of the peer, or else the response that turns it away.
 ///
 /// A newer process is accepted only if it is the one at the node's address. We could send nothing
-/// to a clone that was started elsewhere, so it must not fence the original.
+/// to a clone that was started elsewhere, so it must not fence the original. A node may move to
+/// another address, but only if no other process of it answers at the old one.
 async fn check_dialer(dialer: &DialerInfo, peers: &Peers) -> io::Result<Option<HelloResponse>> {
-    let map = peers.node.view.map();
+    let (map, addresses) = (peers.node.view.map(), &peers.node.view.addresses);
     if map.is_retired(dialer.node) {
         return Ok(Some(HelloResponse::Retired));
     }
+    let known = addresses.of(&map, dialer.node);
+    let has_moved = known.as_ref() != Some(&dialer.address);
     match (peers.fence.compare(dialer.node, dialer.epoch), map.members.get(&dialer.node)) {
         (EpochOrder::Fenced(later), _) => return Ok(Some(HelloResponse::Fenced(later))),
-        (EpochOrder::Newer, Some(member)) => {
+        (order, Some(member)) if order == EpochOrder::Newer || has_moved => {
             // Report the new process even if the check below fails. We must not attest later as if
             // it had never run.
             let link = LinkEvent::Reached(dialer.epoch.incarnation);
             peers.node.inbox(WorkerId::SYSTEM).post([Input::Link { peer: dialer.node, link }]);
-            match handshake::dial(
-                &peers.node.security,
-                &member.address,
-                &Hello::GetEpoch(member.disk),
-            )
-            .await?
-            .1
+            let mut found = None;
+            if let Some(old) = known.filter(|_| has_moved && order == EpochOrder::Newer) {
+                let asked = timeout(OLD_ADDRESS_TIMEOUT, epoch_at(&old, member.disk, peers)).await;
+                found = asked.ok().and_then(Result::ok).filter(|&epoch| epoch != dialer.epoch);
+            }
+            if found.is_some()
+                || epoch_at(&dialer.address, member.disk, peers).await? != dialer.epoch
             {
-                HelloResponse::Epoch(epoch) if epoch == dialer.epoch => {}
-                HelloResponse::Epoch(_) => {
-                    warn!(peer = %dialer.node, "refused a second live copy of a node");
-                    return Ok(Some(HelloResponse::Duplicate));
-                }
-                _ => return Err(io::Error::other("the caller is not at its node's address")),
+                warn!(peer = %dialer.node, "refused a second live copy of a node");
+                return Ok(Some(HelloResponse::Duplicate));
             }
         }
         // If our map does not have the member yet, there is no address to check.
-        (EpochOrder::Newer, None) | (EpochOrder::Current, _) => {}
+        _ => {}
     }
-    peers.fence.accept(dialer.node, dialer.epoch).await.map(|()| None)
+    peers.fence.accept(dialer.node, dialer.epoch).await?;
+    if has_moved {
+        addresses.set(&peers.node.view.map(), dialer.node, &dialer.address);
+    }
+    Ok(None)
+}
+
+/// The epoch of the process that runs this disk at the address.
+async fn epoch_at(address: &str, disk: DiskId, peers: &Peers) -> io::Result<Epoch> {
+    match handshake::dial(&peers.node.security, address, &Hello::GetEpoch(disk)).await?.1 {
+        HelloResponse::Epoch(epoch) => Ok(epoch),
+        _ => Err(io::Error::other("the caller is not at its node's address")),
+    }
 }
 
 /// Proposes to admit a new node. Only the control group's leader can, so the new node asks every
@@ -162,7 +178,7 @@ async fn serve_envelopes(
             peers,
         );
     }
-    let outcome = read_system_connection(&mut socket, dialer, peers).await;
+    let outcome = read_system_connection(&mut socket, &dialer, peers).await;
     let link = match outcome {
         Ok(Some(flushed)) => LinkEvent::Ended { incarnation: dialer.epoch.incarnation, flushed },
         _ => LinkEvent::Broken(dialer.epoch.incarnation),
@@ -178,7 +194,7 @@ async fn serve_envelopes(
 /// came.
 async fn read_system_connection(
     socket: &mut MaybeTlsStream,
-    DialerInfo { node: from, epoch, .. }: DialerInfo,
+    &DialerInfo { node: from, epoch, .. }: &DialerInfo,
     peers: &Peers,
 ) -> io::Result<Option<WalPosition>> {
     let (mut had_heartbeat, mut flushed) = (false, None);

@@ -157,8 +157,17 @@ async fn a_node_that_is_dialled_learns_which_of_its_processes_the_dialler_accept
     for (accepted, accepted_before) in [(Some(clone), None), (Some(ours), Some(clone))] {
         let (cluster, node, epoch) = (map.cluster, NodeId(1), ends[0].peers.fence.epoch);
         let (purpose, expected_disk) = (ConnectionPurpose::Shards(PeerLane::Shared(0)), DiskId(2));
-        let sender =
-            DialerInfo { cluster, node, epoch, purpose, expected_disk, accepted, accepted_before };
+        let address = map.members[&node].address.clone();
+        let sender = DialerInfo {
+            cluster,
+            node,
+            epoch,
+            purpose,
+            expected_disk,
+            accepted,
+            accepted_before,
+            address,
+        };
         let (address, hello) = (&map.members[&NodeId(2)].address, Hello::Envelopes(sender));
         let _open = handshake::dial(&ends[0].peers.node.security, address, &hello).await.unwrap();
         let sockets = ends[1].sockets;

@@ -1,6 +1,7 @@
 //! The dialling side of a connection between nodes. It sends the hello, and acts on the response.
 
 use std::io::{self, ErrorKind};
+use std::sync::atomic::Ordering::Relaxed;
 
 use kore_model::NodeId;
 use kore_node::{Epoch, Input, LinkEvent};
@@ -20,7 +21,8 @@ pub async fn dial(
     report: impl Fn(LinkEvent),
 ) -> io::Result<Option<(MaybeTlsStream, Epoch)>> {
     let map = peers.node.view.map();
-    let Some(member) = map.members.get(&peer) else { return Ok(None) };
+    let known = map.members.get(&peer).zip(peers.node.view.addresses.of(&map, peer));
+    let Some((member, address)) = known else { return Ok(None) };
     let hello = Hello::Envelopes(DialerInfo {
         cluster: map.cluster,
         node: peers.node.id,
@@ -29,20 +31,21 @@ pub async fn dial(
         expected_disk: member.disk,
         accepted: peers.fence.of(peer),
         accepted_before: peers.fence.previous(peer),
+        address: peers.address.clone(),
     });
     let dialled = clock::instant();
-    let (socket, response) = handshake::dial(&peers.node.security, &member.address, &hello)
-        .await
-        .inspect_err(|error| {
-        if error.kind() == ErrorKind::ConnectionRefused {
-            report(LinkEvent::Refused { dialled });
-        }
-    })?;
+    let (socket, response) =
+        handshake::dial(&peers.node.security, &address, &hello).await.inspect_err(|error| {
+            if error.kind() == ErrorKind::ConnectionRefused {
+                report(LinkEvent::Refused { dialled });
+            }
+        })?;
     match response {
         HelloResponse::Accepted { epoch, accepted_before } => {
             if let Some(earlier) = accepted_before {
                 post_accepted_before(peers, earlier);
             }
+            peers.is_accepted.store(true, Relaxed);
             report(LinkEvent::Reached(epoch.incarnation));
             peers.fence.accept(peer, epoch).await?;
             enable_keepalive(&socket, purpose == ConnectionPurpose::System)?;
@@ -51,12 +54,12 @@ pub async fn dial(
         HelloResponse::Starting(incarnation) => report(LinkEvent::Reached(incarnation)),
         // Stale DNS can lead us to an empty node with another address, which says nothing about
         // this peer's disk.
-        HelloResponse::Empty { address } if address == member.address => {
+        HelloResponse::Empty { address: theirs }
+            if theirs == address && theirs == member.address =>
+        {
             report(LinkEvent::EmptyDisk)
         }
-        HelloResponse::Retired => {
-            _ = peers.node.retired_by.send_replace(Some(member.address.clone()))
-        }
+        HelloResponse::Retired => _ = peers.node.retired_by.send_replace(Some(address)),
         HelloResponse::Fenced(later) => peers.fence.stop(later).await,
         HelloResponse::Duplicate => halt(Error::Duplicate),
         HelloResponse::Empty { .. }

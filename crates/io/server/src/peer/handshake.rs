@@ -48,7 +48,7 @@ pub enum Hello {
 }
 
 /// Which process is dialling, and what it knows of the node that it means to reach.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DialerInfo {
     pub cluster: ClusterId,
     pub node: NodeId,
@@ -60,6 +60,8 @@ pub struct DialerInfo {
     pub accepted: Option<Epoch>,
     /// The epoch that it accepted before that one.
     pub accepted_before: Option<Epoch>,
+    /// Where the dialer listens, which the map may not have yet.
+    pub address: String,
 }
 
 /// Whose envelopes a connection is for.

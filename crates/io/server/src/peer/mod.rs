@@ -26,6 +26,7 @@ pub mod tests;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use kore_tls::MaybeTlsStream;
@@ -55,12 +56,23 @@ pub struct Peers {
     pub node: Arc<Node>,
     pub fence: Fence,
     pub attestors: Arc<Attestors>,
+    /// Where this process listens.
+    pub address: String,
+    /// Some peer has taken this process for its node's latest.
+    pub is_accepted: AtomicBool,
     channels: Channels,
 }
 
 impl Peers {
-    pub fn new(node: Arc<Node>, fence: Fence) -> Arc<Self> {
-        Arc::new(Self { node, fence, attestors: Arc::default(), channels: Channels::default() })
+    pub fn new(node: Arc<Node>, fence: Fence, address: String) -> Arc<Self> {
+        Arc::new(Self {
+            node,
+            fence,
+            address,
+            is_accepted: false.into(),
+            attestors: Arc::default(),
+            channels: Channels::default(),
+        })
     }
 }
 

@@ -80,8 +80,9 @@ pub fn node_with(id: u32, map: ClusterMap, epochs: &MemoryDisk) -> Arc<Peers> {
     let disk = Arc::new(RealDisk::open(dir.path()).unwrap());
     let events = EventStore::open(disk.clone(), EventStoreConfig::default()).unwrap();
     let checkpoints = Checkpoints::open(disk).unwrap();
+    let address = map.members[&NodeId(id)].address.clone();
     let node = Node::new(&config(id), map, events, checkpoints, Arc::default());
-    Peers::new(Arc::new(node.unwrap()), fence.unwrap())
+    Peers::new(Arc::new(node.unwrap()), fence.unwrap(), address)
 }
 
 /// Lets the listener serve this node's peers.
@@ -168,6 +169,16 @@ fn next_link(node: &Peers) -> (usize, LinkEvent) {
     panic!("the system worker was told nothing");
 }
 
+/// Where the node at `address` expects node 1 to be.
+async fn own_address(address: &str) -> String {
+    match handshake::dial(&Security::default(), address, &Hello::GetNodeInfo).await.unwrap().1 {
+        HelloResponse::NodeInfo(info) => {
+            info.map.map(|map| map.members[&NodeId(1)].address.clone()).unwrap_or_default()
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
 async fn dial_as(epoch: Epoch, address: &str) -> (MaybeTlsStream, HelloResponse) {
     let (cluster, node, expected_disk) = (ClusterId(1), NodeId(1), DiskId(2));
     let sender = DialerInfo {
@@ -178,6 +189,7 @@ async fn dial_as(epoch: Epoch, address: &str) -> (MaybeTlsStream, HelloResponse)
         expected_disk,
         accepted: None,
         accepted_before: None,
+        address: own_address(address).await,
     };
     handshake::dial(&Security::default(), address, &Hello::Envelopes(sender)).await.unwrap()
 }

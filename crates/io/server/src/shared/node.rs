@@ -9,7 +9,7 @@ use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Response, Term};
 use kore_node::{Job, NodeConfig, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
 use kore_wire::ClusterDescription;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 use super::inbox::{Inbox, RequestCost, Submission};
 use super::load::NodeLoad;
@@ -44,6 +44,8 @@ pub struct Node {
     pub is_disk_full: AtomicBool,
     /// The node has been asked to stop, and is transferring its leaderships.
     pub is_stopping: AtomicBool,
+    /// Notified once the workers have halted, and recorded that.
+    pub stopped: Notify,
     pub network_delay: NetworkDelay,
 }
 
@@ -77,6 +79,7 @@ impl Node {
             checkpoints,
             is_disk_full: false.into(),
             is_stopping: false.into(),
+            stopped: Notify::new(),
             network_delay: NetworkDelay::default(),
         })
     }
@@ -134,7 +137,7 @@ impl Node {
             cluster: map.cluster,
             node: self.id,
             leaders,
-            map: (map.version > known_version).then_some(map),
+            map: (map.version > known_version).then(|| self.view.addresses.correct(map)),
             time: self.view.cluster_time(),
         }
     }

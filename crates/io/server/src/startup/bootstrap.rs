@@ -89,7 +89,8 @@ pub fn check(
         Some((&node, member)) if member.is_retired() && !map.is_replaced(node) => {
             Err(IdentityMismatch::Retired)
         }
-        Some((_, member)) if member.address != me.address => {
+        // A node that was replaced can take its place back only at its old address.
+        Some((_, member)) if member.is_retired() && member.address != me.address => {
             Err(IdentityMismatch::OtherAddress(member.address.clone()))
         }
         _ => Ok(()),
@@ -204,13 +205,22 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_that_was_removed_or_moved_stops() {
+    fn a_disk_that_was_replaced_starts_only_at_its_old_address() {
+        let mut newer = cluster(7);
+        let (address, rack, members) = ("c".into(), "".into(), newer.ring.clone());
+        let change = MetadataChange::Replace { disk: DiskId(9), address, rack, members };
+        newer.apply(MetadataProposal { token: 1, change }).unwrap();
+        let moved = check(&empty(3, "z"), &cluster(7), &[member(1, "a", &newer), None, None]);
+        assert_eq!(moved, Err(IdentityMismatch::OtherAddress("c".into())));
+    }
+
+    #[test]
+    fn a_disk_that_was_removed_stops_and_one_that_has_moved_starts() {
         let mut newer = cluster(7);
         newer.version += 1;
         newer.members.get_mut(&NodeId(3)).unwrap().state = NodeState::Retired;
         let responses = [member(1, "a", &newer), None, None];
         assert_eq!(check(&empty(3, "c"), &cluster(7), &responses), Err(IdentityMismatch::Retired));
-        let moved = check(&empty(2, "z"), &cluster(7), &responses);
-        assert_eq!(moved, Err(IdentityMismatch::OtherAddress("b".into())));
+        assert_eq!(check(&empty(2, "z"), &cluster(7), &responses), Ok(()));
     }
 }

@@ -14,6 +14,7 @@ use super::bootstrap::{self, BootstrapStep};
 use super::planner;
 use crate::cluster::node_info::NodeInfo;
 use crate::error::IdentityMismatch;
+use crate::peer::Peers;
 use crate::peer::handshake::{self, Hello, HelloResponse};
 use crate::security::Security;
 use crate::shared::node::Node;
@@ -132,6 +133,40 @@ pub async fn advertise(node: Arc<Node>, kafka: String) {
         propose(security, &map, MetadataProposal { token: rand::random(), change }).await;
         sleep(backoff).await;
         backoff = BACKOFF_MAX.min(backoff + backoff / 4);
+    }
+}
+
+/// Keeps the node's own address in the map, for ever.
+///
+/// While the map has another, peers may have moved too, and could then no more find us than we them.
+/// So we ask the seeds where they are. The change is proposed only once a peer has accepted this
+/// process, so that a stray clone does not take the address of a node that runs.
+pub async fn register_address(peers: Arc<Peers>, me: NodeInfo) {
+    let Peers { node, is_accepted, .. } = &*peers;
+    let (security, addresses) = (&node.security, &node.view.addresses);
+    loop {
+        let map = node.view.map();
+        if map.members[&node.id].address == me.address || map.is_retired(node.id) {
+            node.view.map_after(map.version).await;
+            continue;
+        }
+        addresses.set(&map, node.id, &me.address);
+        let responses = ask_all(security, &me.seeds, &Hello::GetNodeInfo, VERIFY_TIMEOUT).await;
+        let newest = bootstrap::newest(&map, &responses);
+        let listed = newest.nodes().filter(|_| newest.version > map.version);
+        let listed = listed.map(|(_, member)| (member.disk, &member.address));
+        let answered = responses.iter().flatten().map(|seed| (seed.disk, &seed.address));
+        for (disk, address) in listed.chain(answered).filter(|&(disk, _)| disk != me.disk) {
+            if let Some(peer) = map.node_with_disk(disk) {
+                addresses.set(&map, peer, address);
+            }
+        }
+        if is_accepted.load(Relaxed) || map.nodes().count() == 1 {
+            let change = MetadataChange::SetAddress { node: node.id, address: me.address.clone() };
+            let proposal = MetadataProposal { token: rand::random(), change };
+            propose(security, &addresses.correct(map), proposal).await;
+        }
+        sleep(BACKOFF_MAX).await;
     }
 }
 

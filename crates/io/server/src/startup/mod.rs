@@ -167,7 +167,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     node.load = Arc::new(NodeLoad::new(options.fast_gets));
     let node = Arc::new(node);
 
-    let peers = Peers::new(node.clone(), fence);
+    let peers = Peers::new(node.clone(), fence, address.clone());
     let forwarder = Forwarder::new(node.clone());
     let (gauges, memory) =
         (Arc::new(ResourceGauges::default()), ClientMemory::new(options.memory_limit));
@@ -204,7 +204,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     }
     // Backfill gets half of the rate, because old events are the less urgent part of catching up.
     runtimes.clients.spawn(fanout.clone().backfill(options.catch_up_bytes_per_second / 2));
-    listener.open(peers, api.clone().open());
+    listener.open(peers.clone(), api.clone().open());
 
     runtimes.clients.spawn(fanout.notifier.clone().run(node.load.clone()));
     runtimes.clients.spawn(fanout.notifier.clone().sweep_tail_caches(node.load.clone()));
@@ -212,6 +212,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     runtimes.clients.spawn(outage_log::run(node.clone(), api.clone()));
     runtimes.clients.spawn(packet_loss::run(node.clone()));
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
+    runtimes.peers.spawn(joining::register_address(peers, listener.node_info()));
     runtimes.peers.spawn(joining::handle_retirement(node.clone(), listener.node_info()));
     runtimes.peers.spawn(announce_when_ready(node.clone(), api, address, kafka_address));
     Ok(node)
@@ -220,6 +221,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
 async fn announce_when_ready(node: Arc<Node>, api: Arc<Api>, address: String, kafka: String) {
     while !node.is_ready()
         || !node.view.map().advertises(node.id, &kafka)
+        || node.view.map().node_at(&address) != Some(node.id)
         || is_taking_over(&node, &api).await
     {
         tokio::time::sleep(READY_POLL).await;

@@ -1,11 +1,12 @@
 //! A planned stop, which transfers this node's leaderships so that callers need not wait for
-//! elections. Nothing is saved or closed, because a node must survive `kill -9` anyway.
+//! elections. It then records a clean stop, with which the node can restart while another is down.
+//! Nothing else is saved or closed, because a node must survive `kill -9` anyway.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use kore_node::Input;
+use kore_node::{Input, WorkerId};
 use tokio::signal::unix::Signal;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -22,6 +23,8 @@ const POLL: Duration = Duration::from_millis(10);
 /// after the exit hangs until the kernel has freed our memory, because only then does it close our
 /// sockets.
 const GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// A node whose disk is hung or full stops without the record, as if it had been killed.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Waits for SIGTERM, and returns once other nodes lead in this one's place. A node that is still
 /// starting leads nothing, and returns at once.
@@ -36,6 +39,10 @@ pub async fn on_signal(
     };
     signal.recv().await;
     transfer_leaderships(&node).await;
+    node.inbox(WorkerId::SYSTEM).post([Input::Stop]);
+    if timeout(RECORD_TIMEOUT, node.stopped.notified()).await.is_err() {
+        warn!("the disk did not record the stop in time");
+    }
     Ok(())
 }
 

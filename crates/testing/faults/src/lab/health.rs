@@ -63,6 +63,17 @@ impl Lab {
         recovered
     }
 
+    pub async fn expect_no_probation(&self, nodes: &[usize]) -> Result<()> {
+        let nodes = || nodes.iter().map(|&node| self.load.clients.nodes[node].status());
+        wait::until("no replica is on probation", || async {
+            let statuses = try_join_all(nodes()).await?;
+            let found = statuses.iter().flat_map(|it| &it.replicas).find(|it| it.on_probation);
+            ensure!(found.is_none(), "{found:?}");
+            Ok(())
+        })
+        .await
+    }
+
     /// Returns the moment that the node says it waits for nobody, or after `span`.
     pub async fn catch_trusted(&self, node: usize, span: Duration) {
         let node = &self.load.clients.nodes[node];

@@ -134,6 +134,19 @@ impl Lab {
         Ok(Client::builder().with_files(ca, token)?.with_map(self.load.clients.map.clone()))
     }
 
+    /// Runs the `kore` command as an operator would, and returns what it printed.
+    pub fn command(&mut self, line: &str) -> Result<String> {
+        say!(self, "  kore {line}");
+        let (kore, servers) = (self.options().binary.clone(), self.cluster.addresses().join(","));
+        let words = line.split(' ');
+        let mut command = cmd!(self.sh, "{kore} {words...} --servers {servers}").quiet();
+        if self.cluster.ca_file().exists() {
+            command = command.env("KORE_CA", self.cluster.ca_file());
+            command = command.env("KORE_TOKEN_FILE", self.cluster.root_token_file());
+        }
+        Ok(tokio::task::block_in_place(|| command.read())?)
+    }
+
     /// For nodes that start from now on.
     pub fn options(&mut self) -> &mut Options {
         self.cluster.options_mut()

@@ -5,6 +5,7 @@
 
 mod identity;
 mod overload;
+mod restarts;
 pub mod trust_disk;
 
 use std::time::Duration;
@@ -97,6 +98,14 @@ pub enum Scenario {
     TwoClocks,
     /// Make most clocks or all jump by seconds to days, and restart nodes meanwhile
     ClockJump,
+    /// Stop nodes cleanly while another is away, singly and together; they must serve by themselves
+    StopWhileDown,
+    /// Copy A's disk at a clean stop, commit through A and B, put the copy back, take B away
+    CleanStopTrap,
+    /// Stop or kill all nodes, and start all but one, with `trust-disk` on those that wait
+    PartialReturn,
+    /// The same with no operator, where disks are always trusted
+    AlwaysTrusted,
 }
 
 /// How a node comes to have forgotten.
@@ -187,6 +196,10 @@ impl Scenario {
                     lab.expect_service().await?;
                 }
             }
+            Self::StopWhileDown => restarts::stop_while_down(lab, [a, b, c]).await?,
+            Self::CleanStopTrap => return restarts::trap(lab, [a, b, c]).await,
+            Self::PartialReturn => restarts::partial_return(lab, c).await?,
+            Self::AlwaysTrusted => return restarts::always_trusted(lab, c).await,
             Self::Storm => return storm(lab).await,
             Self::FlipBit => return recover(lab, a, Amnesia::Damaged(Damage::FlipBit)).await,
             Self::Truncate => return recover(lab, a, Amnesia::Damaged(Damage::Truncate)).await,

@@ -115,6 +115,15 @@ impl Cluster {
         }
     }
 
+    /// The last step of a planned stop. The process ends by itself once it has recorded that.
+    pub fn finish_stopping(&mut self, host: HostId) {
+        if let HostState::Running(process) = &mut self[host].state {
+            info!("{host} halts its workers");
+            process.is_stopping = true;
+            self.post(host, WorkerId::SYSTEM, Input::Stop);
+        }
+    }
+
     /// One of the host's threads gets no core for a while, and the others run on.
     pub fn stall_a_worker(&mut self, host: HostId, span: Duration) {
         let until = self.now() + span;
@@ -418,6 +427,7 @@ impl Cluster {
                 Effect::EventsEpoch { .. }
                 | Effect::SlowNodes(_)
                 | Effect::LeaderElsewhere { .. } => {}
+                Effect::Stopped => self.kill(host),
                 Effect::Repaired => self.forget_damage(host),
             }
         }

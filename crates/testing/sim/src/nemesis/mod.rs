@@ -5,6 +5,7 @@
 //! faults may overlap.
 
 mod churn;
+mod clean_stops;
 mod data_loss;
 mod identity;
 mod scenarios;
@@ -63,6 +64,9 @@ pub enum Fault {
     Death,
     PlannedStop,
     MisplacedTrust,
+    CleanStop,
+    CleanStopMany,
+    CleanStopTrap,
 }
 
 const FAULTS: [Fault; 24] = {
@@ -379,6 +383,9 @@ impl Nemesis {
             | Fault::ChooseVoters
             | Fault::Death
             | Fault::PlannedStop => self.churn(fault, victim, cluster, span),
+            Fault::CleanStop => self.stop_cleanly(cluster, victim, span),
+            Fault::CleanStopMany => self.stop_all_cleanly(cluster, victim, span),
+            Fault::CleanStopTrap => self.begin_clean_stop_trap(cluster),
             Fault::MisplacedTrust => unreachable!("it comes only after the history is judged"),
         }
         *self.inflicted.entry(fault).or_default() += 1;

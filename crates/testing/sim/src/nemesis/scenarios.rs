@@ -39,7 +39,12 @@ impl Nemesis {
         });
     }
 
-    fn finish_old_disk_trap(&mut self, cluster: &mut Cluster, forgets: HostId, knows: HostId) {
+    pub(super) fn finish_old_disk_trap(
+        &mut self,
+        cluster: &mut Cluster,
+        forgets: HostId,
+        knows: HostId,
+    ) {
         if self.data_loss.put_back_its_copy(cluster, forgets).is_some() {
             let how = self.rng.pick(&[Cluster::kill as Stop, Cluster::cut_power]);
             let (soon, late) = (self.rng.millis(1..500), self.rng.millis(4000..6000));

@@ -3,22 +3,16 @@
 mod clocks;
 mod health;
 mod members;
+mod trust;
 
-use std::fmt;
 use std::time::Duration;
 
 use kore_control::NodeState;
-use serde::Serialize;
 
 use self::members::Target;
 use crate::connection::Connection;
-use crate::failure::{CHECK_NODES, Failure, Kind};
+use crate::failure::Failure;
 use crate::output::Output;
-
-const TRUST_WARNING: &str = "\
-If the disk is an old copy, such as a restored backup or a rolled-back snapshot, trusting it can \
-lose acknowledged writes for good: a node that returns with them will discard them. Starting the \
-nodes that it waits for is always safe.";
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
@@ -60,18 +54,13 @@ pub enum Verb {
         #[arg(long)]
         yes: bool,
     },
-    /// Declare that a restarted node's disk is not an old copy, so that it stops waiting for peers
+    /// Declare that disks are not old copies, so that restarted nodes stop waiting for their peers
     #[command(after_help = format!(
-        "Warning: {TRUST_WARNING}\n\nExample:\n  kore cluster trust-disk 10.0.0.2:7420 --yes"
+        "Warning: {}\n\nExamples:\n  kore cluster trust-disk --all\n  \
+         kore cluster trust-disk 10.0.0.2:7420 --yes\n  kore cluster trust-disk --always on",
+        trust::WARNING
     ))]
-    TrustDisk {
-        /// The node, as `kore cluster status` gives it
-        #[arg(value_name = "HOST:PORT")]
-        address: String,
-        /// You are sure that the disk is the one that the node last wrote to
-        #[arg(long)]
-        yes: bool,
-    },
+    TrustDisk(trust::Trust),
 }
 
 impl Verb {
@@ -96,32 +85,7 @@ impl Verb {
             Self::AcceptClocks { yes } => {
                 clocks::accept(yes, &connection.open().await?, output).await
             }
-            Self::TrustDisk { yes: false, .. } => {
-                Err(Failure::new(Kind::Malformed, "trusting a disk needs --yes")
-                    .advise(TRUST_WARNING)
-                    .advise("Nothing was sent."))
-            }
-            Self::TrustDisk { address, yes: true } => {
-                let client = connection.open_at(vec![address.clone()]).await?;
-                client.trust_disk(&address).await.map_err(|error| match error {
-                    kore_client::Error::NotAttempted(_) => error.into(),
-                    _ => Failure::new(Kind::Unknown, error)
-                        .advise("The node may or may not have been told.")
-                        .advise(CHECK_NODES),
-                })?;
-                Ok(output.print(&Trusted { trusted: address })?)
-            }
+            Self::TrustDisk(trust) => trust.run(connection, output).await,
         }
-    }
-}
-
-#[derive(Serialize)]
-struct Trusted {
-    trusted: String,
-}
-
-impl fmt::Display for Trusted {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "the node at {} now trusts its disk", self.trusted)
     }
 }

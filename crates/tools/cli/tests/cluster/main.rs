@@ -34,6 +34,7 @@ mod outages;
 mod outcomes;
 mod random;
 mod request_ids;
+mod restarts;
 mod scans;
 mod security;
 mod streams;

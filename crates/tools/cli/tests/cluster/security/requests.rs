@@ -112,6 +112,7 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         ),
         (Rpc::AlterCluster(MetadataChange::SetNodeState { node: NodeId(1), state }), admin),
         (Rpc::AlterCluster(MetadataChange::ChooseVoters(Vec::new())), admin),
+        (Rpc::AlterCluster(MetadataChange::TrustDisks(false)), admin),
         (alter("mole", UserChange::Create(User::default())), admin),
         (alter("other", UserChange::Grant(grants("admin:cluster"))), admin),
         (Rpc::AlterCluster(MetadataChange::Barrier), None),

@@ -1,0 +1,80 @@
+//! Restarts while a node is away. Nothing may be lost in any of them, because no disk that goes on
+//! has forgotten anything.
+
+use anyhow::{Result, ensure};
+use rand::Rng;
+
+use super::{pause, take_away};
+use crate::lab::Lab;
+use crate::wait;
+
+pub async fn stop_while_down(lab: &mut Lab, [a, b, c]: [usize; 3]) -> Result<()> {
+    take_away(lab, c)?;
+    lab.expect_service().await?;
+    let others: Vec<_> = (0..lab.nodes()).filter(|&node| node != c).collect();
+    for stopped in [&[a][..], &[b], &others] {
+        // Only a node that is past probation records a clean stop.
+        lab.expect_no_probation(&others).await?;
+        stopped.iter().try_for_each(|&node| lab.stop(node))?;
+        pause(lab, 0, 2000).await?;
+        stopped.iter().try_for_each(|&node| lab.revive(node))?;
+        lab.expect_service().await?;
+    }
+    Ok(())
+}
+
+/// B alone has the newest writes. A's old disk ends with a clean stop, at which C was absent.
+pub async fn trap(lab: &mut Lab, [a, b, c]: [usize; 3]) -> Result<()> {
+    take_away(lab, c)?;
+    lab.stop(a)?;
+    lab.copy_disk(a)?;
+    lab.expect_service().await?;
+    pause(lab, 1100, 3000).await?;
+    lab.restore_disk(a)?;
+    lab.kill(b)?;
+    lab.heal_network()?;
+    [a, c].into_iter().try_for_each(|node| lab.revive(node))?;
+    pause(lab, 4000, 6000).await
+}
+
+pub async fn partial_return(lab: &mut Lab, away: usize) -> Result<()> {
+    restart_all_but(lab, away)?;
+    pause(lab, 2500, 4000).await?;
+    lab.command("cluster trust-disk --all --yes").map(drop)
+}
+
+pub async fn always_trusted(lab: &mut Lab, away: usize) -> Result<()> {
+    set_always(lab, true).await?;
+    lab.kill_all()?;
+    (0..lab.nodes()).filter(|&node| node != away).try_for_each(|node| lab.revive(node))?;
+    lab.expect_service().await?;
+    pause(lab, 1000, 2000).await?;
+    lab.revive(away)?;
+    set_always(lab, false).await
+}
+
+fn restart_all_but(lab: &mut Lab, away: usize) -> Result<()> {
+    let others = (0..lab.nodes()).filter(|&node| node != away);
+    if lab.rng.random() {
+        lab.kill_all()?;
+    } else {
+        // The one that stays away is the last to stop, so that no other counts it as absent.
+        others.clone().chain([away]).try_for_each(|node| lab.stop(node))?;
+    }
+    others.into_iter().try_for_each(|node| lab.revive(node))
+}
+
+/// Returns once every node has the setting.
+async fn set_always(lab: &mut Lab, is_on: bool) -> Result<()> {
+    let operator = lab.operator()?.with_timeout(wait::WAIT_TIMEOUT);
+    operator.always_trust_disks(is_on).await?;
+    for node in &lab.load.clients.nodes {
+        wait::until("a node has the setting", || async {
+            let map = operator.to_builder().connect([&node.address]).await?.map();
+            ensure!(map.trusts_disks == is_on, "{} does not", node.address);
+            Ok(())
+        })
+        .await?;
+    }
+    pause(lab, 500, 500).await
+}

@@ -1,0 +1,123 @@
+//! `kore cluster trust-disk`: an operator's word that disks are not old copies.
+
+use std::fmt;
+
+use futures::future::join_all;
+use kore_client::{Client, Error, MemberStatus};
+use serde::Serialize;
+
+use crate::confirm::confirm;
+use crate::connection::Connection;
+use crate::failure::{CHECK_NODES, Failure, Kind};
+use crate::output::{Output, note};
+
+pub const WARNING: &str = "\
+If the disk is an old copy, such as a restored backup or a rolled-back snapshot, trusting it can \
+lose acknowledged writes for good: a node that returns with them will discard them. Starting the \
+nodes that it waits for is always safe.";
+const ALWAYS_WARNING: &str = "\
+If a node's disk is ever rolled back to a snapshot or cloned, Kore may then not notice. That can lose \
+acknowledged writes, and leave replicas that differ.";
+
+#[derive(clap::Args)]
+pub struct Trust {
+    #[command(flatten)]
+    scope: Scope,
+    /// You are sure that each disk is the one that its node last wrote to
+    #[arg(long)]
+    yes: bool,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Scope {
+    /// One node, as `kore cluster status` gives it
+    #[arg(value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// Every node that is waiting now
+    #[arg(long)]
+    all: bool,
+    /// Every disk from now on, so that any majority serves after a restart. It is off by default
+    #[arg(long, value_name = "on|off", hide_possible_values = true)]
+    #[arg(value_parser = clap::builder::BoolishValueParser::new())]
+    always: Option<bool>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Trusted {
+    One { trusted: String },
+    All { trusted: Vec<String> },
+    Always { always: bool },
+}
+
+impl Trust {
+    pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
+        let ask =
+            |action, warning| if self.yes { Ok(()) } else { confirm(action, warning, "trust") };
+        let trusted = match self.scope {
+            Scope { address: Some(ref address), .. } => {
+                ask("trusting a disk", WARNING)?;
+                let client = connection.open_at(vec![address.clone()]).await?;
+                client.trust_disk(address).await.map_err(failure)?;
+                Trusted::One { trusted: address.clone() }
+            }
+            Scope { always: Some(always), .. } => {
+                if always {
+                    ask("trusting all disks", ALWAYS_WARNING)?;
+                }
+                connection.open().await?.always_trust_disks(always).await.map_err(failure)?;
+                Trusted::Always { always }
+            }
+            Scope { .. } => {
+                let client = connection.open().await?;
+                let waiting = waiting_nodes(&client).await?;
+                if !waiting.is_empty() {
+                    ask("trusting these disks", WARNING)?;
+                }
+                let told = join_all(waiting.iter().map(|address| client.trust_disk(address))).await;
+                told.into_iter().collect::<Result<(), _>>().map_err(failure)?;
+                Trusted::All { trusted: waiting }
+            }
+        };
+        Ok(output.print(&trusted)?)
+    }
+}
+
+/// The addresses of the nodes that wait for a peer.
+async fn waiting_nodes(client: &Client) -> Result<Vec<String>, Failure> {
+    let mut waiting = Vec::new();
+    for MemberStatus { node, address, status } in client.status().await.members {
+        let replicas = status.iter().flat_map(|status| &status.replicas);
+        let replicas: Vec<_> = replicas.filter(|it| !it.waiting_for.is_empty()).collect();
+        if !replicas.is_empty() {
+            note(format!("Node {node} at {address} waits, in {} of its groups.", replicas.len()));
+            waiting.push(address);
+        }
+    }
+    Ok(waiting)
+}
+
+fn failure(error: Error) -> Failure {
+    match error {
+        Error::NotAttempted(_) => error.into(),
+        _ => Failure::new(Kind::Unknown, error)
+            .advise("It may or may not have taken effect. It is safe to repeat.")
+            .advise(CHECK_NODES),
+    }
+}
+
+impl fmt::Display for Trusted {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut line = |address: &String| writeln!(f, "the node at {address} now trusts its disk");
+        match self {
+            Self::One { trusted } => line(trusted),
+            Self::All { trusted } if trusted.is_empty() => writeln!(f, "no node is waiting"),
+            Self::All { trusted } => trusted.iter().try_for_each(line),
+            Self::Always { always: true } => writeln!(f, "a restarted node now trusts its disk"),
+            Self::Always { always: false } => {
+                writeln!(f, "a restarted node now waits unless it can rule out an old disk")
+            }
+        }
+    }
+}
