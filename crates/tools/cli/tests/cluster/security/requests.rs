@@ -164,9 +164,9 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
                     proposal: MetadataProposal { token: 0, change },
                     options: OPTIONS,
                 };
-                of_answer(
-                    grpc.alter_cluster(pb::AlterClusterRequest::from(alter)).await?.into_inner(),
-                )
+                of_answer(kore_wire::status::from_result(
+                    grpc.alter_cluster(pb::AlterClusterRequest::from(alter)).await,
+                )?)
             }
             Rpc::ListGroups => {
                 let list = grpc.list_groups(pb::ListGroupsRequest::default()).await?.into_inner();
