@@ -197,7 +197,7 @@ pub enum Invalid {
     AlreadyExists(Name),
     #[error("this request ID was used before, for a different batch")]
     IdReused,
-    #[error("this request ID was generated in the future; check the client's clock")]
+    #[error("this request ID is dated well after cluster time, so the clock that made it is ahead")]
     IdFromFuture,
     #[error("offset {asked} is no longer kept; the first is {first}")]
     OffsetDropped { asked: Offset, first: Offset },

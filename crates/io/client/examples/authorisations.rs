@@ -27,17 +27,17 @@ pub async fn play(client: &Client) -> Result<(), Error> {
     client.put(card(), "100").await?;
 
     let first = authorise("order/1", 30, Duration::from_secs(3600));
-    println!("hold 30 for order 1, for an hour: {}", say(client.commit(first).await));
+    println!("hold 30 for order 1, for an hour: {}", say(client.commit_outcome(first).await));
     let second = authorise("order/2", 45, Duration::from_secs(1));
-    println!("hold 45 for order 2, for a second: {}", say(client.commit(second).await));
-    println!("capture order 1: {}", say(client.commit(capture("order/1")).await));
+    println!("hold 45 for order 2, for a second: {}", say(client.commit_outcome(second).await));
+    println!("capture order 1: {}", say(client.commit_outcome(capture("order/1")).await));
 
     // A real service would run this for ever, in any number of processes.
     let mut consumer = client.consumer("release-holds", "hold-changes").join().await?;
     while release_expired(&mut consumer).await? == 0 {}
     consumer.leave().await?;
 
-    println!("capture order 2: {}", say(client.commit(capture("order/2")).await));
+    println!("capture order 2: {}", say(client.commit_outcome(capture("order/2")).await));
     let available = client.get(card()).await?.expect("the card exists").value;
     println!("available: {}", available.escape_ascii());
     Ok(())
@@ -80,7 +80,7 @@ async fn release_expired(consumer: &mut Consumer) -> Result<usize, Error> {
         _ => Batch::new().add(card(), Add::unbounded(total)),
     };
     // If this does not commit, the same events come again.
-    let Outcome::Committed(_) = consumer.commit(refund).await else { return Ok(0) };
+    let Ok(_) = consumer.commit(refund).await else { return Ok(0) };
     orders.iter().for_each(|order| println!("{} expired, and is released", order.escape_ascii()));
     Ok(orders.len())
 }

@@ -5,7 +5,7 @@
 //! Start a cluster with `kore dev`, and then any number of these:
 //!
 //! ```sh
-//! cargo run -p kore-client --example ledger -- --servers HOST:PORT
+//! cargo run -p kore-client --example ledger
 //! kore stream append payments 1250 --key merchant/3
 //! kore table get balances merchant/3
 //! ```
@@ -13,11 +13,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use clap::Parser;
-use kore_client::{Client, Consumer, ConsumerRecord, Error};
-use kore_model::{
-    AbortReason, Add, Batch, Event, Invalid, Key, Name, NotAttempted, Outcome, Retention,
+use kore_client::{
+    AbortReason, Add, Batch, Bytes, Client, CommitFailure, Consumer, ConsumerRecord, Error, Event,
+    Invalid, Key, Name, NotAttempted, Retention,
 };
 
 #[derive(Parser)]
@@ -61,14 +60,17 @@ async fn keep_books(consumer: &mut Consumer, args: &Args) -> Result<(), Error> {
         }
         // The sums and the offsets commit together or not at all. If they do not, the payments
         // come again, to this process or another. So there is nothing here to retry or undo.
-        match consumer.commit(post(&payments, args)).await {
-            Outcome::Committed(_) => {}
-            Outcome::Aborted(why @ AbortReason::Fenced { .. }) => println!("fenced: {why}"),
-            Outcome::Aborted(why @ AbortReason::OffsetMoved { .. }) => println!("overtaken: {why}"),
-            Outcome::Aborted(why) => return Err(why.into()),
-            Outcome::NotAttempted(why) if !why.is_retryable() => return Err(why.into()),
-            Outcome::NotAttempted(why) => println!("not attempted: {why}"),
-            Outcome::Unknown(why) => println!("unknown: {why}"),
+        let Err(error) = consumer.commit(post(&payments, args)).await else { continue };
+        match &error.failure {
+            CommitFailure::Aborted(why @ AbortReason::Fenced { .. }) => println!("fenced: {why}"),
+            CommitFailure::Aborted(why @ AbortReason::OffsetMoved { .. }) => {
+                println!("overtaken: {why}")
+            }
+            CommitFailure::NotAttempted(why) if why.is_retryable() => {
+                println!("not attempted: {why}")
+            }
+            CommitFailure::Unknown(why) => println!("unknown: {why}"),
+            CommitFailure::Aborted(_) | CommitFailure::NotAttempted(_) => return Err(error.into()),
         }
     }
 }

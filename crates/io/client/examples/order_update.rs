@@ -1,25 +1,25 @@
 //! One order update, as a payments gateway makes it: claim the idempotency key, move the order's
 //! status on and publish the event, all in one commit.
 //!
-//! Start a cluster with `kore dev`, and give this the address of any node:
+//! Start a cluster with `kore dev`, and then:
 //!
 //! ```sh
-//! cargo run -p kore-client --example order_update -- HOST:PORT
+//! cargo run -p kore-client --example order_update
 //! ```
 
 use std::time::Duration;
 
-use futures::StreamExt;
-use kore_client::{Client, Error, Start};
-use kore_model::{
-    AbortReason, Batch, Event, Expect, FoundState, Invalid, Key, NotAttempted, Outcome, Retention,
+use kore_client::{
+    Batch, Client, CommitError, Error, Event, Expect, FoundState, Invalid, Key, NotAttempted,
+    Retention, Start, StreamExt,
 };
 
 const CLAIM_TTL: Duration = Duration::from_secs(24 * 3600);
 
 #[tokio::main]
-async fn main() -> Result<(), Error> {
-    let client = Client::connect(std::env::args().skip(1)).await?;
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let server = std::env::args().nth(1).unwrap_or_else(|| "127.0.0.1:7420".into());
+    let client = Client::connect([server]).await?;
     unless_it_exists(client.create_table("claims").await)?;
     unless_it_exists(client.create_table("orders").await)?;
     unless_it_exists(client.create_stream("payments", None, Retention::default()).await)?;
@@ -38,36 +38,31 @@ async fn main() -> Result<(), Error> {
     Ok(())
 }
 
-async fn pay(client: &Client, idempotency_key: &str, order: &str) -> Result<String, Error> {
+async fn pay(client: &Client, idempotency_key: &str, order: &str) -> Result<String, CommitError> {
     let claim = Key::new("claims", idempotency_key.to_owned());
     let status = Key::new("orders", order.to_owned());
-    loop {
-        let seen = client.get(status.clone()).await?;
-        let batch = Batch::new()
-            .expect(claim.clone(), Expect::Absent)
-            .expect(status.clone(), seen.map_or(Expect::Absent, |row| Expect::Version(row.version)))
-            .put_with_ttl(claim.clone(), "paid", CLAIM_TTL)
-            .put(status.clone(), "paid")
-            .append("payments", Event::new("merchant/3", format!("{order} is paid")));
-
-        match client.commit(batch).await {
-            Outcome::Committed(receipt) => {
-                let event = receipt.events[0];
-                return Ok(format!("paid: partition {}, offset {}", event.partition, event.offset));
-            }
-            Outcome::Aborted(AbortReason::ConditionFailed {
-                condition: 0,
-                found: FoundState::Present { value: Some(first), .. },
-            }) => {
-                return Ok(format!("a repeat of a request that was \"{}\"", first.escape_ascii()));
-            }
-            // The order changed after it was read. Nothing was applied, so read it again.
-            Outcome::Aborted(AbortReason::ConditionFailed { .. }) => {}
-            Outcome::Aborted(why) => return Err(why.into()),
-            Outcome::NotAttempted(why) => return Err(why.into()),
-            // The shopper may safely try again: if this did commit, it holds the claim.
-            Outcome::Unknown(why) => return Err(why.into()),
+    // If the order changes after it has been read, `update` reads it again.
+    let paid = client.update([status.clone()], |[_seen]| {
+        Ok::<_, CommitError>(
+            Batch::new()
+                .expect(claim.clone(), Expect::Absent)
+                .put_with_ttl(claim.clone(), "paid", CLAIM_TTL)
+                .put(status.clone(), "paid")
+                .append("payments", Event::new("merchant/3", format!("{order} is paid"))),
+        )
+    });
+    match paid.await {
+        Ok(committed) => {
+            let event = committed.events[0];
+            Ok(format!("paid: partition {}, offset {}", event.partition, event.offset))
         }
+        Err(error) => match error.found() {
+            Some(FoundState::Present { value: Some(first), .. }) if error.key() == Some(&claim) => {
+                Ok(format!("a repeat of a request that was \"{}\"", first.escape_ascii()))
+            }
+            // The shopper may safely try again: if this did commit, it holds the claim.
+            _ => Err(error),
+        },
     }
 }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use kore_control::{ClusterMap, Token};
 use kore_model::Invalid;
 use kore_tls::Connector;
@@ -12,9 +12,9 @@ use kore_wire::{ClusterDescription, DEFAULT_TIMEOUT};
 use rand::seq::SliceRandom;
 use tonic::transport::Endpoint;
 
-use crate::driver::Driver;
+use crate::driver::{Driver, wall_time};
 use crate::transport::{ClientCredentials, ConnectTarget, Grpc, GrpcClient};
-use crate::{Client, Error};
+use crate::{Client, Error, advertised};
 
 /// How long to wait for one seed before trying the next as well.
 const NEXT_SEED_DELAY: Duration = Duration::from_millis(250);
@@ -51,17 +51,22 @@ impl ClientBuilder {
     }
 
     /// Gets the cluster map from any one of the seeds, each a `host:port`. It fails once every seed
-    /// has failed.
+    /// has failed, or if a seed answers but no node can be reached at the address that it advertises.
     pub async fn connect(
         self,
         seeds: impl IntoIterator<Item = impl ToString>,
     ) -> Result<Client, Error> {
         let seeds: Vec<_> = seeds.into_iter().map(|seed| seed.to_string()).collect();
-        let description = self.describe(seeds.clone()).await?;
+        let (seed, description) = self.describe(seeds.clone()).await?;
         let no_map = || Invalid::Malformed("the seed sent no map of its cluster".into());
         let client = self.clone().with_map(description.map.clone().ok_or_else(no_map)?);
         client.driver.set_seeds(self, seeds);
-        client.driver.with(|dispatcher| dispatcher.learn(client.driver.now(), description));
+        let node = description.node;
+        client.driver.with(|dispatcher| {
+            dispatcher.learn(client.driver.now(), description);
+            dispatcher.compare_clocks(client.driver.now(), wall_time());
+        });
+        advertised::check(&seed, node, &client.map(), client.timeout).await?;
         Ok(client)
     }
 
@@ -82,18 +87,20 @@ impl ClientBuilder {
     pub(crate) async fn describe(
         &self,
         mut seeds: Vec<String>,
-    ) -> Result<ClusterDescription, Error> {
+    ) -> Result<(String, ClusterDescription), Error> {
         let credentials = Arc::new(self.credentials.clone());
         seeds.shuffle(&mut rand::rng());
         let mut failure = Invalid::Malformed("no address to connect to was given".into()).into();
         let (mut untried, mut asked) = (seeds.iter(), FuturesUnordered::new());
         loop {
-            let ask = |seed| {
+            let ask = |seed: &str| {
+                let address = seed.to_owned();
                 GrpcClient::ask(
                     ConnectTarget::any(seed, credentials.clone()),
                     self.timeout,
                     |node| node.describe(0),
                 )
+                .map_ok(|description| (address, description))
             };
             asked.extend(untried.next().map(String::as_str).map(ask));
             match tokio::time::timeout(NEXT_SEED_DELAY, asked.next()).await {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::ClusterMap;
 use kore_model::{
-    Add, Batch, Event, EventOffset, Expect, Key, Name, Offset, Outcome, Receipt, Request,
-    RequestId, Response, Row, StreamPartition, UnknownOutcome, Version, WriteResult,
+    Add, Batch, Event, EventOffset, Expect, Key, Name, Offset, Receipt, Request, RequestId,
+    Response, Row, StreamPartition, UnknownOutcome, Version, WriteResult,
 };
 
 use crate::driver::{self, Driver};
@@ -36,14 +36,6 @@ impl Client {
     /// Returns a clone whose calls have this timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { driver: self.driver.clone(), timeout }
-    }
-
-    /// Commits the batch atomically. A batch that writes is given a generated ID if it has none.
-    ///
-    /// [`Outcome::NotAttempted`] means that no copy sent by this call was run. To be able to retry
-    /// after [`Outcome::Unknown`], first give the batch an ID from [`Self::generate_id`].
-    pub async fn commit(&self, batch: Batch) -> Outcome {
-        crate::outcomes::outcome(self.call(Request::Batch(batch), self.timeout).await)
     }
 
     /// Returns a new request ID for this batch. The batch can be retried with it for the length of

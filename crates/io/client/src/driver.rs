@@ -195,11 +195,15 @@ impl Driver {
     fn report(&self, node: NodeId, link: LinkId, report: LinkReport) {
         let mut state = self.state.lock();
         if state.links.get(&node).is_some_and(|(current, _)| *current == link) {
+            let has_time = matches!(&report, LinkReport::Described(it) if it.time.is_some());
             let input = state.input(node, report);
             let has_failed = matches!(input, Input::Broken(_) | Input::Unreachable(_));
             self.step(&mut state, input);
             if has_failed {
                 self.rebootstrap_if_lost(&mut state, node);
+            }
+            if has_time {
+                state.dispatcher.compare_clocks(self.now(), wall_time());
             }
         }
     }
@@ -214,7 +218,7 @@ impl Driver {
         let driver = self.weak_self.clone();
         tokio::spawn(async move {
             let described = builder.describe(seeds.clone()).await;
-            if let (Ok(description), Some(driver)) = (described, driver.upgrade())
+            if let (Ok((_, description)), Some(driver)) = (described, driver.upgrade())
                 && driver.with(|dispatcher| dispatcher.map().cluster) == description.cluster
             {
                 driver.with(|dispatcher| dispatcher.learn(driver.now(), description));

@@ -25,6 +25,12 @@ pub enum Error {
     Unreachable { address: String, why: String },
     #[error("a node sent damaged events: {0}")]
     Damaged(#[from] DecodeError),
+    /// A seed answered, but clients send their calls to the addresses that nodes advertise.
+    #[error(
+        "the node at {seed} advertises {advertised}, which this client cannot reach ({why}); \
+         start each node with an `--advertise` address that clients can reach"
+    )]
+    AdvertisedUnreachable { seed: String, advertised: String, why: String },
 }
 
 impl From<Invalid> for Error {
@@ -49,7 +55,10 @@ impl Error {
         match self {
             Self::NotAttempted(reason) => reason.is_retryable(),
             Self::Unknown(_) | Self::Unreachable { .. } => true,
-            Self::Aborted(_) | Self::Group(_) | Self::Damaged(_) => false,
+            Self::Aborted(_)
+            | Self::Group(_)
+            | Self::Damaged(_)
+            | Self::AdvertisedUnreachable { .. } => false,
         }
     }
 

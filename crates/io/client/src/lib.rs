@@ -1,22 +1,19 @@
 //! Kore's Rust client.
 //!
-//! ```no_run
-//! use kore_client::Client;
-//! use kore_model::{Batch, Event, Expect, Key, Outcome};
+//! This is the only crate that an application needs: it exports every type that its calls use.
 //!
-//! # async fn pay() -> Result<(), kore_client::Error> {
+//! ```no_run
+//! use kore_client::{Batch, Client, Event, Expect, Key};
+//!
+//! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
 //! let client = Client::connect(["127.0.0.1:7420"]).await?;
 //! let order = Key::new("orders", "order/7");
 //! let batch = Batch::new()
 //!     .expect(order.clone(), Expect::Absent)
 //!     .put(order, "paid")
 //!     .append("payments", Event::new("merchant/3", "order 7 is paid"));
-//! match client.commit(batch).await {
-//!     Outcome::Committed(receipt) => println!("published at {:?}", receipt.events[0]),
-//!     Outcome::Aborted(why) => println!("aborted, and will never apply: {why}"),
-//!     Outcome::NotAttempted(why) => println!("not attempted: {why}"),
-//!     Outcome::Unknown(why) => println!("it may have applied: {why}"),
-//! }
+//! let committed = client.commit(batch).await?;
+//! println!("published at {:?}", committed.events[0]);
 //! # Ok(()) }
 //! ```
 //!
@@ -24,8 +21,10 @@
 //! rest of the crate carries out those decisions. See `journal/client.md`.
 
 mod admin;
+mod advertised;
 mod builder;
 mod client;
+mod commit;
 mod credential_files;
 mod driver;
 mod error;
@@ -36,16 +35,32 @@ pub mod policy;
 mod scan;
 mod tail;
 mod transport;
+mod update;
 mod users;
 
 pub use admin::{ClusterStatus, MemberStatus};
 pub use builder::ClientBuilder;
+pub use bytes::Bytes;
 pub use client::Client;
+pub use commit::{CommitError, CommitFailure, Committed, outcome_of};
 pub use error::Error;
-pub use group::{Consumer, ConsumerBuilder, GroupPartitionStatus, GroupStatus};
+pub use futures::{StreamExt, TryStreamExt};
+pub use group::{
+    Consumer, ConsumerBuilder, DeadLetter, EventError, EventFailure, GroupPartitionStatus,
+    GroupStatus, Polled, Processor, Progress, RetryPolicy,
+};
+pub use kore_control::{ClusterMap, NodeState};
 pub use kore_control::{Grant, Quotas, Token, TokenId, User, UserChange};
+pub use kore_model::changes::{Change, ChangeKind};
 pub use kore_model::group::{
     GroupDescription, GroupError, GroupState, GroupSummary, MemberDescription, StreamPartitionRef,
+};
+pub use kore_model::{
+    AbortReason, Add, Append, Batch, Condition, Event, EventOffset, Expect, FinalOutcome,
+    FoundState, GeneratedId, Generation, Header, Invalid, Key, Mutation, Name, NodeId,
+    NotAttempted, Offset, OffsetCommit, Outcome, PartitionCommit, PartitionId, Receipt, RequestId,
+    Resource, Retention, Row, ScanDetail, ScannedRow, StreamInfo, StreamPartition, Timestamp,
+    UnknownOutcome, Version, Write, WriteResult, limits,
 };
 pub use kore_records::{Record, RecordRef};
 pub use kore_tls::Connector;

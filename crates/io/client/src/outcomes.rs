@@ -35,7 +35,7 @@ pub struct CommitReport {
 }
 
 impl Client {
-    /// Like [`Self::commit`], but also returns the request ID, and whether the outcome is a replay.
+    /// Like [`Self::commit_outcome`], but also returns the request ID, and whether the outcome is a replay.
     pub async fn commit_with_report(&self, mut batch: Batch) -> CommitReport {
         if batch.id.is_none() && !batch.is_read_only() {
             batch.id = Some(self.generate_id(&batch));

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::future::{join_all, try_join_all};
-use kore_client::{Client, Consumer, Error};
+use kore_client::{Client, Consumer, Error, outcome_of};
 use kore_local::{Cluster, Options};
 use kore_model::{
     Add, Batch, Event, Generation, Key, Offset, OffsetCommit, Outcome, PartitionCommit, Retention,
@@ -104,7 +104,8 @@ async fn save_each_second(client: &Client, layout: Layout, positions: u32) -> Re
             let due = began + Duration::from_secs(1) * (second * GROUPS + number) / GROUPS;
             sleep_until(due).await;
             let batch = layout.batch(group, member, positions, Offset(second.into()));
-            if positions > 0 && !matches!(client.commit(batch).await, Outcome::Committed(_)) {
+            if positions > 0 && !matches!(client.commit_outcome(batch).await, Outcome::Committed(_))
+            {
                 break;
             }
             latencies.push(due.elapsed());
@@ -146,7 +147,7 @@ async fn fill(client: &Client) {
             };
             let batch =
                 (0..1000).map(event).fold(Batch::new(), |batch, it| batch.append(STREAM, it));
-            assert!(matches!(client.commit(batch).await, Outcome::Committed(_)));
+            assert!(matches!(client.commit_outcome(batch).await, Outcome::Committed(_)));
         }
     };
     join_all((0..16).map(writer)).await;
@@ -171,7 +172,7 @@ async fn drain(client: &Client, members: usize) -> Result<(), Error> {
                         Add::unbounded(sum),
                     )
                 };
-                match consumer.commit(sums.into_iter().fold(Batch::new(), add)).await {
+                match outcome_of(consumer.commit(sums.into_iter().fold(Batch::new(), add)).await) {
                     Outcome::Committed(_) => {
                         done[0].fetch_add(payments.len() as u64, Relaxed)
                             + done[1].fetch_add(1, Relaxed)

@@ -53,6 +53,9 @@ impl Connection {
                     .advise("It has restarted, and lets in only root until it hears from a leader.")
             }
             Error::NotAttempted(refusal) => Failure::not_attempted(&refusal, "Nothing was sent."),
+            Error::AdvertisedUnreachable { .. } => {
+                Failure::new(Kind::NotAttempted, error).advise("Nothing was sent.")
+            }
             _ => {
                 let failure = Failure::new(
                     Kind::NotAttempted,

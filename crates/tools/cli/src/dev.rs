@@ -46,6 +46,10 @@ pub struct Args {
     /// had [default: a temporary directory, deleted at the end]
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
+    /// The first node's port. The others take every second port after it, and a node whose port is
+    /// in use takes a free one
+    #[arg(long, default_value = "7420", value_parser = clap::value_parser!(u16).range(1..))]
+    port: u16,
 }
 
 impl Args {
@@ -55,6 +59,7 @@ impl Args {
         let options = Options {
             http_port: usual_http_port.as_ref().map(|_| HTTP_PORT),
             kafka_port: usual_port.as_ref().map(|_| KAFKA_PORT),
+            first_port: Some(self.port),
             reserves_http: true,
             nodes: self.nodes.get(),
             partitions: self.partitions,
@@ -69,6 +74,10 @@ impl Args {
         let _advertisement = discovery::advertise(&cluster.addresses()).inspect_err(|why| {
             note(format!("Other commands will need --servers to find this cluster: {why}"));
         });
+        if !cluster.address(0).ends_with(&format!(":{}", self.port)) {
+            let (port, address) = (self.port, cluster.address(0));
+            note(format!("Connect to {address}: port {port} is in use, or --dir had other ports."));
+        }
         output.print(&Ready::of(&cluster))?;
         note(NEXT_STEPS);
         tokio::select! {

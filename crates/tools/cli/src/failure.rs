@@ -149,6 +149,7 @@ impl From<Error> for Failure {
                     GroupError::NotEmpty | GroupError::Incompatible => {
                         "Stop them first. `kore group describe` shows who they are."
                     }
+                    GroupError::InstanceReplaced => "That process goes on in this one's place.",
                     _ => "Correct that, and try again.",
                 };
                 Self::new(Kind::NotAttempted, error).advise(EFFECT).advise(remedy)

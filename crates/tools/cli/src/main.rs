@@ -23,9 +23,10 @@ mod stream;
 mod table;
 mod user;
 
+use std::io::Write;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use kore_cli::{data, document};
 
 use crate::connection::Connection;
@@ -99,6 +100,16 @@ Examples:
     /// Measure a cluster, and verify its answers
     #[command(subcommand, after_help = "Example:\n  kore bench orders --local 3 --rate 10000")]
     Bench(bench::Job),
+    /// Print a script that completes these commands in a shell
+    #[command(after_help = "\
+Example:
+  kore completions bash
+
+Load it from ~/.bashrc or ~/.zshrc with `source <(kore completions SHELL)`, or save it as
+~/.config/fish/completions/kore.fish.")]
+    Completions {
+        shell: clap_complete::Shell,
+    },
 }
 
 #[derive(clap::Args)]
@@ -131,6 +142,11 @@ impl Command {
             Self::User(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Certs(verb) => verb.run(output),
             Self::Bench(job) => block_on(job.run(output)),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Cli::command(), "kore", &mut script);
+                Ok(std::io::stdout().write_all(&script)?)
+            }
         }
     }
 }
@@ -142,8 +158,6 @@ fn block_on(command: impl Future<Output = Result<(), Failure>>) -> Result<(), Fa
 
 #[cfg(test)]
 mod tests {
-    use clap::CommandFactory;
-
     use super::*;
 
     /// The commands in a help page's examples, each joined onto one line.

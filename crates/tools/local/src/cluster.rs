@@ -329,7 +329,10 @@ fn choose_hosts(options: &Options, dir: &Path) -> Result<(Vec<Host>, Vec<Reserva
     let file = dir.join(ADDRESSES);
     let mut reservations = Vec::new();
     if !file.exists() {
-        reservations = (0..options.nodes).map(|_| ports::reserve()).collect::<Result<_, _>>()?;
+        let wanted = |node: usize| options.first_port?.checked_add(u16::try_from(2 * node).ok()?);
+        let reserve =
+            |node| wanted(node).and_then(ports::reserve_pair).map_or_else(ports::reserve, Ok);
+        reservations = (0..options.nodes).map(reserve).collect::<Result<_, _>>()?;
         let lines: String = reservations.iter().map(|port| port.address.clone() + "\n").collect();
         fs::write(&file, lines).map_err(Error::io("write", &file))?;
     }

@@ -29,6 +29,9 @@ pub struct Options {
     pub env: Vec<(String, String)>,
     /// One for each node, overriding `nodes`. If empty, nodes get free loopback ports.
     pub hosts: Vec<Host>,
+    /// The port for a new cluster's first node. The others take every second port after it. A node
+    /// whose port is in use gets a free one.
+    pub first_port: Option<u16>,
     /// Whether the nodes open their Kafka ports.
     pub has_kafka: bool,
     /// For the first node. Otherwise a node serves Kafka on the port after its own.
@@ -77,6 +80,7 @@ impl Options {
             own_flags: Vec::new(),
             env: Vec::new(),
             hosts: Vec::new(),
+            first_port: None,
             has_kafka: true,
             kafka_port: None,
             reserves_http: false,

@@ -20,11 +20,12 @@ pub struct Reservation {
 }
 
 pub fn reserve() -> Result<Reservation, Error> {
-    let attempt = |_| {
-        let port = rand::random_range(PORTS) & !1;
-        reserve_port(port).filter(|_| is_free(port + 1))
-    };
+    let attempt = |_| reserve_pair(rand::random_range(PORTS) & !1);
     (0..TRIES_MAX).find_map(attempt).ok_or(Error::NoPort)
+}
+
+pub fn reserve_pair(port: u16) -> Option<Reservation> {
+    reserve_port(port).filter(|_| port.checked_add(1).is_some_and(is_free))
 }
 
 pub fn reserve_port(port: u16) -> Option<Reservation> {

@@ -87,6 +87,9 @@ impl ConsumerBuilder {
     /// Commits offsets automatically, for at-least-once delivery. Each poll then marks the events
     /// of earlier polls as processed. Their offsets are committed this often, and before a
     /// partition is released.
+    ///
+    /// A commit that fails is logged, and tried again if that can help. If it cannot, the next poll
+    /// returns its error. [`Consumer::poll_with_notices`] reports the other failures too.
     pub fn auto_commit_interval(self, period: Duration) -> Self {
         Self { auto_commit_interval: Some(period), ..self }
     }

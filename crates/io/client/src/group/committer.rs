@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use kore_model::{AbortReason, Batch, Name, PartitionCommit, StreamPartition, limits};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
+use tracing::warn;
 
 use super::ConsumerBuilder;
 use super::session::MemberState;
@@ -22,6 +23,9 @@ pub struct OffsetCommitter {
     /// It is held for a whole flush, so that no partition is released while its commit is in
     /// flight.
     flush_lock: tokio::sync::Mutex<()>,
+    /// Why the last background flush failed, until the consumer has been told.
+    error: Mutex<Option<Error>>,
+    has_failed: Notify,
 }
 
 #[derive(Clone, Default)]
@@ -32,7 +36,28 @@ struct PendingCommits {
 
 impl OffsetCommitter {
     pub fn new(config: Arc<ConsumerBuilder>) -> Self {
-        Self { config, pending: Mutex::default(), flush_lock: Default::default() }
+        Self {
+            config,
+            pending: Mutex::default(),
+            flush_lock: Default::default(),
+            error: Mutex::default(),
+            has_failed: Notify::new(),
+        }
+    }
+
+    /// Completes when a background flush fails.
+    pub async fn failed(&self) {
+        self.has_failed.notified().await;
+    }
+
+    pub fn take_error(&self) -> Option<Error> {
+        self.error.lock().take()
+    }
+
+    /// Takes the error only if neither a retry nor a rejoin will get past it.
+    pub fn take_permanent_error(&self) -> Option<Error> {
+        let is_fenced = |it: &Error| matches!(it, Error::Aborted(AbortReason::Fenced { .. }));
+        self.error.lock().take_if(|error| !error.is_retryable() && !is_fenced(error))
     }
 
     pub fn enqueue(&self, member: &Name, commits: Vec<PartitionCommit>) {
@@ -80,7 +105,11 @@ impl OffsetCommitter {
                 waited => waited.is_ok(),
             };
             let state = has_changed.then(|| applied.borrow_and_update().clone());
-            _ = self.flush().await;
+            if let Err(error) = self.flush().await {
+                warn!(group = %self.config.group, %error, "an automatic offset commit failed");
+                *self.error.lock() = Some(error);
+                self.has_failed.notify_one();
+            }
             if let Some(state) = state {
                 let (_guard, assigned) =
                     (self.flush_lock.lock().await, &state.assignment.partitions);

@@ -6,29 +6,32 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{BoxFuture, pending};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use kore_model::group::{Assignment, GroupError, StreamPartitionRef};
 use kore_model::{
-    Batch, Generation, Name, Offset, OffsetCommit, Outcome, PartitionCommit, Receipt,
-    StreamPartition,
+    AbortReason, Batch, Generation, Name, Offset, OffsetCommit, PartitionCommit, StreamPartition,
 };
 use kore_wire::{NativeGroupRequest, Page, ReadPosition, Start};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ConsumerBuilder;
 use super::committer::OffsetCommitter;
 use super::coordinator::RETRY_DELAY;
+use super::rebalance::Notices;
 use super::session::{GroupSession, MemberState};
 use crate::policy::OwnedPartitions;
 use crate::transport::AbortOnDrop;
-use crate::{ConsumerRecord, Error};
+use crate::{CommitError, CommitFailure, Committed, ConsumerRecord, Error};
 
 /// The most pages that one poll returns.
 const PAGES_MAX: usize = 1024;
+const BACKOFF_MIN: Duration = Duration::from_millis(5);
+const BACKOFF_MAX: Duration = Duration::from_secs(1);
 
 /// The committed offset of each newly assigned partition, if it has one.
 type StartOffsets = BTreeMap<StreamPartition, Option<Offset>>;
@@ -36,24 +39,25 @@ type StartOffsets = BTreeMap<StreamPartition, Option<Offset>>;
 /// Reads its assigned partitions of a stream, from its group's committed offsets.
 ///
 /// ```no_run
-/// # use kore_model::{Add, Batch, Key};
-/// # async fn count(client: kore_client::Client) -> Result<(), kore_client::Error> {
-/// let mut consumer = client.consumer("counter", "payments").join().await?;
+/// # async fn mail(client: kore_client::Client) -> Result<(), kore_client::Error> {
+/// let mut consumer = client.consumer("mailer", "payments").join().await?;
 /// loop {
-///     let events = consumer.poll().await?;
-///     let count = Add::unbounded(events.len() as i64);
-///     // Whatever the outcome, each event is counted exactly once.
-///     _ = consumer.commit(Batch::new().add(Key::new("counts", "payments"), count)).await;
+///     for delivered in consumer.poll().await? {
+///         println!("{:?}", delivered.record.event);
+///     }
+///     consumer.commit_offsets().await?;
 /// }
 /// # }
 /// ```
 ///
+/// To process each event exactly once, with retries and dead letters, see [`super::Processor`].
+///
 /// A consumer that is dropped without [`Self::leave`] keeps its partitions until its session times
 /// out.
 pub struct Consumer {
-    config: Arc<ConsumerBuilder>,
-    member: Name,
-    owned: OwnedPartitions,
+    pub(super) config: Arc<ConsumerBuilder>,
+    pub(super) member: Name,
+    pub(super) owned: OwnedPartitions,
     /// Fetches the committed offsets of the partitions that are not yet initialized.
     start_offsets: BoxFuture<'static, Result<StartOffsets, Error>>,
     /// The tail of the partitions that are initialized.
@@ -65,7 +69,12 @@ pub struct Consumer {
     /// Tells the committer of each assignment that has been applied, so that it can be
     /// acknowledged.
     applied: watch::Sender<MemberState>,
-    committer: Arc<OffsetCommitter>,
+    pub(super) committer: Arc<OffsetCommitter>,
+    pub(super) notices: Notices,
+    /// How many times in a row the application has failed to process what it polled.
+    pub(super) failures: u32,
+    /// No event is delivered before this time.
+    backoff_until: Option<Instant>,
     heartbeats: AbortOnDrop,
     _committing: AbortOnDrop,
 }
@@ -88,6 +97,9 @@ impl Consumer {
             leftover: None,
             assignments,
             applied,
+            notices: Notices::default(),
+            failures: 0,
+            backoff_until: None,
             heartbeats: AbortOnDrop::spawn(session.run(acked, publish)),
             _committing: AbortOnDrop::spawn(committer.clone().run(to_ack, ack)),
             committer,
@@ -98,7 +110,7 @@ impl Consumer {
 
     /// Waits for events, and returns those of each partition in order. It returns none if
     /// [`Self::partitions`] may have changed. It is safe to cancel, and it waits through any
-    /// outage.
+    /// outage. It fails if an automatic commit has failed in a way that a retry cannot fix.
     pub async fn poll(&mut self) -> Result<Vec<ConsumerRecord>, Error> {
         let (mut events, mut next) = (Vec::new(), self.wait().await?);
         while let Some(page) = next {
@@ -133,20 +145,26 @@ impl Consumer {
 
     /// Commits the batch together with the offsets of everything that has been polled.
     ///
-    /// Unless the outcome is [`Outcome::Committed`], the next poll goes back to the group's
-    /// committed offsets. So exactly the events that did not take effect are delivered again, here
-    /// or to another member. Until that poll, the application may try the same batch or another.
-    pub async fn commit(&mut self, mut batch: Batch) -> Outcome {
+    /// After an error, the next poll goes back to the group's committed offsets. So exactly the
+    /// events that did not take effect are delivered again, here or to another member. Until that
+    /// poll, the application may try the same batch or another. If the batch itself keeps failing,
+    /// polls back off for up to a second.
+    pub async fn commit(&mut self, mut batch: Batch) -> Result<Committed, CommitError> {
         batch.offset_commits.extend(self.offset_commit());
         if batch.parts() == 0 {
-            return Outcome::Committed(Receipt::default());
+            return Ok(Committed::default());
         }
         self.owned.begin_commit();
-        let outcome = self.config.client.commit(batch).await;
-        if matches!(outcome, Outcome::Committed(_)) {
-            self.owned.mark_committed();
+        let result = self.config.client.commit(batch).await;
+        match &result {
+            Ok(_) => {
+                self.owned.mark_committed();
+                (self.failures, self.backoff_until) = (0, None);
+            }
+            Err(error) if is_transient(&error.failure) => {}
+            Err(_) => self.back_off(),
         }
-        outcome
+        result
     }
 
     /// Goes back to the committed offsets, so that all uncommitted events are delivered again.
@@ -198,8 +216,19 @@ impl Consumer {
     /// Returns the next page that has events, or `None` once the partitions have changed.
     async fn wait(&mut self) -> Result<Option<Page>, Error> {
         self.finish_polled();
+        if let Some(error) = self.committer.take_permanent_error() {
+            return Err(error);
+        }
+        if let Some(state) = self.notices.take_announced() {
+            self.apply(state);
+            return Ok(None);
+        }
         loop {
             let page = async {
+                if let Some(until) = self.backoff_until {
+                    sleep_until(until).await;
+                    self.backoff_until = None;
+                }
                 match self.leftover.take() {
                     None => self.pages.next().await.expect("a tail ends only after an error"),
                     Some(leftover) => leftover,
@@ -209,12 +238,22 @@ impl Consumer {
                 biased;
                 _ = self.assignments.changed() => {
                     let state = self.assignments.borrow_and_update().clone()?;
-                    self.apply(state);
+                    if !self.notices.announce(&self.member, &self.owned, &state) {
+                        self.apply(state);
+                    }
                     return Ok(None);
+                }
+                () = self.committer.failed() => {
+                    if let Some(error) = self.committer.take_permanent_error() {
+                        return Err(error);
+                    } else if self.notices.are_wanted {
+                        return Ok(None);
+                    }
                 }
                 start_offsets = &mut self.start_offsets => {
                     for (&partition, &committed) in start_offsets.iter().flatten() {
                         self.owned.initialize(partition, committed);
+                        self.notices.note_initialized(partition);
                     }
                     self.restart_reading();
                     return start_offsets.map(|_| None);
@@ -259,17 +298,26 @@ impl Consumer {
     fn apply(&mut self, state: MemberState) {
         if self.member != state.member {
             self.member = state.member.clone();
+            self.notices.note_lost(self.owned.lost_in(&Assignment::default()));
             self.owned.assign(&Assignment::default());
         }
+        self.notices.note_lost(self.owned.lost_in(&state.assignment));
         self.owned.assign(&state.assignment);
         self.restart_reading();
         self.applied.send_replace(state);
     }
 
+    /// Delays the next delivery, for longer after each failure in a row.
+    pub(super) fn back_off(&mut self) {
+        let pause = BACKOFF_MIN.saturating_mul(1 << self.failures.min(16)).min(BACKOFF_MAX);
+        (self.failures, self.backoff_until) = (self.failures + 1, Some(Instant::now() + pause));
+    }
+
     /// Drops the current tail and offset fetch, and prepares new ones, which start at the next
     /// poll.
-    fn restart_reading(&mut self) {
-        let (config, from) = (self.config.clone(), self.owned.positions());
+    pub(super) fn restart_reading(&mut self) {
+        let (config, mut from) = (self.config.clone(), self.owned.positions());
+        from.retain(|it| !self.owned.is_paused(it.partition));
         self.leftover = None;
         self.pages = if from.is_empty() {
             stream::pending().boxed()
@@ -294,6 +342,18 @@ impl Consumer {
                 }
             }
         });
+    }
+}
+
+/// Whether a batch with offsets failed because of the cluster or the group, and not because of what
+/// it does.
+pub(super) fn is_transient(failure: &CommitFailure) -> bool {
+    match failure {
+        CommitFailure::Aborted(why) => {
+            matches!(why, AbortReason::Fenced { .. } | AbortReason::OffsetMoved { .. })
+        }
+        CommitFailure::NotAttempted(why) => why.is_retryable(),
+        CommitFailure::Unknown(_) => true,
     }
 }
 

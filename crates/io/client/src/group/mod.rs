@@ -5,8 +5,16 @@ mod builder;
 mod committer;
 mod consumer;
 mod coordinator;
+mod dead_letter;
+mod position;
+mod processor;
+mod rebalance;
+mod replay;
 mod session;
 
 pub use admin::{GroupPartitionStatus, GroupStatus};
 pub use builder::ConsumerBuilder;
 pub use consumer::Consumer;
+pub use dead_letter::DeadLetter;
+pub use processor::{EventError, EventFailure, Processor, Progress, RetryPolicy};
+pub use rebalance::Polled;

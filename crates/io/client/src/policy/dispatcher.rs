@@ -212,6 +212,11 @@ impl<W> Dispatcher<W> {
         self.router.learn(description);
     }
 
+    /// Compares the wall clock with the cluster time that a node has just reported.
+    pub fn compare_clocks(&mut self, now: Instant, wall_time: Timestamp) {
+        self.id_clock.compare(now, wall_time);
+    }
+
     /// Validates a new call, and gives its batch an ID. Limits are checked here because an
     /// oversized message would break a connection that other calls share.
     fn admit(
@@ -225,8 +230,9 @@ impl<W> Dispatcher<W> {
         }
         if let ClientTask::Request(request) = task {
             check(request)?;
-            if let Request::Batch(batch @ Batch { id: None, .. }) = Arc::make_mut(request)
-                && !batch.is_read_only()
+            // A caller that shares the request has given it an ID, so nothing is copied here.
+            if matches!(&**request, Request::Batch(it) if it.id.is_none() && !it.is_read_only())
+                && let Request::Batch(batch) = Arc::make_mut(request)
             {
                 batch.id = Some(self.generate_id(now, batch, wall_time));
             }

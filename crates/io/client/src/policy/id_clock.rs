@@ -2,16 +2,21 @@
 //!
 //! The cluster measures an ID's age by cluster time, which is ahead of the true time if the nodes'
 //! clocks were ahead at bootstrap. An ID from a correct wall clock would then be too old from the
-//! start. The creation time only sets how long the ID is remembered, so no choice of it can make a
-//! batch run twice.
+//! start, and an ID from a client whose clock is fast would be refused as from the future. So IDs
+//! are dated by the client's estimate of cluster time. The creation time only sets how long the ID
+//! is remembered, so no choice of it can make a batch run twice.
+
+use std::time::Duration;
 
 use kore_model::{Instant, Timestamp};
 
-/// The later of the client's wall clock and its estimate of cluster time.
+/// The client's estimate of cluster time.
 #[derive(Debug, Default)]
 pub struct IdClock {
     /// The cluster time that a node last reported, and when that report arrived.
     reading: Option<(Timestamp, Instant)>,
+    /// How far the wall clock was ahead of cluster time when they were last compared.
+    wall_lead: Duration,
 }
 
 impl IdClock {
@@ -21,9 +26,18 @@ impl IdClock {
         self.reading = cluster_time.map(|time| (time, now)).or(self.reading);
     }
 
+    /// Notes how far the wall clock is ahead. Call it only just after a report of cluster time.
+    pub fn compare(&mut self, now: Instant, wall_time: Timestamp) {
+        if let Some((time, at)) = self.reading {
+            self.wall_lead =
+                Duration::from_millis(wall_time.0.saturating_sub((time + (now - at)).0));
+        }
+    }
+
     /// Returns the time for a new ID. The wall clock counts too, because the monotonic clock stops
     /// while a machine is suspended.
     pub fn creation_time(&self, now: Instant, wall_time: Timestamp) -> Timestamp {
+        let wall_time = Timestamp(wall_time.0.saturating_sub(self.wall_lead.as_millis() as u64));
         self.reading.map_or(wall_time, |(time, at)| wall_time.max(time + (now - at)))
     }
 }

@@ -29,6 +29,7 @@ mod subscriptions;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use backoff::backoff;
 pub use dispatcher::Dispatcher;
 pub use follower_choice::FollowerChoice;
 pub use io::{ClientStats, ClientTask, Effect, Input};

@@ -25,6 +25,9 @@ struct OwnedPartition {
     generation: Generation,
     /// `None` until the group's committed offset has been fetched.
     cursor: Option<Cursor>,
+    is_paused: bool,
+    /// A seek that takes effect once the partition has been initialized.
+    deferred_seek: Option<Offset>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +43,9 @@ impl OwnedPartitions {
         self.partitions
             .retain(|partition, it| assignment.partitions.get(partition) == Some(&it.generation));
         for (&partition, &generation) in &assignment.partitions {
-            self.partitions.entry(partition).or_insert(OwnedPartition { generation, cursor: None });
+            let new =
+                OwnedPartition { generation, cursor: None, is_paused: false, deferred_seek: None };
+            self.partitions.entry(partition).or_insert(new);
         }
     }
 
@@ -57,7 +62,44 @@ impl OwnedPartitions {
     pub fn initialize(&mut self, partition: StreamPartition, committed: Option<Offset>) {
         let next = committed.map_or(Start::OLDEST, Start::Offset);
         let cursor = Cursor { committed: committed.unwrap_or_default(), next };
-        self.partitions.entry(partition).and_modify(|owned| owned.cursor = Some(cursor));
+        let Some(owned) = self.partitions.get_mut(&partition) else { return };
+        owned.cursor = Some(cursor);
+        if let Some(offset) = owned.deferred_seek.take() {
+            self.seek(partition, offset);
+        }
+    }
+
+    /// Returns the partitions that [`Self::assign`] would take away, even if only for a moment.
+    pub fn lost_in(&self, assignment: &Assignment) -> Vec<StreamPartition> {
+        let owned = self.partitions.iter();
+        let lost = owned.filter(|(p, it)| assignment.partitions.get(p) != Some(&it.generation));
+        lost.map(|(&partition, _)| partition).collect()
+    }
+
+    /// Does nothing if the partition is not owned.
+    pub fn set_paused(&mut self, partition: StreamPartition, is_paused: bool) {
+        self.partitions.entry(partition).and_modify(|owned| owned.is_paused = is_paused);
+    }
+
+    pub fn is_paused(&self, partition: StreamPartition) -> bool {
+        self.partitions.get(&partition).is_some_and(|owned| owned.is_paused)
+    }
+
+    /// Moves the position, and with it the offset that the next commit has. That is never less than
+    /// the committed offset. Returns false if the partition is not owned.
+    pub fn seek(&mut self, partition: StreamPartition, offset: Offset) -> bool {
+        let Some(owned) = self.partitions.get_mut(&partition) else { return false };
+        let uncommitted = self.uncommitted.get(&partition);
+        if owned.cursor.is_none() || (self.is_commit_pending && uncommitted.is_some()) {
+            (owned.cursor, owned.deferred_seek) = (None, Some(offset));
+            return true;
+        }
+        // An offset from an earlier generation stays, so that its events' batch is fenced.
+        if uncommitted.is_some_and(|it| it.generation == owned.generation) {
+            self.uncommitted.remove(&partition);
+        }
+        self.deliver(partition, offset);
+        true
     }
 
     /// Returns the position in each initialized partition.
@@ -70,7 +112,7 @@ impl OwnedPartitions {
 
     /// Records that the application has been given the partition's events before `offset`.
     pub fn deliver(&mut self, partition: StreamPartition, offset: Offset) {
-        let OwnedPartition { generation, cursor } =
+        let OwnedPartition { generation, cursor, .. } =
             self.partitions.get_mut(&partition).expect("only owned partitions are read");
         let cursor = cursor.as_mut().expect("only initialized partitions are read");
         cursor.next = Start::Offset(offset);
@@ -78,7 +120,8 @@ impl OwnedPartitions {
             partition,
             generation: *generation,
             expected: Some(cursor.committed),
-            offset,
+            // After a seek, the position can be behind the committed offset.
+            offset: offset.max(cursor.committed),
         };
         let uncommitted = self.uncommitted.entry(partition).or_insert(commit);
         uncommitted.offset = uncommitted.offset.max(offset);
@@ -99,11 +142,49 @@ impl OwnedPartitions {
         self.is_commit_pending = false;
         let mark = |commit: PartitionCommit| {
             let owned = self.partitions.get_mut(&commit.partition)?;
-            owned.cursor.as_mut().filter(|_| owned.generation == commit.generation)?.committed =
-                commit.offset;
+            (owned.generation == commit.generation).then_some(())?;
+            if let Some(cursor) = &mut owned.cursor {
+                cursor.committed = commit.offset;
+            }
             Some(commit)
         };
         take(&mut self.uncommitted).into_values().filter_map(mark).collect()
+    }
+
+    /// Returns the commits for only those uncommitted events that are before `ends`.
+    pub fn uncommitted_before(
+        &self,
+        ends: &BTreeMap<StreamPartition, Offset>,
+    ) -> Vec<PartitionCommit> {
+        let shorten = |(partition, &offset): (_, &Offset)| {
+            let commit = self.uncommitted.get(partition).expect("these events are uncommitted");
+            assert!(offset <= commit.offset, "only delivered events can be committed");
+            PartitionCommit { offset, ..*commit }
+        };
+        ends.iter().map(shorten).collect()
+    }
+
+    /// Records that a batch has committed with [`Self::uncommitted_before`].
+    pub fn mark_partly_committed(&mut self, commits: &[PartitionCommit]) {
+        for commit in commits {
+            if let Some(rest) = self.uncommitted.remove(&commit.partition)
+                && rest.offset > commit.offset
+            {
+                let rest = PartitionCommit { expected: Some(commit.offset), ..rest };
+                self.uncommitted.insert(commit.partition, rest);
+            }
+            let owned = self.partitions.get_mut(&commit.partition);
+            let owned = owned.filter(|owned| owned.generation == commit.generation);
+            if let Some(cursor) = owned.and_then(|owned| owned.cursor.as_mut()) {
+                cursor.committed = commit.offset;
+            }
+        }
+    }
+
+    /// Goes back to the group's committed offset in one partition.
+    pub fn rewind_partition(&mut self, partition: StreamPartition) {
+        self.uncommitted.remove(&partition);
+        self.partitions.entry(partition).and_modify(|owned| owned.cursor = None);
     }
 
     /// If a commit was begun and is not known to have succeeded, goes back to the group's committed

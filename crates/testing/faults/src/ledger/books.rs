@@ -41,7 +41,7 @@ pub async fn pay(client: Client, rate: u32, is_over: watch::Receiver<bool>) -> P
         std::iter::from_fn(|| payments.try_join_next()?.ok()).for_each(&mut count);
         if payments.len() < IN_FLIGHT_MAX {
             let (client, batch) = (client.clone(), Batch::new().append(PAYMENTS, payment()));
-            payments.spawn(async move { client.commit(batch).await });
+            payments.spawn(async move { client.commit_outcome(batch).await });
         }
     }
     payments.join_all().await.into_iter().for_each(count);

@@ -58,7 +58,7 @@ pub async fn live(clients: &Clients, group: &Name, fate: impl Future<Output = Ex
         let Some(fold) = fold else { continue };
         sleep(PAUSE.mul_f64(rand::random_range(0.0..2.0))).await;
         let ((batch, transcript), sent) = (native_member.batch(&fold), clients.recorder.now());
-        let outcome = consumer.commit(batch).await;
+        let outcome = kore_client::outcome_of(consumer.commit(batch).await);
         let is_committed = matches!(outcome, Outcome::Committed(_));
         is_in_doubt |= matches!(outcome, Outcome::Unknown(_));
         clients.record("folder", sent, transcript, transcribe::answer(&response(outcome)));

@@ -123,7 +123,7 @@ async fn write(clients: Arc<Clients>, progress: Arc<Mutex<Progress>>) {
             event: payload::event("k", &clients.label()),
         }));
         let (must_last, events) = (progress.lock().is_trusted, batch.events.clone());
-        if let Outcome::Committed(receipt) = library.commit(batch).await {
+        if let Outcome::Committed(receipt) = library.commit_outcome(batch).await {
             for (append, placed) in events.iter().zip(receipt.events) {
                 *progress.lock().acknowledged.entry(placed.partition.0).or_default() += 1;
                 if must_last {

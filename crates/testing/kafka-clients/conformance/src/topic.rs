@@ -39,7 +39,8 @@ impl Topic {
             batch = batch.append(self.name.clone(), Event { headers: headers(), ..event });
             batch.events[partition as usize].partition = Some(StreamPartition(partition));
         }
-        let outcomes = (self.kore.commit(batch.clone()).await, self.kore.commit(batch).await);
+        let outcomes =
+            (self.kore.commit_outcome(batch.clone()).await, self.kore.commit_outcome(batch).await);
         ensure!(matches!(outcomes, (Outcome::Committed(_), Outcome::Aborted(_))), "{outcomes:?}");
         Ok(())
     }

@@ -65,7 +65,7 @@ async fn append(client: &Client, event: Event) -> Result<Appended, Error> {
     let batch = Batch::new().append(STREAM, event);
     let batch = Batch { id: Some(client.generate_id(&batch)), ..batch };
     let commit = || async {
-        match client.commit(batch.clone()).await {
+        match client.commit_outcome(batch.clone()).await {
             Outcome::Committed(receipt) => Ok(receipt.events[0]),
             Outcome::Aborted(why) => Err(why.into()),
             Outcome::NotAttempted(why) => Err(why.into()),

@@ -76,7 +76,7 @@ async fn put(client: Client, keys: Vec<Key>) -> Result<u64, ClientError> {
     let send = || async {
         let salt = rand::random();
         let put = |batch: Batch, key: &Key| batch.put(key.clone(), lasting_value(key, salt));
-        match client.commit(keys.iter().fold(Batch::new(), put)).await {
+        match client.commit_outcome(keys.iter().fold(Batch::new(), put)).await {
             Outcome::Committed(_) => Ok(keys.len() as u64),
             Outcome::Aborted(why) => Err(why.into()),
             Outcome::NotAttempted(why) => Err(why.into()),

@@ -229,7 +229,7 @@ async fn read_and_commit(
 }
 
 async fn commit(shared: &Shared, client: &Client, batch: Batch) -> Outcome {
-    let outcome = client.commit(batch).await;
+    let outcome = client.commit_outcome(batch).await;
     if matches!(outcome, Outcome::NotAttempted(_) | Outcome::Unknown(_)) {
         shared.undecided.fetch_add(1, Ordering::Relaxed);
     }

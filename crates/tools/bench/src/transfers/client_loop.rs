@@ -89,14 +89,14 @@ impl ClientLoop {
         };
         let (id, sent) = (client.generate_id(&batch), self.clock.now());
         let batch = batch.with_id(id);
-        let mut outcome = client.commit(batch.clone()).await;
+        let mut outcome = client.commit_outcome(batch.clone()).await;
         let is_in_doubt = matches!(outcome, Outcome::Unknown(_));
         while is_in_doubt && matches!(outcome, Outcome::Unknown(_) | Outcome::NotAttempted(_)) {
             if self.clock.now() > sent + SETTLED_WITHIN {
                 self.books.unsettled();
                 break;
             }
-            outcome = audit::retry(|| client.commit(batch.clone())).await;
+            outcome = audit::retry(|| client.commit_outcome(batch.clone())).await;
         }
         match outcome {
             Outcome::Committed(receipt) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_client::{Client, Consumer, ConsumerRecord, Start};
+use kore_client::{Client, Consumer, ConsumerBuilder, ConsumerRecord, Start};
 use kore_model::{Name, Timestamp};
 
 use crate::failure::Failure;
@@ -21,12 +21,16 @@ pub struct Consume {
     /// Leave after this many events
     #[arg(long, value_name = "N")]
     limit: Option<usize>,
+    /// Join as a static member, and take over the partitions of the member that has this name
+    #[arg(long, value_name = "NAME")]
+    instance: Option<Name>,
 }
 
 impl Consume {
     pub async fn run(self, client: &Client, output: Output) -> Result<(), Failure> {
         let joining = client.consumer(self.group.clone(), self.stream.clone()).name("kore-cli");
         let joining = joining.start(self.since.map_or(Start::OLDEST, Start::Time));
+        let joining = self.instance.iter().cloned().fold(joining, ConsumerBuilder::instance);
         // Poll one event at a time, so that no offset is committed before its event is printed.
         let mut consumer =
             joining.events_per_poll(1).auto_commit_interval(COMMIT_INTERVAL).join().await?;

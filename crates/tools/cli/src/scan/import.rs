@@ -127,12 +127,13 @@ async fn commit(client: &Client, chunk: Chunk) -> Result<(), Error> {
         bytes += limits::check_key(&key)? + value_bytes;
         batches.last_mut().expect("one has room").writes.push(Write { key, mutation });
     }
-    let commits = stream::iter(batches).map(async |batch| match client.commit(batch).await {
-        Outcome::Committed(_) => Ok(()),
-        Outcome::Aborted(why) => Err(Error::from(why)),
-        Outcome::NotAttempted(why) => Err(why.into()),
-        Outcome::Unknown(why) => Err(why.into()),
-    });
+    let commits =
+        stream::iter(batches).map(async |batch| match client.commit_outcome(batch).await {
+            Outcome::Committed(_) => Ok(()),
+            Outcome::Aborted(why) => Err(Error::from(why)),
+            Outcome::NotAttempted(why) => Err(why.into()),
+            Outcome::Unknown(why) => Err(why.into()),
+        });
     commits.buffer_unordered(BATCHES_AT_ONCE).try_collect().await
 }
 

@@ -1,6 +1,7 @@
 //! `kore stream`.
 
 mod read;
+mod replay;
 
 use std::fmt;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use serde::Serialize;
 
 use self::read::Reading;
 pub use self::read::{Line, Selection, parse_time};
+use self::replay::Replay;
 use crate::batch::Retry;
 use crate::connection::Connection;
 use crate::data::JsonBytes;
@@ -85,6 +87,14 @@ Each line has partition, offset, time, key, value and any headers, with tabs bet
     /// Print the offset that each partition's next event will get
     #[command(after_help = "Example:\n  kore stream end payments --partition-of merchant/3")]
     End(Selection),
+    /// Append the original events of a dead-letter stream to another stream, each exactly once
+    #[command(after_help = "\
+Example:
+  kore stream replay payments.dead --to payments.retry
+
+It replays the letters that were there when it began, and that no earlier replay has sent.
+Name the events' original stream only if no other group reads it, or that group gets them twice.")]
+    Replay(Replay),
 }
 
 impl Verb {
@@ -115,6 +125,7 @@ impl Verb {
             }
             Self::Fetch(reading) => reading.fetch(connection, output).await,
             Self::Tail(reading) => reading.tail(connection, output).await,
+            Self::Replay(replay) => replay.run(&connection.open().await?, output).await,
             Self::End(selection) => {
                 let ends = selection.ends(&connection.open().await?).await?;
                 Ok(output.print(&Ends { ends })?)

@@ -25,7 +25,7 @@ fn bait(kore: &Kore) -> Batch {
 
 async fn assert_untouched(kore: &Kore) {
     assert_eq!(kore.value(&kore.key_on(1, "bait")).await, None);
-    assert_eq!(committed(kore.client.commit(bait(kore)).await).events[0].offset, Offset(0));
+    assert_eq!(committed(kore.client.commit_outcome(bait(kore)).await).events[0].offset, Offset(0));
 }
 
 async fn refusal(kore: &Kore, batch: impl Into<pb::Batch>) -> Invalid {
@@ -71,7 +71,7 @@ async fn whatever_is_over_a_limit_is_refused_with_that_limit() {
     let far_too_large = (0..20).fold(bait(&kore), put_large);
     let request = pb::BatchRequest { batch: Some(far_too_large.clone().into()), options: None };
     assert!(from_result(kore.plain(0).await.batch(request).await).is_err());
-    let outcome = kore.client.commit(far_too_large).await;
+    let outcome = kore.client.commit_outcome(far_too_large).await;
     assert!(matches!(
         outcome,
         Outcome::NotAttempted(NotAttempted::Invalid(Invalid::TooLarge { .. }))
@@ -145,7 +145,7 @@ async fn a_batch_that_makes_no_sense_is_refused() {
 #[tokio::test]
 async fn what_only_the_data_can_show_to_be_wrong_rejects_the_batch() {
     let kore = Kore::start(3).await;
-    let abort_reason = async |batch| match kore.client.commit(batch).await {
+    let abort_reason = async |batch| match kore.client.commit_outcome(batch).await {
         Outcome::Aborted(abort_reason) => abort_reason,
         other => panic!("{other:?}"),
     };

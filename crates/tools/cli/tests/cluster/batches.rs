@@ -43,7 +43,7 @@ async fn every_kind_of_part_commits_together_and_is_answered_in_order() {
         .append(STREAM, kore.event_on(0, "away"))
         .append("audit", kore.event_on(3, "audited"))
         .append(STREAM, kore.event_on(3, "second"));
-    let receipt = committed(kore.client.commit(batch).await);
+    let receipt = committed(kore.client.commit_outcome(batch).await);
 
     assert_eq!(receipt.reads, [Some(Row { value: "new".into(), version, expires: None }), None]);
     assert_eq!(receipt.events, [placed(3, 0), placed(0, 0), placed(3, 0), placed(3, 1)]);
@@ -71,10 +71,10 @@ async fn a_failed_condition_voids_the_whole_batch_wherever_its_home_is() {
     };
     let failed = AbortReason::ConditionFailed { condition: 1, found: FoundState::Absent };
     for home in (0..Kore::PARTITIONS).map(PartitionId).map(Some) {
-        let outcome = kore.client.commit(Batch { home, ..batch(Expect::Present) }).await;
+        let outcome = kore.client.commit_outcome(Batch { home, ..batch(Expect::Present) }).await;
         assert_eq!(outcome, Outcome::Aborted(failed.clone()));
     }
-    let corrected = committed(kore.client.commit(batch(Expect::Absent)).await);
+    let corrected = committed(kore.client.commit_outcome(batch(Expect::Absent)).await);
     assert_eq!(corrected.events, [placed(3, 0)], "the rejected batches left a hole");
 }
 
@@ -85,7 +85,7 @@ async fn of_the_batches_that_expect_one_next_offset_only_one_appends() {
         let mut batch = Batch::new().append(STREAM, kore.event_on(0, n));
         let (stream, partition, offset) = (STREAM.into(), StreamPartition(0), Offset(0));
         batch.conditions.push(Condition::NextOffset { stream, partition, offset });
-        kore.client.commit(Batch { home: Some(PartitionId(n % Kore::PARTITIONS)), ..batch })
+        kore.client.commit_outcome(Batch { home: Some(PartitionId(n % Kore::PARTITIONS)), ..batch })
     };
     let late =
         AbortReason::ConditionFailed { condition: 0, found: FoundState::NextOffset(Offset(1)) };
@@ -108,7 +108,7 @@ async fn contended_transfers_all_finish_and_no_read_sees_half_of_one() {
             let batch = Batch::new()
                 .add(accounts[from].clone(), Add { delta: -7, floor: Some(0), ceiling: None })
                 .add(accounts[to].clone(), Add::unbounded(7));
-            match kore.client.commit(batch).await {
+            match kore.client.commit_outcome(batch).await {
                 Outcome::Committed(_) | Outcome::Aborted(AbortReason::OutOfBounds { .. }) => {}
                 other => panic!("{other:?}"),
             }
@@ -137,7 +137,7 @@ async fn batches_that_write_one_key_have_its_order_in_every_stream_partition() {
         let mut batch = Batch::new().put(key("order"), n.to_string());
         batch = batch.append(STREAM, kore.event_on(1, n)).append(STREAM, kore.event_on(2, n));
         batch.home = Some(PartitionId(n % Kore::PARTITIONS));
-        let receipt = committed(kore.client.commit(batch).await);
+        let receipt = committed(kore.client.commit_outcome(batch).await);
         let WriteResult::Version(version) = receipt.writes[0] else { panic!("{receipt:?}") };
         (version, n.to_string())
     };
@@ -162,7 +162,7 @@ async fn whoever_sees_the_event_sees_the_status_and_the_other_way_round() {
             let batch = Batch::new().put(status.clone(), n.to_string());
             let batch = batch.append(STREAM, kore.event_on(2, n));
             let home = Some(PartitionId(n as u32 % 3));
-            committed(kore.client.commit(Batch { home, ..batch }).await);
+            committed(kore.client.commit_outcome(Batch { home, ..batch }).await);
         }
     };
     let consumer = async {
@@ -190,7 +190,7 @@ async fn the_largest_batches_commit_side_by_side_and_survive_a_restart() {
         batch.put(key(n), vec![1; 1000]).append(STREAM, Event::new(n.to_string(), vec![2; 1000]))
     });
     let batches = [swap, wide].into_iter().cycle().take(8);
-    for outcome in join_all(batches.map(|batch| kore.client.commit(batch))).await {
+    for outcome in join_all(batches.map(|batch| kore.client.commit_outcome(batch))).await {
         committed(outcome);
     }
 

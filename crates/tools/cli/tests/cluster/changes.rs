@@ -69,7 +69,7 @@ async fn the_end_offset_covers_a_write_that_a_participant_has_yet_to_apply() {
     let hold = Key::new(HOLDS, kore.key_on(1, "hold").bytes);
     for n in 1..50 {
         let batch = Batch::new().put(kore.key_on(0, "home"), "v").put(hold.clone(), "v");
-        committed(kore.client.commit(batch).await);
+        committed(kore.client.commit_outcome(batch).await);
         assert_eq!(kore.client.end_offset(CHANGES, StreamPartition(1)).await, Ok(Offset(n)));
     }
 }
@@ -81,7 +81,7 @@ async fn thousands_of_large_timers_that_fire_together_can_all_be_read() {
     let hold = |n| Key::new(HOLDS, format!("{n}{padding}")).routed_by("m7");
     let sets = (0..10).map(|chunk| {
         let set = |batch: Batch, n| batch.put_with_ttl(hold(n), vec![0; 4000], ttl);
-        kore.client.commit((400 * chunk..400 * chunk + 400).fold(Batch::new(), set))
+        kore.client.commit_outcome((400 * chunk..400 * chunk + 400).fold(Batch::new(), set))
     });
     futures::future::join_all(sets).await.into_iter().for_each(|it| drop(committed(it)));
     let (mut tail, mut fired) = (kore.client.tail(CHANGES, Start::OLDEST).await.unwrap(), 0);
@@ -100,7 +100,10 @@ async fn nobody_else_writes_to_it_and_it_outlives_its_table() {
     let mut held = Batch::new().put(Key::new(HOLDS, "k"), "v");
     let (stream, partition) = (CHANGES.into(), StreamPartition(0));
     held.conditions.push(Condition::NextOffset { stream, partition, offset: Offset(0) });
-    assert!(matches!(client.commit(held).await, Outcome::NotAttempted(NotAttempted::Invalid(_))));
+    assert!(matches!(
+        client.commit_outcome(held).await,
+        Outcome::NotAttempted(NotAttempted::Invalid(_))
+    ));
     assert!(is_malformed(&client.drop_stream(CHANGES).await.unwrap_err()));
     // Neither name is created if the other is taken.
     client.create_table_with_changes("new", CHANGES, Retention::default()).await.unwrap_err();

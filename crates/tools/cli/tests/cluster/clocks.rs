@@ -59,9 +59,12 @@ async fn a_cluster_that_was_founded_ahead_serves_once_its_clocks_are_put_right()
 
     let (client, count) =
         (kore.stranger().await, Batch::new().add(key("count"), Add::unbounded(1)));
-    committed(client.commit(count.clone()).await);
+    committed(client.commit_outcome(count.clone()).await);
     let once = count.clone().with_id(client.generate_id(&count));
-    assert_eq!(committed(client.commit(once.clone()).await), committed(client.commit(once).await));
+    assert_eq!(
+        committed(client.commit_outcome(once.clone()).await),
+        committed(client.commit_outcome(once).await)
+    );
     assert_eq!(kore.value(&key("count")).await.unwrap(), "2");
     kore.run(&format!("table put {TABLE} order paid")).text();
 }
@@ -76,8 +79,8 @@ async fn clocks_that_have_jumped_count_only_once_an_operator_accepts_them() {
             .put_with_ttl(key(name), "", Duration::from_secs(3600 * hours))
             .with_id(id(name))
     };
-    committed(kore.client.commit(put("brief", 1)).await);
-    committed(kore.client.commit(put("lasting", 3)).await);
+    committed(kore.client.commit_outcome(put("brief", 1)).await);
+    committed(kore.client.commit_outcome(put("lasting", 3)).await);
     clock.set(0);
     until_all_are(&kore, ClockState::Holding).await;
 
@@ -90,5 +93,5 @@ async fn clocks_that_have_jumped_count_only_once_an_operator_accepts_them() {
     kore.run("cluster status --wait 60s").text();
     until("the key has expired", async || kore.value(&key("brief")).await.is_none()).await;
     assert!(kore.value(&key("lasting")).await.is_some());
-    committed(kore.client.commit(Batch::new().put(key("after"), "")).await);
+    committed(kore.client.commit_outcome(Batch::new().put(key("after"), "")).await);
 }

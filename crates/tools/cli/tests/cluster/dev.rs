@@ -3,13 +3,13 @@
 use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
 use std::path::Path;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::support::command::{Finished, command, finish};
-use crate::support::until;
+use crate::support::{BINARY, until};
 
 struct Dev {
     process: Child,
@@ -79,4 +79,22 @@ async fn its_nodes_die_with_it_and_its_directory_brings_them_back() {
 
     let _again = Dev::start("--dir data", home.path());
     assert!(run("table get kept k", home.path()).text().contains("survives"));
+}
+
+#[test]
+fn it_takes_the_port_that_it_is_given_and_a_second_cluster_takes_another() {
+    let (home, wanted) = (tempfile::tempdir().unwrap(), kore_local::reserve().unwrap().address);
+    let flags = format!("--nodes 1 --port {}", wanted.rsplit_once(':').unwrap().1);
+    let (first, second) = (Dev::start(&flags, home.path()), Dev::start(&flags, home.path()));
+    assert_eq!(first.nodes[0]["address"], wanted);
+    assert_ne!(second.nodes[0]["address"], wanted);
+}
+
+#[test]
+fn bash_completes_a_verb() {
+    let script = format!(
+        "source <({BINARY} completions bash); COMP_WORDS=(kore stream rep); COMP_CWORD=2
+        _kore kore rep stream; echo \"${{COMPREPLY[*]}}\""
+    );
+    assert_eq!(finish(Command::new("bash").args(["-c", &script])).text(), "replay\n");
 }

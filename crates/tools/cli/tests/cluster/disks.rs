@@ -30,7 +30,9 @@ fn value(number: usize) -> String {
 /// A row and an event, both on partition 0.
 async fn write(kore: &Kore, number: usize) {
     let put = Batch::new().put(kore.key_on(0, &number.to_string()), value(number));
-    committed(kore.client.commit(put.append(STREAM, kore.event_on(0, value(number)))).await);
+    committed(
+        kore.client.commit_outcome(put.append(STREAM, kore.event_on(0, value(number)))).await,
+    );
 }
 
 async fn assert_kept(kore: &Kore, count: usize) {

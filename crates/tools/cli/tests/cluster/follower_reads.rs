@@ -22,7 +22,7 @@ async fn start_with_history() -> Kore {
     let events = vec![kore.event_on(0, "e".repeat(200)); 1000];
     let batch = events.into_iter().fold(Batch::new(), |batch, event| batch.append(STREAM, event));
     for _ in 0..EVENTS / 1000 {
-        committed(kore.client.commit(batch.clone()).await);
+        committed(kore.client.commit_outcome(batch.clone()).await);
     }
     kore
 }

@@ -30,7 +30,7 @@ async fn peak_memory(kore: &Kore) -> u64 {
 
 /// What the node has ever needed stays below `bound`, and it still serves.
 async fn assert_modest(kore: &Kore, bound: u64) {
-    committed(kore.client.commit(Batch::new().put(key("still"), "here")).await);
+    committed(kore.client.commit_outcome(Batch::new().put(key("still"), "here")).await);
     let peak = peak_memory(kore).await;
     assert!(peak < bound, "the node grew to {} MiB", peak / MIB);
 }
@@ -99,7 +99,9 @@ async fn reads_from_other_partitions_count_against_their_home() {
     flood(&kore, Request::Batch(home.clone().read(large[1].clone())), 600).await;
 
     let too_much = large[1..].iter().chain(&large[1..]).cloned().fold(home, Batch::read);
-    assert!(kore.client.commit(too_much).await == Outcome::Aborted(AbortReason::ReadsTooLarge));
+    assert!(
+        kore.client.commit_outcome(too_much).await == Outcome::Aborted(AbortReason::ReadsTooLarge)
+    );
     kore.drain().await;
     assert_modest(&kore, 800 * MIB).await;
 }
@@ -112,7 +114,7 @@ async fn a_request_id_keeps_little_more_than_its_batch_brought() {
     kore.client.put(kept.clone(), vec![7; limits::STORED_OUTCOME_BYTES]).await.unwrap();
     let commit = async |name: &str, batch: Batch| {
         let id = RequestId::chosen(name.to_owned().into(), limits::LIFETIME);
-        kore.client.commit(batch.put(key("mark"), "").with_id(id)).await
+        kore.client.commit_outcome(batch.put(key("mark"), "").with_id(id)).await
     };
     let shown = |outcome| match outcome {
         Outcome::Aborted(AbortReason::ConditionFailed {
@@ -127,7 +129,7 @@ async fn a_request_id_keeps_little_more_than_its_batch_brought() {
     committed(commit("c", Batch::new().read(kept)).await);
     let greedy = commit("d", Batch::new().read(large.clone())).await;
     assert!(greedy == Outcome::Aborted(AbortReason::ReadsTooLarge));
-    committed(kore.client.commit(Batch::new().read(large)).await);
+    committed(kore.client.commit_outcome(Batch::new().read(large)).await);
 
     let replicas = join_all((0..Kore::PARTITIONS).map(|it| kore.replica(0, it))).await;
     let held: u64 = replicas.iter().map(|replica| replica.bytes).sum();

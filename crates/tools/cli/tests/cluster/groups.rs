@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_client::{
-    Consumer, ConsumerBuilder, ConsumerRecord, Error, GroupError, GroupState, Start,
+    Consumer, ConsumerBuilder, ConsumerRecord, Error, GroupError, GroupState, Start, outcome_of,
 };
 use kore_model::{
     AbortReason, Add, Batch, GroupTable, Invalid, Key, NotAttempted, Offset, OffsetCommit, Outcome,
@@ -15,24 +15,24 @@ use serde_json::json;
 
 use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, soon, until};
 
-const GROUP: &str = "ledger";
+pub const GROUP: &str = "ledger";
 
 impl Kore {
     /// It is never replaced for being slow, unless a test says so.
-    fn member(&self) -> ConsumerBuilder {
+    pub fn member(&self) -> ConsumerBuilder {
         self.client
             .consumer(GROUP, STREAM)
             .session_timeout(TEST_TIMEOUT)
             .release_timeout(TEST_TIMEOUT)
     }
 
-    async fn append_to_each(&self, rounds: usize) {
+    pub async fn append_to_each(&self, rounds: usize) {
         for partition in (0..Self::PARTITIONS).cycle().take(rounds * Self::PARTITIONS as usize) {
             self.client.append(STREAM, self.event_on(partition, 1)).await.unwrap();
         }
     }
 
-    async fn positions(&self) -> Vec<u64> {
+    pub async fn positions(&self) -> Vec<u64> {
         self.client
             .committed_offsets(GROUP)
             .await
@@ -42,14 +42,14 @@ impl Kore {
             .collect()
     }
 
-    async fn count(&self) -> usize {
+    pub async fn count(&self) -> usize {
         self.value(&key("count"))
             .await
             .map_or(0, |it| str::from_utf8(&it).unwrap().parse().unwrap())
     }
 }
 
-async fn take(consumer: &mut Consumer, count: usize) -> Vec<ConsumerRecord> {
+pub async fn take(consumer: &mut Consumer, count: usize) -> Vec<ConsumerRecord> {
     let mut events = Vec::new();
     while events.len() < count {
         events.extend(soon(consumer.poll()).await.unwrap());
@@ -57,13 +57,13 @@ async fn take(consumer: &mut Consumer, count: usize) -> Vec<ConsumerRecord> {
     events
 }
 
-async fn poll_until_it_holds(consumer: &mut Consumer, count: usize) {
+pub async fn poll_until_it_holds(consumer: &mut Consumer, count: usize) {
     while consumer.partitions().len() != count {
         soon(consumer.poll()).await.unwrap();
     }
 }
 
-fn counting(events: &[ConsumerRecord]) -> Batch {
+pub fn counting(events: &[ConsumerRecord]) -> Batch {
     Batch::new().add(key("count"), Add::unbounded(events.len() as i64))
 }
 
@@ -104,15 +104,15 @@ async fn a_replaced_member_cannot_commit() {
 
     let mut successor = kore.member().join().await.unwrap();
     let inherited = take(&mut successor, 1).await;
-    let fenced = slow.commit(counting(&in_hand)).await;
+    let fenced = outcome_of(slow.commit(counting(&in_hand)).await);
     assert!(matches!(fenced, Outcome::Aborted(AbortReason::Fenced { .. })), "{fenced:?}");
     assert_eq!((kore.count().await, kore.positions().await), (0, vec![]));
 
-    committed(successor.commit(counting(&inherited)).await);
+    committed(outcome_of(successor.commit(counting(&inherited)).await));
     slow.leave().await.unwrap();
     while kore.count().await < 5 {
         let events = soon(successor.poll()).await.unwrap();
-        committed(successor.commit(counting(&events)).await);
+        committed(outcome_of(successor.commit(counting(&events)).await));
     }
     assert_eq!((kore.count().await, kore.positions().await), (5, vec![1; 5]));
 }
@@ -125,17 +125,17 @@ async fn events_come_again_until_their_batch_commits_and_then_no_more() {
     let events = take(&mut consumer, 5).await;
     let overdrawn =
         Batch::new().add(key("count"), Add { delta: -1, floor: Some(0), ceiling: None });
-    assert!(matches!(consumer.commit(overdrawn).await, Outcome::Aborted(_)));
+    assert!(matches!(outcome_of(consumer.commit(overdrawn).await), Outcome::Aborted(_)));
     assert_eq!(take(&mut consumer, 5).await.len(), events.len());
 
     // As if an attempt had committed unbeknown to the consumer.
     committed(
         kore.client
-            .commit(counting(&events).commit_offsets(consumer.offset_commit().unwrap()))
+            .commit_outcome(counting(&events).commit_offsets(consumer.offset_commit().unwrap()))
             .await,
     );
     let moved = AbortReason::OffsetMoved { index: 0, found: Offset(1) };
-    assert_eq!(consumer.commit(counting(&events)).await, Outcome::Aborted(moved));
+    assert_eq!(outcome_of(consumer.commit(counting(&events)).await), Outcome::Aborted(moved));
     kore.append_to_each(1).await;
     assert!(take(&mut consumer, 5).await.iter().all(|event| event.record.offset == Offset(1)));
     assert_eq!(kore.count().await, 5);
@@ -150,7 +150,7 @@ async fn members_count_each_event_once_while_every_node_is_killed_in_turn() {
         members.spawn(async move {
             loop {
                 let events = consumer.poll().await.unwrap();
-                _ = consumer.commit(counting(&events)).await;
+                _ = outcome_of(consumer.commit(counting(&events)).await);
             }
         });
         kore.append_to_each(4).await;
@@ -187,7 +187,7 @@ async fn a_member_finds_the_successor_of_a_frozen_coordinator() {
         .join()
         .await
         .unwrap();
-    committed(first.commit(counting(&in_hand)).await);
+    committed(outcome_of(first.commit(counting(&in_hand)).await));
     poll_until_it_holds(&mut first, 3).await;
     poll_until_it_holds(&mut second, 2).await;
     assert!(second.partitions().iter().all(|it| it.start == Start::Offset(Offset(1))));
@@ -220,13 +220,13 @@ async fn positions_are_out_of_reach_but_for_their_holder() {
     let forged =
         Batch::new().commit_offsets(OffsetCommit { member: "other".into(), ..progress.clone() });
     assert_eq!(
-        kore.client.commit(forged).await,
+        kore.client.commit_outcome(forged).await,
         Outcome::Aborted(AbortReason::Fenced { index: 0 })
     );
     let partitions = vec![PartitionCommit { expected: Some(Offset(2)), ..progress.partitions[0] }];
     let backwards = kore
         .client
-        .commit(Batch::new().commit_offsets(OffsetCommit { partitions, ..progress }))
+        .commit_outcome(Batch::new().commit_offsets(OffsetCommit { partitions, ..progress }))
         .await;
     assert!(matches!(
         backwards,

@@ -35,7 +35,7 @@ async fn write(kore: &Kore, stream: &str, offsets: Range<u64>) {
     for first in offsets.step_by(5) {
         let events = (first..first + 5).map(|offset| event(kore, offset));
         let batch = events.fold(Batch::new(), |batch, event| batch.append(stream, event));
-        committed(kore.client.commit(batch).await);
+        committed(kore.client.commit_outcome(batch).await);
     }
 }
 

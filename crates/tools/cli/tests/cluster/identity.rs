@@ -86,7 +86,7 @@ async fn a_rolling_replacement_may_go_on_as_soon_as_a_node_is_ready() {
     for n in 0..20 {
         let event = kore.event_on(n % Kore::PARTITIONS, "e".repeat(50_000));
         let batch = Batch::new().put(key(n), "v".repeat(50_000)).append(STREAM, event);
-        committed(kore.client.commit(batch).await);
+        committed(kore.client.commit_outcome(batch).await);
     }
     for node in 0..3 {
         kore.nodes.wipe(node).unwrap();
@@ -122,7 +122,7 @@ async fn a_new_cluster_is_not_founded_on_the_files_of_an_old_one() {
     let events = || fs::read_dir(dir.join("events")).unwrap().count();
     until("some events are in a file", async || {
         let batch = Batch::new().append(STREAM, kore.event_on(0, "e".repeat(100_000)));
-        committed(kore.client.commit(batch).await);
+        committed(kore.client.commit_outcome(batch).await);
         events() > 0
     })
     .await;

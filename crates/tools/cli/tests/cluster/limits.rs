@@ -25,7 +25,7 @@ async fn fill(kore: &Kore, resource: Resource, batch: impl Fn(usize) -> Batch) -
     let hasty = kore.client.with_timeout(Duration::from_secs(2));
     for number in 0..2000 {
         if let Outcome::NotAttempted(NotAttempted::NearLimit { resource: short_of, .. }) =
-            hasty.commit(batch(number)).await
+            hasty.commit_outcome(batch(number)).await
         {
             assert_eq!(short_of, resource);
             return number + 1;
@@ -41,7 +41,7 @@ async fn until_there_is_room(kore: &Kore) {
         statuses.all(|status| status.is_ok_and(|it| !it.memory.is_near && !it.disk.is_near))
     })
     .await;
-    committed(kore.client.commit(Batch::new().put(key("again"), "there is room")).await);
+    committed(kore.client.commit_outcome(Batch::new().put(key("again"), "there is room")).await);
 }
 
 #[tokio::test]
@@ -49,12 +49,12 @@ async fn deleting_keys_gives_memory_back() {
     let kore = start("--memory-limit=400MiB").await;
     let keys = |number| (0..KEYS_PER_BATCH).map(move |n| key(format!("{number}/{n}")));
     let puts = |number| keys(number).fold(Batch::new(), |batch, key| batch.put(key, &VALUE[..]));
-    committed(kore.client.commit(Batch::new().put(key("early"), "kept")).await);
+    committed(kore.client.commit_outcome(Batch::new().put(key("early"), "kept")).await);
     let batches = fill(&kore, Resource::Memory, puts).await;
 
     assert_eq!(kore.value(&key("early")).await.unwrap(), "kept");
     for number in 0..batches {
-        committed(kore.client.commit(keys(number).fold(Batch::new(), Batch::delete)).await);
+        committed(kore.client.commit_outcome(keys(number).fold(Batch::new(), Batch::delete)).await);
     }
     until_there_is_room(&kore).await;
 }
@@ -64,11 +64,11 @@ async fn dropping_a_stream_gives_disk_back() {
     let kore = start("--disk-limit=64MiB").await;
     let append =
         |batch: Batch, n: usize| batch.append(STREAM, Event::new(n.to_string(), &VALUE[..]));
-    committed(kore.client.commit(Batch::new().put(key("early"), "kept")).await);
+    committed(kore.client.commit_outcome(Batch::new().put(key("early"), "kept")).await);
     fill(&kore, Resource::Disk, |_| (0..KEYS_PER_BATCH).fold(Batch::new(), append)).await;
 
     assert_eq!(kore.value(&key("early")).await.unwrap(), "kept");
-    committed(kore.client.commit(Batch::new().delete(key("early"))).await);
+    committed(kore.client.commit_outcome(Batch::new().delete(key("early"))).await);
     kore.client.drop_stream(STREAM).await.unwrap();
     until_there_is_room(&kore).await;
 }
@@ -90,21 +90,23 @@ async fn disks_stop_writes_only_while_a_majority_are_near_their_limits() {
     })
     .await;
     for partition in 0..Kore::PARTITIONS {
-        committed(kore.client.commit(put(partition)).await);
+        committed(kore.client.commit_outcome(put(partition)).await);
     }
 
     crowd(1);
     let hasty = kore.client.with_timeout(Duration::from_millis(500));
     for partition in 0..Kore::PARTITIONS {
         until("the partition refuses new data", async || {
-            let outcome = hasty.commit(put(partition)).await;
+            let outcome = hasty.commit_outcome(put(partition)).await;
             matches!(outcome, Outcome::NotAttempted(NotAttempted::NearLimit { .. }))
         })
         .await;
     }
 
     kore.nodes.kill(2);
-    committed(kore.client.commit(Batch::new().put(key("again"), "its report has lapsed")).await);
+    committed(
+        kore.client.commit_outcome(Batch::new().put(key("again"), "its report has lapsed")).await,
+    );
 }
 
 #[tokio::test]
@@ -124,7 +126,7 @@ async fn a_follower_stops_at_its_disk_limit_and_catches_up_when_it_has_room() {
     for number in 0..30 {
         let keys = (0..KEYS_PER_BATCH).map(|n| key(format!("{number}/{n}")));
         let puts = keys.fold(Batch::new(), |batch, key| batch.put(key, &VALUE[..]));
-        committed(kore.client.commit(puts).await);
+        committed(kore.client.commit_outcome(puts).await);
     }
     let disk = status().await.disk;
     assert!(disk.used <= disk.limit, "{disk:?}");

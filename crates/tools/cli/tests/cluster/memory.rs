@@ -28,7 +28,7 @@ async fn start(nodes: usize) -> Kore {
 /// No node has ever been near its limit, and another client's writes commit, large ones too.
 async fn assert_unharmed(kore: &Kore) {
     for value in [vec![7; 10], vec![7; limits::VALUE_BYTES]] {
-        committed(kore.client.commit(Batch::new().put(key("bystander"), value)).await);
+        committed(kore.client.commit_outcome(Batch::new().put(key("bystander"), value)).await);
     }
     let mut producer = Wire::to(kore, 0).await;
     producer.produce(0, batch(&events([0]))).await.unwrap();
@@ -143,7 +143,9 @@ async fn whole_batches_that_wait_for_a_slow_disk() {
     let (client, value) =
         (kore.stranger().await.with_timeout(Duration::from_secs(3)), vec![7; 512 << 10]);
     let value = bytes::Bytes::from(value);
-    let put = |n: u32| client.commit(Batch::new().put(kore.key_on(n % 32, "large"), value.clone()));
+    let put = |n: u32| {
+        client.commit_outcome(Batch::new().put(kore.key_on(n % 32, "large"), value.clone()))
+    };
     join_all((0..2000).map(put)).await;
     assert_unharmed(&kore).await;
 }

@@ -23,9 +23,9 @@ async fn partitions_without_a_majority_acknowledge_nothing_while_the_others_go_o
     let both = Batch::new().put(dead.clone(), "both").put(live.clone(), "both");
     let hasty = kore.client.with_timeout(BRIEFLY);
     let (alone, from_dead, from_live, read) = tokio::join!(
-        hasty.commit(Batch::new().append(STREAM, kore.event_on(1, "alone"))),
-        hasty.commit(Batch { home: Some(PartitionId(0)), ..both.clone() }),
-        hasty.commit(Batch { home: Some(PartitionId(3)), ..both }),
+        hasty.commit_outcome(Batch::new().append(STREAM, kore.event_on(1, "alone"))),
+        hasty.commit_outcome(Batch { home: Some(PartitionId(0)), ..both.clone() }),
+        hasty.commit_outcome(Batch { home: Some(PartitionId(3)), ..both }),
         hasty.get(dead.clone()),
     );
     for outcome in [&alone, &from_dead, &from_live] {
@@ -37,7 +37,7 @@ async fn partitions_without_a_majority_acknowledge_nothing_while_the_others_go_o
         let others = (2..5).map(|p| kore.key_on(p, "other"));
         let batch = others.fold(Batch::new(), |batch, key| batch.put(key, "goes on"));
         let event = kore.event_on(partition, "goes on");
-        committed(kore.client.commit(batch.append(STREAM, event.clone())).await);
+        committed(kore.client.commit_outcome(batch.append(STREAM, event.clone())).await);
         assert_eq!(soon(tail.next()).await.unwrap().unwrap().record.event, event);
     }
 

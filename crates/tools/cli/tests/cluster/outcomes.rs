@@ -24,7 +24,7 @@ async fn an_outcome_is_found_by_its_id_after_a_failover_and_a_replay_says_so() {
     let mut kore = Kore::start(3).await;
     let batch = pay(&kore, "order/1").with_id(chosen("pay-1"));
     assert_eq!(kore.client.inspect(chosen("pay-1")).await, Ok(Inspection::NoOutcome));
-    let receipt = committed(kore.client.commit(batch.clone()).await);
+    let receipt = committed(kore.client.commit_outcome(batch.clone()).await);
     let lost = kore.client.commit_with_report(pay(&kore, "order/1")).await;
     let Outcome::Aborted(why) = lost.outcome else { panic!("{lost:?}") };
 
@@ -51,7 +51,7 @@ async fn a_batch_and_its_cancellation_agree_on_one_outcome() {
             tokio::time::sleep(Duration::from_micros(200 * n)).await;
             kore.client.cancel(id.clone()).await.unwrap()
         };
-        let commit = kore.client.commit(pay(&kore, &order).with_id(id.clone()));
+        let commit = kore.client.commit_outcome(pay(&kore, &order).with_id(id.clone()));
         let (cancelled, outcome) = tokio::join!(cancel, commit);
         assert_eq!(outcome, cancelled.clone().into());
         assert_eq!(kore.value(&key(&order)).await.is_some(), cancelled.is_ok());
@@ -63,7 +63,7 @@ async fn a_batch_and_its_cancellation_agree_on_one_outcome() {
     let late = pay(&kore, "late");
     let id = kore.client.generate_id(&late);
     assert_eq!(kore.client.cancel(id.clone()).await, Ok(Err(AbortReason::Cancelled)));
-    let outcome = kore.client.commit(late.with_id(id.clone())).await;
+    let outcome = kore.client.commit_outcome(late.with_id(id.clone())).await;
     assert_eq!(outcome, Outcome::Aborted(AbortReason::Cancelled));
 
     // Over unary gRPC, only a batch that committed is not an error.
@@ -98,7 +98,8 @@ async fn an_id_is_inspected_and_cancelled_only_for_its_own_user() {
     let ann = kore.log_in(&kore.create_user("ann", rights).await).await;
     let bob = kore.log_in(&kore.create_user("bob", rights).await).await;
     assert_eq!(bob.cancel(chosen("pay-1")).await, Ok(Err(AbortReason::Cancelled)));
-    let receipt = committed(ann.commit(pay(&kore, "order/1").with_id(chosen("pay-1"))).await);
+    let receipt =
+        committed(ann.commit_outcome(pay(&kore, "order/1").with_id(chosen("pay-1"))).await);
     assert_eq!(ann.inspect(chosen("pay-1")).await, Ok(Inspection::Committed(receipt)));
     assert_eq!(bob.inspect(chosen("pay-1")).await, Ok(Inspection::Aborted(AbortReason::Cancelled)));
     assert_eq!(kore.client.inspect(chosen("pay-1")).await, Ok(Inspection::NoOutcome));

@@ -97,7 +97,7 @@ async fn each_is_answered_and_none_is_left_holding_anything() {
         let mut draw = Draw(ChaCha8Rng::seed_from_u64(seed));
         for _ in 0..200 {
             let batch = draw.batch();
-            match client.commit(batch.clone()).await {
+            match client.commit_outcome(batch.clone()).await {
                 Outcome::Committed(receipt) => assert_eq!(
                     [receipt.reads.len(), receipt.writes.len(), receipt.events.len()],
                     [batch.reads.len(), batch.writes.len(), batch.events.len()],

@@ -39,7 +39,8 @@ async fn copies_sent_at_once_on_other_connections_apply_once_and_agree() {
     let kore = Kore::start(3).await;
     let clients = join_all((0..8).map(|_| kore.stranger())).await;
     for batch in payments(&kore) {
-        let answers = join_all(clients.iter().map(|client| client.commit(batch.clone()))).await;
+        let answers =
+            join_all(clients.iter().map(|client| client.commit_outcome(batch.clone()))).await;
         assert_eq!(answers, vec![Outcome::Committed(committed(answers[0].clone())); 8]);
     }
     assert_paid_twice(&kore).await;
@@ -51,7 +52,7 @@ async fn a_retry_gets_the_first_answer_after_each_failover_and_a_full_restart() 
     let batches = payments(&kore);
     let send = async |kore: &Kore| {
         let client = kore.stranger().await;
-        join_all(batches.clone().map(|batch| client.commit(batch))).await
+        join_all(batches.clone().map(|batch| client.commit_outcome(batch))).await
     };
     let first = send(&kore).await;
     for node in 0..3 {
@@ -71,13 +72,13 @@ async fn a_retry_gets_the_first_answer_after_each_failover_and_a_full_restart() 
 async fn an_abort_is_final_though_its_condition_comes_true_and_its_leader_dies() {
     let mut kore = Kore::start(3).await;
     let batches = payments(&kore).map(|batch| batch.expect(key("open"), Expect::Present));
-    let first = join_all(batches.clone().map(|batch| kore.client.commit(batch))).await;
+    let first = join_all(batches.clone().map(|batch| kore.client.commit_outcome(batch))).await;
     assert!(first.iter().all(|outcome| matches!(outcome, Outcome::Aborted(_))), "{first:?}");
 
     kore.client.put(key("open"), "yes").await.unwrap();
     kore.settle().await;
     kore.nodes.kill(0);
-    assert_eq!(join_all(batches.map(|batch| kore.client.commit(batch))).await, first);
+    assert_eq!(join_all(batches.map(|batch| kore.client.commit_outcome(batch))).await, first);
     assert_eq!(kore.value(&key("total")).await, None);
 }
 
@@ -85,12 +86,12 @@ async fn an_abort_is_final_though_its_condition_comes_true_and_its_leader_dies()
 async fn an_id_is_refused_for_another_body_even_one_with_another_home() {
     let kore = Kore::start(3).await;
     for first in payments(&kore) {
-        committed(kore.client.commit(first.clone()).await);
+        committed(kore.client.commit_outcome(first.clone()).await);
         for partition in 0..Kore::PARTITIONS {
             let other = kore.key_on(partition, "other");
             let second = Batch { id: first.id.clone(), ..Batch::new().put(other.clone(), "v") };
             assert_eq!(
-                kore.client.commit(second).await,
+                kore.client.commit_outcome(second).await,
                 Outcome::NotAttempted(Invalid::IdReused.into())
             );
             assert_eq!(kore.value(&other).await, None);
@@ -104,11 +105,12 @@ async fn a_generated_id_past_the_window_is_too_old_and_is_never_run_again() {
     let kore = Kore::start_with(Options { id_window, ..Kore::options(3) }).await;
     let count = Batch::new().add(key("total"), Add::unbounded(1));
     let [sent, unsent] = [(); 2].map(|()| count.clone().with_id(kore.client.generate_id(&count)));
-    let first = Outcome::Committed(committed(kore.client.commit(sent.clone()).await));
+    let first = Outcome::Committed(committed(kore.client.commit_outcome(sent.clone()).await));
 
-    until("it is forgotten", async || kore.client.commit(sent.clone()).await != first).await;
-    assert_eq!(kore.client.commit(sent).await, Outcome::Unknown(UnknownOutcome::TooOld));
-    assert_eq!(kore.client.commit(unsent).await, Outcome::Unknown(UnknownOutcome::TooOld));
+    until("it is forgotten", async || kore.client.commit_outcome(sent.clone()).await != first)
+        .await;
+    assert_eq!(kore.client.commit_outcome(sent).await, Outcome::Unknown(UnknownOutcome::TooOld));
+    assert_eq!(kore.client.commit_outcome(unsent).await, Outcome::Unknown(UnknownOutcome::TooOld));
     assert_eq!(kore.value(&key("total")).await.unwrap(), "1");
 }
 
@@ -119,8 +121,10 @@ async fn a_chosen_id_is_new_again_only_after_the_time_that_it_was_kept_for() {
     let id = RequestId::chosen("daily report".into(), keep);
     let batch = Batch::new().put(key("report"), "sent").with_id(id);
     let sent = Instant::now();
-    let first = committed(kore.client.commit(batch.clone()).await);
-    until("it runs again", async || committed(kore.client.commit(batch.clone()).await) != first)
-        .await;
+    let first = committed(kore.client.commit_outcome(batch.clone()).await);
+    until("it runs again", async || {
+        committed(kore.client.commit_outcome(batch.clone()).await) != first
+    })
+    .await;
     assert!(sent.elapsed() >= keep);
 }

@@ -14,7 +14,7 @@ use crate::support::{Kore, TABLE, committed, key};
 async fn put_all(kore: &Kore, keys: impl IntoIterator<Item = Key>, value: &[u8]) {
     for keys in keys.into_iter().collect::<Vec<_>>().chunks(1000) {
         let put = |batch: Batch, key: &Key| batch.put(key.clone(), value.to_vec());
-        committed(kore.client.commit(keys.iter().fold(Batch::new(), put)).await);
+        committed(kore.client.commit_outcome(keys.iter().fold(Batch::new(), put)).await);
     }
 }
 
@@ -42,7 +42,7 @@ async fn keys_that_stay_come_once_through_writes_and_a_failover() {
             let batch = some.fold(Batch::new(), |batch, n| {
                 batch.delete(passing(n)).put(staying(7999 - n), vec![0; 100])
             });
-            committed(kore.client.commit(batch).await);
+            committed(kore.client.commit_outcome(batch).await);
         }
         if round == 6 {
             kore.nodes.kill(1);
@@ -90,7 +90,7 @@ async fn a_scan_sees_a_batch_that_a_participant_has_yet_to_apply() {
     for n in 0..50 {
         let away = kore.key_on(1, &format!("new/{n}"));
         let batch = Batch::new().put(kore.key_on(0, "home"), "v").put(away.clone(), "v");
-        committed(kore.client.commit(batch).await);
+        committed(kore.client.commit_outcome(batch).await);
         let scan = Scan { partition: kore_model::PartitionId(1), ..Scan::new(TABLE) };
         let page = kore.client.scan_partition(scan).await.unwrap();
         assert!(page.rows.iter().any(|row| row.key == away.bytes), "in round {n}");

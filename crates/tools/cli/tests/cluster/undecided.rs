@@ -93,7 +93,7 @@ impl Stuck {
     }
 
     async fn assert_commits_once(self, kore: &Kore) {
-        committed(kore.client.commit(self.batch.clone()).await);
+        committed(kore.client.commit_outcome(self.batch.clone()).await);
         assert_eq!(self.parts(kore).await, [1; 4]);
         // Nor has an abandoned attempt of any round left an event.
         for partition in [0, 3] {
@@ -131,7 +131,8 @@ async fn it_delays_no_other_event_and_is_settled_after_its_coordinator_dies() {
             Batch::new().put(kore.key_on(3, "other"), "").put(kore.key_on(4, "other"), "");
         // At home on the stuck batch's partition, and staged there behind its event, by turns.
         batch.home = Some(PartitionId(3 + next as u32 % 2));
-        let receipt = committed(kore.client.commit(batch.append(STREAM, event.clone())).await);
+        let receipt =
+            committed(kore.client.commit_outcome(batch.append(STREAM, event.clone())).await);
         assert_eq!(receipt.events[0].offset, Offset(stuck.earlier + next));
         assert_eq!(soon(tail.next()).await.unwrap().unwrap().record.event, event);
         next += 1;
@@ -140,7 +141,7 @@ async fn it_delays_no_other_event_and_is_settled_after_its_coordinator_dies() {
     let hasty = kore.client.with_timeout(BRIEFLY);
     let (read, write) = tokio::join!(
         hasty.get(stuck.away.clone()),
-        hasty.commit(Batch::new().put(stuck.away.clone(), "barged in"))
+        hasty.commit_outcome(Batch::new().put(stuck.away.clone(), "barged in"))
     );
     assert!(read.is_err() && matches!(write, Outcome::NotAttempted(_)), "{read:?} {write:?}");
     assert!(kore.replica(3, 3).await.oldest_intent > Some(BRIEFLY));

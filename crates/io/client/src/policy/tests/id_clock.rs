@@ -29,3 +29,17 @@ fn an_id_that_is_too_old_or_too_new_has_the_client_ask_for_the_time() {
     }
     assert_eq!(date(&mut story, AHEAD), AHEAD);
 }
+
+#[test]
+fn a_fast_wall_clock_is_corrected_and_still_counts_a_suspension() {
+    let mut story = Story::new();
+    story.time = Some(Timestamp(60_000));
+    story.put();
+    story.answer(not_attempted(kore_model::Invalid::IdFromFuture));
+    story.wait_ms(1000);
+    story.dispatcher.compare_clocks(story.now, AHEAD);
+    let before = date(&mut story, AHEAD);
+    assert!(before <= Timestamp(61_000), "{before:?}");
+    let suspended = Duration::from_secs(600);
+    assert_eq!(date(&mut story, AHEAD + suspended), before + suspended);
+}

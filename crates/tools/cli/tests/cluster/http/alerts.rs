@@ -96,7 +96,7 @@ async fn they_fire_for_a_slow_disk_a_lagging_group_a_dead_node_and_a_lost_quorum
 
         for _ in 0..3 {
             let append = |batch: Batch, n: u32| batch.append(STREAM, Event::new(n.to_string(), ""));
-            committed(kore.client.commit((0..4000).fold(Batch::new(), append)).await);
+            committed(kore.client.commit_outcome((0..4000).fold(Batch::new(), append)).await);
         }
         prometheus.wait_until_firing(&format!(r#"alertname="KoreSlowDisk",{slow}"#)).await;
         prometheus

@@ -35,7 +35,9 @@ async fn pay(client: Client) -> ! {
             let order = format!("order/{gateway}-{n}");
             let batch =
                 Batch::new().put(key(&order), "paid").add(key(&merchant), Add::unbounded(5));
-            _ = client.commit(batch.append(STREAM, Event::new(merchant, order.clone()))).await;
+            _ = client
+                .commit_outcome(batch.append(STREAM, Event::new(merchant, order.clone())))
+                .await;
             if n % 3 == 0 {
                 _ = client.get(key(order)).await;
             }
@@ -141,7 +143,9 @@ async fn it_shows_hostile_keys_events_and_names_as_plain_text() {
         let headers = vec![Header { name: text.into(), value: Some(text.into()) }];
         let event = Event { headers, ..Event::new(text, text) };
         committed(
-            kore.client.commit(Batch::new().put(key(text), text).append("audit", event)).await,
+            kore.client
+                .commit_outcome(Batch::new().put(key(text), text).append("audit", event))
+                .await,
         );
     }
     kore.client
@@ -195,7 +199,7 @@ async fn it_lists_keys_by_prefix_a_page_at_a_time() {
     let kore = Kore::start_with_http(1).await;
     let names = (0..30).map(|n| format!("order/{n}")).chain([HOSTILE[0].into()]);
     let batch = names.fold(Batch::new(), |batch, name| batch.put(key(name), "paid"));
-    committed(kore.client.commit(batch).await);
+    committed(kore.client.commit_outcome(batch).await);
     let browser = open(&kore, 0).await;
     browser.click("nav a[href='#keys']").await;
     browser.wait_for("#scan-form select", TABLE).await;

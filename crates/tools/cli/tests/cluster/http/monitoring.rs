@@ -24,7 +24,10 @@ async fn metrics_count_each_request_once_and_by_its_outcome() {
     for n in 0..20 {
         kore.client.put(key(n), "paid").await.unwrap();
     }
-    let lost = kore.client.commit(Batch::new().expect(key(0), Expect::Absent).delete(key(0))).await;
+    let lost = kore
+        .client
+        .commit_outcome(Batch::new().expect(key(0), Expect::Absent).delete(key(0)))
+        .await;
     assert!(matches!(lost, Outcome::Aborted(_)));
     kore.value(&key(1)).await.unwrap();
     kore.plain(0).await.get(kore_wire::pb::GetRequest::default()).await.unwrap_err();

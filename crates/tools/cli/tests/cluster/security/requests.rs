@@ -333,7 +333,10 @@ async fn a_batch_with_one_forbidden_part_applies_none() {
         (save("ledger"), "write:group:ledger"),
         (save("own"), "read:stream:payments"),
     ] {
-        assert_eq!(client.commit(batch.clone()).await, Outcome::NotAttempted(denied("app", needs)));
+        assert_eq!(
+            client.commit_outcome(batch.clone()).await,
+            Outcome::NotAttempted(denied("app", needs))
+        );
         // Two of the nodes would forward it with their own rights.
         for node in 0..3 {
             let (grpc, request) =
@@ -342,7 +345,7 @@ async fn a_batch_with_one_forbidden_part_applies_none() {
         }
     }
     assert_eq!((kore.value(&key("k")).await, kore.end(0).await), (None, Offset(0)));
-    committed(client.commit(allowed().put(inbox(), "v")).await);
+    committed(client.commit_outcome(allowed().put(inbox(), "v")).await);
 }
 
 #[tokio::test]
@@ -366,10 +369,10 @@ async fn a_request_id_is_private_to_its_user_by_every_route_and_token() {
     let chosen = RequestId::chosen("pay/7".into(), Duration::from_secs(600));
     for id in [by_node, kore.client.generate_id(&batch("")), chosen] {
         let with_id = |value| batch(value).with_id(id.clone());
-        let first = committed(kore.log_in(&ann).await.commit(with_id("ann")).await);
-        let bobs = committed(kore.log_in(&bob).await.commit(with_id("ann")).await);
+        let first = committed(kore.log_in(&ann).await.commit_outcome(with_id("ann")).await);
+        let bobs = committed(kore.log_in(&bob).await.commit_outcome(with_id("ann")).await);
         assert_ne!(bobs, first);
-        committed(kore.client.commit(with_id("root")).await);
+        committed(kore.client.commit_outcome(with_id("root")).await);
         for node in 0..3 {
             let retry = send(&ann_again, node, with_id("ann")).await.response;
             assert_eq!(retry, Response::Replayed(Ok(first.clone())));

@@ -144,7 +144,7 @@ async fn write(client: Client, writer: usize, progress: Arc<Progress>) -> Vec<(S
             batch = batch.expect(key.clone(), Expect::Absent).put(key, name.clone());
             batch = batch.append(STREAM, Event::new(format!("event/{half}"), half));
         }
-        let outcome = client.commit(batch.add(key("total"), Add::unbounded(1))).await;
+        let outcome = client.commit_outcome(batch.add(key("total"), Add::unbounded(1))).await;
         progress.commits.fetch_add(matches!(outcome, Outcome::Committed(_)).into(), Relaxed);
         answers.push((name, outcome));
         tokio::time::sleep(REST).await;

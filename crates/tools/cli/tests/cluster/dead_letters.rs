@@ -1,0 +1,242 @@
+//! A processor retries an event that fails, moves it to a dead-letter stream, and goes on.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use kore_client::{
+    Add, Batch, ConsumerRecord, DeadLetter, Event, EventError, Expect, Invalid, Key, Offset,
+    Processor, Retention, RetryPolicy, Start, StreamPartition, TryStreamExt, limits,
+};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::groups::counting;
+use crate::support::{Kore, STREAM, key, soon, until};
+
+const DEAD: &str = "payments.dead";
+
+fn policy(attempts: u32, backoff: Duration) -> RetryPolicy {
+    RetryPolicy { attempts, backoff, backoff_max: Duration::MAX, ..RetryPolicy::new(DEAD) }
+}
+
+fn text(event: &Event) -> &str {
+    str::from_utf8(event.value.as_deref().unwrap_or_default()).unwrap_or("junk")
+}
+
+/// Counts the events, unless one of them says how to fail.
+async fn count(events: &[ConsumerRecord]) -> Result<Batch, EventError> {
+    events.iter().try_fold(counting(events), |batch, it| match text(&it.record.event) {
+        "junk" => Err(EventError::DeadLetter("it is junk".into())),
+        "flaky" => Err(EventError::Retry("it is flaky".into())),
+        "aborts" => Ok(batch.expect(key("account"), Expect::Present)),
+        _ => Ok(batch),
+    })
+}
+
+impl Kore {
+    async fn with_dead_letters(nodes: usize) -> Self {
+        let kore = Self::start(nodes).await;
+        kore.client.create_stream(DEAD, None, Retention::default()).await.unwrap();
+        kore
+    }
+
+    async fn append(&self, partition: u32, values: &[&str]) {
+        let append = |batch: Batch, value| batch.append(STREAM, self.event_on(partition, value));
+        self.client.commit(values.iter().fold(Batch::new(), append)).await.unwrap();
+    }
+
+    async fn all_events(&self, stream: &str) -> Vec<ConsumerRecord> {
+        let mut total = 0;
+        for partition in (0..Self::PARTITIONS).map(StreamPartition) {
+            total += self.client.end_offset(stream, partition).await.unwrap().0 as usize;
+        }
+        let tail = self.client.tail(stream, Start::OLDEST).await.unwrap();
+        soon(futures::StreamExt::take(tail, total).try_collect()).await.unwrap()
+    }
+
+    async fn dead_letters(&self) -> Vec<DeadLetter> {
+        let events = self.all_events(DEAD).await.into_iter();
+        let mut letters: Vec<_> =
+            events.map(|it| DeadLetter::decode(it.record.event).unwrap()).collect();
+        letters.sort_by_key(|letter| (letter.partition, letter.offset));
+        letters
+    }
+
+    async fn process_up_to(&self, processor: &mut Processor, offsets: u64) {
+        while self.positions().await.iter().sum::<u64>() < offsets {
+            soon(processor.process(count)).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_failing_event_holds_up_only_its_own_partition_and_does_not_spin() {
+    let kore = Kore::with_dead_letters(1).await;
+    kore.append(0, &["ok", "aborts", "ok"]).await;
+    kore.append(1, &["ok", "ok"]).await;
+    let mut processor =
+        kore.member().join_processor(policy(5, Duration::from_secs(3600))).await.unwrap();
+    kore.process_up_to(&mut processor, 3).await;
+    kore.append(1, &["ok"]).await;
+    let mut seen = Vec::new();
+    while kore.count().await < 4 {
+        let progress = processor.process(count).await.unwrap();
+        seen.extend(progress.failures);
+    }
+    assert_eq!((seen, kore.positions().await), (vec![], vec![1, 3]));
+}
+
+#[tokio::test]
+async fn failing_events_become_dead_letters_and_are_replayed_once() {
+    let kore = Kore::with_dead_letters(1).await;
+    kore.append(0, &["ok", "aborts", "ok", "junk", "ok"]).await;
+    kore.append(1, &["flaky", "ok"]).await;
+    let mut huge = kore.event_on(2, "");
+    huge.value = Some(vec![0xff; limits::EVENT_BYTES - huge.size()].into());
+    kore.client.append(STREAM, huge.clone()).await.unwrap();
+    let (backoff, began) = (Duration::from_millis(50), Instant::now());
+    let mut processor = kore.member().join_processor(policy(3, backoff)).await.unwrap();
+    kore.process_up_to(&mut processor, 8).await;
+    assert!(began.elapsed() >= 3 * backoff);
+    assert_eq!(kore.count().await, 4);
+    let letters = kore.dead_letters().await;
+    let summary =
+        Vec::from_iter(letters.iter().map(|it| (it.partition.0, it.offset.0, it.attempts)));
+    assert_eq!(summary, [(0, 1, 3), (0, 3, 1), (1, 0, 3), (2, 0, 1)]);
+    assert!(letters[0].error.contains("`account` in orders"), "{letters:?}");
+    assert_eq!((&letters[1].event, &letters[3].event), (&Some(kore.event_on(0, "junk")), &None));
+
+    kore.client.put(key("account"), "opened").await.unwrap();
+    let replay = || kore.run("stream replay payments.dead --to payments");
+    assert_eq!(replay().text(), "replayed 4 dead letters to payments\n");
+    assert_eq!(replay().text(), "replayed 0 dead letters to payments\n");
+    assert_eq!(kore.replay(2).await[1].event, huge);
+    kore.process_up_to(&mut processor, 12).await;
+    assert_eq!((kore.count().await, kore.dead_letters().await.len()), (5, 7));
+    kore.run("stream replay payments --to payments.dead").failed(1, &["not a dead letter"]);
+}
+
+#[tokio::test]
+async fn an_outage_or_a_missing_table_makes_no_dead_letter() {
+    let kore = Kore::with_dead_letters(1).await;
+    kore.append(0, &["ok", "ok"]).await;
+    let mut processor = kore.member().join_processor(policy(1, Duration::ZERO)).await.unwrap();
+    for _ in 0..3 {
+        let down = async |_: &[_]| Err(EventError::Unavailable("the bank is down".into()));
+        while soon(processor.process(down)).await.unwrap().interrupted_by.is_none() {}
+    }
+    let mistyped = async |_: &[_]| Ok(Batch::new().add(Key::new("ordres", "n"), Add::unbounded(1)));
+    let error = loop {
+        if let Err(error) = soon(processor.process(mistyped)).await {
+            break error;
+        }
+    };
+    assert_eq!(error, Invalid::UnknownTable("ordres".into()).into());
+    kore.process_up_to(&mut processor, 2).await;
+    assert_eq!((kore.count().await, kore.dead_letters().await), (2, vec![]));
+}
+
+/// Publishes the origin of each good event to `done`, on the partition that it came from.
+async fn run_member(mut processor: Processor) {
+    let handler = async |events: &[ConsumerRecord]| {
+        let mut batch = count(events).await?;
+        for ConsumerRecord { partition, record } in events {
+            let event = Event::new("", record.offset.to_string());
+            batch.events.push(kore_client::Append {
+                stream: "done".into(),
+                partition: Some(*partition),
+                event,
+            });
+        }
+        Ok(batch)
+    };
+    loop {
+        processor.process(handler).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn each_event_has_its_effect_or_its_dead_letter_while_nodes_and_members_fail_under_load() {
+    let mut kore = Kore::with_dead_letters(3).await;
+    for stream in ["done", "retry"] {
+        kore.client.create_stream(stream, None, Retention::default()).await.unwrap();
+    }
+    let (is_loading, mut tasks) = (Arc::new(AtomicBool::new(true)), JoinSet::new());
+    for partition in 0..Kore::PARTITIONS {
+        let (client, is_loading) = (kore.client.clone(), is_loading.clone());
+        let values = (0..40).map(|n| {
+            [(7, "junk"), (19, "flaky"), (31, "aborts")]
+                .iter()
+                .find(|it| it.0 == n)
+                .map_or("ok", |it| it.1)
+        });
+        let batch = values
+            .fold(Batch::new(), |batch, it| batch.append(STREAM, kore.event_on(partition, it)));
+        tasks.spawn(async move {
+            while is_loading.load(SeqCst) {
+                client.commit(batch.clone()).await.unwrap();
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+    // Its short timeout gives many batches an unknown outcome.
+    let impatient = kore.stranger().await.with_timeout(Duration::from_millis(150));
+    let start_member = async |instance: usize| loop {
+        let member = impatient.consumer("ledger", STREAM).instance(instance.to_string());
+        if let Ok(joined) = member.join_processor(policy(2, Duration::from_millis(1))).await {
+            break tokio::spawn(run_member(joined));
+        }
+    };
+    let mut members = [soon(start_member(0)).await, soon(start_member(1)).await];
+    let replay = |client: kore_client::Client| async move {
+        client.replay_dead_letters("replay".into(), DEAD.into(), "retry".into()).await
+    };
+    for round in 0..6 {
+        let (node, replaying) = (round % 3, tokio::spawn(replay(kore.client.clone())));
+        sleep(Duration::from_millis(15 * round as u64)).await;
+        if round < 3 {
+            kore.nodes.kill(node)
+        } else {
+            kore.nodes.freeze(node)
+        }
+        sleep(Duration::from_millis(500)).await;
+        replaying.abort();
+        _ = replaying.await;
+        if round < 3 {
+            kore.nodes.restart(node).unwrap()
+        } else {
+            kore.nodes.thaw(node)
+        }
+        kore.settle().await;
+        members[round % 2].abort();
+        assert!((&mut members[round % 2]).await.unwrap_err().is_cancelled());
+        members[round % 2] = soon(start_member(round % 2)).await;
+    }
+    is_loading.store(false, SeqCst);
+    tasks.join_all().await;
+    let events = kore.all_events(STREAM).await;
+    until("all is processed", async || {
+        kore.positions().await.iter().sum::<u64>() == events.len() as u64
+    })
+    .await;
+
+    let (good, bad): (Vec<_>, Vec<_>) =
+        events.iter().partition(|it| text(&it.record.event) == "ok");
+    let done = kore.all_events("done").await;
+    for partition in (0..Kore::PARTITIONS).map(StreamPartition) {
+        let due = good.iter().filter(|it| it.partition == partition).map(|it| it.record.offset);
+        let effects = done.iter().filter(|it| it.partition == partition);
+        assert!(due.eq(effects.map(|it| Offset(text(&it.record.event).parse().unwrap()))));
+    }
+    assert_eq!(kore.count().await, good.len());
+    let dead = Vec::from_iter(kore.dead_letters().await.iter().map(|it| (it.partition, it.offset)));
+    assert_eq!(
+        dead,
+        Vec::from_iter(BTreeSet::from_iter(bad.iter().map(|it| (it.partition, it.record.offset))))
+    );
+    soon(replay(kore.client.clone())).await.unwrap();
+    assert_eq!(kore.all_events("retry").await.len(), bad.len());
+    println!("{} events had their effects, and {} were dead letters", good.len(), bad.len());
+}
