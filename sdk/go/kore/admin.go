@@ -1,0 +1,88 @@
+package kore
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"example.com/kore/sdk/go/korepb"
+)
+
+const defaultRetention = 7 * 24 * time.Hour
+
+// StreamConfig holds the settings of a new stream.
+type StreamConfig struct {
+	// Partitions is by default the cluster's number.
+	Partitions uint32
+	// Retention is how long events are kept. The default is 7 days.
+	Retention time.Duration
+	// RetentionBytes, if set, limits the size of each partition.
+	RetentionBytes uint64
+}
+
+// CreateTable fails with [AlreadyExists] if there is a table of that name.
+func (c *Client) CreateTable(ctx context.Context, name string) error {
+	return c.change(ctx, &korepb.AlterClusterRequest{Change: &korepb.AlterClusterRequest_CreateTable{CreateTable: name}})
+}
+
+// DropTable removes a table and its rows.
+func (c *Client) DropTable(ctx context.Context, name string) error {
+	return c.change(ctx, &korepb.AlterClusterRequest{Change: &korepb.AlterClusterRequest_DropTable{DropTable: name}})
+}
+
+// CreateStream fails with [AlreadyExists] if there is a stream of that name.
+func (c *Client) CreateStream(ctx context.Context, name string, config StreamConfig) error {
+	retention := &korepb.Retention{AgeMs: millis(cmp.Or(config.Retention, defaultRetention))}
+	if config.RetentionBytes > 0 {
+		retention.Bytes = &config.RetentionBytes
+	}
+	create := &korepb.AlterClusterRequest_CreateStream{Name: name, Retention: retention}
+	if config.Partitions > 0 {
+		create.Partitions = &config.Partitions
+	}
+	return c.change(ctx, &korepb.AlterClusterRequest{Change: &korepb.AlterClusterRequest_CreateStream_{CreateStream: create}})
+}
+
+// DropStream removes a stream, its events and its groups' offsets.
+func (c *Client) DropStream(ctx context.Context, name string) error {
+	return c.change(ctx, &korepb.AlterClusterRequest{Change: &korepb.AlterClusterRequest_DropStream{DropStream: name}})
+}
+
+// Partitions returns how many partitions the stream has.
+func (c *Client) Partitions(ctx context.Context, stream string) (uint32, error) {
+	info, err := c.stream(ctx, stream)
+	return info.GetPartitions(), err
+}
+
+func (c *Client) change(ctx context.Context, change *korepb.AlterClusterRequest) error {
+	version, err := c.alterCluster(ctx, change)
+	if err != nil {
+		return err
+	}
+	// The change has been made. A later call that finds the map stale refreshes it again.
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+	defer cancel()
+	_, _ = c.router.awaitMap(ctx, version)
+	return nil
+}
+
+// stream looks a stream up in the latest map, because a cached one could have a stream that has been
+// dropped and created again. The cached map serves while the control group has no quorum.
+func (c *Client) stream(ctx context.Context, name string) (*korepb.StreamInfo, error) {
+	cached := c.router.clusterMap.Load().streams[name]
+	barrier, cancel := ctx, context.CancelFunc(func() {})
+	if cached != nil {
+		barrier, cancel = context.WithTimeout(ctx, silenceTimeout)
+	}
+	defer cancel()
+	m, err := c.latestMap(barrier)
+	switch {
+	case err != nil && cached != nil && IsRetryable(err):
+		return cached, nil
+	case err != nil:
+		return nil, err
+	case m.streams[name] == nil:
+		return nil, invalid(UnknownStream, "%s", name)
+	}
+	return m.streams[name], nil
+}

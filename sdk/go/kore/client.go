@@ -1,0 +1,222 @@
+package kore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"example.com/kore/sdk/go/korepb"
+	"google.golang.org/protobuf/proto"
+)
+
+// nextSeedDelay is how long to wait for one seed before trying the next as well.
+const nextSeedDelay = 250 * time.Millisecond
+
+// Client is a connection to a cluster. It is safe for concurrent use, and one is enough for a
+// process: concurrent calls share its connections, which it opens when it first needs them.
+type Client struct {
+	config   Config
+	router   *router
+	budget   retryBudget
+	isClosed atomic.Bool
+	cancel   context.CancelFunc
+}
+
+// Connect gets the cluster's map from any one of the servers. It fails once all of them have failed.
+func Connect(ctx context.Context, config Config) (*Client, error) {
+	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
+	config.Token = strings.TrimSpace(config.Token)
+	if len(config.Servers) == 0 {
+		config.Servers = []string{defaultServer}
+	}
+	if config.Token != "" && config.TLS == nil {
+		return nil, errors.New("kore: a token is never sent without TLS, so set Config.TLS or KORE_CA")
+	}
+	description, err := describeAnySeed(ctx, &config)
+	if err != nil {
+		return nil, err
+	}
+	lifetime, cancel := context.WithCancel(context.Background())
+	c := &Client{config: config, cancel: cancel}
+	c.router = newRouter(lifetime, &c.config, description)
+	go c.router.runMonitor()
+	return c, nil
+}
+
+// Close ends the client's connections, tails and calls. Leave any consumer groups first.
+func (c *Client) Close() error {
+	c.isClosed.Store(true)
+	c.cancel()
+	return nil
+}
+
+// Commit applies the batch atomically and at most once. The error is nil only if it committed, and is
+// otherwise an [*AbortedError], a [*NotAttemptedError] or an [*UnknownOutcomeError].
+//
+// Cancelling the context stops the wait, but not a batch that has been sent.
+func (c *Client) Commit(ctx context.Context, batch *Batch) (*Receipt, error) {
+	if count := batch.elements(); count > elementsMax {
+		return nil, invalid(TooLarge, "the batch has about %d parts and headers", count)
+	}
+	id := batch.id
+	if id.IsZero() && !batch.isReadOnly() {
+		id = c.GenerateID(batch)
+	}
+	body, err := encodeBatch(batch, id)
+	if err != nil {
+		return nil, invalid(Malformed, "%v", err)
+	}
+	route := func(m *clusterMap) (group, *NotAttemptedError) { return m.home(batch) }
+	r, err := c.do(ctx, request{route: route, body: body, batch: batch, id: id})
+	if err != nil {
+		return nil, err
+	}
+	return r.outcome(batch, id)
+}
+
+func (r result) outcome(batch *Batch, id RequestID) (*Receipt, error) {
+	switch it := r.response.GetResponse().(type) {
+	case *korepb.CallResponse_Committed:
+		receipt := receiptFrom(it.Committed)
+		receipt.ID = id
+		return receipt, nil
+	case *korepb.CallResponse_Aborted:
+		return nil, abortFrom(it.Aborted, batch)
+	}
+	return nil, unexpectedResponse(id)
+}
+
+// GenerateID returns a new ID for [Batch.WithID], for a caller that wants to record the ID before it
+// commits. The cluster remembers such an ID for its ID window, 60 seconds by default.
+func (c *Client) GenerateID(batch *Batch) RequestID {
+	// Any partition can remember the ID, but the home takes part in the batch anyway.
+	home, _ := c.router.clusterMap.Load().home(batch)
+	return generatedID(c.router.idTimeMs(), max(home, 0), rand.Uint64())
+}
+
+// Get reads one key, linearizably. It returns nil if the key is absent. To read several keys at one
+// instant, commit a batch of [Batch.Read]s.
+func (c *Client) Get(ctx context.Context, key Key) (*Row, error) {
+	body, err := encodeGet(key)
+	if err != nil {
+		return nil, invalid(Malformed, "%v", err)
+	}
+	route := func(m *clusterMap) (group, *NotAttemptedError) { return m.groupOfKey(key), nil }
+	r, err := c.do(ctx, request{route: route, body: body, isRepeatable: true})
+	if err != nil {
+		return nil, err
+	}
+	if read := r.response.GetRead(); read != nil {
+		return rowFrom(read.Row), nil
+	}
+	return nil, unexpectedResponse(RequestID{})
+}
+
+// Put sets one key, and returns its new version.
+func (c *Client) Put(ctx context.Context, key Key, value []byte) (uint64, error) {
+	receipt, err := c.Commit(ctx, NewBatch().Put(key, value))
+	if err != nil {
+		return 0, err
+	}
+	return receipt.Writes[0].Version, nil
+}
+
+// Delete removes one key. It succeeds if the key is absent.
+func (c *Client) Delete(ctx context.Context, key Key) error {
+	_, err := c.Commit(ctx, NewBatch().Delete(key))
+	return err
+}
+
+// Append publishes one event.
+func (c *Client) Append(ctx context.Context, stream string, event Event) (EventOffset, error) {
+	receipt, err := c.Commit(ctx, NewBatch().Append(stream, event))
+	if err != nil {
+		return EventOffset{}, err
+	}
+	return receipt.Events[0], nil
+}
+
+// EndOffset returns the offset that the partition's next event will get. It is linearizable.
+func (c *Client) EndOffset(ctx context.Context, stream string, partition uint32) (uint64, error) {
+	of := &korepb.StreamPartitionRef{Stream: stream, Partition: partition}
+	body, err := proto.Marshal(&korepb.Call{Request: &korepb.Call_EndOffset{EndOffset: of}})
+	if err != nil {
+		return 0, invalid(Malformed, "%v", err)
+	}
+	route := func(m *clusterMap) (group, *NotAttemptedError) { return m.groupOfPartition(stream, partition) }
+	r, err := c.do(ctx, request{route: route, body: body, isRepeatable: true})
+	if err != nil {
+		return 0, err
+	}
+	if end, ok := r.response.GetResponse().(*korepb.CallResponse_EndOffset); ok {
+		return end.EndOffset, nil
+	}
+	return 0, unexpectedResponse(RequestID{})
+}
+
+func describeAnySeed(ctx context.Context, config *Config) (*korepb.ClusterDescription, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		description *korepb.ClusterDescription
+		err         error
+	}
+	replies, untried := make(chan reply, len(config.Servers)), rand.Perm(len(config.Servers))
+	var failures []error
+	for len(failures) < len(config.Servers) {
+		if len(untried) > 0 {
+			go func(address string) {
+				description, err := describeSeed(ctx, config, address)
+				if err != nil {
+					err = fmt.Errorf("%s: %w", address, err)
+				}
+				replies <- reply{description, err}
+			}(strings.TrimSpace(config.Servers[untried[0]]))
+			untried = untried[1:]
+		}
+		select {
+		case reply := <-replies:
+			if reply.err == nil {
+				return reply.description, nil
+			}
+			failures = append(failures, reply.err)
+		case <-time.After(nextSeedDelay):
+		}
+	}
+	cause := errors.Join(failures...)
+	if errors.Is(cause, Unauthenticated) {
+		return nil, invalid(Unauthenticated, "the token is missing, wrong or revoked")
+	}
+	return nil, &NotAttemptedError{Reason: Unavailable, Detail: "no server responded", Cause: cause}
+}
+
+func describeSeed(ctx context.Context, config *Config, address string) (*korepb.ClusterDescription, error) {
+	ctx, cancel := context.WithTimeout(ctx, config.Timeout)
+	defer cancel()
+	opening, _ := appendFrame([]byte(pipelineOpening), describeCall(0))
+	socket, err := config.dial(ctx, address, nil, opening)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { socket.Close() })
+	for {
+		var response korepb.CallResponse
+		if err := readMessage(socket, &response); err != nil {
+			if ctx.Err() == nil && config.TLS == nil {
+				return nil, fmt.Errorf("%w; a secured cluster needs TLS", err)
+			}
+			return nil, cmp.Or(ctx.Err(), err)
+		}
+		if refusal := response.GetNotAttempted(); refusal != nil {
+			return nil, refusalFrom(refusal)
+		}
+		if description := response.GetDescription(); description.GetMap() != nil {
+			return description, nil
+		}
+	}
+}

@@ -1,0 +1,311 @@
+package kore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/kore/sdk/go/korepb"
+)
+
+// GroupConfig holds the settings of one member of a consumer group. Group and Stream are required.
+type GroupConfig struct {
+	Group  string
+	Stream string
+	// Name describes the member to operators, like Kafka's client.id.
+	Name string
+	// Partitions limits the group to some of the stream's. All members must give the same ones.
+	Partitions []uint32
+	// Start is where the group begins in a partition that has no committed offset.
+	Start Start
+	// SessionTimeout is how long a dead member keeps its partitions. The default is 10 seconds.
+	SessionTimeout time.Duration
+	// ReleaseTimeout is how long the member may go without polling, once another needs one of its
+	// partitions. The default is 30 seconds.
+	ReleaseTimeout time.Duration
+	// AutoCommitInterval, if set, gives at-least-once processing. Each poll marks the events of the one
+	// before as processed, and their offsets are committed in the background.
+	AutoCommitInterval time.Duration
+	// OnCommitError is called, on another goroutine, when such a commit fails. The next one retries.
+	OnCommitError func(error)
+	// MaxPollRecords is the most events that one poll returns. The default is 1,000.
+	MaxPollRecords int
+}
+
+// Consumer is one member of a consumer group. It is not safe for concurrent use.
+//
+// Its partitions change only inside Poll. So between polls the application can commit what it was
+// given, and no other member gets the same events.
+type Consumer struct {
+	client    *Client
+	config    GroupConfig
+	stream    *korepb.StreamInfo
+	session   *session
+	committer *committer
+	// ctx ends the background work, when the consumer leaves.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	member string
+	owned  ownedPartitions
+	// tail reads the initialized partitions, if there are any.
+	tail *Tail
+	// buffered has been read from the tail but not yet delivered. damage comes after it.
+	buffered []Record
+	damage   error
+	// starts gets the committed offsets of the other partitions.
+	starts      chan startOffsets
+	cancelFetch context.CancelFunc
+}
+
+type startOffsets struct {
+	committed map[uint32]uint64
+	err       error
+}
+
+// Join joins a consumer group. The context bounds only the joining.
+func (c *Client) Join(ctx context.Context, config GroupConfig) (*Consumer, error) {
+	config.SessionTimeout = cmp.Or(config.SessionTimeout, 10*time.Second)
+	config.ReleaseTimeout = cmp.Or(config.ReleaseTimeout, 30*time.Second)
+	config.MaxPollRecords = cmp.Or(max(config.MaxPollRecords, 0), 1000)
+	stream, err := c.stream(ctx, config.Stream)
+	if err != nil {
+		return nil, err
+	}
+	consumer := &Consumer{client: c, config: config, stream: stream, owned: newOwnedPartitions(), cancelFetch: func() {}}
+	if consumer.session, err = beginSession(ctx, c, &consumer.config); err != nil {
+		return nil, err
+	}
+	consumer.committer = newCommitter(c, &consumer.config)
+	consumer.ctx, consumer.cancel = context.WithCancel(c.router.ctx)
+	consumer.apply(consumer.session.latest)
+	go consumer.session.run(consumer.ctx)
+	go consumer.committer.run(consumer.ctx, consumer.session)
+	return consumer, nil
+}
+
+// Poll waits for events through any outage, and returns those of each partition in order. If the
+// context ends first, it returns the context's error, and no event is lost.
+func (c *Consumer) Poll(ctx context.Context) ([]Record, error) {
+	c.finishPolled()
+	for {
+		if c.ctx.Err() != nil {
+			return nil, ErrClosed
+		}
+		// A new assignment comes before any event, or a busy member would never release a partition.
+		select {
+		case <-c.session.changed:
+			if err := c.applyLatest(); err != nil {
+				return nil, err
+			}
+		default:
+		}
+		if len(c.buffered) > 0 {
+			return c.deliver(), nil
+		}
+		if err := c.wait(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// Commit commits the batch together with the offsets of everything that has been polled, which gives
+// exactly-once processing. The batch may be nil.
+//
+// After any error, the next poll goes back to the group's committed offsets. So exactly the events
+// that did not take effect are delivered again, here or to another member. [Fenced] and [OffsetMoved]
+// are ordinary after a rebalance or a failover: just poll again.
+func (c *Consumer) Commit(ctx context.Context, batch *Batch) (*Receipt, error) {
+	whole := *cmp.Or(batch, &Batch{})
+	if commits := c.owned.commits(); len(commits) > 0 {
+		whole.offsets = c.config.offsetCommit(c.member, commits, true)
+	} else if whole.isReadOnly() && len(whole.reads)+len(whole.conditions) == 0 {
+		return &Receipt{}, nil
+	}
+	c.owned.isCommitPending = true
+	receipt, err := c.client.Commit(ctx, &whole)
+	if err == nil {
+		c.owned.markCommitted()
+	}
+	return receipt, err
+}
+
+// CommitOffsets commits the offsets of everything that has been polled, for at-least-once processing.
+func (c *Consumer) CommitOffsets(ctx context.Context) error {
+	c.committer.enqueue(c.member, c.owned.markCommitted())
+	return c.committer.flush(ctx)
+}
+
+// Rewind goes back to the committed offsets, so that all uncommitted events are delivered again.
+func (c *Consumer) Rewind() {
+	c.owned.isCommitPending = true
+	c.finishPolled()
+}
+
+// Leave leaves the group, so that the other members get its partitions at once. With automatic
+// commits, it first commits everything that has been polled.
+func (c *Consumer) Leave(ctx context.Context) error {
+	c.finishPolled()
+	committed := c.committer.flush(ctx)
+	c.cancel()
+	c.stopReading()
+	latest, _ := c.session.state()
+	leave := &korepb.GroupRequest{Group: c.config.Group, Request: &korepb.GroupRequest_Leave{Leave: latest.member}}
+	if _, err := c.client.callGroup(ctx, leave, 0); err != nil && !errors.Is(err, unknownMember) {
+		return err
+	}
+	return committed
+}
+
+// Member returns the member's ID, which changes if it is removed and joins again.
+func (c *Consumer) Member() string { return c.member }
+
+// Partitions returns the partitions that the member owned at its last poll, in order.
+func (c *Consumer) Partitions() []uint32 { return slices.Sorted(maps.Keys(c.owned.partitions)) }
+
+// wait handles one thing that happens: an assignment, fetched offsets, or pages.
+func (c *Consumer) wait(ctx context.Context) error {
+	if damage := c.damage; damage != nil {
+		c.restartReading()
+		return damage
+	}
+	var pushes chan []*korepb.Page
+	if c.tail != nil {
+		pushes = c.tail.pushes
+	}
+	select {
+	case <-c.session.changed:
+		return c.applyLatest()
+	case starts := <-c.starts:
+		if starts.err == nil {
+			c.owned.initialize(starts.committed)
+		}
+		c.restartReading()
+		return starts.err
+	case pages, ok := <-pushes:
+		if !ok {
+			err := c.tail.err
+			c.restartReading()
+			return err
+		}
+		// One poll takes all the pushes that have arrived, so that a slow application commits less often.
+		for len(pushes) > 0 && len(pages) < c.config.MaxPollRecords {
+			pages = append(pages, <-pushes...)
+		}
+		c.buffered, c.damage = decodePages(nil, pages)
+		return nil
+	case <-c.ctx.Done():
+		return ErrClosed
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *Consumer) deliver() []Record {
+	count := min(len(c.buffered), c.config.MaxPollRecords)
+	records := c.buffered[:count:count]
+	c.buffered = c.buffered[count:]
+	for i := range records {
+		if partition := records[i].Partition; i+1 == count || records[i+1].Partition != partition {
+			c.owned.deliver(partition, records[i].Offset+1)
+		}
+	}
+	return records
+}
+
+// finishPolled runs when the application has finished with the events that it polled.
+func (c *Consumer) finishPolled() {
+	if c.owned.rewind() {
+		c.restartReading()
+	} else if c.config.AutoCommitInterval > 0 {
+		c.committer.enqueue(c.member, c.owned.markCommitted())
+	}
+}
+
+func (c *Consumer) applyLatest() error {
+	latest, err := c.session.state()
+	if err != nil {
+		// The session has ended, so every later poll must fail too.
+		signal(c.session.changed)
+		return err
+	}
+	c.apply(latest)
+	return nil
+}
+
+func (c *Consumer) apply(m *membership) {
+	if c.member != m.member {
+		c.member = m.member
+		c.owned.assign(nil)
+	}
+	c.owned.assign(m.partitions)
+	c.restartReading()
+	c.committer.noteApplied(m)
+}
+
+func (c *Consumer) stopReading() {
+	if c.tail != nil {
+		c.tail.Close()
+	}
+	c.cancelFetch()
+	c.tail, c.buffered, c.damage, c.starts = nil, nil, nil, nil
+}
+
+// restartReading discards all that has not been delivered, and reads on from the positions.
+func (c *Consumer) restartReading() {
+	c.stopReading()
+	if c.ctx.Err() != nil {
+		return
+	}
+	if from := c.owned.positions(); len(from) > 0 {
+		c.tail = c.client.startTail(c.stream, from)
+	}
+	if generations := c.owned.uninitialized(); len(generations) > 0 {
+		ctx, cancel := context.WithCancel(c.ctx)
+		starts, member := make(chan startOffsets, 1), c.member
+		c.starts, c.cancelFetch = starts, cancel
+		go func() {
+			for ; ctx.Err() == nil; sleep(ctx, groupRetryDelay) {
+				committed, err := c.fetchStartOffsets(ctx, member, generations)
+				if err == nil || !IsRetryable(err) && !errors.Is(err, ErrAborted) {
+					starts <- startOffsets{committed, err}
+					return
+				}
+			}
+		}()
+	}
+}
+
+// fetchStartOffsets fetches the partitions' committed offsets. Where there is none, it commits the
+// configured start. Otherwise the next owner could resolve that start to a later offset, and skip
+// events. It runs on another goroutine.
+func (c *Consumer) fetchStartOffsets(ctx context.Context, member string, generations map[uint32]uint32) (map[uint32]uint64, error) {
+	committed, err := c.client.fetchOffsets(ctx, c.config.Group, c.config.Stream, slices.Collect(maps.Keys(generations)))
+	if err != nil || c.config.Start == Oldest() {
+		return committed, err
+	}
+	fresh := map[uint32]Start{}
+	for partition := range generations {
+		if _, hasOffset := committed[partition]; !hasOffset {
+			fresh[partition] = c.config.Start
+		}
+	}
+	offsets, err := c.client.resolveOffsets(ctx, c.stream, fresh)
+	if err != nil {
+		return nil, err
+	}
+	var commits []partitionCommit
+	for partition, offset := range offsets {
+		commits = append(commits, partitionCommit{partition: partition, generation: generations[partition], offset: offset})
+	}
+	for chunk := range slices.Chunk(commits, batchPartsMax) {
+		if _, err := c.client.Commit(ctx, &Batch{offsets: c.config.offsetCommit(member, chunk, true)}); err != nil {
+			return nil, err
+		}
+	}
+	maps.Copy(committed, offsets)
+	return committed, nil
+}

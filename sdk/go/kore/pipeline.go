@@ -1,0 +1,198 @@
+package kore
+
+import (
+	"bufio"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"example.com/kore/sdk/go/korepb"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	readBytes = 32 << 10
+	// unsentBytesMax bounds the calls that wait for a stalled socket. Further calls are busy.
+	unsentBytesMax = 64 << 20
+	// keptBytesMax is the largest write buffer that is kept for reuse.
+	keptBytesMax = 1 << 20
+)
+
+// pipeline is one logged-in connection for calls. It never reconnects. Each copy that it accepts
+// gets exactly one result, unless the caller abandons it first.
+type pipeline struct {
+	socket net.Conn
+	// wake tells the writer of unsent bytes, or that the pipeline has closed.
+	wake chan struct{}
+
+	mu                sync.Mutex
+	isClosed          bool
+	unsent            []byte
+	inFlight          map[uint64]*attempt
+	lastCorrelationID uint64
+	lastHeard         time.Duration
+	// dueSince is when the first call since the node last sent anything was made, or 0. It outlives
+	// that call, so that calls with short timeouts still show a silence.
+	dueSince time.Duration
+}
+
+// attempt is one copy of a request, in flight. Its times are readings of [monotonic].
+type attempt struct {
+	group group
+	// due is from when a response is expected. Only a long poll's is later than its sending.
+	due      time.Duration
+	deadline time.Duration
+	done     chan result
+}
+
+// result is how a copy ended: with a response, or else with the reason why none came.
+type result struct {
+	response *korepb.CallResponse
+	lost     Reason
+}
+
+var attempts = sync.Pool{New: func() any { return &attempt{done: make(chan result, 1)} }}
+
+func newPipeline(socket net.Conn) *pipeline {
+	return &pipeline{socket: socket, wake: make(chan struct{}, 1), inFlight: map[uint64]*attempt{}, lastHeard: monotonic()}
+}
+
+// send queues a copy, and returns its correlation ID. If it refuses, nothing was sent.
+func (p *pipeline) send(a *attempt, now time.Duration, options callOptions, body []byte) (uint64, Reason) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.isClosed {
+		return 0, notLeader
+	}
+	if len(p.unsent) > unsentBytesMax {
+		return 0, Busy
+	}
+	if p.dueSince == 0 && a.due == now {
+		p.dueSince = now
+	}
+	p.lastCorrelationID++
+	p.inFlight[p.lastCorrelationID] = a
+	if len(p.unsent) == 0 {
+		signal(p.wake)
+	}
+	p.unsent = appendCall(p.unsent, p.lastCorrelationID, options, body)
+	return p.lastCorrelationID, ""
+}
+
+// describe asks for the node's view of the cluster. The response goes to the router.
+func (p *pipeline) describe(knownVersion uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unsent, _ = appendFrame(p.unsent, describeCall(knownVersion))
+	signal(p.wake)
+}
+
+func describeCall(knownVersion uint64) *korepb.Call {
+	return &korepb.Call{Request: &korepb.Call_Describe{Describe: &korepb.DescribeRequest{KnownVersion: knownVersion}}}
+}
+
+// finish gives a copy its result, unless it has had one.
+func (p *pipeline) finish(correlationID uint64, r result) {
+	p.mu.Lock()
+	a := p.inFlight[correlationID]
+	delete(p.inFlight, correlationID)
+	p.mu.Unlock()
+	if a != nil {
+		a.done <- r
+	}
+}
+
+// review ends each copy for which check gives a reason. It returns since when the node has owed a
+// response and sent nothing, or 0, and whether there is any more to review.
+func (p *pipeline) review(check func(*attempt) Reason) (silentSince time.Duration, isBusy bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	silentSince = p.dueSince
+	for id, a := range p.inFlight {
+		if since := max(a.due, p.lastHeard); silentSince == 0 || since < silentSince {
+			silentSince = since
+		}
+		if lost := check(a); lost != "" {
+			delete(p.inFlight, id)
+			a.done <- result{lost: lost}
+		}
+	}
+	return silentSince, len(p.inFlight) > 0
+}
+
+func (p *pipeline) close() {
+	p.socket.Close()
+	p.mu.Lock()
+	p.isClosed = true
+	p.mu.Unlock()
+	signal(p.wake)
+	p.review(func(*attempt) Reason { return Interrupted })
+}
+
+// write sends all the calls that are ready in one system call, until the pipeline closes.
+func (p *pipeline) write() {
+	var spare []byte
+	for range p.wake {
+		// Callers that are already runnable can then add their calls to this write.
+		runtime.Gosched()
+		p.mu.Lock()
+		sending, isClosed := p.unsent, p.isClosed
+		p.unsent = spare[:0]
+		p.mu.Unlock()
+		if isClosed {
+			return
+		}
+		if _, err := p.socket.Write(sending); err != nil {
+			p.close()
+			return
+		}
+		if spare = sending; cap(spare) > keptBytesMax {
+			spare = nil
+		}
+	}
+}
+
+// read passes each response to its copy, until the connection fails. It calls heard whenever bytes
+// arrive, and gives learn every response that may concern routing.
+func (p *pipeline) read(heard func(), learn func(*korepb.CallResponse)) error {
+	reader := bufio.NewReaderSize(readFunc(func(buffer []byte) (int, error) {
+		n, err := p.socket.Read(buffer)
+		if n > 0 {
+			p.mu.Lock()
+			p.lastHeard, p.dueSince = monotonic(), 0
+			p.mu.Unlock()
+			heard()
+		}
+		return n, err
+	}), readBytes)
+	for {
+		frame, err := borrowFrame(reader)
+		if err != nil {
+			return err
+		}
+		response := new(korepb.CallResponse)
+		if err := proto.Unmarshal(frame, response); err != nil {
+			return err
+		}
+		learn(response)
+		p.finish(response.CorrelationId, result{response: response})
+	}
+}
+
+type readFunc func([]byte) (int, error)
+
+func (f readFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+// signal wakes the receiver of a channel with room for one, and never waits.
+func signal(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+var processStart = time.Now().Add(-time.Hour)
+
+// monotonic reads the monotonic clock. A reading is never near 0, which can stand for "never".
+func monotonic() time.Duration { return time.Since(processStart) }

@@ -1,0 +1,56 @@
+package kore
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+)
+
+// RequestID identifies a batch across its retries. A batch is applied at most once under one ID, and
+// every retry gets the first outcome. The zero value is no ID.
+type RequestID struct {
+	high, low uint64
+	isChosen  bool
+	name      string
+	routing   string
+	keep      time.Duration
+}
+
+// ChosenID returns an ID that the application picks, like an idempotency key. The cluster remembers
+// it for the given time, after which the same batch would be applied again.
+func ChosenID(name string, keep time.Duration) RequestID {
+	return RequestID{isChosen: true, name: name, keep: keep}
+}
+
+// RoutedBy stores a chosen ID on the partition of a routing key, which becomes part of the ID.
+func (id RequestID) RoutedBy(routingKey string) RequestID {
+	id.routing = routingKey
+	return id
+}
+
+// ParseGeneratedID reads the text of an ID that a client generated: 32 hex digits.
+func ParseGeneratedID(text string) (RequestID, error) {
+	if len(text) == 32 {
+		high, errHigh := strconv.ParseUint(text[:16], 16, 64)
+		low, errLow := strconv.ParseUint(text[16:], 16, 64)
+		if errHigh == nil && errLow == nil {
+			return RequestID{high: high, low: low}, nil
+		}
+	}
+	return RequestID{}, fmt.Errorf("kore: %q is not a generated ID, which has 32 hex digits", text)
+}
+
+// IsZero reports whether this is no ID.
+func (id RequestID) IsZero() bool { return id == RequestID{} }
+
+// String returns a generated ID's hex digits, or a chosen ID's name.
+func (id RequestID) String() string {
+	if id.isChosen {
+		return id.name
+	}
+	return fmt.Sprintf("%016x%016x", id.high, id.low)
+}
+
+func generatedID(timeMs uint64, home group, random uint64) RequestID {
+	return RequestID{high: (timeMs<<16 | uint64(uint16(home))) &^ (1 << 63), low: random}
+}

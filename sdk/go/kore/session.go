@@ -1,0 +1,178 @@
+package kore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+
+	"example.com/kore/sdk/go/korepb"
+)
+
+const (
+	groupRetryDelay = 50 * time.Millisecond
+	// heartbeatHoldMax is the longest that a coordinator delays a heartbeat's response.
+	heartbeatHoldMax = time.Second
+)
+
+// membership is a consumer's member ID and its assignment. It never changes.
+type membership struct {
+	member     string
+	generation uint32
+	// partitions has the generation in which each partition was assigned.
+	partitions map[uint32]uint32
+}
+
+func newMembership() *membership { return &membership{member: fmt.Sprintf("%016x", rand.Uint64())} }
+
+// session sends the heartbeats that keep a consumer in its group, whatever the application is doing.
+// A member that has been removed joins again with a new ID, so that its earlier requests are fenced.
+type session struct {
+	client *Client
+	config *GroupConfig
+	host   string
+	// changed has a signal when latest or err is new.
+	changed chan struct{}
+
+	mu     sync.Mutex
+	latest *membership
+	err    error
+	// acked is the latest membership that the consumer has applied.
+	acked *membership
+	// interrupt ends the heartbeat in flight, so that the next can carry an acknowledgement.
+	interrupt context.CancelFunc
+}
+
+func beginSession(ctx context.Context, c *Client, config *GroupConfig) (*session, error) {
+	s := &session{client: c, config: config, changed: make(chan struct{}, 1), interrupt: func() {}}
+	s.host, _ = os.Hostname()
+	s.acked = newMembership()
+	var err error
+	s.latest, err = s.heartbeat(ctx, s.acked, 0)
+	return s, err
+}
+
+// run ends with the context, or after an error that a retry cannot fix.
+func (s *session) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		beat, cancel := context.WithCancel(ctx)
+		s.mu.Lock()
+		known, acked := s.latest, uint32(0)
+		if s.acked.member == known.member {
+			acked = s.acked.generation
+		}
+		s.interrupt = cancel
+		s.mu.Unlock()
+
+		next, err := s.heartbeat(beat, known, acked)
+		isInterrupted := beat.Err() != nil
+		cancel()
+		switch {
+		case err == nil && next.generation > known.generation:
+			s.publish(next, nil)
+		case err == nil && next.generation == known.generation, isInterrupted:
+		case errors.Is(err, unknownMember):
+			s.publish(newMembership(), nil)
+		case err != nil && !IsRetryable(err):
+			s.publish(known, err)
+			return
+		default:
+			// An older assignment comes from a coordinator that has lost its leadership.
+			sleep(ctx, groupRetryDelay)
+		}
+	}
+}
+
+func (s *session) publish(m *membership, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.latest, s.err = m, err
+	signal(s.changed)
+}
+
+func (s *session) state() (*membership, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.latest, s.err
+}
+
+// acknowledge lets the coordinator give away the partitions that are not in the membership.
+func (s *session) acknowledge(m *membership) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.acked = m
+	s.interrupt()
+}
+
+func (s *session) heartbeat(ctx context.Context, known *membership, acked uint32) (*membership, error) {
+	heartbeat := &korepb.GroupHeartbeat{
+		Member:           known.member,
+		Client:           &korepb.ClientInfo{Id: s.config.Name, Host: s.host},
+		Stream:           s.config.Stream,
+		Partitions:       s.config.Partitions,
+		SessionTimeoutMs: uint32(min(millis(s.config.SessionTimeout), 1<<31)),
+		ReleaseTimeoutMs: uint32(min(millis(s.config.ReleaseTimeout), 1<<31)),
+		KnownGeneration:  known.generation,
+		AckedGeneration:  acked,
+	}
+	request := &korepb.GroupRequest{Group: s.config.Group, Request: &korepb.GroupRequest_Heartbeat{Heartbeat: heartbeat}}
+	response, err := s.client.callGroup(ctx, request, min(s.config.SessionTimeout/4, heartbeatHoldMax))
+	if err != nil {
+		return nil, err
+	}
+	assigned := response.GetAssigned()
+	if assigned == nil {
+		return nil, unexpectedResponse(RequestID{})
+	}
+	return &membership{known.member, assigned.Generation, assigned.Partitions}, nil
+}
+
+// callGroup sends a request to its group's coordinator.
+func (c *Client) callGroup(ctx context.Context, message *korepb.GroupRequest, hold time.Duration) (*korepb.GroupResponse, error) {
+	r, err := c.do(ctx, request{
+		route:        func(m *clusterMap) (group, *NotAttemptedError) { return m.groupOfName(message.Group), nil },
+		hold:         hold,
+		isRepeatable: true,
+		withOptions: func(options *korepb.CallOptions) *korepb.Call {
+			message.Options = options
+			return &korepb.Call{Request: &korepb.Call_Group{Group: message}}
+		},
+	})
+	return r.response.GetGroup(), err
+}
+
+// CommittedOffsets returns a group's committed offset in each partition of the stream that has one.
+func (c *Client) CommittedOffsets(ctx context.Context, group, stream string) (map[uint32]uint64, error) {
+	return c.fetchOffsets(ctx, group, stream, nil)
+}
+
+func (c *Client) fetchOffsets(ctx context.Context, group, stream string, partitions []uint32) (map[uint32]uint64, error) {
+	wanted := &korepb.GroupRequest_Partitions{}
+	for _, partition := range partitions {
+		wanted.Partitions = append(wanted.Partitions, &korepb.StreamPartitionRef{Stream: stream, Partition: partition})
+	}
+	response, err := c.callGroup(ctx, &korepb.GroupRequest{Group: group, Request: &korepb.GroupRequest_FetchOffsets{FetchOffsets: wanted}}, 0)
+	if err != nil {
+		return nil, err
+	}
+	if response.GetOffsets() == nil {
+		return nil, unexpectedResponse(RequestID{})
+	}
+	offsets := map[uint32]uint64{}
+	for _, entry := range response.GetOffsets().Offsets {
+		if entry.Partition.GetStream() == stream {
+			offsets[entry.Partition.Partition] = entry.Offset
+		}
+	}
+	return offsets, nil
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
