@@ -13,6 +13,7 @@ mod fuzz;
 mod ledger;
 mod monitoring;
 mod mutants;
+mod sdk;
 mod sim;
 mod targets;
 mod test;
@@ -38,6 +39,7 @@ enum Chore {
     Fuzz(fuzz::Args),
     Ledger(ledger::Args),
     Mutants(mutants::Args),
+    Sdk(sdk::Args),
     Sim(sim::Args),
     Targets(targets::Args),
     Test(test::Args),
@@ -64,6 +66,7 @@ fn run() -> Result<()> {
         Chore::Fuzz(args) => args.run(&sh),
         Chore::Ledger(args) => args.run(&sh),
         Chore::Mutants(args) => args.run(&sh),
+        Chore::Sdk(args) => args.run(&sh),
         Chore::Sim(args) => args.run(&sh),
         Chore::Targets(args) => args.run(&sh),
         Chore::Test(args) => args.run(&sh),

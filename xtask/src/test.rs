@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
-use crate::{compare, conformance, deny, drivers, faults, ledger, monitoring, tidy, tools};
+use crate::{compare, conformance, deny, drivers, faults, ledger, monitoring, sdk, tidy, tools};
 
 /// Check format, tidiness, dependencies, lints, docs, tests, the console, alerts, Kafka clients and faults, as CI does
 #[derive(clap::Args)]
@@ -28,6 +28,7 @@ impl Args {
         compare::test(sh)?;
         drivers::install(sh)?;
         conformance::run(sh, &[])?;
+        sdk::test(sh)?;
         ledger::briefly(sh)?;
         faults::briefly(sh)?;
         eprintln!("All checks passed.");

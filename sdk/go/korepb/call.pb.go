@@ -179,6 +179,164 @@ func (x *EndOffsetRequest) GetOptions() *CallOptions {
 	return nil
 }
 
+type InspectRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A chosen ID's `keep_ms` is ignored.
+	Id            *RequestId   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Options       *CallOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectRequest) Reset() {
+	*x = InspectRequest{}
+	mi := &file_kore_v1_call_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectRequest) ProtoMessage() {}
+
+func (x *InspectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_call_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
+func (*InspectRequest) Descriptor() ([]byte, []int) {
+	return file_kore_v1_call_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *InspectRequest) GetId() *RequestId {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *InspectRequest) GetOptions() *CallOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+type CancelRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A chosen ID stays cancelled for its `keep_ms`.
+	Id            *RequestId   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Options       *CallOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelRequest) Reset() {
+	*x = CancelRequest{}
+	mi := &file_kore_v1_call_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelRequest) ProtoMessage() {}
+
+func (x *CancelRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_call_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
+func (*CancelRequest) Descriptor() ([]byte, []int) {
+	return file_kore_v1_call_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CancelRequest) GetId() *RequestId {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *CancelRequest) GetOptions() *CallOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+type ScanRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scan          *Scan                  `protobuf:"bytes,1,opt,name=scan,proto3" json:"scan,omitempty"`
+	Options       *CallOptions           `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanRequest) Reset() {
+	*x = ScanRequest{}
+	mi := &file_kore_v1_call_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanRequest) ProtoMessage() {}
+
+func (x *ScanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_call_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
+func (*ScanRequest) Descriptor() ([]byte, []int) {
+	return file_kore_v1_call_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ScanRequest) GetScan() *Scan {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetOptions() *CallOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
 // One request on a pipeline.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -194,6 +352,9 @@ type Call struct {
 	//	*Call_TermOfPartition
 	//	*Call_Group
 	//	*Call_AlterCluster
+	//	*Call_Inspect
+	//	*Call_Cancel
+	//	*Call_Scan
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -201,7 +362,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_kore_v1_call_proto_msgTypes[3]
+	mi := &file_kore_v1_call_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +374,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_call_proto_msgTypes[3]
+	mi := &file_kore_v1_call_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +387,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_kore_v1_call_proto_rawDescGZIP(), []int{3}
+	return file_kore_v1_call_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Call) GetCorrelationId() uint64 {
@@ -313,6 +474,33 @@ func (x *Call) GetAlterCluster() *AlterClusterRequest {
 	return nil
 }
 
+func (x *Call) GetInspect() *RequestId {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Inspect); ok {
+			return x.Inspect
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetCancel() *RequestId {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Cancel); ok {
+			return x.Cancel
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetScan() *Scan {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Scan); ok {
+			return x.Scan
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -355,6 +543,21 @@ type Call_AlterCluster struct {
 	AlterCluster *AlterClusterRequest `protobuf:"bytes,31,opt,name=alter_cluster,json=alterCluster,proto3,oneof"`
 }
 
+type Call_Inspect struct {
+	// The same as the `Inspect` RPC. It goes to the partition that remembers the ID.
+	Inspect *RequestId `protobuf:"bytes,8,opt,name=inspect,proto3,oneof"`
+}
+
+type Call_Cancel struct {
+	// The same as the `Cancel` RPC. It goes to the partition that remembers the ID.
+	Cancel *RequestId `protobuf:"bytes,9,opt,name=cancel,proto3,oneof"`
+}
+
+type Call_Scan struct {
+	// The same as the `Scan` RPC. It goes to `Scan.partition`.
+	Scan *Scan `protobuf:"bytes,10,opt,name=scan,proto3,oneof"`
+}
+
 func (*Call_Batch) isCall_Request() {}
 
 func (*Call_Get) isCall_Request() {}
@@ -369,7 +572,13 @@ func (*Call_Group) isCall_Request() {}
 
 func (*Call_AlterCluster) isCall_Request() {}
 
-// The response to a call on a pipeline, or to `Batch`, `Get`, `EndOffset` or `AlterCluster`.
+func (*Call_Inspect) isCall_Request() {}
+
+func (*Call_Cancel) isCall_Request() {}
+
+func (*Call_Scan) isCall_Request() {}
+
+// The response to a call on a pipeline, to the unary RPC for the same call, or to `AlterCluster`.
 type CallResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The call's correlation ID, on a pipeline.
@@ -390,19 +599,25 @@ type CallResponse struct {
 	//	*CallResponse_Description
 	//	*CallResponse_Unconfirmed
 	//	*CallResponse_Term
+	//	*CallResponse_NoOutcome
+	//	*CallResponse_Scan
 	//	*CallResponse_LeaderUpdates
 	//	*CallResponse_Group
 	Response isCallResponse_Response `protobuf_oneof:"response"`
 	// Whether the node has the capacity for the extra messages of gets that use `unconfirmed`. It is
 	// set in the first response on a framed pipeline, and in the first response after each change.
 	HasSpareCapacity *bool `protobuf:"varint,21,opt,name=has_spare_capacity,json=hasSpareCapacity,proto3,oneof" json:"has_spare_capacity,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set with `committed` or `aborted` if the outcome is a replay: another copy of the request
+	// brought it about, and this copy changed nothing. Of all the responses for one request ID, at
+	// most one is not a replay.
+	Replayed      bool `protobuf:"varint,22,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallResponse) Reset() {
 	*x = CallResponse{}
-	mi := &file_kore_v1_call_proto_msgTypes[4]
+	mi := &file_kore_v1_call_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +629,7 @@ func (x *CallResponse) String() string {
 func (*CallResponse) ProtoMessage() {}
 
 func (x *CallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_call_proto_msgTypes[4]
+	mi := &file_kore_v1_call_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +642,7 @@ func (x *CallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResponse.ProtoReflect.Descriptor instead.
 func (*CallResponse) Descriptor() ([]byte, []int) {
-	return file_kore_v1_call_proto_rawDescGZIP(), []int{4}
+	return file_kore_v1_call_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CallResponse) GetCorrelationId() uint64 {
@@ -541,6 +756,24 @@ func (x *CallResponse) GetTerm() *TermReport {
 	return nil
 }
 
+func (x *CallResponse) GetNoOutcome() *Unit {
+	if x != nil {
+		if x, ok := x.Response.(*CallResponse_NoOutcome); ok {
+			return x.NoOutcome
+		}
+	}
+	return nil
+}
+
+func (x *CallResponse) GetScan() *ScanPage {
+	if x != nil {
+		if x, ok := x.Response.(*CallResponse_Scan); ok {
+			return x.Scan
+		}
+	}
+	return nil
+}
+
 func (x *CallResponse) GetLeaderUpdates() *LeaderUpdates {
 	if x != nil {
 		if x, ok := x.Response.(*CallResponse_LeaderUpdates); ok {
@@ -562,6 +795,13 @@ func (x *CallResponse) GetGroup() *GroupResponse {
 func (x *CallResponse) GetHasSpareCapacity() bool {
 	if x != nil && x.HasSpareCapacity != nil {
 		return *x.HasSpareCapacity
+	}
+	return false
+}
+
+func (x *CallResponse) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
 	}
 	return false
 }
@@ -620,6 +860,17 @@ type CallResponse_Term struct {
 	Term *TermReport `protobuf:"bytes,12,opt,name=term,proto3,oneof"`
 }
 
+type CallResponse_NoOutcome struct {
+	// The result of `inspect`: the ID has no outcome so far. This is not final, because a copy of
+	// the batch may still be on its way. Use `cancel` for a final answer.
+	NoOutcome *Unit `protobuf:"bytes,13,opt,name=no_outcome,json=noOutcome,proto3,oneof"`
+}
+
+type CallResponse_Scan struct {
+	// The result of `scan`.
+	Scan *ScanPage `protobuf:"bytes,14,opt,name=scan,proto3,oneof"`
+}
+
 type CallResponse_LeaderUpdates struct {
 	// Not the response to any call. On a framed pipeline, the node sends it ahead of its next
 	// response when it has updates.
@@ -650,6 +901,10 @@ func (*CallResponse_Description) isCallResponse_Response() {}
 func (*CallResponse_Unconfirmed) isCallResponse_Response() {}
 
 func (*CallResponse_Term) isCallResponse_Response() {}
+
+func (*CallResponse_NoOutcome) isCallResponse_Response() {}
+
+func (*CallResponse_Scan) isCallResponse_Response() {}
 
 func (*CallResponse_LeaderUpdates) isCallResponse_Response() {}
 
@@ -683,7 +938,7 @@ type UnconfirmedRead struct {
 
 func (x *UnconfirmedRead) Reset() {
 	*x = UnconfirmedRead{}
-	mi := &file_kore_v1_call_proto_msgTypes[5]
+	mi := &file_kore_v1_call_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +950,7 @@ func (x *UnconfirmedRead) String() string {
 func (*UnconfirmedRead) ProtoMessage() {}
 
 func (x *UnconfirmedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_call_proto_msgTypes[5]
+	mi := &file_kore_v1_call_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +963,7 @@ func (x *UnconfirmedRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnconfirmedRead.ProtoReflect.Descriptor instead.
 func (*UnconfirmedRead) Descriptor() ([]byte, []int) {
-	return file_kore_v1_call_proto_rawDescGZIP(), []int{5}
+	return file_kore_v1_call_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UnconfirmedRead) GetRead() *ReadResult {
@@ -752,7 +1007,7 @@ type TermReport struct {
 
 func (x *TermReport) Reset() {
 	*x = TermReport{}
-	mi := &file_kore_v1_call_proto_msgTypes[6]
+	mi := &file_kore_v1_call_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +1019,7 @@ func (x *TermReport) String() string {
 func (*TermReport) ProtoMessage() {}
 
 func (x *TermReport) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_call_proto_msgTypes[6]
+	mi := &file_kore_v1_call_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +1032,7 @@ func (x *TermReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermReport.ProtoReflect.Descriptor instead.
 func (*TermReport) Descriptor() ([]byte, []int) {
-	return file_kore_v1_call_proto_rawDescGZIP(), []int{6}
+	return file_kore_v1_call_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TermReport) GetNode() uint32 {
@@ -812,7 +1067,7 @@ type NodeIncarnation struct {
 
 func (x *NodeIncarnation) Reset() {
 	*x = NodeIncarnation{}
-	mi := &file_kore_v1_call_proto_msgTypes[7]
+	mi := &file_kore_v1_call_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1079,7 @@ func (x *NodeIncarnation) String() string {
 func (*NodeIncarnation) ProtoMessage() {}
 
 func (x *NodeIncarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_call_proto_msgTypes[7]
+	mi := &file_kore_v1_call_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1092,7 @@ func (x *NodeIncarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIncarnation.ProtoReflect.Descriptor instead.
 func (*NodeIncarnation) Descriptor() ([]byte, []int) {
-	return file_kore_v1_call_proto_rawDescGZIP(), []int{7}
+	return file_kore_v1_call_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeIncarnation) GetNode() uint32 {
@@ -858,7 +1113,7 @@ var File_kore_v1_call_proto protoreflect.FileDescriptor
 
 const file_kore_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x12kore/v1/call.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/cluster.proto\x1a\x13kore/v1/group.proto\x1a\x15kore/v1/options.proto\x1a\x15kore/v1/outcome.proto\x1a\x14kore/v1/stream.proto\"d\n" +
+	"\x12kore/v1/call.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/cluster.proto\x1a\x13kore/v1/group.proto\x1a\x15kore/v1/options.proto\x1a\x15kore/v1/outcome.proto\x1a\x12kore/v1/scan.proto\x1a\x14kore/v1/stream.proto\"d\n" +
 	"\fBatchRequest\x12$\n" +
 	"\x05batch\x18\x01 \x01(\v2\x0e.kore.v1.BatchR\x05batch\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\"\\\n" +
@@ -868,7 +1123,16 @@ const file_kore_v1_call_proto_rawDesc = "" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\"}\n" +
 	"\x10EndOffsetRequest\x129\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1b.kore.v1.StreamPartitionRefR\tpartition\x12.\n" +
-	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\"\xca\x03\n" +
+	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\"d\n" +
+	"\x0eInspectRequest\x12\"\n" +
+	"\x02id\x18\x01 \x01(\v2\x12.kore.v1.RequestIdR\x02id\x12.\n" +
+	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\"c\n" +
+	"\rCancelRequest\x12\"\n" +
+	"\x02id\x18\x01 \x01(\v2\x12.kore.v1.RequestIdR\x02id\x12.\n" +
+	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\"`\n" +
+	"\vScanRequest\x12!\n" +
+	"\x04scan\x18\x01 \x01(\v2\r.kore.v1.ScanR\x04scan\x12.\n" +
+	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\"\xcd\x04\n" +
 	"\x04Call\x12%\n" +
 	"\x0ecorrelation_id\x18\x01 \x01(\x04R\rcorrelationId\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x12&\n" +
@@ -879,8 +1143,12 @@ const file_kore_v1_call_proto_rawDesc = "" +
 	"\bdescribe\x18\x06 \x01(\v2\x18.kore.v1.DescribeRequestH\x00R\bdescribe\x12,\n" +
 	"\x11term_of_partition\x18\a \x01(\rH\x00R\x0ftermOfPartition\x12-\n" +
 	"\x05group\x18\x1e \x01(\v2\x15.kore.v1.GroupRequestH\x00R\x05group\x12C\n" +
-	"\ralter_cluster\x18\x1f \x01(\v2\x1c.kore.v1.AlterClusterRequestH\x00R\falterClusterB\t\n" +
-	"\arequest\"\xa3\x06\n" +
+	"\ralter_cluster\x18\x1f \x01(\v2\x1c.kore.v1.AlterClusterRequestH\x00R\falterCluster\x12.\n" +
+	"\ainspect\x18\b \x01(\v2\x12.kore.v1.RequestIdH\x00R\ainspect\x12,\n" +
+	"\x06cancel\x18\t \x01(\v2\x12.kore.v1.RequestIdH\x00R\x06cancel\x12#\n" +
+	"\x04scan\x18\n" +
+	" \x01(\v2\r.kore.v1.ScanH\x00R\x04scanB\t\n" +
+	"\arequest\"\x98\a\n" +
 	"\fCallResponse\x12%\n" +
 	"\x0ecorrelation_id\x18\x01 \x01(\x04R\rcorrelationId\x125\n" +
 	"\fgenerated_id\x18\x02 \x01(\v2\x12.kore.v1.RequestIdR\vgeneratedId\x120\n" +
@@ -896,10 +1164,14 @@ const file_kore_v1_call_proto_rawDesc = "" +
 	"\vdescription\x18\n" +
 	" \x01(\v2\x1b.kore.v1.ClusterDescriptionH\x00R\vdescription\x12<\n" +
 	"\vunconfirmed\x18\v \x01(\v2\x18.kore.v1.UnconfirmedReadH\x00R\vunconfirmed\x12)\n" +
-	"\x04term\x18\f \x01(\v2\x13.kore.v1.TermReportH\x00R\x04term\x12?\n" +
+	"\x04term\x18\f \x01(\v2\x13.kore.v1.TermReportH\x00R\x04term\x12.\n" +
+	"\n" +
+	"no_outcome\x18\r \x01(\v2\r.kore.v1.UnitH\x00R\tnoOutcome\x12'\n" +
+	"\x04scan\x18\x0e \x01(\v2\x11.kore.v1.ScanPageH\x00R\x04scan\x12?\n" +
 	"\x0eleader_updates\x18\x14 \x01(\v2\x16.kore.v1.LeaderUpdatesH\x00R\rleaderUpdates\x12.\n" +
 	"\x05group\x18\x1e \x01(\v2\x16.kore.v1.GroupResponseH\x00R\x05group\x121\n" +
-	"\x12has_spare_capacity\x18\x15 \x01(\bH\x01R\x10hasSpareCapacity\x88\x01\x01B\n" +
+	"\x12has_spare_capacity\x18\x15 \x01(\bH\x01R\x10hasSpareCapacity\x88\x01\x01\x12\x1a\n" +
+	"\breplayed\x18\x16 \x01(\bR\breplayedB\n" +
 	"\n" +
 	"\bresponseB\x15\n" +
 	"\x13_has_spare_capacity\"\x9b\x01\n" +
@@ -930,66 +1202,83 @@ func file_kore_v1_call_proto_rawDescGZIP() []byte {
 	return file_kore_v1_call_proto_rawDescData
 }
 
-var file_kore_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_kore_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_kore_v1_call_proto_goTypes = []any{
 	(*BatchRequest)(nil),        // 0: kore.v1.BatchRequest
 	(*GetRequest)(nil),          // 1: kore.v1.GetRequest
 	(*EndOffsetRequest)(nil),    // 2: kore.v1.EndOffsetRequest
-	(*Call)(nil),                // 3: kore.v1.Call
-	(*CallResponse)(nil),        // 4: kore.v1.CallResponse
-	(*UnconfirmedRead)(nil),     // 5: kore.v1.UnconfirmedRead
-	(*TermReport)(nil),          // 6: kore.v1.TermReport
-	(*NodeIncarnation)(nil),     // 7: kore.v1.NodeIncarnation
-	(*Batch)(nil),               // 8: kore.v1.Batch
-	(*CallOptions)(nil),         // 9: kore.v1.CallOptions
-	(*Key)(nil),                 // 10: kore.v1.Key
-	(*StreamPartitionRef)(nil),  // 11: kore.v1.StreamPartitionRef
-	(*DescribeRequest)(nil),     // 12: kore.v1.DescribeRequest
-	(*GroupRequest)(nil),        // 13: kore.v1.GroupRequest
-	(*AlterClusterRequest)(nil), // 14: kore.v1.AlterClusterRequest
+	(*InspectRequest)(nil),      // 3: kore.v1.InspectRequest
+	(*CancelRequest)(nil),       // 4: kore.v1.CancelRequest
+	(*ScanRequest)(nil),         // 5: kore.v1.ScanRequest
+	(*Call)(nil),                // 6: kore.v1.Call
+	(*CallResponse)(nil),        // 7: kore.v1.CallResponse
+	(*UnconfirmedRead)(nil),     // 8: kore.v1.UnconfirmedRead
+	(*TermReport)(nil),          // 9: kore.v1.TermReport
+	(*NodeIncarnation)(nil),     // 10: kore.v1.NodeIncarnation
+	(*Batch)(nil),               // 11: kore.v1.Batch
+	(*CallOptions)(nil),         // 12: kore.v1.CallOptions
+	(*Key)(nil),                 // 13: kore.v1.Key
+	(*StreamPartitionRef)(nil),  // 14: kore.v1.StreamPartitionRef
 	(*RequestId)(nil),           // 15: kore.v1.RequestId
-	(*Receipt)(nil),             // 16: kore.v1.Receipt
-	(*AbortReason)(nil),         // 17: kore.v1.AbortReason
-	(*ReadResult)(nil),          // 18: kore.v1.ReadResult
-	(*NotAttempted)(nil),        // 19: kore.v1.NotAttempted
-	(UnknownOutcome)(0),         // 20: kore.v1.UnknownOutcome
-	(*ClusterDescription)(nil),  // 21: kore.v1.ClusterDescription
-	(*LeaderUpdates)(nil),       // 22: kore.v1.LeaderUpdates
-	(*GroupResponse)(nil),       // 23: kore.v1.GroupResponse
+	(*Scan)(nil),                // 16: kore.v1.Scan
+	(*DescribeRequest)(nil),     // 17: kore.v1.DescribeRequest
+	(*GroupRequest)(nil),        // 18: kore.v1.GroupRequest
+	(*AlterClusterRequest)(nil), // 19: kore.v1.AlterClusterRequest
+	(*Receipt)(nil),             // 20: kore.v1.Receipt
+	(*AbortReason)(nil),         // 21: kore.v1.AbortReason
+	(*ReadResult)(nil),          // 22: kore.v1.ReadResult
+	(*NotAttempted)(nil),        // 23: kore.v1.NotAttempted
+	(UnknownOutcome)(0),         // 24: kore.v1.UnknownOutcome
+	(*ClusterDescription)(nil),  // 25: kore.v1.ClusterDescription
+	(*Unit)(nil),                // 26: kore.v1.Unit
+	(*ScanPage)(nil),            // 27: kore.v1.ScanPage
+	(*LeaderUpdates)(nil),       // 28: kore.v1.LeaderUpdates
+	(*GroupResponse)(nil),       // 29: kore.v1.GroupResponse
 }
 var file_kore_v1_call_proto_depIdxs = []int32{
-	8,  // 0: kore.v1.BatchRequest.batch:type_name -> kore.v1.Batch
-	9,  // 1: kore.v1.BatchRequest.options:type_name -> kore.v1.CallOptions
-	10, // 2: kore.v1.GetRequest.key:type_name -> kore.v1.Key
-	9,  // 3: kore.v1.GetRequest.options:type_name -> kore.v1.CallOptions
-	11, // 4: kore.v1.EndOffsetRequest.partition:type_name -> kore.v1.StreamPartitionRef
-	9,  // 5: kore.v1.EndOffsetRequest.options:type_name -> kore.v1.CallOptions
-	9,  // 6: kore.v1.Call.options:type_name -> kore.v1.CallOptions
-	8,  // 7: kore.v1.Call.batch:type_name -> kore.v1.Batch
-	10, // 8: kore.v1.Call.get:type_name -> kore.v1.Key
-	11, // 9: kore.v1.Call.end_offset:type_name -> kore.v1.StreamPartitionRef
-	12, // 10: kore.v1.Call.describe:type_name -> kore.v1.DescribeRequest
-	13, // 11: kore.v1.Call.group:type_name -> kore.v1.GroupRequest
-	14, // 12: kore.v1.Call.alter_cluster:type_name -> kore.v1.AlterClusterRequest
-	15, // 13: kore.v1.CallResponse.generated_id:type_name -> kore.v1.RequestId
-	16, // 14: kore.v1.CallResponse.committed:type_name -> kore.v1.Receipt
-	17, // 15: kore.v1.CallResponse.aborted:type_name -> kore.v1.AbortReason
-	18, // 16: kore.v1.CallResponse.read:type_name -> kore.v1.ReadResult
-	19, // 17: kore.v1.CallResponse.not_attempted:type_name -> kore.v1.NotAttempted
-	20, // 18: kore.v1.CallResponse.unknown:type_name -> kore.v1.UnknownOutcome
-	21, // 19: kore.v1.CallResponse.description:type_name -> kore.v1.ClusterDescription
-	5,  // 20: kore.v1.CallResponse.unconfirmed:type_name -> kore.v1.UnconfirmedRead
-	6,  // 21: kore.v1.CallResponse.term:type_name -> kore.v1.TermReport
-	22, // 22: kore.v1.CallResponse.leader_updates:type_name -> kore.v1.LeaderUpdates
-	23, // 23: kore.v1.CallResponse.group:type_name -> kore.v1.GroupResponse
-	18, // 24: kore.v1.UnconfirmedRead.read:type_name -> kore.v1.ReadResult
-	6,  // 25: kore.v1.UnconfirmedRead.leader:type_name -> kore.v1.TermReport
-	7,  // 26: kore.v1.TermReport.incarnations:type_name -> kore.v1.NodeIncarnation
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	11, // 0: kore.v1.BatchRequest.batch:type_name -> kore.v1.Batch
+	12, // 1: kore.v1.BatchRequest.options:type_name -> kore.v1.CallOptions
+	13, // 2: kore.v1.GetRequest.key:type_name -> kore.v1.Key
+	12, // 3: kore.v1.GetRequest.options:type_name -> kore.v1.CallOptions
+	14, // 4: kore.v1.EndOffsetRequest.partition:type_name -> kore.v1.StreamPartitionRef
+	12, // 5: kore.v1.EndOffsetRequest.options:type_name -> kore.v1.CallOptions
+	15, // 6: kore.v1.InspectRequest.id:type_name -> kore.v1.RequestId
+	12, // 7: kore.v1.InspectRequest.options:type_name -> kore.v1.CallOptions
+	15, // 8: kore.v1.CancelRequest.id:type_name -> kore.v1.RequestId
+	12, // 9: kore.v1.CancelRequest.options:type_name -> kore.v1.CallOptions
+	16, // 10: kore.v1.ScanRequest.scan:type_name -> kore.v1.Scan
+	12, // 11: kore.v1.ScanRequest.options:type_name -> kore.v1.CallOptions
+	12, // 12: kore.v1.Call.options:type_name -> kore.v1.CallOptions
+	11, // 13: kore.v1.Call.batch:type_name -> kore.v1.Batch
+	13, // 14: kore.v1.Call.get:type_name -> kore.v1.Key
+	14, // 15: kore.v1.Call.end_offset:type_name -> kore.v1.StreamPartitionRef
+	17, // 16: kore.v1.Call.describe:type_name -> kore.v1.DescribeRequest
+	18, // 17: kore.v1.Call.group:type_name -> kore.v1.GroupRequest
+	19, // 18: kore.v1.Call.alter_cluster:type_name -> kore.v1.AlterClusterRequest
+	15, // 19: kore.v1.Call.inspect:type_name -> kore.v1.RequestId
+	15, // 20: kore.v1.Call.cancel:type_name -> kore.v1.RequestId
+	16, // 21: kore.v1.Call.scan:type_name -> kore.v1.Scan
+	15, // 22: kore.v1.CallResponse.generated_id:type_name -> kore.v1.RequestId
+	20, // 23: kore.v1.CallResponse.committed:type_name -> kore.v1.Receipt
+	21, // 24: kore.v1.CallResponse.aborted:type_name -> kore.v1.AbortReason
+	22, // 25: kore.v1.CallResponse.read:type_name -> kore.v1.ReadResult
+	23, // 26: kore.v1.CallResponse.not_attempted:type_name -> kore.v1.NotAttempted
+	24, // 27: kore.v1.CallResponse.unknown:type_name -> kore.v1.UnknownOutcome
+	25, // 28: kore.v1.CallResponse.description:type_name -> kore.v1.ClusterDescription
+	8,  // 29: kore.v1.CallResponse.unconfirmed:type_name -> kore.v1.UnconfirmedRead
+	9,  // 30: kore.v1.CallResponse.term:type_name -> kore.v1.TermReport
+	26, // 31: kore.v1.CallResponse.no_outcome:type_name -> kore.v1.Unit
+	27, // 32: kore.v1.CallResponse.scan:type_name -> kore.v1.ScanPage
+	28, // 33: kore.v1.CallResponse.leader_updates:type_name -> kore.v1.LeaderUpdates
+	29, // 34: kore.v1.CallResponse.group:type_name -> kore.v1.GroupResponse
+	22, // 35: kore.v1.UnconfirmedRead.read:type_name -> kore.v1.ReadResult
+	9,  // 36: kore.v1.UnconfirmedRead.leader:type_name -> kore.v1.TermReport
+	10, // 37: kore.v1.TermReport.incarnations:type_name -> kore.v1.NodeIncarnation
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_call_proto_init() }
@@ -1002,8 +1291,9 @@ func file_kore_v1_call_proto_init() {
 	file_kore_v1_group_proto_init()
 	file_kore_v1_options_proto_init()
 	file_kore_v1_outcome_proto_init()
+	file_kore_v1_scan_proto_init()
 	file_kore_v1_stream_proto_init()
-	file_kore_v1_call_proto_msgTypes[3].OneofWrappers = []any{
+	file_kore_v1_call_proto_msgTypes[6].OneofWrappers = []any{
 		(*Call_Batch)(nil),
 		(*Call_Get)(nil),
 		(*Call_EndOffset)(nil),
@@ -1011,8 +1301,11 @@ func file_kore_v1_call_proto_init() {
 		(*Call_TermOfPartition)(nil),
 		(*Call_Group)(nil),
 		(*Call_AlterCluster)(nil),
+		(*Call_Inspect)(nil),
+		(*Call_Cancel)(nil),
+		(*Call_Scan)(nil),
 	}
-	file_kore_v1_call_proto_msgTypes[4].OneofWrappers = []any{
+	file_kore_v1_call_proto_msgTypes[7].OneofWrappers = []any{
 		(*CallResponse_Committed)(nil),
 		(*CallResponse_Aborted)(nil),
 		(*CallResponse_Read)(nil),
@@ -1023,6 +1316,8 @@ func file_kore_v1_call_proto_init() {
 		(*CallResponse_Description)(nil),
 		(*CallResponse_Unconfirmed)(nil),
 		(*CallResponse_Term)(nil),
+		(*CallResponse_NoOutcome)(nil),
+		(*CallResponse_Scan)(nil),
 		(*CallResponse_LeaderUpdates)(nil),
 		(*CallResponse_Group)(nil),
 	}
@@ -1032,7 +1327,7 @@ func file_kore_v1_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_call_proto_rawDesc), len(file_kore_v1_call_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -211,6 +211,7 @@ type AlterClusterRequest struct {
 	//	*AlterClusterRequest_SetNodeState_
 	//	*AlterClusterRequest_ChooseVoters_
 	//	*AlterClusterRequest_Barrier
+	//	*AlterClusterRequest_CreateTableWithChanges_
 	//	*AlterClusterRequest_AlterUser
 	Change        isAlterClusterRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
@@ -331,6 +332,15 @@ func (x *AlterClusterRequest) GetBarrier() *Unit {
 	return nil
 }
 
+func (x *AlterClusterRequest) GetCreateTableWithChanges() *AlterClusterRequest_CreateTableWithChanges {
+	if x != nil {
+		if x, ok := x.Change.(*AlterClusterRequest_CreateTableWithChanges_); ok {
+			return x.CreateTableWithChanges
+		}
+	}
+	return nil
+}
+
 func (x *AlterClusterRequest) GetAlterUser() *AlterUser {
 	if x != nil {
 		if x, ok := x.Change.(*AlterClusterRequest_AlterUser); ok {
@@ -379,6 +389,10 @@ type AlterClusterRequest_Barrier struct {
 	Barrier *Unit `protobuf:"bytes,10,opt,name=barrier,proto3,oneof"`
 }
 
+type AlterClusterRequest_CreateTableWithChanges_ struct {
+	CreateTableWithChanges *AlterClusterRequest_CreateTableWithChanges `protobuf:"bytes,11,opt,name=create_table_with_changes,json=createTableWithChanges,proto3,oneof"`
+}
+
 type AlterClusterRequest_AlterUser struct {
 	AlterUser *AlterUser `protobuf:"bytes,20,opt,name=alter_user,json=alterUser,proto3,oneof"`
 }
@@ -396,6 +410,8 @@ func (*AlterClusterRequest_SetNodeState_) isAlterClusterRequest_Change() {}
 func (*AlterClusterRequest_ChooseVoters_) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_Barrier) isAlterClusterRequest_Change() {}
+
+func (*AlterClusterRequest_CreateTableWithChanges_) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_AlterUser) isAlterClusterRequest_Change() {}
 
@@ -1118,7 +1134,8 @@ func (x *Placement) GetMoves() uint32 {
 	return 0
 }
 
-// A table. Its ID is never used again after a drop, though its name may be.
+// A table. Its ID is never used again after a drop, though its name may be. If a stream has the
+// same ID, it is the table's change stream.
 type TableInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2084,11 +2101,75 @@ func (x *AlterClusterRequest_CreateStream) GetRetention() *Retention {
 	return nil
 }
 
+// Creates a table together with its change stream, which gets one event for each put, add, delete
+// and expiry of a row, in the same commit. `docs/tables.md` describes the events.
+type AlterClusterRequest_CreateTableWithChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The new stream's name. It spans all the cluster's partitions, and only Kore appends to it.
+	Stream string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	// If unset, events are retained for 7 days.
+	Retention     *Retention `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlterClusterRequest_CreateTableWithChanges) Reset() {
+	*x = AlterClusterRequest_CreateTableWithChanges{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlterClusterRequest_CreateTableWithChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlterClusterRequest_CreateTableWithChanges) ProtoMessage() {}
+
+func (x *AlterClusterRequest_CreateTableWithChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlterClusterRequest_CreateTableWithChanges.ProtoReflect.Descriptor instead.
+func (*AlterClusterRequest_CreateTableWithChanges) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 3}
+}
+
+func (x *AlterClusterRequest_CreateTableWithChanges) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *AlterClusterRequest_CreateTableWithChanges) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *AlterClusterRequest_CreateTableWithChanges) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
 var File_kore_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x12kore/v1/user.proto\"\xab\x06\n" +
+	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x12kore/v1/user.proto\"\x97\b\n" +
 	"\x13AlterClusterRequest\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x06R\bchangeId\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x12#\n" +
@@ -2101,7 +2182,8 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x0eset_node_state\x18\b \x01(\v2).kore.v1.AlterClusterRequest.SetNodeStateH\x00R\fsetNodeState\x12P\n" +
 	"\rchoose_voters\x18\t \x01(\v2).kore.v1.AlterClusterRequest.ChooseVotersH\x00R\fchooseVoters\x12)\n" +
 	"\abarrier\x18\n" +
-	" \x01(\v2\r.kore.v1.UnitH\x00R\abarrier\x123\n" +
+	" \x01(\v2\r.kore.v1.UnitH\x00R\abarrier\x12p\n" +
+	"\x19create_table_with_changes\x18\v \x01(\v23.kore.v1.AlterClusterRequest.CreateTableWithChangesH\x00R\x16createTableWithChanges\x123\n" +
 	"\n" +
 	"alter_user\x18\x14 \x01(\v2\x12.kore.v1.AlterUserH\x00R\talterUser\x1aL\n" +
 	"\fSetNodeState\x12\x12\n" +
@@ -2115,7 +2197,11 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"partitions\x18\x02 \x01(\rH\x00R\n" +
 	"partitions\x88\x01\x01\x120\n" +
 	"\tretention\x18\x03 \x01(\v2\x12.kore.v1.RetentionR\tretentionB\r\n" +
-	"\v_partitionsB\b\n" +
+	"\v_partitions\x1ax\n" +
+	"\x16CreateTableWithChanges\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\x120\n" +
+	"\tretention\x18\x03 \x01(\v2\x12.kore.v1.RetentionR\tretentionB\b\n" +
 	"\x06change\"G\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x19\n" +
@@ -2304,69 +2390,72 @@ func file_kore_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_kore_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_kore_v1_cluster_proto_goTypes = []any{
-	(NodeState)(0),                           // 0: kore.v1.NodeState
-	(Slowness_Bottleneck)(0),                 // 1: kore.v1.Slowness.Bottleneck
-	(ClockStatus_State)(0),                   // 2: kore.v1.ClockStatus.State
-	(*AlterClusterRequest)(nil),              // 3: kore.v1.AlterClusterRequest
-	(*Retention)(nil),                        // 4: kore.v1.Retention
-	(*DescribeRequest)(nil),                  // 5: kore.v1.DescribeRequest
-	(*ClusterDescription)(nil),               // 6: kore.v1.ClusterDescription
-	(*LeaderUpdates)(nil),                    // 7: kore.v1.LeaderUpdates
-	(*Leadership)(nil),                       // 8: kore.v1.Leadership
-	(*ClusterMap)(nil),                       // 9: kore.v1.ClusterMap
-	(*ClusterSettings)(nil),                  // 10: kore.v1.ClusterSettings
-	(*Member)(nil),                           // 11: kore.v1.Member
-	(*Placement)(nil),                        // 12: kore.v1.Placement
-	(*TableInfo)(nil),                        // 13: kore.v1.TableInfo
-	(*PendingDrop)(nil),                      // 14: kore.v1.PendingDrop
-	(*StreamInfo)(nil),                       // 15: kore.v1.StreamInfo
-	(*NodeStatus)(nil),                       // 16: kore.v1.NodeStatus
-	(*Slowness)(nil),                         // 17: kore.v1.Slowness
-	(*ClockStatus)(nil),                      // 18: kore.v1.ClockStatus
-	(*ResourceUsage)(nil),                    // 19: kore.v1.ResourceUsage
-	(*ReplicaStatus)(nil),                    // 20: kore.v1.ReplicaStatus
-	(*AlterClusterRequest_SetNodeState)(nil), // 21: kore.v1.AlterClusterRequest.SetNodeState
-	(*AlterClusterRequest_ChooseVoters)(nil), // 22: kore.v1.AlterClusterRequest.ChooseVoters
-	(*AlterClusterRequest_CreateStream)(nil), // 23: kore.v1.AlterClusterRequest.CreateStream
-	(*CallOptions)(nil),                      // 24: kore.v1.CallOptions
-	(*Unit)(nil),                             // 25: kore.v1.Unit
-	(*AlterUser)(nil),                        // 26: kore.v1.AlterUser
+	(NodeState)(0),                                     // 0: kore.v1.NodeState
+	(Slowness_Bottleneck)(0),                           // 1: kore.v1.Slowness.Bottleneck
+	(ClockStatus_State)(0),                             // 2: kore.v1.ClockStatus.State
+	(*AlterClusterRequest)(nil),                        // 3: kore.v1.AlterClusterRequest
+	(*Retention)(nil),                                  // 4: kore.v1.Retention
+	(*DescribeRequest)(nil),                            // 5: kore.v1.DescribeRequest
+	(*ClusterDescription)(nil),                         // 6: kore.v1.ClusterDescription
+	(*LeaderUpdates)(nil),                              // 7: kore.v1.LeaderUpdates
+	(*Leadership)(nil),                                 // 8: kore.v1.Leadership
+	(*ClusterMap)(nil),                                 // 9: kore.v1.ClusterMap
+	(*ClusterSettings)(nil),                            // 10: kore.v1.ClusterSettings
+	(*Member)(nil),                                     // 11: kore.v1.Member
+	(*Placement)(nil),                                  // 12: kore.v1.Placement
+	(*TableInfo)(nil),                                  // 13: kore.v1.TableInfo
+	(*PendingDrop)(nil),                                // 14: kore.v1.PendingDrop
+	(*StreamInfo)(nil),                                 // 15: kore.v1.StreamInfo
+	(*NodeStatus)(nil),                                 // 16: kore.v1.NodeStatus
+	(*Slowness)(nil),                                   // 17: kore.v1.Slowness
+	(*ClockStatus)(nil),                                // 18: kore.v1.ClockStatus
+	(*ResourceUsage)(nil),                              // 19: kore.v1.ResourceUsage
+	(*ReplicaStatus)(nil),                              // 20: kore.v1.ReplicaStatus
+	(*AlterClusterRequest_SetNodeState)(nil),           // 21: kore.v1.AlterClusterRequest.SetNodeState
+	(*AlterClusterRequest_ChooseVoters)(nil),           // 22: kore.v1.AlterClusterRequest.ChooseVoters
+	(*AlterClusterRequest_CreateStream)(nil),           // 23: kore.v1.AlterClusterRequest.CreateStream
+	(*AlterClusterRequest_CreateTableWithChanges)(nil), // 24: kore.v1.AlterClusterRequest.CreateTableWithChanges
+	(*CallOptions)(nil),                                // 25: kore.v1.CallOptions
+	(*Unit)(nil),                                       // 26: kore.v1.Unit
+	(*AlterUser)(nil),                                  // 27: kore.v1.AlterUser
 }
 var file_kore_v1_cluster_proto_depIdxs = []int32{
-	24, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
+	25, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
 	23, // 1: kore.v1.AlterClusterRequest.create_stream:type_name -> kore.v1.AlterClusterRequest.CreateStream
 	21, // 2: kore.v1.AlterClusterRequest.set_node_state:type_name -> kore.v1.AlterClusterRequest.SetNodeState
 	22, // 3: kore.v1.AlterClusterRequest.choose_voters:type_name -> kore.v1.AlterClusterRequest.ChooseVoters
-	25, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
-	26, // 5: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
-	9,  // 6: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
-	8,  // 7: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
-	8,  // 8: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
-	10, // 9: kore.v1.ClusterMap.settings:type_name -> kore.v1.ClusterSettings
-	11, // 10: kore.v1.ClusterMap.members:type_name -> kore.v1.Member
-	12, // 11: kore.v1.ClusterMap.control:type_name -> kore.v1.Placement
-	12, // 12: kore.v1.ClusterMap.partitions:type_name -> kore.v1.Placement
-	13, // 13: kore.v1.ClusterMap.tables:type_name -> kore.v1.TableInfo
-	15, // 14: kore.v1.ClusterMap.streams:type_name -> kore.v1.StreamInfo
-	14, // 15: kore.v1.ClusterMap.dropping:type_name -> kore.v1.PendingDrop
-	0,  // 16: kore.v1.Member.state:type_name -> kore.v1.NodeState
-	4,  // 17: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
-	20, // 18: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
-	19, // 19: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
-	19, // 20: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
-	17, // 21: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
-	18, // 22: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
-	1,  // 23: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
-	2,  // 24: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
-	0,  // 25: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
-	4,  // 26: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	26, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
+	24, // 5: kore.v1.AlterClusterRequest.create_table_with_changes:type_name -> kore.v1.AlterClusterRequest.CreateTableWithChanges
+	27, // 6: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
+	9,  // 7: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
+	8,  // 8: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
+	8,  // 9: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
+	10, // 10: kore.v1.ClusterMap.settings:type_name -> kore.v1.ClusterSettings
+	11, // 11: kore.v1.ClusterMap.members:type_name -> kore.v1.Member
+	12, // 12: kore.v1.ClusterMap.control:type_name -> kore.v1.Placement
+	12, // 13: kore.v1.ClusterMap.partitions:type_name -> kore.v1.Placement
+	13, // 14: kore.v1.ClusterMap.tables:type_name -> kore.v1.TableInfo
+	15, // 15: kore.v1.ClusterMap.streams:type_name -> kore.v1.StreamInfo
+	14, // 16: kore.v1.ClusterMap.dropping:type_name -> kore.v1.PendingDrop
+	0,  // 17: kore.v1.Member.state:type_name -> kore.v1.NodeState
+	4,  // 18: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
+	20, // 19: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
+	19, // 20: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
+	19, // 21: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
+	17, // 22: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
+	18, // 23: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
+	1,  // 24: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
+	2,  // 25: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
+	0,  // 26: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
+	4,  // 27: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
+	4,  // 28: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_cluster_proto_init() }
@@ -2385,6 +2474,7 @@ func file_kore_v1_cluster_proto_init() {
 		(*AlterClusterRequest_SetNodeState_)(nil),
 		(*AlterClusterRequest_ChooseVoters_)(nil),
 		(*AlterClusterRequest_Barrier)(nil),
+		(*AlterClusterRequest_CreateTableWithChanges_)(nil),
 		(*AlterClusterRequest_AlterUser)(nil),
 	}
 	file_kore_v1_cluster_proto_msgTypes[1].OneofWrappers = []any{}
@@ -2403,7 +2493,7 @@ func file_kore_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_cluster_proto_rawDesc), len(file_kore_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -285,8 +285,14 @@ type GroupHeartbeat struct {
 	// every partition that is not in it. Until the member acknowledges an assignment, it can still
 	// commit offsets in the partitions that it is losing, and no other member gets them.
 	AckedGeneration uint32 `protobuf:"varint,8,opt,name=acked_generation,json=ackedGeneration,proto3" json:"acked_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Makes the member static, like Kafka's `group.instance.id`. It is a name of 1 to 64 bytes that
+	// stays the same when the process restarts, and it must be sent in every heartbeat. A member that
+	// joins with the instance of another member of this stream takes over that member's partitions at
+	// once, in a new generation, and no other partition moves. The old member gets
+	// `instance_replaced`, and its offset commits are fenced.
+	Instance      *string `protobuf:"bytes,9,opt,name=instance,proto3,oneof" json:"instance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupHeartbeat) Reset() {
@@ -373,6 +379,13 @@ func (x *GroupHeartbeat) GetAckedGeneration() uint32 {
 		return x.AckedGeneration
 	}
 	return 0
+}
+
+func (x *GroupHeartbeat) GetInstance() string {
+	if x != nil && x.Instance != nil {
+		return *x.Instance
+	}
+	return ""
 }
 
 // Describes a member to operators. It has no other effect.
@@ -677,6 +690,7 @@ type GroupError struct {
 	//	*GroupError_Incompatible
 	//	*GroupError_InvalidTimeout
 	//	*GroupError_NotEmpty
+	//	*GroupError_InstanceReplaced
 	Reason        isGroupError_Reason `protobuf_oneof:"reason"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -791,6 +805,15 @@ func (x *GroupError) GetNotEmpty() *Unit {
 	return nil
 }
 
+func (x *GroupError) GetInstanceReplaced() *Unit {
+	if x != nil {
+		if x, ok := x.Reason.(*GroupError_InstanceReplaced); ok {
+			return x.InstanceReplaced
+		}
+	}
+	return nil
+}
+
 type isGroupError_Reason interface {
 	isGroupError_Reason()
 }
@@ -834,6 +857,12 @@ type GroupError_NotEmpty struct {
 	NotEmpty *Unit `protobuf:"bytes,8,opt,name=not_empty,json=notEmpty,proto3,oneof"`
 }
 
+type GroupError_InstanceReplaced struct {
+	// Another process has joined with this member's `instance`. Stop, and do not join again: the two
+	// would replace each other for ever.
+	InstanceReplaced *Unit `protobuf:"bytes,9,opt,name=instance_replaced,json=instanceReplaced,proto3,oneof"`
+}
+
 func (*GroupError_NotAttempted) isGroupError_Reason() {}
 
 func (*GroupError_UnknownOutcome) isGroupError_Reason() {}
@@ -849,6 +878,8 @@ func (*GroupError_Incompatible) isGroupError_Reason() {}
 func (*GroupError_InvalidTimeout) isGroupError_Reason() {}
 
 func (*GroupError_NotEmpty) isGroupError_Reason() {}
+
+func (*GroupError_InstanceReplaced) isGroupError_Reason() {}
 
 type GroupSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1198,7 +1229,7 @@ func (x *CommittedOffsets_Entry) GetMetadata() string {
 type GroupDescription_Member struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	// The `group.instance.id` of a static Kafka member.
+	// Set for a static member, native or Kafka's.
 	Instance *string     `protobuf:"bytes,2,opt,name=instance,proto3,oneof" json:"instance,omitempty"`
 	Client   *ClientInfo `protobuf:"bytes,3,opt,name=client,proto3" json:"client,omitempty"`
 	// The partitions that the member owns.
@@ -1284,7 +1315,7 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1b.kore.v1.StreamPartitionRefR\n" +
 	"partitionsB\t\n" +
-	"\arequest\"\xbf\x02\n" +
+	"\arequest\"\xed\x02\n" +
 	"\x0eGroupHeartbeat\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12+\n" +
 	"\x06client\x18\x02 \x01(\v2\x13.kore.v1.ClientInfoR\x06client\x12\x16\n" +
@@ -1295,7 +1326,9 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\x12session_timeout_ms\x18\x05 \x01(\rR\x10sessionTimeoutMs\x12,\n" +
 	"\x12release_timeout_ms\x18\x06 \x01(\rR\x10releaseTimeoutMs\x12)\n" +
 	"\x10known_generation\x18\a \x01(\rR\x0fknownGeneration\x12)\n" +
-	"\x10acked_generation\x18\b \x01(\rR\x0fackedGeneration\"0\n" +
+	"\x10acked_generation\x18\b \x01(\rR\x0fackedGeneration\x12\x1f\n" +
+	"\binstance\x18\t \x01(\tH\x00R\binstance\x88\x01\x01B\v\n" +
+	"\t_instance\"0\n" +
 	"\n" +
 	"ClientInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -1324,7 +1357,7 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"partitions\x1a=\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xcd\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8b\x04\n" +
 	"\n" +
 	"GroupError\x12<\n" +
 	"\rnot_attempted\x18\x01 \x01(\v2\x15.kore.v1.NotAttemptedH\x00R\fnotAttempted\x128\n" +
@@ -1334,7 +1367,8 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\x0eunknown_member\x18\x05 \x01(\v2\r.kore.v1.UnitH\x00R\runknownMember\x123\n" +
 	"\fincompatible\x18\x06 \x01(\v2\r.kore.v1.UnitH\x00R\fincompatible\x128\n" +
 	"\x0finvalid_timeout\x18\a \x01(\v2\r.kore.v1.UnitH\x00R\x0einvalidTimeout\x12,\n" +
-	"\tnot_empty\x18\b \x01(\v2\r.kore.v1.UnitH\x00R\bnotEmptyB\b\n" +
+	"\tnot_empty\x18\b \x01(\v2\r.kore.v1.UnitH\x00R\bnotEmpty\x12<\n" +
+	"\x11instance_replaced\x18\t \x01(\v2\r.kore.v1.UnitH\x00R\x10instanceReplacedB\b\n" +
 	"\x06reason\"\xea\x01\n" +
 	"\fGroupSummary\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x121\n" +
@@ -1430,20 +1464,21 @@ var file_kore_v1_group_proto_depIdxs = []int32{
 	17, // 19: kore.v1.GroupError.incompatible:type_name -> kore.v1.Unit
 	17, // 20: kore.v1.GroupError.invalid_timeout:type_name -> kore.v1.Unit
 	17, // 21: kore.v1.GroupError.not_empty:type_name -> kore.v1.Unit
-	0,  // 22: kore.v1.GroupSummary.state:type_name -> kore.v1.GroupSummary.State
-	8,  // 23: kore.v1.GroupDescription.summary:type_name -> kore.v1.GroupSummary
-	15, // 24: kore.v1.GroupDescription.members:type_name -> kore.v1.GroupDescription.Member
-	16, // 25: kore.v1.ListGroupsRequest.options:type_name -> kore.v1.CallOptions
-	8,  // 26: kore.v1.GroupList.groups:type_name -> kore.v1.GroupSummary
-	19, // 27: kore.v1.GroupRequest.Partitions.partitions:type_name -> kore.v1.StreamPartitionRef
-	19, // 28: kore.v1.CommittedOffsets.Entry.partition:type_name -> kore.v1.StreamPartitionRef
-	3,  // 29: kore.v1.GroupDescription.Member.client:type_name -> kore.v1.ClientInfo
-	19, // 30: kore.v1.GroupDescription.Member.partitions:type_name -> kore.v1.StreamPartitionRef
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	17, // 22: kore.v1.GroupError.instance_replaced:type_name -> kore.v1.Unit
+	0,  // 23: kore.v1.GroupSummary.state:type_name -> kore.v1.GroupSummary.State
+	8,  // 24: kore.v1.GroupDescription.summary:type_name -> kore.v1.GroupSummary
+	15, // 25: kore.v1.GroupDescription.members:type_name -> kore.v1.GroupDescription.Member
+	16, // 26: kore.v1.ListGroupsRequest.options:type_name -> kore.v1.CallOptions
+	8,  // 27: kore.v1.GroupList.groups:type_name -> kore.v1.GroupSummary
+	19, // 28: kore.v1.GroupRequest.Partitions.partitions:type_name -> kore.v1.StreamPartitionRef
+	19, // 29: kore.v1.CommittedOffsets.Entry.partition:type_name -> kore.v1.StreamPartitionRef
+	3,  // 30: kore.v1.GroupDescription.Member.client:type_name -> kore.v1.ClientInfo
+	19, // 31: kore.v1.GroupDescription.Member.partitions:type_name -> kore.v1.StreamPartitionRef
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_group_proto_init() }
@@ -1463,6 +1498,7 @@ func file_kore_v1_group_proto_init() {
 		(*GroupRequest_Describe)(nil),
 		(*GroupRequest_Delete)(nil),
 	}
+	file_kore_v1_group_proto_msgTypes[1].OneofWrappers = []any{}
 	file_kore_v1_group_proto_msgTypes[4].OneofWrappers = []any{
 		(*GroupResponse_Done)(nil),
 		(*GroupResponse_Assigned)(nil),
@@ -1479,6 +1515,7 @@ func file_kore_v1_group_proto_init() {
 		(*GroupError_Incompatible)(nil),
 		(*GroupError_InvalidTimeout)(nil),
 		(*GroupError_NotEmpty)(nil),
+		(*GroupError_InstanceReplaced)(nil),
 	}
 	file_kore_v1_group_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}

@@ -2,8 +2,21 @@
 // `docs/protocol.md` specifies what a client library does.
 //
 // A simple client needs only the unary RPCs. Any node accepts any request, and forwards it to the
-// right leader. Every outcome of a batch, including a failure, is an ordinary `CallResponse`. A
-// gRPC error means that no response came, so the outcome of a batch is unknown.
+// right leader.
+//
+// A unary RPC with a `CallResponse` returns OK only if it succeeded, and `Inspect` and `Cancel` only
+// if the batch committed. Anything else is a gRPC error, whose standard details
+// (`google.rpc.Status`) hold the `CallResponse`:
+//
+//   aborted        ABORTED
+//   not attempted  INVALID_ARGUMENT, ALREADY_EXISTS, UNAUTHENTICATED, PERMISSION_DENIED,
+//                  RESOURCE_EXHAUSTED or UNAVAILABLE
+//   unknown        DEADLINE_EXCEEDED or UNKNOWN
+//   no outcome     NOT_FOUND
+//
+// An error without those details did not come from Kore, and the outcome is unknown whatever its
+// code. The details leave out a found value of over 2 KiB. On a pipeline, every outcome is an
+// ordinary `CallResponse`.
 //
 // Conventions:
 // - A "partition" is one of the cluster's Raft groups, numbered from 0, unless the field belongs to
@@ -13,8 +26,7 @@
 // - If no case of a response's `oneof` is one that you know, never treat it as a success.
 //
 // On a secured cluster, use TLS and send `authorization: Bearer TOKEN` with each gRPC request. A
-// bad token or a missing right can come back as a gRPC error whose details are an encoded
-// `NotAttempted`.
+// bad token or a missing right can come back as a gRPC error with the same details, from any RPC.
 //
 // A client that routes requests itself should check that an address leads to the node it expects.
 // To do that, begin the connection (inside TLS, if there is any) with 13 bytes: the byte 2, the
@@ -48,11 +60,14 @@ var File_kore_v1_kore_proto protoreflect.FileDescriptor
 
 const file_kore_v1_kore_proto_rawDesc = "" +
 	"\n" +
-	"\x12kore/v1/kore.proto\x12\akore.v1\x1a\x16kore/v1/activity.proto\x1a\x13kore/v1/batch.proto\x1a\x12kore/v1/call.proto\x1a\x15kore/v1/cluster.proto\x1a\x13kore/v1/group.proto\x1a\x14kore/v1/stream.proto\x1a\x12kore/v1/user.proto2\xba\x06\n" +
+	"\x12kore/v1/kore.proto\x12\akore.v1\x1a\x16kore/v1/activity.proto\x1a\x13kore/v1/batch.proto\x1a\x12kore/v1/call.proto\x1a\x15kore/v1/cluster.proto\x1a\x13kore/v1/group.proto\x1a\x14kore/v1/stream.proto\x1a\x12kore/v1/user.proto2\xe3\a\n" +
 	"\x04Kore\x125\n" +
 	"\x05Batch\x12\x15.kore.v1.BatchRequest\x1a\x15.kore.v1.CallResponse\x121\n" +
 	"\x03Get\x12\x13.kore.v1.GetRequest\x1a\x15.kore.v1.CallResponse\x12=\n" +
-	"\tEndOffset\x12\x19.kore.v1.EndOffsetRequest\x1a\x15.kore.v1.CallResponse\x124\n" +
+	"\tEndOffset\x12\x19.kore.v1.EndOffsetRequest\x1a\x15.kore.v1.CallResponse\x129\n" +
+	"\aInspect\x12\x17.kore.v1.InspectRequest\x1a\x15.kore.v1.CallResponse\x127\n" +
+	"\x06Cancel\x12\x16.kore.v1.CancelRequest\x1a\x15.kore.v1.CallResponse\x123\n" +
+	"\x04Scan\x12\x14.kore.v1.ScanRequest\x1a\x15.kore.v1.CallResponse\x124\n" +
 	"\bPipeline\x12\r.kore.v1.Call\x1a\x15.kore.v1.CallResponse(\x010\x01\x126\n" +
 	"\x05Fetch\x12\x15.kore.v1.FetchRequest\x1a\x16.kore.v1.FetchResponse\x12-\n" +
 	"\x04Tail\x12\x14.kore.v1.TailRequest\x1a\r.kore.v1.Push0\x01\x126\n" +
@@ -73,57 +88,66 @@ var file_kore_v1_kore_proto_goTypes = []any{
 	(*BatchRequest)(nil),        // 0: kore.v1.BatchRequest
 	(*GetRequest)(nil),          // 1: kore.v1.GetRequest
 	(*EndOffsetRequest)(nil),    // 2: kore.v1.EndOffsetRequest
-	(*Call)(nil),                // 3: kore.v1.Call
-	(*FetchRequest)(nil),        // 4: kore.v1.FetchRequest
-	(*TailRequest)(nil),         // 5: kore.v1.TailRequest
-	(*GroupRequest)(nil),        // 6: kore.v1.GroupRequest
-	(*ListGroupsRequest)(nil),   // 7: kore.v1.ListGroupsRequest
-	(*AlterClusterRequest)(nil), // 8: kore.v1.AlterClusterRequest
-	(*Unit)(nil),                // 9: kore.v1.Unit
-	(*DescribeRequest)(nil),     // 10: kore.v1.DescribeRequest
-	(*CallResponse)(nil),        // 11: kore.v1.CallResponse
-	(*FetchResponse)(nil),       // 12: kore.v1.FetchResponse
-	(*Push)(nil),                // 13: kore.v1.Push
-	(*GroupResponse)(nil),       // 14: kore.v1.GroupResponse
-	(*GroupList)(nil),           // 15: kore.v1.GroupList
-	(*UserList)(nil),            // 16: kore.v1.UserList
-	(*ClusterDescription)(nil),  // 17: kore.v1.ClusterDescription
-	(*NodeStatus)(nil),          // 18: kore.v1.NodeStatus
-	(*NodeActivity)(nil),        // 19: kore.v1.NodeActivity
+	(*InspectRequest)(nil),      // 3: kore.v1.InspectRequest
+	(*CancelRequest)(nil),       // 4: kore.v1.CancelRequest
+	(*ScanRequest)(nil),         // 5: kore.v1.ScanRequest
+	(*Call)(nil),                // 6: kore.v1.Call
+	(*FetchRequest)(nil),        // 7: kore.v1.FetchRequest
+	(*TailRequest)(nil),         // 8: kore.v1.TailRequest
+	(*GroupRequest)(nil),        // 9: kore.v1.GroupRequest
+	(*ListGroupsRequest)(nil),   // 10: kore.v1.ListGroupsRequest
+	(*AlterClusterRequest)(nil), // 11: kore.v1.AlterClusterRequest
+	(*Unit)(nil),                // 12: kore.v1.Unit
+	(*DescribeRequest)(nil),     // 13: kore.v1.DescribeRequest
+	(*CallResponse)(nil),        // 14: kore.v1.CallResponse
+	(*FetchResponse)(nil),       // 15: kore.v1.FetchResponse
+	(*Push)(nil),                // 16: kore.v1.Push
+	(*GroupResponse)(nil),       // 17: kore.v1.GroupResponse
+	(*GroupList)(nil),           // 18: kore.v1.GroupList
+	(*UserList)(nil),            // 19: kore.v1.UserList
+	(*ClusterDescription)(nil),  // 20: kore.v1.ClusterDescription
+	(*NodeStatus)(nil),          // 21: kore.v1.NodeStatus
+	(*NodeActivity)(nil),        // 22: kore.v1.NodeActivity
 }
 var file_kore_v1_kore_proto_depIdxs = []int32{
 	0,  // 0: kore.v1.Kore.Batch:input_type -> kore.v1.BatchRequest
 	1,  // 1: kore.v1.Kore.Get:input_type -> kore.v1.GetRequest
 	2,  // 2: kore.v1.Kore.EndOffset:input_type -> kore.v1.EndOffsetRequest
-	3,  // 3: kore.v1.Kore.Pipeline:input_type -> kore.v1.Call
-	4,  // 4: kore.v1.Kore.Fetch:input_type -> kore.v1.FetchRequest
-	5,  // 5: kore.v1.Kore.Tail:input_type -> kore.v1.TailRequest
-	6,  // 6: kore.v1.Kore.Group:input_type -> kore.v1.GroupRequest
-	7,  // 7: kore.v1.Kore.ListGroups:input_type -> kore.v1.ListGroupsRequest
-	8,  // 8: kore.v1.Kore.AlterCluster:input_type -> kore.v1.AlterClusterRequest
-	9,  // 9: kore.v1.Kore.ListUsers:input_type -> kore.v1.Unit
-	10, // 10: kore.v1.Kore.Describe:input_type -> kore.v1.DescribeRequest
-	9,  // 11: kore.v1.Kore.NodeStatus:input_type -> kore.v1.Unit
-	9,  // 12: kore.v1.Kore.NodeActivity:input_type -> kore.v1.Unit
-	9,  // 13: kore.v1.Kore.TrustDisk:input_type -> kore.v1.Unit
-	9,  // 14: kore.v1.Kore.AcceptClocks:input_type -> kore.v1.Unit
-	11, // 15: kore.v1.Kore.Batch:output_type -> kore.v1.CallResponse
-	11, // 16: kore.v1.Kore.Get:output_type -> kore.v1.CallResponse
-	11, // 17: kore.v1.Kore.EndOffset:output_type -> kore.v1.CallResponse
-	11, // 18: kore.v1.Kore.Pipeline:output_type -> kore.v1.CallResponse
-	12, // 19: kore.v1.Kore.Fetch:output_type -> kore.v1.FetchResponse
-	13, // 20: kore.v1.Kore.Tail:output_type -> kore.v1.Push
-	14, // 21: kore.v1.Kore.Group:output_type -> kore.v1.GroupResponse
-	15, // 22: kore.v1.Kore.ListGroups:output_type -> kore.v1.GroupList
-	11, // 23: kore.v1.Kore.AlterCluster:output_type -> kore.v1.CallResponse
-	16, // 24: kore.v1.Kore.ListUsers:output_type -> kore.v1.UserList
-	17, // 25: kore.v1.Kore.Describe:output_type -> kore.v1.ClusterDescription
-	18, // 26: kore.v1.Kore.NodeStatus:output_type -> kore.v1.NodeStatus
-	19, // 27: kore.v1.Kore.NodeActivity:output_type -> kore.v1.NodeActivity
-	9,  // 28: kore.v1.Kore.TrustDisk:output_type -> kore.v1.Unit
-	9,  // 29: kore.v1.Kore.AcceptClocks:output_type -> kore.v1.Unit
-	15, // [15:30] is the sub-list for method output_type
-	0,  // [0:15] is the sub-list for method input_type
+	3,  // 3: kore.v1.Kore.Inspect:input_type -> kore.v1.InspectRequest
+	4,  // 4: kore.v1.Kore.Cancel:input_type -> kore.v1.CancelRequest
+	5,  // 5: kore.v1.Kore.Scan:input_type -> kore.v1.ScanRequest
+	6,  // 6: kore.v1.Kore.Pipeline:input_type -> kore.v1.Call
+	7,  // 7: kore.v1.Kore.Fetch:input_type -> kore.v1.FetchRequest
+	8,  // 8: kore.v1.Kore.Tail:input_type -> kore.v1.TailRequest
+	9,  // 9: kore.v1.Kore.Group:input_type -> kore.v1.GroupRequest
+	10, // 10: kore.v1.Kore.ListGroups:input_type -> kore.v1.ListGroupsRequest
+	11, // 11: kore.v1.Kore.AlterCluster:input_type -> kore.v1.AlterClusterRequest
+	12, // 12: kore.v1.Kore.ListUsers:input_type -> kore.v1.Unit
+	13, // 13: kore.v1.Kore.Describe:input_type -> kore.v1.DescribeRequest
+	12, // 14: kore.v1.Kore.NodeStatus:input_type -> kore.v1.Unit
+	12, // 15: kore.v1.Kore.NodeActivity:input_type -> kore.v1.Unit
+	12, // 16: kore.v1.Kore.TrustDisk:input_type -> kore.v1.Unit
+	12, // 17: kore.v1.Kore.AcceptClocks:input_type -> kore.v1.Unit
+	14, // 18: kore.v1.Kore.Batch:output_type -> kore.v1.CallResponse
+	14, // 19: kore.v1.Kore.Get:output_type -> kore.v1.CallResponse
+	14, // 20: kore.v1.Kore.EndOffset:output_type -> kore.v1.CallResponse
+	14, // 21: kore.v1.Kore.Inspect:output_type -> kore.v1.CallResponse
+	14, // 22: kore.v1.Kore.Cancel:output_type -> kore.v1.CallResponse
+	14, // 23: kore.v1.Kore.Scan:output_type -> kore.v1.CallResponse
+	14, // 24: kore.v1.Kore.Pipeline:output_type -> kore.v1.CallResponse
+	15, // 25: kore.v1.Kore.Fetch:output_type -> kore.v1.FetchResponse
+	16, // 26: kore.v1.Kore.Tail:output_type -> kore.v1.Push
+	17, // 27: kore.v1.Kore.Group:output_type -> kore.v1.GroupResponse
+	18, // 28: kore.v1.Kore.ListGroups:output_type -> kore.v1.GroupList
+	14, // 29: kore.v1.Kore.AlterCluster:output_type -> kore.v1.CallResponse
+	19, // 30: kore.v1.Kore.ListUsers:output_type -> kore.v1.UserList
+	20, // 31: kore.v1.Kore.Describe:output_type -> kore.v1.ClusterDescription
+	21, // 32: kore.v1.Kore.NodeStatus:output_type -> kore.v1.NodeStatus
+	22, // 33: kore.v1.Kore.NodeActivity:output_type -> kore.v1.NodeActivity
+	12, // 34: kore.v1.Kore.TrustDisk:output_type -> kore.v1.Unit
+	12, // 35: kore.v1.Kore.AcceptClocks:output_type -> kore.v1.Unit
+	18, // [18:36] is the sub-list for method output_type
+	0,  // [0:18] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

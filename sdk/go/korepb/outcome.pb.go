@@ -477,6 +477,7 @@ type AbortReason struct {
 	//	*AbortReason_Dropped
 	//	*AbortReason_Fenced
 	//	*AbortReason_OffsetMoved_
+	//	*AbortReason_Cancelled
 	Reason        isAbortReason_Reason `protobuf_oneof:"reason"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -591,6 +592,15 @@ func (x *AbortReason) GetOffsetMoved() *AbortReason_OffsetMoved {
 	return nil
 }
 
+func (x *AbortReason) GetCancelled() *Unit {
+	if x != nil {
+		if x, ok := x.Reason.(*AbortReason_Cancelled); ok {
+			return x.Cancelled
+		}
+	}
+	return nil
+}
+
 type isAbortReason_Reason interface {
 	isAbortReason_Reason()
 }
@@ -635,6 +645,11 @@ type AbortReason_OffsetMoved_ struct {
 	OffsetMoved *AbortReason_OffsetMoved `protobuf:"bytes,8,opt,name=offset_moved,json=offsetMoved,proto3,oneof"`
 }
 
+type AbortReason_Cancelled struct {
+	// The request ID was cancelled before any batch had run under it. See the `Cancel` RPC.
+	Cancelled *Unit `protobuf:"bytes,9,opt,name=cancelled,proto3,oneof"`
+}
+
 func (*AbortReason_ConditionFailed_) isAbortReason_Reason() {}
 
 func (*AbortReason_OutOfBounds) isAbortReason_Reason() {}
@@ -650,6 +665,8 @@ func (*AbortReason_Dropped) isAbortReason_Reason() {}
 func (*AbortReason_Fenced) isAbortReason_Reason() {}
 
 func (*AbortReason_OffsetMoved_) isAbortReason_Reason() {}
+
+func (*AbortReason_Cancelled) isAbortReason_Reason() {}
 
 // Not attempted: this copy of the request changed nothing. Every reason but `invalid` is worth a
 // retry.
@@ -1997,7 +2014,7 @@ const file_kore_v1_outcome_proto_rawDesc = "" +
 	"\x04kind\"C\n" +
 	"\vEventOffset\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xd6\x06\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x85\a\n" +
 	"\vAbortReason\x12Q\n" +
 	"\x10condition_failed\x18\x01 \x01(\v2$.kore.v1.AbortReason.ConditionFailedH\x00R\x0fconditionFailed\x12B\n" +
 	"\rout_of_bounds\x18\x02 \x01(\v2\x1c.kore.v1.AbortReason.CounterH\x00R\voutOfBounds\x12:\n" +
@@ -2006,7 +2023,8 @@ const file_kore_v1_outcome_proto_rawDesc = "" +
 	"\x0freads_too_large\x18\x05 \x01(\v2\r.kore.v1.UnitH\x00R\rreadsTooLarge\x12)\n" +
 	"\adropped\x18\x06 \x01(\v2\r.kore.v1.UnitH\x00R\adropped\x12\x18\n" +
 	"\x06fenced\x18\a \x01(\rH\x00R\x06fenced\x12E\n" +
-	"\foffset_moved\x18\b \x01(\v2 .kore.v1.AbortReason.OffsetMovedH\x00R\voffsetMoved\x1a\xbe\x01\n" +
+	"\foffset_moved\x18\b \x01(\v2 .kore.v1.AbortReason.OffsetMovedH\x00R\voffsetMoved\x12-\n" +
+	"\tcancelled\x18\t \x01(\v2\r.kore.v1.UnitH\x00R\tcancelled\x1a\xbe\x01\n" +
 	"\x0fConditionFailed\x12\x1c\n" +
 	"\tcondition\x18\x01 \x01(\rR\tcondition\x12'\n" +
 	"\x06absent\x18\x02 \x01(\v2\r.kore.v1.UnitH\x00R\x06absent\x128\n" +
@@ -2154,30 +2172,31 @@ var file_kore_v1_outcome_proto_depIdxs = []int32{
 	25, // 9: kore.v1.AbortReason.reads_too_large:type_name -> kore.v1.Unit
 	25, // 10: kore.v1.AbortReason.dropped:type_name -> kore.v1.Unit
 	14, // 11: kore.v1.AbortReason.offset_moved:type_name -> kore.v1.AbortReason.OffsetMoved
-	15, // 12: kore.v1.NotAttempted.not_leader:type_name -> kore.v1.NotAttempted.NotLeader
-	16, // 13: kore.v1.NotAttempted.busy:type_name -> kore.v1.NotAttempted.Busy
-	25, // 14: kore.v1.NotAttempted.contended:type_name -> kore.v1.Unit
-	17, // 15: kore.v1.NotAttempted.unavailable:type_name -> kore.v1.NotAttempted.Unavailable
-	25, // 16: kore.v1.NotAttempted.disk_full:type_name -> kore.v1.Unit
-	9,  // 17: kore.v1.NotAttempted.invalid:type_name -> kore.v1.Invalid
-	18, // 18: kore.v1.NotAttempted.near_limit:type_name -> kore.v1.NotAttempted.NearLimit
-	19, // 19: kore.v1.Invalid.too_large:type_name -> kore.v1.Invalid.TooLarge
-	20, // 20: kore.v1.Invalid.unknown_partition:type_name -> kore.v1.Invalid.UnknownPartition
-	25, // 21: kore.v1.Invalid.id_reused:type_name -> kore.v1.Unit
-	25, // 22: kore.v1.Invalid.id_from_future:type_name -> kore.v1.Unit
-	21, // 23: kore.v1.Invalid.offset_dropped:type_name -> kore.v1.Invalid.OffsetDropped
-	22, // 24: kore.v1.Invalid.too_few_nodes:type_name -> kore.v1.Invalid.TooFewNodes
-	23, // 25: kore.v1.Invalid.costs_majority:type_name -> kore.v1.Invalid.CostsMajority
-	25, // 26: kore.v1.Invalid.unauthenticated:type_name -> kore.v1.Unit
-	24, // 27: kore.v1.Invalid.permission_denied:type_name -> kore.v1.Invalid.PermissionDenied
-	25, // 28: kore.v1.AbortReason.ConditionFailed.absent:type_name -> kore.v1.Unit
-	12, // 29: kore.v1.AbortReason.ConditionFailed.present:type_name -> kore.v1.AbortReason.Present
-	1,  // 30: kore.v1.NotAttempted.NearLimit.resource:type_name -> kore.v1.NotAttempted.NearLimit.Resource
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	25, // 12: kore.v1.AbortReason.cancelled:type_name -> kore.v1.Unit
+	15, // 13: kore.v1.NotAttempted.not_leader:type_name -> kore.v1.NotAttempted.NotLeader
+	16, // 14: kore.v1.NotAttempted.busy:type_name -> kore.v1.NotAttempted.Busy
+	25, // 15: kore.v1.NotAttempted.contended:type_name -> kore.v1.Unit
+	17, // 16: kore.v1.NotAttempted.unavailable:type_name -> kore.v1.NotAttempted.Unavailable
+	25, // 17: kore.v1.NotAttempted.disk_full:type_name -> kore.v1.Unit
+	9,  // 18: kore.v1.NotAttempted.invalid:type_name -> kore.v1.Invalid
+	18, // 19: kore.v1.NotAttempted.near_limit:type_name -> kore.v1.NotAttempted.NearLimit
+	19, // 20: kore.v1.Invalid.too_large:type_name -> kore.v1.Invalid.TooLarge
+	20, // 21: kore.v1.Invalid.unknown_partition:type_name -> kore.v1.Invalid.UnknownPartition
+	25, // 22: kore.v1.Invalid.id_reused:type_name -> kore.v1.Unit
+	25, // 23: kore.v1.Invalid.id_from_future:type_name -> kore.v1.Unit
+	21, // 24: kore.v1.Invalid.offset_dropped:type_name -> kore.v1.Invalid.OffsetDropped
+	22, // 25: kore.v1.Invalid.too_few_nodes:type_name -> kore.v1.Invalid.TooFewNodes
+	23, // 26: kore.v1.Invalid.costs_majority:type_name -> kore.v1.Invalid.CostsMajority
+	25, // 27: kore.v1.Invalid.unauthenticated:type_name -> kore.v1.Unit
+	24, // 28: kore.v1.Invalid.permission_denied:type_name -> kore.v1.Invalid.PermissionDenied
+	25, // 29: kore.v1.AbortReason.ConditionFailed.absent:type_name -> kore.v1.Unit
+	12, // 30: kore.v1.AbortReason.ConditionFailed.present:type_name -> kore.v1.AbortReason.Present
+	1,  // 31: kore.v1.NotAttempted.NearLimit.resource:type_name -> kore.v1.NotAttempted.NearLimit.Resource
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_outcome_proto_init() }
@@ -2201,6 +2220,7 @@ func file_kore_v1_outcome_proto_init() {
 		(*AbortReason_Dropped)(nil),
 		(*AbortReason_Fenced)(nil),
 		(*AbortReason_OffsetMoved_)(nil),
+		(*AbortReason_Cancelled)(nil),
 	}
 	file_kore_v1_outcome_proto_msgTypes[6].OneofWrappers = []any{
 		(*NotAttempted_NotLeader_)(nil),

@@ -1,0 +1,245 @@
+//! Fixed cases on a healthy cluster, for what the load does not reach. Each library has its own table
+//! and stream, which are created after it has connected, so its map is stale.
+
+use anyhow::{Context, Result, bail, ensure};
+use kore_client::{Client, Token};
+use kore_model::Retention;
+use kore_sdk_tests::messages::{Done, FailureKind, Found, Op, Polled, Receipt, Record};
+use serde_json::{Value, json};
+
+use crate::driver::{Access, Driver, Library};
+
+pub const FORBIDDEN_TABLE: &str = "secrets";
+const POLLS_MAX: usize = 300;
+
+struct Cases<'a> {
+    driver: &'a Driver,
+    admin: &'a Client,
+    /// Of its table, its stream and its group.
+    name: String,
+}
+
+pub async fn run(
+    library: &Library,
+    driver: &Driver,
+    admin: &Client,
+    access: &Access,
+) -> Result<()> {
+    let cases = Cases { driver, admin, name: format!("app.cases.{}", library.name) };
+    admin.create_table(&*cases.name).await?;
+    admin.create_stream(&*cases.name, Some(3), Retention::default()).await?;
+    let report = |case: &str, result: Result<()>| {
+        result.with_context(|| format!("{} fails the case: {case}", library.name))
+    };
+    report("an event comes back as it was sent", cases.events_round_trip().await)?;
+    report("a large value comes back whole", cases.large_values().await)?;
+    report("a mistake is not attempted, and says why", cases.mistakes().await)?;
+    report("an aborted batch is an error, and says why", cases.aborts().await)?;
+    report("a request ID applies once", cases.request_ids().await)?;
+    report("a consumer goes back after an abort", cases.rewinds().await)?;
+    report("a stream may be dropped and created again", cases.recreated_stream().await)?;
+    report("a wrong token is refused", wrong_token(library, access).await)?;
+    println!("{} passes the fixed cases", library.name);
+    Ok(())
+}
+
+async fn wrong_token(library: &Library, access: &Access) -> Result<()> {
+    let token = Token::new("app", [0; 32]).expose().to_owned();
+    let login = access.login.clone().map(|(ca, _)| (ca, token));
+    match Driver::try_start(library, &Access { login, ..access.clone() }).await? {
+        Err(failure) if failure.reason == "unauthenticated" => Ok(()),
+        other => bail!("it got {:?}", other.map(|_| "a connection")),
+    }
+}
+
+impl Cases<'_> {
+    async fn events_round_trip(&self) -> Result<()> {
+        let headers = json!([{"name": "a", "value": "1"}, {"name": "a", "value": null}, {"name": "", "value": ""}]);
+        let sent = [
+            json!({"key": "ключ", "value": "✓", "headers": headers}),
+            json!({"key": null, "value": "", "headers": []}),
+            json!({"key": "", "value": null, "headers": []}),
+        ];
+        let events = sent.clone().map(|mut event| {
+            (event["stream"], event["partition"]) = (json!(self.name), json!(2));
+            event
+        });
+        self.commit(json!({"events": events})).await?;
+        self.done(json!({"op": "tail", "reader": "tail", "stream": self.name})).await?;
+        for (offset, (record, sent)) in (0..).zip(self.poll("tail", 3).await?.into_iter().zip(sent))
+        {
+            let got = json!({"key": record.key, "value": record.value, "headers": record.headers});
+            ensure!(
+                (record.partition, record.offset, &got) == (2, offset, &sent),
+                "{got} is not {sent}"
+            );
+        }
+        self.done(json!({"op": "close", "reader": "tail"})).await
+    }
+
+    async fn large_values(&self) -> Result<()> {
+        let value = "0123456789".repeat(100_000);
+        self.commit(json!({"writes": [self.put("large", &value)]})).await?;
+        ensure!(self.get("large").await? == Some(value), "the value differs");
+        Ok(())
+    }
+
+    async fn mistakes(&self) -> Result<()> {
+        let get = |table| json!({"op": "get", "key": {"table": table, "key": "k"}});
+        let append = |stream, partition| {
+            commit(json!({"events": [{"stream": stream, "partition": partition}]}))
+        };
+        for (request, reason) in [
+            (get("app.missing"), "unknown_table"),
+            (get(FORBIDDEN_TABLE), "permission_denied"),
+            (append("app.missing", 0), "unknown_stream"),
+            (append(&self.name, 3), "unknown_partition"),
+            (json!({"op": "tail", "reader": "none", "stream": "app.missing"}), "unknown_stream"),
+            (commit(json!({"writes": [self.put("k", &"x".repeat((1 << 20) + 1))]})), "too_large"),
+            (commit(json!({"writes": [self.put("k", "1"), self.put("k", "2")]})), "malformed"),
+        ] {
+            self.fails(request, json!({"kind": "not_attempted", "reason": reason})).await?;
+        }
+        ensure!(self.get("k").await?.is_none(), "a batch that was not attempted wrote a key");
+        Ok(())
+    }
+
+    async fn aborts(&self) -> Result<()> {
+        let version =
+            self.commit(json!({"writes": [self.put("claim", "first")]})).await?.writes[0].version;
+        let present = json!({"kind": "present", "key": self.key("claim")});
+        let add = json!({"kind": "add", "key": self.key("n"), "delta": -1, "floor": 0});
+        for (condition, mut expected) in [
+            (
+                json!({"kind": "absent", "key": self.key("claim")}),
+                json!({"found": "present", "version": version, "value": "first"}),
+            ),
+            (
+                json!({"kind": "version", "key": self.key("none"), "version": 1}),
+                json!({"found": "absent"}),
+            ),
+            (
+                json!({"kind": "next_offset", "stream": self.name, "partition": 0, "offset": 9}),
+                json!({"found": "next_offset", "offset": 0}),
+            ),
+        ] {
+            (expected["kind"], expected["reason"], expected["index"]) =
+                (json!("aborted"), json!("condition_failed"), json!(1));
+            let batch =
+                json!({"conditions": [present, condition], "writes": [self.put("lost", "x")]});
+            self.fails(commit(batch), expected).await?;
+        }
+        let expected =
+            json!({"kind": "aborted", "reason": "out_of_bounds", "index": 1, "current": 0});
+        self.fails(commit(json!({"writes": [self.put("lost", "x"), add]})), expected).await?;
+        ensure!(self.get("lost").await?.is_none(), "an aborted batch wrote a key");
+        Ok(())
+    }
+
+    async fn request_ids(&self) -> Result<()> {
+        let batch = |delta| {
+            let add =
+                json!({"kind": "add", "key": self.key("sum"), "delta": delta, "ceiling": 100});
+            json!({"id": {"chosen": self.name, "keep_ms": 600_000}, "writes": [add]})
+        };
+        let (first, second) = (self.commit(batch(5)).await?, self.commit(batch(5)).await?);
+        ensure!(
+            first.writes[0].sum == Some(5) && first.writes == second.writes,
+            "{first:?}, then {second:?}"
+        );
+        self.fails(commit(batch(6)), json!({"kind": "not_attempted", "reason": "id_reused"}))
+            .await?;
+
+        let old = json!({"id": {"generated": "00000000000100000000000000000001"}, "writes": [self.put("old", "x")]});
+        self.fails(commit(old), json!({"kind": "unknown", "reason": "too_old"})).await
+    }
+
+    async fn rewinds(&self) -> Result<()> {
+        let name = &self.name;
+        let join = json!({"op": "join", "reader": "member", "stream": name, "group": name, "session_timeout_ms": 30_000});
+        self.done(join).await?;
+        let through_member = |batch| json!({"op": "commit", "reader": "member", "batch": batch});
+        let first = self.poll("member", 3).await?;
+        let doomed = json!({"conditions": [{"kind": "present", "key": self.key("none")}]});
+        self.fails(through_member(doomed), json!({"kind": "aborted"})).await?;
+        ensure!(self.poll("member", 3).await? == first, "other events came the second time");
+        self.done(through_member(json!({"writes": [self.put("done", "x")]}))).await?;
+        self.done(json!({"op": "close", "reader": "member"})).await?;
+
+        let group = self.admin.describe_group(&**name).await?;
+        ensure!(group.description.members.is_empty(), "the member did not leave");
+        ensure!(group.lag() == Some(0), "the group's lag is {:?}", group.lag());
+        Ok(())
+    }
+
+    async fn recreated_stream(&self) -> Result<()> {
+        self.done(json!({"op": "tail", "reader": "old", "stream": self.name})).await?;
+        self.poll("old", 3).await?;
+        self.admin.drop_stream(&*self.name).await?;
+        let poll = json!({"op": "poll", "reader": "old", "wait_ms": 30_000});
+        self.fails(poll, json!({"kind": "not_attempted", "reason": "unknown_stream"})).await?;
+        self.admin.create_stream(&*self.name, Some(2), Retention::default()).await?;
+        let event = json!({"stream": self.name, "partition": 1, "value": "anew"});
+        let placed = self.commit(json!({"events": [event]})).await?.events[0];
+        ensure!((placed.partition, placed.offset) == (1, 0), "it was put at {placed:?}");
+        Ok(())
+    }
+
+    fn key(&self, key: &str) -> Value {
+        json!({"table": self.name, "key": key})
+    }
+
+    fn put(&self, key: &str, value: &str) -> Value {
+        json!({"kind": "put", "key": self.key(key), "value": value})
+    }
+
+    async fn get(&self, key: &str) -> Result<Option<String>> {
+        let Found { row } = self.driver.ok(op(json!({"op": "get", "key": self.key(key)}))?).await?;
+        Ok(row.map(|row| row.value))
+    }
+
+    async fn commit(&self, batch: Value) -> Result<Receipt> {
+        self.driver.ok(op(commit(batch))?).await
+    }
+
+    async fn done(&self, request: Value) -> Result<()> {
+        self.driver.ok(op(request)?).await.map(|Done {}| ())
+    }
+
+    async fn poll(&self, reader: &str, count: usize) -> Result<Vec<Record>> {
+        let mut all = Vec::new();
+        for _ in 0..POLLS_MAX {
+            let Polled { records } =
+                self.driver.ok(Op::Poll { reader: reader.into(), wait_ms: 100 }).await?;
+            all.extend(records);
+            if all.len() == count {
+                return Ok(all);
+            }
+        }
+        bail!("{reader} got {} events, and not {count}", all.len())
+    }
+
+    /// The request must fail, with all the fields of `expected`.
+    async fn fails(&self, request: Value, expected: Value) -> Result<()> {
+        let asked = request.to_string();
+        let reply = self.driver.ask::<Value>(op(request)?).await?;
+        let got = match &reply {
+            Err(failure) if failure.kind != FailureKind::Unsupported => json!(failure),
+            _ => Value::Null,
+        };
+        let mut fields = expected.as_object().into_iter().flatten();
+        ensure!(
+            fields.all(|(field, value)| got[field] == *value),
+            "{asked:.300} got {reply:?}, and not {expected}"
+        );
+        Ok(())
+    }
+}
+
+fn commit(batch: Value) -> Value {
+    json!({"op": "commit", "batch": batch})
+}
+
+fn op(request: Value) -> Result<Op> {
+    Ok(serde_json::from_value(request)?)
+}

@@ -1,0 +1,150 @@
+//! Runs every library at once against one secured cluster: first through fixed cases, and then under
+//! load while leaders are killed and frozen. The checker judges the history of that load.
+
+mod cases;
+mod faults;
+mod readers;
+mod recording;
+mod writers;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use kore_check::History;
+use kore_client::{Client, Grant, Quotas};
+use kore_local::{Cluster, Options};
+use kore_model::Retention;
+
+use self::recording::{Phase, Recording, Role};
+use crate::driver::{Access, Driver, Library};
+
+const PARTITIONS: u32 = 12;
+const ORDERS: &str = "app.orders";
+const PAYMENTS: &str = "app.payments";
+/// Group members publish here. It has fewer partitions than the cluster, so it is routed otherwise.
+const POSTINGS: &str = "app.postings";
+const POSTINGS_PARTITIONS: u32 = 5;
+const GRANTS: [&str; 3] =
+    ["read,write:table:app.*", "read,write:stream:app.*", "read,write:group:app.*"];
+const WRITERS_PER_LIBRARY: usize = 6;
+const PAUSE_LIMIT: Duration = Duration::from_secs(1);
+
+/// Run every library through fixed cases, and then through killed and frozen leaders
+#[derive(clap::Args)]
+pub struct Args {
+    /// The `kore` program
+    #[arg(long)]
+    kore: PathBuf,
+    /// NAME=COMMAND, once for each library. The first is the reference
+    #[arg(long = "driver", required = true)]
+    libraries: Vec<Library>,
+    /// How many times to kill a leader and then freeze one
+    #[arg(long, default_value_t = 2)]
+    rounds: usize,
+    /// Fail on any pause over a second. Otherwise such a pause must also be twice the reference's,
+    /// because a busy machine delays every library
+    #[arg(long)]
+    strict: bool,
+    /// Where to write the history and the nodes' logs
+    #[arg(long, default_value = "target/sdk/conformance")]
+    out: PathBuf,
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        _ = std::fs::remove_dir_all(self.out.join("cluster"));
+        let mut cluster = Cluster::start(Options {
+            partitions: PARTITIONS,
+            dir: Some(self.out.join("cluster")),
+            shards: Some(2),
+            has_kafka: false,
+            secure: true,
+            ..Options::new(&self.kore)
+        })?;
+        let (admin, access) = prepare(&cluster).await?;
+        let drivers =
+            try_join_all(self.libraries.iter().map(|it| Driver::start(it, &access))).await?;
+
+        let libraries = self.libraries.iter().zip(&drivers);
+        try_join_all(
+            libraries.map(|(library, driver)| cases::run(library, driver, &admin, &access)),
+        )
+        .await?;
+
+        let recording = Recording::new(admin.describe().await?.catalog.clone());
+        let loaded = self.load(&mut cluster, &admin, &drivers, &recording).await;
+        let records = recording.save(&self.out.join("history.jsonl"))?;
+        loaded?;
+        cluster.check()?;
+        let report = kore_check::check(&History::merge(vec![records])?)?;
+        println!("{report}");
+        let pauses = self.judge_pauses(&recording);
+        ensure!(report.is_clean(), "the history in {} breaks Kore's promises", self.out.display());
+        let kore_check::Tally { committed, repeated, saves, .. } = report.tally;
+        ensure!(committed.min(repeated).min(saves) > 0, "the load was too light to prove anything");
+        pauses?;
+        drop(cluster);
+        Ok(std::fs::remove_dir_all(self.out.join("cluster"))?)
+    }
+
+    async fn load(
+        &self,
+        cluster: &mut Cluster,
+        admin: &Client,
+        drivers: &[Driver],
+        recording: &Recording,
+    ) -> Result<()> {
+        let writers = drivers.iter().cycle().take(WRITERS_PER_LIBRARY * drivers.len());
+        let writing = async {
+            try_join_all(writers.map(|driver| writers::run(recording, driver, drivers))).await?;
+            readers::end_payments(recording, &drivers[0]).await
+        };
+        let reading = try_join_all(drivers.iter().map(|it| readers::run(recording, it, admin)));
+        let harming = async {
+            faults::run(recording, cluster, admin, self.rounds).await?;
+            recording.enter(Phase::Stopping);
+            Ok(())
+        };
+        tokio::try_join!(writing, reading, harming)?;
+        readers::audit(recording, drivers, admin).await.context("the final reads")
+    }
+
+    fn judge_pauses(&self, recording: &Recording) -> Result<()> {
+        println!(
+            "\nThe longest pause in ms, from a call to its result, or from a commit to its delivery:"
+        );
+        println!("library         calls     tail    group");
+        let mut longest = Vec::new();
+        for Library { name, .. } in &self.libraries {
+            let pauses =
+                [Role::Writer, Role::Tail, Role::Member].map(|it| recording.pause(name, it));
+            let [calls, tail, group] = pauses.map(|pause| pause.as_millis());
+            println!("{name:12} {calls:8} {tail:8} {group:8}");
+            longest.push((name, pauses.into_iter().max().unwrap_or_default()));
+        }
+        let limit = if self.strict { PAUSE_LIMIT } else { PAUSE_LIMIT.max(2 * longest[0].1) };
+        for (name, pause) in longest {
+            ensure!(pause <= limit, "{name} paused for {pause:.2?}, and the limit is {limit:.2?}");
+            if pause > PAUSE_LIMIT {
+                println!("warning: {name} paused for over a second");
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Creates the load's tables and streams, and the user that every driver logs in as.
+async fn prepare(cluster: &Cluster) -> Result<(Client, Access)> {
+    let (ca, servers) = (cluster.ca_file(), cluster.addresses());
+    let root = Client::builder().with_files(Some(ca.clone()), Some(cluster.root_token_file()))?;
+    let admin = root.timeout(Duration::from_secs(30)).connect(&servers).await?;
+    admin.create_table(ORDERS).await?;
+    admin.create_table(cases::FORBIDDEN_TABLE).await?;
+    admin.create_stream(PAYMENTS, None, Retention::default()).await?;
+    admin.create_stream(POSTINGS, Some(POSTINGS_PARTITIONS), Retention::default()).await?;
+    let grants = GRANTS.into_iter().map(Grant::parse).collect::<Result<Vec<_>, _>>()?;
+    let (token, _) = admin.create_user("app", grants.concat(), Quotas::default()).await?;
+    Ok((admin, Access { servers, login: Some((ca, token.expose().into())) }))
+}

@@ -1,0 +1,143 @@
+//! The Rust client's driver. It is the reference for the others.
+
+mod orders;
+
+use std::collections::HashMap;
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{FutureExt, StreamExt};
+use kore_client::{Client, Consumer, ConsumerRecord, Error, Start, Tail};
+use kore_model::{Batch, Outcome, StreamPartition};
+use kore_sdk_tests::messages::{
+    Done, End, Failure, Found, Generated, Op, Polled, Receipt, Request, Response,
+};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::time::timeout;
+
+enum Reader {
+    Tail(Tail),
+    Consumer(Box<Consumer>),
+}
+
+struct RustDriver {
+    client: Client,
+    /// A reader is taken out while a request uses it.
+    readers: Mutex<HashMap<String, Reader>>,
+}
+
+pub async fn run() -> Result<()> {
+    let servers = std::env::var("KORE_SERVERS")?;
+    let client = match Client::builder().with_env()?.connect(servers.split(',')).await {
+        Ok(client) => client,
+        Err(error) => return respond(0, Err(error.into())),
+    };
+    respond(0, Ok(json!(Done {})))?;
+    let driver = Arc::new(RustDriver { client, readers: Mutex::default() });
+    let mut lines = BufReader::new(tokio::io::stdin()).lines();
+    while let Some(line) = lines.next_line().await? {
+        let (Request { tag, op }, driver) = (serde_json::from_str(&line)?, driver.clone());
+        tokio::spawn(async move { respond(tag, driver.serve(op).await.map_err(failure)) });
+    }
+    Ok(())
+}
+
+fn respond(tag: u64, result: Result<Value, Failure>) -> Result<()> {
+    let response = Response { tag, error: result.as_ref().err().cloned(), ok: result.ok() };
+    Ok(writeln!(std::io::stdout().lock(), "{}", json!(response))?)
+}
+
+fn failure(error: anyhow::Error) -> Failure {
+    let other = |error| Failure { message: Some(format!("{error:#}")), ..Failure::default() };
+    error.downcast::<Error>().map_or_else(other, Failure::from)
+}
+
+fn receipt(outcome: Outcome) -> Result<kore_model::Receipt, Error> {
+    match outcome {
+        Outcome::Committed(receipt) => Ok(receipt),
+        Outcome::Aborted(why) => Err(why.into()),
+        Outcome::NotAttempted(why) => Err(why.into()),
+        Outcome::Unknown(why) => Err(why.into()),
+    }
+}
+
+impl RustDriver {
+    async fn serve(&self, op: Op) -> Result<Value> {
+        let client = &self.client;
+        Ok(match op {
+            Op::Get { key } => json!(Found { row: client.get(key.into()).await?.map(Into::into) }),
+            Op::EndOffset { stream, partition } => {
+                json!(End {
+                    offset: client.end_offset(stream, StreamPartition(partition)).await?.0
+                })
+            }
+            Op::GenerateId { batch } => {
+                json!(Generated { id: client.generate_id(&batch.try_into()?).to_string() })
+            }
+            Op::Commit { batch, reader: None } => {
+                json!(Receipt::from(receipt(client.commit(batch.try_into()?).await)?))
+            }
+            Op::Commit { batch, reader: Some(name) } => {
+                let (batch, mut reader) = (batch.try_into()?, self.take(&name)?);
+                let committed = reader.commit(batch).await;
+                self.put(name, reader);
+                json!(Receipt::from(committed?))
+            }
+            Op::Tail { reader, stream } => {
+                self.put(reader, Reader::Tail(client.tail(stream, Start::OLDEST).await?))
+            }
+            Op::Join { reader, stream, group, session_timeout_ms } => {
+                let session_timeout = Duration::from_millis(session_timeout_ms);
+                let consumer = client.consumer(group, stream).session_timeout(session_timeout);
+                self.put(reader, Reader::Consumer(consumer.join().await?.into()))
+            }
+            Op::Poll { reader: name, wait_ms } => {
+                let mut reader = self.take(&name)?;
+                let polled = timeout(Duration::from_millis(wait_ms), reader.poll()).await;
+                self.put(name, reader);
+                let records = polled.unwrap_or(Ok(Vec::new()))?;
+                json!(Polled { records: records.into_iter().map(Into::into).collect() })
+            }
+            Op::Close { reader } => {
+                if let Reader::Consumer(consumer) = self.take(&reader)? {
+                    consumer.leave().await?;
+                }
+                json!(Done {})
+            }
+            Op::Orders(job) => json!(orders::run(client, job).await?),
+        })
+    }
+
+    fn take(&self, name: &str) -> Result<Reader> {
+        self.readers.lock().remove(name).ok_or_else(|| anyhow::anyhow!("{name} is not open"))
+    }
+
+    fn put(&self, name: String, reader: Reader) -> Value {
+        self.readers.lock().insert(name, reader);
+        json!(Done {})
+    }
+}
+
+impl Reader {
+    async fn poll(&mut self) -> Result<Vec<ConsumerRecord>, Error> {
+        match self {
+            Self::Consumer(consumer) => consumer.poll().await,
+            Self::Tail(tail) => {
+                let first = tail.next().await;
+                let arrived = std::iter::from_fn(|| tail.next().now_or_never()?);
+                first.into_iter().chain(arrived).take(1000).collect()
+            }
+        }
+    }
+
+    async fn commit(&mut self, batch: Batch) -> Result<kore_model::Receipt> {
+        match self {
+            Self::Consumer(consumer) => Ok(receipt(consumer.commit(batch).await)?),
+            Self::Tail(_) => anyhow::bail!("a tail has no offsets to commit"),
+        }
+    }
+}

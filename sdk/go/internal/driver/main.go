@@ -1,0 +1,132 @@
+// Driver lets the conformance suite make calls through this library. sdk/README.md has its contract.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log"
+	"os"
+	"sync"
+	"time"
+
+	"example.com/kore/sdk/go/kore"
+)
+
+type request struct {
+	Tag              uint64
+	Op               string
+	Key              key
+	Batch            batch
+	Reader           string
+	Table            string
+	Stream           string
+	Group            string
+	Partition        uint32
+	SessionTimeoutMs int64 `json:"session_timeout_ms"`
+	WaitMs           int64 `json:"wait_ms"`
+	Workers          int
+	Groups           int
+	DurationMs       int64 `json:"duration_ms"`
+}
+
+// object is a JSON object of a response.
+type object = map[string]any
+
+type reader interface {
+	Poll(context.Context) ([]kore.Record, error)
+}
+
+type driver struct {
+	client  *kore.Client
+	readers sync.Map
+}
+
+var (
+	errUnsupported = errors.New("unsupported")
+	outputMu       sync.Mutex
+)
+
+func main() {
+	config, err := kore.ConfigFromEnv()
+	if err != nil {
+		log.Fatal(err)
+	}
+	client, err := kore.Connect(context.Background(), config)
+	if respond(0, object{}, err); err != nil {
+		return
+	}
+	d := &driver{client: client}
+	for input := json.NewDecoder(os.Stdin); ; {
+		var r request
+		if err := input.Decode(&r); err == io.EOF {
+			return
+		} else if err != nil {
+			log.Fatal(err)
+		}
+		go func() {
+			ok, err := d.serve(context.Background(), r)
+			respond(r.Tag, ok, err)
+		}()
+	}
+}
+
+func respond(tag uint64, ok object, err error) {
+	response := object{"tag": tag, "ok": ok}
+	if err != nil {
+		response = object{"tag": tag, "error": errorObject(err)}
+	}
+	outputMu.Lock()
+	defer outputMu.Unlock()
+	if err := json.NewEncoder(os.Stdout).Encode(response); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func (d *driver) serve(ctx context.Context, r request) (object, error) {
+	open, _ := d.readers.Load(r.Reader)
+	switch r.Op {
+	case "get":
+		row, err := d.client.Get(ctx, r.Key.build())
+		return object{"row": rowObject(row)}, err
+	case "end_offset":
+		offset, err := d.client.EndOffset(ctx, r.Stream, r.Partition)
+		return object{"offset": offset}, err
+	case "generate_id":
+		return object{"id": d.client.GenerateID(r.Batch.build()).String()}, nil
+	case "commit":
+		if r.Reader != "" {
+			return receiptObject(open.(*kore.Consumer).Commit(ctx, r.Batch.build()))
+		}
+		return receiptObject(d.client.Commit(ctx, r.Batch.build()))
+	case "tail":
+		tail, err := d.client.Tail(ctx, r.Stream, kore.Oldest())
+		d.readers.Store(r.Reader, tail)
+		return object{}, err
+	case "join":
+		config := kore.GroupConfig{Group: r.Group, Stream: r.Stream, SessionTimeout: millis(r.SessionTimeoutMs)}
+		consumer, err := d.client.Join(ctx, config)
+		d.readers.Store(r.Reader, consumer)
+		return object{}, err
+	case "poll":
+		ctx, cancel := context.WithTimeout(ctx, millis(r.WaitMs))
+		defer cancel()
+		records, err := open.(reader).Poll(ctx)
+		if errors.Is(err, context.DeadlineExceeded) {
+			err = nil
+		}
+		return object{"records": each(records, recordObject)}, err
+	case "close":
+		d.readers.Delete(r.Reader)
+		if consumer, ok := open.(*kore.Consumer); ok {
+			return object{}, consumer.Leave(ctx)
+		}
+		return object{}, open.(*kore.Tail).Close()
+	case "orders":
+		return runOrders(ctx, d.client, r)
+	}
+	return nil, errUnsupported
+}
+
+func millis(count int64) time.Duration { return time.Duration(count) * time.Millisecond }

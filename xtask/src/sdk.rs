@@ -1,0 +1,77 @@
+//! The client libraries in `sdk/`: their own tests, the conformance suite and their benchmark.
+//! `kore-sdk-tests` does the work, and `sdk/README.md` describes it.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use xshell::{Shell, cmd};
+
+use crate::tools;
+
+/// Builds a library and installs what it needs. Returns the command that starts its driver.
+type Build = fn(&Shell) -> Result<Vec<String>>;
+/// Runs a library's own tests. `KORE_BIN` names the `kore` program, for those that need a cluster.
+type Test = fn(&Shell) -> Result<()>;
+
+/// Every library but Rust's, which is always run, as the reference.
+const LIBRARIES: &[(&str, Build, Test)] = &[
+    // One line for each.
+    ("go", build_go, test_go),
+];
+
+/// Test the client libraries, and run the conformance suite on all of them at once
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only these libraries, and Rust's
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<String>,
+    /// Compare the libraries on the main job instead, with release builds
+    #[arg(long)]
+    bench: bool,
+    /// Flags for the suite or the benchmark, such as `--strict` or `--help`
+    #[arg(last = true)]
+    flags: Vec<String>,
+}
+
+pub fn test(sh: &Shell) -> Result<()> {
+    Args { only: Vec::new(), bench: false, flags: Vec::new() }.run(sh)
+}
+
+impl Args {
+    pub fn run(self, sh: &Shell) -> Result<()> {
+        let Self { only, bench, flags } = self;
+        for name in &only {
+            let is_known = name == "rust" || LIBRARIES.iter().any(|library| library.0 == name);
+            ensure!(is_known, "there is no library named {name}");
+        }
+        tools::go(sh)?;
+        let programs = tools::testers(sh, if bench { "release" } else { "dev" })?;
+        let (kore, suite) = (programs.join("kore"), programs.join("kore-sdk-tests"));
+        let _kore = sh.push_env("KORE_BIN", &kore);
+
+        let driver = |name, command: Vec<String>| format!("--driver={name}={command:?}");
+        let mut drivers = vec![driver("rust", vec![suite.display().to_string(), "driver".into()])];
+        for &(name, build, test) in LIBRARIES {
+            if only.is_empty() || only.iter().any(|it| it == name) {
+                drivers.push(driver(name, build(sh)?));
+                if !bench {
+                    test(sh)?;
+                }
+            }
+        }
+        let command = if bench { "bench" } else { "conformance" };
+        Ok(cmd!(sh, "{suite} {command} --kore {kore} {drivers...} {flags...}").run()?)
+    }
+}
+
+fn build_go(sh: &Shell) -> Result<Vec<String>> {
+    let program = Path::new("target/sdk/go-driver");
+    Ok(vec![tools::go_build(sh, "sdk/go", "./internal/driver", program)?.display().to_string()])
+}
+
+fn test_go(sh: &Shell) -> Result<()> {
+    let unformatted = cmd!(sh, "gofmt -l sdk/go").read()?;
+    ensure!(unformatted.is_empty(), "run gofmt on {unformatted}");
+    cmd!(sh, "go -C sdk/go vet ./...").run()?;
+    Ok(cmd!(sh, "go -C sdk/go test -race -count=1 ./...").run()?)
+}
