@@ -52,6 +52,14 @@ pub struct Args {
     out: PathBuf,
 }
 
+/// Three processes for each library. A busy client hears of an election from its other calls. One
+/// with a single call or a single tail must notice a frozen leader by itself.
+struct Drivers {
+    busy: Vec<Driver>,
+    writing: Vec<Driver>,
+    tailing: Vec<Driver>,
+}
+
 impl Args {
     pub async fn run(self) -> Result<()> {
         _ = std::fs::remove_dir_all(self.out.join("cluster"));
@@ -64,10 +72,11 @@ impl Args {
             ..Options::new(&self.kore)
         })?;
         let (admin, access) = prepare(&cluster).await?;
-        let drivers =
-            try_join_all(self.libraries.iter().map(|it| Driver::start(it, &access))).await?;
+        let start = || try_join_all(self.libraries.iter().map(|it| Driver::start(it, &access)));
+        let (busy, writing, tailing) = tokio::try_join!(start(), start(), start())?;
+        let drivers = Drivers { busy, writing, tailing };
 
-        let libraries = self.libraries.iter().zip(&drivers);
+        let libraries = self.libraries.iter().zip(&drivers.busy);
         try_join_all(
             libraries.map(|(library, driver)| cases::run(library, driver, &admin, &access)),
         )
@@ -93,15 +102,21 @@ impl Args {
         &self,
         cluster: &mut Cluster,
         admin: &Client,
-        drivers: &[Driver],
+        Drivers { busy: drivers, writing, tailing }: &Drivers,
         recording: &Recording,
     ) -> Result<()> {
-        let writers = drivers.iter().cycle().take(WRITERS_PER_LIBRARY * drivers.len());
+        let busy = drivers.iter().cycle().take(WRITERS_PER_LIBRARY * drivers.len());
+        let writers = busy
+            .map(|it| (it, Role::Writer))
+            .chain(writing.iter().map(|it| (it, Role::LoneWriter)));
         let writing = async {
-            try_join_all(writers.map(|driver| writers::run(recording, driver, drivers))).await?;
+            try_join_all(writers.map(|(it, role)| writers::run(recording, it, role, drivers)))
+                .await?;
             readers::end_payments(recording, &drivers[0]).await
         };
-        let reading = try_join_all(drivers.iter().map(|it| readers::run(recording, it, admin)));
+        let readers = drivers.iter().zip(tailing);
+        let reading =
+            try_join_all(readers.map(|(it, tailing)| readers::run(recording, it, tailing, admin)));
         let harming = async {
             faults::run(recording, cluster, admin, self.rounds).await?;
             recording.enter(Phase::Stopping);
@@ -115,13 +130,13 @@ impl Args {
         println!(
             "\nThe longest pause in ms, from a call to its result, or from a commit to its delivery:"
         );
-        println!("library         calls     tail    group");
+        println!("library         calls  one call     tail    group");
         let mut longest = Vec::new();
         for Library { name, .. } in &self.libraries {
-            let pauses =
-                [Role::Writer, Role::Tail, Role::Member].map(|it| recording.pause(name, it));
-            let [calls, tail, group] = pauses.map(|pause| pause.as_millis());
-            println!("{name:12} {calls:8} {tail:8} {group:8}");
+            let pauses = [Role::Writer, Role::LoneWriter, Role::Tail, Role::Member]
+                .map(|it| recording.pause(name, it));
+            let [calls, lone, tail, group] = pauses.map(|pause| pause.as_millis());
+            println!("{name:12} {calls:8} {lone:9} {tail:8} {group:8}");
             longest.push((name, pauses.into_iter().max().unwrap_or_default()));
         }
         let limit = if self.strict { PAUSE_LIMIT } else { PAUSE_LIMIT.max(2 * longest[0].1) };

@@ -26,8 +26,13 @@ const SESSION_TIMEOUT_MS: u64 = 5000;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Runs one library's readers until they have all the payments.
-pub async fn run(recording: &Recording, driver: &Driver, admin: &Client) -> Result<()> {
-    let tail = open_tail(recording, driver, PAYMENTS, Some(Role::Tail)).await?;
+pub async fn run(
+    recording: &Recording,
+    driver: &Driver,
+    tailing: &Driver,
+    admin: &Client,
+) -> Result<()> {
+    let tail = open_tail(recording, tailing, PAYMENTS, Some(Role::Tail)).await?;
     let reading = async {
         tokio::try_join!(
             follow(recording, tail, || recording.ends.get().map(Vec::as_slice)),

@@ -33,6 +33,7 @@ pub enum Phase {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
     Writer,
+    LoneWriter,
     Tail,
     Member,
 }

@@ -24,14 +24,20 @@ const HOUR_MS: u64 = 3_600_000;
 struct Writer<'a> {
     recording: &'a Recording,
     driver: &'a Driver,
+    role: Role,
     drivers: &'a [Driver],
     /// When the first call since the last that got a result was made. A library that fails its calls
     /// quickly has paused all the same.
     waiting_since: Option<Micros>,
 }
 
-pub async fn run(recording: &Recording, driver: &Driver, drivers: &[Driver]) -> Result<()> {
-    let mut writer = Writer { recording, driver, drivers, waiting_since: None };
+pub async fn run(
+    recording: &Recording,
+    driver: &Driver,
+    role: Role,
+    drivers: &[Driver],
+) -> Result<()> {
+    let mut writer = Writer { recording, driver, role, drivers, waiting_since: None };
     while recording.phase() < Phase::Stopping {
         match random_range(0..10) {
             0..5 => writer.update_order().await?,
@@ -43,7 +49,7 @@ pub async fn run(recording: &Recording, driver: &Driver, drivers: &[Driver]) -> 
         sleep(REST.mul_f64(random_range(0.0..2.0))).await;
     }
     if let Some(since) = writer.waiting_since {
-        recording.note_wait(&driver.name, Role::Writer, since);
+        recording.note_wait(&driver.name, role, since);
     }
     Ok(())
 }
@@ -143,7 +149,7 @@ impl Writer<'_> {
         let since = *self.waiting_since.get_or_insert(self.recording.now());
         let reply = call.await?;
         if reply.as_ref().err().is_none_or(|failure| failure.kind == FailureKind::Aborted) {
-            self.recording.note_wait(&self.driver.name, Role::Writer, since);
+            self.recording.note_wait(&self.driver.name, self.role, since);
             self.waiting_since = None;
         }
         Ok(reply)
