@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::{StreamExt, TryFutureExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, stream};
 use kore_control::GroupId;
 use kore_model::{Invalid, Name, NodeId, NotAttempted, StreamInfo};
 use kore_wire::{KEEP_ALIVE, Page, PartitionStop, Push, ReadPosition, TailRequest, TailRole};
@@ -26,6 +27,9 @@ const SILENCE_TIMEOUT: Duration = KEEP_ALIVE.saturating_mul(4);
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often partitions that lack a subscription are given one.
 const ASSIGN_GAP: Duration = Duration::from_millis(10);
+/// Waiting pushes are merged until they have this many bytes of events, or this many pages.
+const MERGED_BYTES_MAX: usize = 256 << 10;
+const MERGED_PAGES_MAX: usize = 1 << 10;
 
 /// What a subscription's listener reports to the [`TailTask`].
 enum SubscriptionEvent {
@@ -217,11 +221,11 @@ async fn listen(
     let next = async |mut pushes: PushReader| Some((pushes.next().await, pushes));
     let subscribe = PushReader::open(target, request).map_ok(|pushes| stream::unfold(pushes, next));
     let (mut pushes, mut silence) = (pin!(subscribe.try_flatten_stream()), Duration::ZERO);
-    let (mut is_replaying, mut had_pushed) = (false, false);
+    let (mut is_replaying, mut had_pushed, mut is_reader_behind) = (false, false, false);
     while silence < CONNECTION_TIMEOUT {
         let stall_timeout =
             stall_timeout.filter(|&stall_timeout| !is_replaying && stall_timeout < SILENCE_TIMEOUT);
-        let event;
+        let mut event;
         (event, silence) =
             match timeout(stall_timeout.unwrap_or(SILENCE_TIMEOUT), pushes.next()).await {
                 Ok(push) => (SubscriptionEvent::Push(push?.ok()?), Duration::ZERO),
@@ -230,14 +234,38 @@ async fn listen(
                 }
                 Err(_) => (SubscriptionEvent::Silence, silence + SILENCE_TIMEOUT),
             };
+        if is_reader_behind && let SubscriptionEvent::Push(push) = &mut event {
+            merge_waiting(push, &mut pushes).ok()?;
+        }
         if let SubscriptionEvent::Push(Push { pages, .. }) = &event
             && let Some(last) = pages.last()
         {
             (is_replaying, had_pushed) = (last.next < last.end, true);
         }
+        is_reader_behind = events.capacity() == 0;
         events.send((id, event)).await.ok()?;
     }
     None
+}
+
+/// Adds the pushes that have already arrived. The queues to the reader count pushes, which may have
+/// one event each, so a reader that commits after each poll could otherwise never catch up.
+fn merge_waiting(
+    push: &mut Push,
+    waiting: &mut (impl Stream<Item = io::Result<Push>> + Unpin),
+) -> io::Result<()> {
+    let bytes_of = |push: &Push| push.pages.iter().map(|page| page.batches.len()).sum::<usize>();
+    let mut bytes = bytes_of(push);
+    while push.stops.is_empty()
+        && bytes < MERGED_BYTES_MAX
+        && push.pages.len() < MERGED_PAGES_MAX
+        && let Some(next) = waiting.next().now_or_never().flatten().transpose()?
+    {
+        bytes += bytes_of(&next);
+        push.pages.extend(next.pages);
+        push.stops = next.stops;
+    }
+    Ok(())
 }
 
 async fn until(time: Option<Instant>) {
