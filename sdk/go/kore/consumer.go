@@ -172,9 +172,9 @@ func (c *Consumer) wait(ctx context.Context) error {
 		c.restartReading()
 		return damage
 	}
-	var pushes chan []*korepb.Page
+	var hasPages chan struct{}
 	if c.tail != nil {
-		pushes = c.tail.pushes
+		hasPages = c.tail.queue.ready
 	}
 	select {
 	case <-c.session.changed:
@@ -185,15 +185,11 @@ func (c *Consumer) wait(ctx context.Context) error {
 		}
 		c.restartReading()
 		return starts.err
-	case pages, ok := <-pushes:
-		if !ok {
-			err := c.tail.err
+	case <-hasPages:
+		pages, err := c.tail.queue.take()
+		if err != nil {
 			c.restartReading()
 			return err
-		}
-		// One poll takes all the pushes that have arrived, so that a slow application commits less often.
-		for len(pushes) > 0 && len(pages) < c.config.MaxPollRecords {
-			pages = append(pages, <-pushes...)
 		}
 		c.buffered, c.damage = decodePages(nil, pages)
 		return nil

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// queuedPushesMax bounds what a tail reads ahead of its application. A push has a few MiB at most.
-	queuedPushesMax = 4
 	// assignPeriod is how often partitions that lack a subscription are given one.
 	assignPeriod = 10 * time.Millisecond
 	// silenceCheckPeriod is how often a healthy tail looks for silent subscriptions.
@@ -74,7 +72,7 @@ func newSubscriptions(c *Client, stream *korepb.StreamInfo, from map[uint32]Star
 }
 
 // run forwards pages until an error that a retry cannot fix.
-func (s *subscriptions) run(ctx context.Context, out chan<- []*korepb.Page) error {
+func (s *subscriptions) run(ctx context.Context, out *pageQueue) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for isSettled := false; ; {
@@ -103,7 +101,7 @@ func (s *subscriptions) run(ctx context.Context, out chan<- []*korepb.Page) erro
 }
 
 // receive reports whether any partition has lost its subscription.
-func (s *subscriptions) receive(ctx context.Context, event subscriptionEvent, out chan<- []*korepb.Page) (hasMoved bool, err error) {
+func (s *subscriptions) receive(ctx context.Context, event subscriptionEvent, out *pageQueue) (hasMoved bool, err error) {
 	from := event.from
 	if !s.open[from] {
 		return false, nil
@@ -127,11 +125,7 @@ func (s *subscriptions) receive(ctx context.Context, event subscriptionEvent, ou
 		}
 	}
 	if len(accepted) > 0 {
-		select {
-		case out <- accepted:
-		case <-ctx.Done():
-			return false, ErrClosed
-		}
+		out.put(ctx, accepted)
 	}
 	return hasMoved || len(event.push.Stops) > 0, s.stop(ctx, from, event.push.Stops)
 }

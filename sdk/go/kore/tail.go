@@ -55,9 +55,7 @@ func (s Start) position(partition uint32) *korepb.ReadPosition {
 //
 // Only Close may be called concurrently with its other methods.
 type Tail struct {
-	// pushes is closed after err has been set.
-	pushes chan []*korepb.Page
-	err    error
+	queue  *pageQueue
 	cancel context.CancelFunc
 	// damage ends the tail, because reading on would skip events.
 	damage error
@@ -130,12 +128,11 @@ func (c *Client) resolveEnds(ctx context.Context, stream string, from map[uint32
 
 func (c *Client) startTail(stream *korepb.StreamInfo, from map[uint32]Start) *Tail {
 	ctx, cancel := context.WithCancel(c.router.ctx)
-	t := &Tail{pushes: make(chan []*korepb.Page, queuedPushesMax), cancel: cancel}
+	t := &Tail{queue: newPageQueue(), cancel: cancel}
 	subscriptions := newSubscriptions(c, stream, from)
 	go func() {
 		defer cancel()
-		t.err = subscriptions.run(ctx, t.pushes)
-		close(t.pushes)
+		t.queue.end(subscriptions.run(ctx, t.queue))
 	}()
 	return t
 }
@@ -145,9 +142,10 @@ func (c *Client) startTail(stream *korepb.StreamInfo, from map[uint32]Start) *Ta
 func (t *Tail) Poll(ctx context.Context) ([]Record, error) {
 	for t.damage == nil {
 		select {
-		case pages, ok := <-t.pushes:
-			if !ok {
-				return nil, t.err
+		case <-t.queue.ready:
+			pages, err := t.queue.take()
+			if err != nil {
+				return nil, err
 			}
 			var records []Record
 			if records, t.damage = decodePages(nil, pages); len(records) > 0 {
@@ -221,9 +219,10 @@ func (c *Client) resolveOffsets(ctx context.Context, stream *korepb.StreamInfo, 
 	defer tail.Close()
 	for len(offsets) < len(from) {
 		select {
-		case pages, ok := <-tail.pushes:
-			if !ok {
-				return nil, tail.err
+		case <-tail.queue.ready:
+			pages, err := tail.queue.take()
+			if err != nil {
+				return nil, err
 			}
 			for _, page := range pages {
 				if _, isResolved := offsets[page.Partition]; !isResolved {

@@ -6,7 +6,8 @@ mod conformance;
 mod driver;
 mod rust_driver;
 
-use anyhow::Result;
+use std::process::ExitCode;
+
 use clap::Parser;
 
 #[derive(Parser)]
@@ -18,10 +19,13 @@ enum Command {
 }
 
 #[tokio::main]
-async fn main() -> Result<()> {
-    match Command::parse() {
+async fn main() -> ExitCode {
+    let result = match Command::parse() {
         Command::Conformance(args) => args.run().await,
         Command::Bench(args) => args.run().await,
         Command::Driver => rust_driver::run().await,
-    }
+    };
+    // With no backtrace, which would bury the reason.
+    let result = result.inspect_err(|error| eprintln!("error: {error:#}"));
+    result.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }

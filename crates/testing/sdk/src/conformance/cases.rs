@@ -1,6 +1,8 @@
 //! Fixed cases on a healthy cluster, for what the load does not reach. Each library has its own table
 //! and stream, which are created after it has connected, so its map is stale.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail, ensure};
 use kore_client::{Client, Token};
 use kore_model::Retention;
@@ -37,6 +39,7 @@ pub async fn run(
     report("an aborted batch is an error, and says why", cases.aborts().await)?;
     report("a request ID applies once", cases.request_ids().await)?;
     report("a consumer goes back after an abort", cases.rewinds().await)?;
+    report("a poll takes the whole backlog", cases.backlog().await)?;
     report("a stream may be dropped and created again", cases.recreated_stream().await)?;
     report("a wrong token is refused", wrong_token(library, access).await)?;
     println!("{} passes the fixed cases", library.name);
@@ -170,6 +173,32 @@ impl Cases<'_> {
         ensure!(group.description.members.is_empty(), "the member did not leave");
         ensure!(group.lag() == Some(0), "the group's lag is {:?}", group.lag());
         Ok(())
+    }
+
+    /// A member that commits after each poll would otherwise fall ever further behind a stream that
+    /// has more pushes than the member has commits.
+    async fn backlog(&self) -> Result<()> {
+        const EVENTS: usize = 150;
+        const POLLS: usize = 15;
+        let name = format!("{}.backlog", self.name);
+        self.admin.create_stream(&*name, Some(1), Retention::default()).await?;
+        let join = json!({"op": "join", "reader": "slow", "stream": name, "group": name, "session_timeout_ms": 30_000});
+        self.done(join).await?;
+        let append = || self.commit(json!({"events": [{"stream": name, "value": "x"}]}));
+        append().await?;
+        self.poll("slow", 1).await?;
+        for _ in 0..EVENTS {
+            append().await?;
+        }
+        let (mut events, mut polls) = (0, 0);
+        while events < EVENTS {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            let Polled { records } =
+                self.driver.ok(Op::Poll { reader: "slow".into(), wait_ms: 5000 }).await?;
+            (events, polls) = (events + records.len(), polls + 1);
+            ensure!(polls <= POLLS, "{POLLS} polls gave only {events} of {EVENTS} waiting events");
+        }
+        self.done(json!({"op": "close", "reader": "slow"})).await
     }
 
     async fn recreated_stream(&self) -> Result<()> {
