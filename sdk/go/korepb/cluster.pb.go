@@ -213,6 +213,7 @@ type AlterClusterRequest struct {
 	//	*AlterClusterRequest_Barrier
 	//	*AlterClusterRequest_CreateTableWithChanges_
 	//	*AlterClusterRequest_AlterUser
+	//	*AlterClusterRequest_TrustDisks
 	Change        isAlterClusterRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -350,6 +351,15 @@ func (x *AlterClusterRequest) GetAlterUser() *AlterUser {
 	return nil
 }
 
+func (x *AlterClusterRequest) GetTrustDisks() bool {
+	if x != nil {
+		if x, ok := x.Change.(*AlterClusterRequest_TrustDisks); ok {
+			return x.TrustDisks
+		}
+	}
+	return false
+}
+
 type isAlterClusterRequest_Change interface {
 	isAlterClusterRequest_Change()
 }
@@ -397,6 +407,12 @@ type AlterClusterRequest_AlterUser struct {
 	AlterUser *AlterUser `protobuf:"bytes,20,opt,name=alter_user,json=alterUser,proto3,oneof"`
 }
 
+type AlterClusterRequest_TrustDisks struct {
+	// Declares that no node's disk is ever replaced with an old copy or cloned, or takes that back.
+	// While it is set, a restarted replica needs only a majority of its group, as in plain Raft.
+	TrustDisks bool `protobuf:"varint,30,opt,name=trust_disks,json=trustDisks,proto3,oneof"`
+}
+
 func (*AlterClusterRequest_CreateTable) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_DropTable) isAlterClusterRequest_Change() {}
@@ -414,6 +430,8 @@ func (*AlterClusterRequest_Barrier) isAlterClusterRequest_Change() {}
 func (*AlterClusterRequest_CreateTableWithChanges_) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_AlterUser) isAlterClusterRequest_Change() {}
+
+func (*AlterClusterRequest_TrustDisks) isAlterClusterRequest_Change() {}
 
 // How much of a stream is retained. Events are removed, oldest first, once either limit is passed.
 type Retention struct {
@@ -748,8 +766,12 @@ type ClusterMap struct {
 	Ring []uint32 `protobuf:"varint,13,rep,packed,name=ring,proto3" json:"ring,omitempty"`
 	// Whether an operator has chosen the control group's voters.
 	VotersAreChosen bool `protobuf:"varint,14,opt,name=voters_are_chosen,json=votersAreChosen,proto3" json:"voters_are_chosen,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Whether an operator has declared that no disk is ever replaced with an old copy.
+	TrustsDisks bool `protobuf:"varint,30,opt,name=trusts_disks,json=trustsDisks,proto3" json:"trusts_disks,omitempty"`
+	// The retired members that an operator declared lost. They can never come back.
+	Lost          []uint32 `protobuf:"varint,31,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -880,6 +902,20 @@ func (x *ClusterMap) GetVotersAreChosen() bool {
 	return false
 }
 
+func (x *ClusterMap) GetTrustsDisks() bool {
+	if x != nil {
+		return x.TrustsDisks
+	}
+	return false
+}
+
+func (x *ClusterMap) GetLost() []uint32 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 // Settings that are fixed when the cluster is bootstrapped.
 type ClusterSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -969,7 +1005,8 @@ type Member struct {
 	Node uint32 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Identifies its data directory.
 	Disk uint64 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
-	// Where it serves this API, as `host:port`.
+	// Where it serves this API, as `host:port`. It changes if the node restarts elsewhere, and is
+	// empty if another node has moved there.
 	Address string    `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	State   NodeState `protobuf:"varint,4,opt,name=state,proto3,enum=kore.v1.NodeState" json:"state,omitempty"`
 	// Its failure domain. Nodes that are likely to fail together have the same rack.
@@ -2169,7 +2206,7 @@ var File_kore_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x12kore/v1/user.proto\"\x97\b\n" +
+	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x12kore/v1/user.proto\"\xba\b\n" +
 	"\x13AlterClusterRequest\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x06R\bchangeId\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x12#\n" +
@@ -2185,7 +2222,9 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	" \x01(\v2\r.kore.v1.UnitH\x00R\abarrier\x12p\n" +
 	"\x19create_table_with_changes\x18\v \x01(\v23.kore.v1.AlterClusterRequest.CreateTableWithChangesH\x00R\x16createTableWithChanges\x123\n" +
 	"\n" +
-	"alter_user\x18\x14 \x01(\v2\x12.kore.v1.AlterUserH\x00R\talterUser\x1aL\n" +
+	"alter_user\x18\x14 \x01(\v2\x12.kore.v1.AlterUserH\x00R\talterUser\x12!\n" +
+	"\vtrust_disks\x18\x1e \x01(\bH\x00R\n" +
+	"trustDisks\x1aL\n" +
 	"\fSetNodeState\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.kore.v1.NodeStateR\x05state\x1a$\n" +
@@ -2227,7 +2266,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04termB\f\n" +
 	"\n" +
 	"_partitionB\t\n" +
-	"\a_leader\"\xca\x04\n" +
+	"\a_leader\"\x81\x05\n" +
 	"\n" +
 	"ClusterMap\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
@@ -2247,7 +2286,9 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x11last_initial_node\x18\v \x01(\rR\x0flastInitialNode\x120\n" +
 	"\bdropping\x18\f \x03(\v2\x14.kore.v1.PendingDropR\bdropping\x12\x12\n" +
 	"\x04ring\x18\r \x03(\rR\x04ring\x12*\n" +
-	"\x11voters_are_chosen\x18\x0e \x01(\bR\x0fvotersAreChosen\"\xaf\x01\n" +
+	"\x11voters_are_chosen\x18\x0e \x01(\bR\x0fvotersAreChosen\x12!\n" +
+	"\ftrusts_disks\x18\x1e \x01(\bR\vtrustsDisks\x12\x12\n" +
+	"\x04lost\x18\x1f \x03(\rR\x04lost\"\xaf\x01\n" +
 	"\x0fClusterSettings\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x01(\rR\n" +
@@ -2476,6 +2517,7 @@ func file_kore_v1_cluster_proto_init() {
 		(*AlterClusterRequest_Barrier)(nil),
 		(*AlterClusterRequest_CreateTableWithChanges_)(nil),
 		(*AlterClusterRequest_AlterUser)(nil),
+		(*AlterClusterRequest_TrustDisks)(nil),
 	}
 	file_kore_v1_cluster_proto_msgTypes[1].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[3].OneofWrappers = []any{}

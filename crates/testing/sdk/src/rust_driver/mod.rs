@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::{FutureExt, StreamExt};
-use kore_client::{Client, Consumer, ConsumerRecord, Error, Start, Tail};
-use kore_model::{Batch, Outcome, StreamPartition};
+use kore_client::{Client, CommitError, Committed, Consumer, ConsumerRecord, Error, Start, Tail};
+use kore_model::{Batch, StreamPartition};
 use kore_sdk_tests::messages::{
     Done, End, Failure, Found, Generated, Op, Polled, Receipt, Request, Response,
 };
@@ -56,13 +56,8 @@ fn failure(error: anyhow::Error) -> Failure {
     error.downcast::<Error>().map_or_else(other, Failure::from)
 }
 
-fn receipt(outcome: Outcome) -> Result<kore_model::Receipt, Error> {
-    match outcome {
-        Outcome::Committed(receipt) => Ok(receipt),
-        Outcome::Aborted(why) => Err(why.into()),
-        Outcome::NotAttempted(why) => Err(why.into()),
-        Outcome::Unknown(why) => Err(why.into()),
-    }
+fn receipt(result: Result<Committed, CommitError>) -> Result<kore_model::Receipt, Error> {
+    Ok(result?.receipt)
 }
 
 impl RustDriver {
