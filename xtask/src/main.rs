@@ -73,3 +73,24 @@ fn run() -> Result<()> {
         Chore::Tidy(args) => args.run(&sh),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_block_in_the_docs_is_tested_or_says_that_it_is_not() {
+        let unchecked = kore_docs::unchecked();
+        assert!(unchecked.is_empty(), "see CONTRIBUTING.md\n{}", unchecked.join("\n"));
+    }
+
+    #[test]
+    fn every_chore_in_the_docs_parses() {
+        for (place, arguments) in kore_docs::uses_of("cargo xtask") {
+            let parsed = Chore::try_parse_from(["xtask".into()].into_iter().chain(arguments));
+            if let Some(error) = parsed.err().filter(clap::Error::use_stderr) {
+                panic!("{place}: {error}");
+            }
+        }
+    }
+}

@@ -15,6 +15,7 @@ impl Args {
         install(sh, "clippy", "clippy")?;
         tools::go(sh)?;
         tools::for_faults(sh);
+        tools::for_docs(sh)?;
 
         cmd!(sh, "cargo fmt --all --check").run()?;
         tidy::Args {}.run(sh)?;

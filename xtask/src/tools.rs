@@ -25,12 +25,28 @@ fn target(sh: &Shell) -> PathBuf {
     sh.current_dir().join(sh.var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
 }
 
-/// For Porcupine, which the history checker runs.
+/// For Porcupine, which the history checker runs, and for the Go clients. From 1.21 on, Go itself
+/// fetches any later version that a module needs.
 pub fn go(sh: &Shell) -> Result<()> {
-    if cmd!(sh, "go version").ignore_stderr().read().is_ok() {
-        return Ok(());
+    let version = || cmd!(sh, "go env GOVERSION").ignore_stderr().read();
+    if version().is_err() {
+        debian(sh, &["golang-go"]).context("install Go 1.21 or later")?;
     }
-    debian(sh, &["golang-go"]).context("install Go 1.16 or later")
+    let version = version()?;
+    let minor = version.split(|c: char| !c.is_ascii_digit()).filter(|it| !it.is_empty()).nth(1);
+    let is_recent = minor.and_then(|it| it.parse::<u32>().ok()).is_none_or(|minor| minor >= 21);
+    ensure!(is_recent, "{version} is too old: install Go 1.21 or later, and put it on the path");
+    Ok(())
+}
+
+/// For the commands in the docs.
+pub fn for_docs(sh: &Shell) -> Result<()> {
+    for program in ["curl", "kcat"] {
+        if cmd!(sh, "{program} -V").ignore_stderr().read().is_err() {
+            debian(sh, &[program]).with_context(|| format!("install {program}"))?;
+        }
+    }
+    Ok(())
 }
 
 /// Builds a package that the module has or requires, and says where the program is.
@@ -82,6 +98,7 @@ pub fn cargo_fuzz(sh: &Shell) -> Result<()> {
 pub fn debian(sh: &Shell, packages: &[&str]) -> Result<()> {
     // Never asks for a password: a chore that hangs is worse than one that says what is missing.
     let sudo = if cmd!(sh, "id -u").read()? == "0" { &[][..] } else { &["sudo", "-n"] };
+    eprintln!("Installing {} with apt-get, as root.", packages.join(", "));
     cmd!(sh, "env {sudo...} apt-get update -qq").run()?;
     Ok(cmd!(sh, "env {sudo...} apt-get install -qq -y {packages...}").run()?)
 }

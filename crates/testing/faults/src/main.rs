@@ -47,3 +47,22 @@ async fn main() -> Result<()> {
         Command::Ledger(args) => args.run().await,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_use_in_the_docs_parses() {
+        let mut uses = kore_docs::uses_of("cargo xtask faults");
+        uses.iter_mut().for_each(|(_, arguments)| arguments.insert(0, "run".into()));
+        uses.extend(kore_docs::uses_of("kore-faults"));
+        for (place, arguments) in uses {
+            let parsed =
+                Command::try_parse_from(["kore-faults".into()].into_iter().chain(arguments));
+            if let Some(error) = parsed.err().filter(clap::Error::use_stderr) {
+                panic!("{place}: {error}");
+            }
+        }
+    }
+}

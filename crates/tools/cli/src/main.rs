@@ -167,6 +167,37 @@ mod tests {
         lines.lines().filter(|line| line.starts_with("  kore ")).map(String::from).collect()
     }
 
+    /// A configuration file's keys are the flags of `kore serve`.
+    fn as_flags(block: &kore_docs::Block) -> (String, Vec<String>) {
+        let config: toml::Table =
+            block.code.parse().unwrap_or_else(|error| panic!("{block}: {error}"));
+        let text =
+            |value: &toml::Value| value.as_str().map_or_else(|| value.to_string(), String::from);
+        let flag = |(key, value): (&String, &toml::Value)| match value {
+            toml::Value::Boolean(_) => format!("--{key}"),
+            toml::Value::Array(list) => {
+                format!("--{key}={}", Vec::from_iter(list.iter().map(text)).join(","))
+            }
+            _ => format!("--{key}={}", text(value)),
+        };
+        (block.to_string(), ["serve".into()].into_iter().chain(config.iter().map(flag)).collect())
+    }
+
+    #[test]
+    fn every_command_and_configuration_in_the_docs_parses() {
+        let (mut uses, blocks) = (kore_docs::uses_of("kore"), kore_docs::blocks());
+        let is_config = |it: &&kore_docs::Block| {
+            it.language == "toml" && !it.is_marked_untested() && it.quoted_file().is_none()
+        };
+        uses.extend(blocks.iter().filter(is_config).map(as_flags));
+        for (place, arguments) in uses {
+            let parsed = Cli::try_parse_from(["kore".into()].into_iter().chain(arguments));
+            if let Some(error) = parsed.err().filter(clap::Error::use_stderr) {
+                panic!("{place}: {error}");
+            }
+        }
+    }
+
     #[test]
     fn every_help_page_has_examples_that_parse() {
         let mut commands = vec![Cli::command()];

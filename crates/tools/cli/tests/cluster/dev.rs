@@ -11,15 +11,15 @@ use serde_json::Value;
 use crate::support::command::{Finished, command, finish};
 use crate::support::{BINARY, until};
 
-struct Dev {
+pub struct Dev {
     process: Child,
-    nodes: Vec<Value>,
+    pub nodes: Vec<Value>,
     /// The commands that it said to try.
     suggestions: Vec<String>,
 }
 
 impl Dev {
-    fn start(flags: &str, home: &Path) -> Self {
+    pub fn start(flags: &str, home: &Path) -> Self {
         let mut dev = command(&format!("dev --json {flags}"));
         dev.env("XDG_STATE_HOME", home).env("TMPDIR", home).current_dir(home);
         let mut process = dev.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();

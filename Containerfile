@@ -1,0 +1,16 @@
+# Untested: no test builds this image. docs/containers.md says how to use it.
+FROM rust:1-bookworm AS build
+WORKDIR /src
+COPY . .
+RUN cargo build --locked --release -p kore-cli && strip target/release/kore
+
+FROM debian:bookworm-slim
+RUN useradd --system --uid 10001 kore && install -d -o kore -m 700 /var/lib/kore
+COPY --from=build /src/target/release/kore /usr/local/bin/kore
+USER 10001
+WORKDIR /var/lib/kore
+VOLUME /var/lib/kore
+# Native clients and peers, Kafka, and HTTP.
+EXPOSE 7420 9092 7480
+ENTRYPOINT ["kore"]
+CMD ["--help"]

@@ -1,0 +1,60 @@
+# Three nodes for development, with no security. See docs/containers.md.
+# Untested under Compose: a test runs each node's command as a plain process.
+name: kore
+
+x-node: &node
+  build:
+    context: ..
+    dockerfile: Containerfile
+  restart: on-failure
+  stop_grace_period: 30s
+  healthcheck:
+    test: [CMD, kore, table, list]
+    interval: 5s
+    timeout: 10s
+    start_period: 60s
+
+services:
+  kore-1:
+    <<: *node
+    command:
+      - serve
+      - --listen=0.0.0.0:7420
+      - --advertise=kore-1:7420
+      - --seeds=kore-1:7420,kore-2:7420,kore-3:7420
+      - --data-dir=/var/lib/kore/data
+      - --partitions=16
+      - --insecure
+    volumes: ["kore-1:/var/lib/kore"]
+    ports: ["127.0.0.1:7480:7480"]
+
+  kore-2:
+    <<: *node
+    command:
+      - serve
+      - --listen=0.0.0.0:7420
+      - --advertise=kore-2:7420
+      - --seeds=kore-1:7420,kore-2:7420,kore-3:7420
+      - --data-dir=/var/lib/kore/data
+      - --partitions=16
+      - --insecure
+    volumes: ["kore-2:/var/lib/kore"]
+    ports: ["127.0.0.1:7481:7480"]
+
+  kore-3:
+    <<: *node
+    command:
+      - serve
+      - --listen=0.0.0.0:7420
+      - --advertise=kore-3:7420
+      - --seeds=kore-1:7420,kore-2:7420,kore-3:7420
+      - --data-dir=/var/lib/kore/data
+      - --partitions=16
+      - --insecure
+    volumes: ["kore-3:/var/lib/kore"]
+    ports: ["127.0.0.1:7482:7480"]
+
+volumes:
+  kore-1:
+  kore-2:
+  kore-3:

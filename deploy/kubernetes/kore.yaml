@@ -1,0 +1,111 @@
+# Three secured nodes in the namespace `kore`. See docs/containers.md.
+# Untested on Kubernetes: a test runs each pod's arguments as a plain process, and calls its probes.
+apiVersion: v1
+kind: Service
+metadata:
+  name: kore
+spec:
+  # Nodes must reach each other directly, and before they are ready.
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: { app: kore }
+  ports:
+    - { name: native, port: 7420 }
+    - { name: kafka, port: 9092 }
+    - { name: https, port: 7480 }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: kore
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app: kore }
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: kore
+spec:
+  serviceName: kore
+  replicas: 3
+  # A first start needs every seed, so no pod may wait for another to be ready.
+  podManagementPolicy: Parallel
+  # A ready pod may still be catching up. Restart one at a time, when `kore cluster status` is healthy.
+  updateStrategy: { type: OnDelete }
+  selector:
+    matchLabels: { app: kore }
+  template:
+    metadata:
+      labels: { app: kore }
+    spec:
+      terminationGracePeriodSeconds: 30
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: { type: RuntimeDefault }
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: { app: kore }
+      containers:
+        - name: kore
+          image: kore
+          args:
+            - serve
+            - --listen=0.0.0.0:7420
+            - --advertise=$(POD_NAME).kore.kore.svc:7420
+            - --seeds=kore-0.kore.kore.svc:7420,kore-1.kore.kore.svc:7420,kore-2.kore.kore.svc:7420
+            - --data-dir=/var/lib/kore/data
+            - --certs=/etc/kore/certs
+            - --open-probes
+            - --log-format=json
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: { fieldPath: metadata.name }
+          ports:
+            - { name: native, containerPort: 7420 }
+            - { name: kafka, containerPort: 9092 }
+            - { name: https, containerPort: 7480 }
+          # Tables live in memory, and a node takes its limit from its cgroup.
+          resources:
+            requests: { cpu: "2", memory: 8Gi }
+            limits: { memory: 8Gi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          startupProbe:
+            httpGet: { scheme: HTTPS, port: 7480, path: /livez }
+            periodSeconds: 5
+            timeoutSeconds: 12
+            failureThreshold: 120
+          livenessProbe:
+            httpGet: { scheme: HTTPS, port: 7480, path: /livez }
+            periodSeconds: 15
+            timeoutSeconds: 12
+            failureThreshold: 4
+          readinessProbe:
+            httpGet: { scheme: HTTPS, port: 7480, path: /readyz }
+            periodSeconds: 5
+            timeoutSeconds: 3
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/kore }
+            - { name: certs, mountPath: /etc/kore/certs, readOnly: true }
+      volumes:
+        - name: certs
+          secret: { secretName: kore-certs, defaultMode: 0440 }
+  volumeClaimTemplates:
+    - metadata: { name: data }
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: { storage: 100Gi }
