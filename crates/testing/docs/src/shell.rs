@@ -80,7 +80,9 @@ fn is_complete(command: &str) -> bool {
 fn simplify(words: &[String]) -> Vec<String> {
     let is_prefix =
         |word: &&String| word.contains('=') || ["do", "then", "time"].contains(&word.as_str());
-    let is_redirection = |word: &&String| word.starts_with(['<', '>']) || word.starts_with("2>");
+    let is_redirection = |word: &&String| {
+        word.starts_with(['<', '>']) || word.starts_with("2>") || word.starts_with("&>")
+    };
     // Any value will do for a variable, and a number is the one that most arguments accept.
     let value = |word: &String| if word.starts_with('$') { "1".into() } else { word.clone() };
     let words: Vec<_> = words
