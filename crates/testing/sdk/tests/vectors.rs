@@ -198,7 +198,7 @@ fn batches() -> Value {
         let (home, timeout) = (catalog.home(&batch).unwrap(), Duration::from_millis(4500));
         let options = CallOptions { timeout, direct: true, coordinator: None, unconfirmed: false };
         let call = Call { correlation_id: 1, options, request: Request::Batch(batch) };
-        json!({"batch": json, "home": home.0, "frame": frame(|out| framed::put_call(&call, out))})
+        json!({"batch": json, "home": home.0, "frame": frame(|out| framed::put_message(&pb::Call::from(call), out))})
     };
     batches.map(vector).into()
 }
