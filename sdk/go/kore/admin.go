@@ -20,9 +20,27 @@ type StreamConfig struct {
 	RetentionBytes uint64
 }
 
+func (s StreamConfig) retention() *korepb.Retention {
+	retention := &korepb.Retention{AgeMs: millis(cmp.Or(s.Retention, defaultRetention))}
+	if s.RetentionBytes > 0 {
+		retention.Bytes = &s.RetentionBytes
+	}
+	return retention
+}
+
 // CreateTable fails with [AlreadyExists] if there is a table of that name.
 func (c *Client) CreateTable(ctx context.Context, name string) error {
 	return c.change(ctx, &korepb.AlterClusterRequest{Change: &korepb.AlterClusterRequest_CreateTable{CreateTable: name}})
+}
+
+// CreateTableWithChanges creates a table together with a stream that gets an event for each put, add,
+// delete and expiry, in the same commit. The stream spans all partitions. See [ParseChange].
+func (c *Client) CreateTableWithChanges(ctx context.Context, table, stream string, config StreamConfig) error {
+	if config.Partitions != 0 {
+		return invalid(Malformed, "a change stream has the cluster's number of partitions")
+	}
+	create := &korepb.AlterClusterRequest_CreateTableWithChanges{Table: table, Stream: stream, Retention: config.retention()}
+	return c.change(ctx, &korepb.AlterClusterRequest{Change: &korepb.AlterClusterRequest_CreateTableWithChanges_{CreateTableWithChanges: create}})
 }
 
 // DropTable removes a table and its rows.
@@ -32,11 +50,7 @@ func (c *Client) DropTable(ctx context.Context, name string) error {
 
 // CreateStream fails with [AlreadyExists] if there is a stream of that name.
 func (c *Client) CreateStream(ctx context.Context, name string, config StreamConfig) error {
-	retention := &korepb.Retention{AgeMs: millis(cmp.Or(config.Retention, defaultRetention))}
-	if config.RetentionBytes > 0 {
-		retention.Bytes = &config.RetentionBytes
-	}
-	create := &korepb.AlterClusterRequest_CreateStream{Name: name, Retention: retention}
+	create := &korepb.AlterClusterRequest_CreateStream{Name: name, Retention: config.retention()}
 	if config.Partitions > 0 {
 		create.Partitions = &config.Partitions
 	}

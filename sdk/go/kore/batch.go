@@ -230,6 +230,9 @@ func (b *Batch) elements() int {
 type Receipt struct {
 	// ID is the batch's request ID. A batch that only reads needs none.
 	ID RequestID
+	// Replayed is set if an earlier copy with this ID had committed already, so that this one changed
+	// nothing. That copy may have been sent by this same call.
+	Replayed bool
 	// Reads has nil for a key that is absent.
 	Reads  []*Row
 	Writes []WriteResult

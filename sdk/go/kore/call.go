@@ -63,6 +63,7 @@ func (c *Client) do(ctx context.Context, req request) (result, error) {
 	now := monotonic()
 	call := call{request: req, client: c, ctx: ctx, deadline: now + timeout, retryCutoff: now + timeout - timeout/8}
 	c.budget.earn()
+	c.counters.calls.Add(1)
 	return call.run()
 }
 
@@ -130,6 +131,12 @@ func (c *call) send(p *pipeline, g group, now time.Duration, options callOptions
 		return result{}, &NotAttemptedError{Reason: refused}
 	}
 	c.client.router.monitor.activate()
+	if c.copies > 1 {
+		c.client.counters.retries.Add(1)
+	}
+	if options.coordinator != noGroup {
+		c.client.counters.remotelyCoordinated.Add(1)
+	}
 	if done := c.ctx.Done(); done != nil {
 		select {
 		case r := <-a.done:
@@ -269,7 +276,7 @@ func (c *call) giveUp() error {
 // fail returns the refusal, unless an earlier copy may have run.
 func (c *call) fail(refusal *NotAttemptedError) error {
 	if c.unknown != "" && !c.isRepeatable {
-		return &UnknownOutcomeError{Reason: c.unknown, ID: c.id, Cause: c.cause()}
+		return &UnknownOutcomeError{Reason: c.unknown, ID: c.id, Cause: opaque(refusal)}
 	}
 	return refusal
 }

@@ -23,6 +23,7 @@ type Client struct {
 	config   Config
 	router   *router
 	budget   retryBudget
+	counters counters
 	isClosed atomic.Bool
 	cancel   context.CancelFunc
 }
@@ -76,17 +77,25 @@ func (c *Client) Commit(ctx context.Context, batch *Batch) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.outcome(batch, id)
+	receipt, err := r.outcome(batch, id)
+	if err == nil && (len(receipt.Reads) != len(batch.reads) || len(receipt.Writes) != len(batch.writes) || len(receipt.Events) != len(batch.events)) {
+		return nil, unexpectedResponse(id)
+	}
+	return receipt, err
 }
 
 func (r result) outcome(batch *Batch, id RequestID) (*Receipt, error) {
 	switch it := r.response.GetResponse().(type) {
 	case *korepb.CallResponse_Committed:
 		receipt := receiptFrom(it.Committed)
-		receipt.ID = id
+		receipt.ID, receipt.Replayed = id, r.response.Replayed
 		return receipt, nil
 	case *korepb.CallResponse_Aborted:
-		return nil, abortFrom(it.Aborted, batch)
+		abort := abortFrom(it.Aborted, batch)
+		abort.Replayed = r.response.Replayed
+		return nil, abort
+	case *korepb.CallResponse_NoOutcome:
+		return nil, &UnknownOutcomeError{Reason: NoOutcome, ID: id}
 	}
 	return nil, unexpectedResponse(id)
 }
@@ -144,12 +153,8 @@ func (c *Client) Append(ctx context.Context, stream string, event Event) (EventO
 // EndOffset returns the offset that the partition's next event will get. It is linearizable.
 func (c *Client) EndOffset(ctx context.Context, stream string, partition uint32) (uint64, error) {
 	of := &korepb.StreamPartitionRef{Stream: stream, Partition: partition}
-	body, err := proto.Marshal(&korepb.Call{Request: &korepb.Call_EndOffset{EndOffset: of}})
-	if err != nil {
-		return 0, invalid(Malformed, "%v", err)
-	}
 	route := func(m *clusterMap) (group, *NotAttemptedError) { return m.groupOfPartition(stream, partition) }
-	r, err := c.do(ctx, request{route: route, body: body, isRepeatable: true})
+	r, err := c.ask(ctx, route, &korepb.Call{Request: &korepb.Call_EndOffset{EndOffset: of}})
 	if err != nil {
 		return 0, err
 	}
@@ -157,6 +162,15 @@ func (c *Client) EndOffset(ctx context.Context, stream string, partition uint32)
 		return end.EndOffset, nil
 	}
 	return 0, unexpectedResponse(RequestID{})
+}
+
+// ask sends a request that is safe to repeat.
+func (c *Client) ask(ctx context.Context, route func(*clusterMap) (group, *NotAttemptedError), message *korepb.Call) (result, error) {
+	body, err := proto.Marshal(message)
+	if err != nil {
+		return result{}, invalid(Malformed, "%v", err)
+	}
+	return c.do(ctx, request{route: route, body: body, isRepeatable: true})
 }
 
 func describeAnySeed(ctx context.Context, config *Config) (*korepb.ClusterDescription, error) {

@@ -75,6 +75,17 @@ func (m *clusterMap) groupOfKey(key Key) group {
 	return m.groupOfName(key.Name)
 }
 
+// groupOfID returns the partition that remembers a request ID.
+func (m *clusterMap) groupOfID(id RequestID) (group, *NotAttemptedError) {
+	if id.isChosen {
+		return m.groupOfKey(Key{Name: id.name, RoutingKey: id.routing}), nil
+	}
+	if partition := uint32(uint16(id.high)); partition < m.partitions {
+		return group(partition), nil
+	}
+	return noGroup, invalid(UnknownPartition, "the ID %v is of another cluster", id)
+}
+
 func (m *clusterMap) groupOfPartition(stream string, partition uint32) (group, *NotAttemptedError) {
 	info := m.streams[stream]
 	switch {

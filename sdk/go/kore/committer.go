@@ -121,7 +121,7 @@ func (c *committer) run(ctx context.Context, s *session) {
 		case <-ctx.Done():
 			return
 		}
-		if err := c.flush(ctx); err != nil && ctx.Err() == nil && c.config.OnCommitError != nil {
+		if err := c.flush(ctx); err != nil && ctx.Err() == nil {
 			c.config.OnCommitError(err)
 		}
 		if applied != nil {

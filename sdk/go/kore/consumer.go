@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -17,6 +18,9 @@ type GroupConfig struct {
 	Stream string
 	// Name describes the member to operators, like Kafka's client.id.
 	Name string
+	// Instance makes the member static, like Kafka's group.instance.id. Give each process a name that
+	// stays the same when it restarts. It then has its partitions back at once, if it did not Leave.
+	Instance string
 	// Partitions limits the group to some of the stream's. All members must give the same ones.
 	Partitions []uint32
 	// Start is where the group begins in a partition that has no committed offset.
@@ -30,6 +34,7 @@ type GroupConfig struct {
 	// before as processed, and their offsets are committed in the background.
 	AutoCommitInterval time.Duration
 	// OnCommitError is called, on another goroutine, when such a commit fails. The next one retries.
+	// The default logs a warning with [log/slog].
 	OnCommitError func(error)
 	// MaxPollRecords is the most events that one poll returns. The default is 1,000.
 	MaxPollRecords int
@@ -71,6 +76,9 @@ func (c *Client) Join(ctx context.Context, config GroupConfig) (*Consumer, error
 	config.SessionTimeout = cmp.Or(config.SessionTimeout, 10*time.Second)
 	config.ReleaseTimeout = cmp.Or(config.ReleaseTimeout, 30*time.Second)
 	config.MaxPollRecords = cmp.Or(max(config.MaxPollRecords, 0), 1000)
+	if config.OnCommitError == nil {
+		config.OnCommitError = func(err error) { slog.Warn("kore: offsets were not committed", "group", config.Group, "error", err) }
+	}
 	stream, err := c.stream(ctx, config.Stream)
 	if err != nil {
 		return nil, err
@@ -150,14 +158,57 @@ func (c *Consumer) Rewind() {
 func (c *Consumer) Leave(ctx context.Context) error {
 	c.finishPolled()
 	committed := c.committer.flush(ctx)
-	c.cancel()
-	c.stopReading()
+	c.Close()
 	latest, _ := c.session.state()
 	leave := &korepb.GroupRequest{Group: c.config.Group, Request: &korepb.GroupRequest_Leave{Leave: latest.member}}
 	if _, err := c.client.callGroup(ctx, leave, 0); err != nil && !errors.Is(err, unknownMember) {
 		return err
 	}
 	return committed
+}
+
+// Close stops the member without leaving the group or committing. Its partitions wait for its session
+// timeout, or for the next process with its [GroupConfig.Instance].
+func (c *Consumer) Close() error {
+	c.cancel()
+	c.stopReading()
+	return nil
+}
+
+// Pause stops the delivery of these partitions, and keeps them. Go on polling, so that rebalances can
+// proceed. A pause ends when its partition moves to another member.
+func (c *Consumer) Pause(partitions ...uint32) { c.setPaused(partitions, true) }
+
+// Resume continues each partition from the event after the last that a poll returned.
+func (c *Consumer) Resume(partitions ...uint32) { c.setPaused(partitions, false) }
+
+func (c *Consumer) setPaused(partitions []uint32, isPaused bool) {
+	for _, partition := range partitions {
+		if owned := c.owned.partitions[partition]; owned != nil {
+			owned.isPaused = isPaused
+		}
+	}
+	c.restartReading()
+}
+
+// Seek makes the next poll read an owned partition from start, and returns that offset. The events
+// before it count as processed at the next commit.
+//
+// A member cannot move its group's committed offset back. So a seek to an earlier offset lasts only
+// until a commit fails or the partition moves.
+func (c *Consumer) Seek(ctx context.Context, partition uint32, start Start) (uint64, error) {
+	if c.owned.partitions[partition] == nil {
+		return 0, invalid(Malformed, "this member does not own partition %d", partition)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.client.config.Timeout)
+	defer cancel()
+	offsets, err := c.client.resolveOffsets(ctx, c.stream, map[uint32]Start{partition: start})
+	if err != nil {
+		return 0, err
+	}
+	c.owned.seek(partition, offsets[partition])
+	c.restartReading()
+	return offsets[partition], nil
 }
 
 // Member returns the member's ID, which changes if it is removed and joins again.

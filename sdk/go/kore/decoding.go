@@ -4,7 +4,19 @@ import (
 	"time"
 
 	"example.com/kore/sdk/go/korepb"
+	"google.golang.org/protobuf/proto"
 )
+
+func decodeResponse(message []byte) (uint64, result, error) {
+	response := new(korepb.CallResponse)
+	err := proto.Unmarshal(message, response)
+	return response.CorrelationId, result{response: response}, err
+}
+
+func decodePush(message []byte) (*korepb.Push, error) {
+	push := new(korepb.Push)
+	return push, proto.Unmarshal(message, push)
+}
 
 func rowFrom(m *korepb.Row) *Row {
 	if m == nil {

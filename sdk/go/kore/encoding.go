@@ -48,16 +48,7 @@ func keyMessage(key Key) *korepb.Key {
 }
 
 func encodeBatch(b *Batch, id RequestID) ([]byte, error) {
-	m := &korepb.Batch{}
-	if id.isChosen {
-		chosen := &korepb.ChosenId{Name: []byte(id.name), KeepMs: millis(id.keep)}
-		if id.routing != "" {
-			chosen.RoutingKey = []byte(id.routing)
-		}
-		m.Id = &korepb.RequestId{Kind: &korepb.RequestId_Chosen{Chosen: chosen}}
-	} else if !id.IsZero() {
-		m.Id = &korepb.RequestId{Kind: &korepb.RequestId_Generated{Generated: &korepb.GeneratedId{High: id.high, Low: id.low}}}
-	}
+	m := &korepb.Batch{Id: id.message()}
 	for _, c := range b.conditions {
 		if c.kind == expectNextOffset {
 			next := &korepb.NextOffsetCondition{Stream: c.stream, Partition: c.partition, Offset: c.number}

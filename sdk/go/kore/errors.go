@@ -42,6 +42,8 @@ const (
 	Fenced Reason = "fenced"
 	// OffsetMoved means that another batch has already committed some of the consumer's events.
 	OffsetMoved Reason = "offset_moved"
+	// Cancelled means that [Client.Cancel] came before the batch.
+	Cancelled Reason = "cancelled"
 )
 
 // The reasons of a [NotAttemptedError] that may pass.
@@ -69,8 +71,10 @@ const (
 	PermissionDenied Reason = "permission_denied"
 	UnknownGroup     Reason = "unknown_group"
 	// Incompatible means that the group's members are Kafka consumers, or read other partitions.
-	Incompatible  Reason = "incompatible"
-	unknownMember Reason = "unknown_member"
+	Incompatible Reason = "incompatible"
+	// InstanceReplaced means that another process has joined with this [GroupConfig.Instance].
+	InstanceReplaced Reason = "instance_replaced"
+	unknownMember    Reason = "unknown_member"
 )
 
 // The reasons of an [UnknownOutcomeError].
@@ -79,6 +83,8 @@ const (
 	Interrupted Reason = "interrupted"
 	// TooOld means that the cluster has forgotten the generated ID. A retry does not help.
 	TooOld Reason = "too_old"
+	// NoOutcome is what [Client.Inspect] finds while no batch has been decided under the ID.
+	NoOutcome Reason = "no_outcome"
 )
 
 // AbortedError means that the batch wrote nothing, and never will under its request ID.
@@ -96,6 +102,8 @@ type AbortedError struct {
 	NextOffset *uint64
 	// Current is the counter's value, for [OutOfBounds] and [Overflow].
 	Current int64
+	// Replayed is set if an earlier copy with this request ID had been aborted already.
+	Replayed bool
 }
 
 func (e *AbortedError) Error() string {
@@ -106,6 +114,8 @@ func (e *AbortedError) Error() string {
 		return fmt.Sprintf("%v: %v: write %d, to %v", ErrAborted, e.Reason, e.Index, e.Key)
 	case e.NextOffset != nil:
 		return fmt.Sprintf("%v: condition %d failed: the next offset is %d", ErrAborted, e.Index, *e.NextOffset)
+	case e.Key == Key{}:
+		return fmt.Sprintf("%v: condition %d failed", ErrAborted, e.Index)
 	case e.Found != nil:
 		return fmt.Sprintf("%v: condition %d failed: %v is at version %d", ErrAborted, e.Index, e.Key, e.Found.Version)
 	}
@@ -145,7 +155,8 @@ type UnknownOutcomeError struct {
 	Reason Reason
 	// ID is the batch's request ID. Commit the same batch with it to learn the outcome.
 	ID RequestID
-	// Cause is the error of the context, or [ErrClosed], if that ended the call.
+	// Cause is what ended the call, if not its timeout: the context's error, [ErrClosed], or the
+	// refusal of a later copy.
 	Cause error
 }
 
@@ -174,7 +185,12 @@ func IsRetryable(err error) bool {
 	if errors.As(err, &refusal) {
 		return !refusal.Invalid
 	}
-	return errors.Is(err, ErrUnknownOutcome) && !errors.Is(err, TooOld)
+	return errors.Is(err, TimedOut) || errors.Is(err, Interrupted) || errors.Is(err, NoOutcome)
+}
+
+// opaque keeps only a refusal's text, so that no unknown outcome matches ErrNotAttempted.
+func opaque(refusal *NotAttemptedError) error {
+	return fmt.Errorf("the last request was refused: %s %s", refusal.Reason.Error(), refusal.Detail)
 }
 
 func withCause(cause error, errs ...error) []error {

@@ -25,6 +25,9 @@ type ownedPartition struct {
 	isInitialized bool
 	committed     uint64
 	next          Start
+	isPaused      bool
+	// deferredSeek takes effect once the partition has been initialized.
+	deferredSeek *uint64
 }
 
 func newOwnedPartitions() ownedPartitions {
@@ -65,6 +68,10 @@ func (o *ownedPartitions) initialize(committed map[uint32]uint64) {
 			if hasOffset {
 				owned.next = AtOffset(offset)
 			}
+			if offset := owned.deferredSeek; offset != nil {
+				owned.deferredSeek = nil
+				o.seek(partition, *offset)
+			}
 		}
 	}
 }
@@ -72,7 +79,7 @@ func (o *ownedPartitions) initialize(committed map[uint32]uint64) {
 func (o *ownedPartitions) positions() map[uint32]Start {
 	positions := map[uint32]Start{}
 	for partition, owned := range o.partitions {
-		if owned.isInitialized {
+		if owned.isInitialized && !owned.isPaused {
 			positions[partition] = owned.next
 		}
 	}
@@ -87,8 +94,51 @@ func (o *ownedPartitions) deliver(partition uint32, offset uint64) {
 	if !isPending {
 		commit = partitionCommit{partition: partition, generation: owned.generation, expected: owned.committed}
 	}
-	commit.offset = max(commit.offset, offset)
+	// After a seek, the position can be behind the committed offset.
+	commit.offset = max(commit.offset, offset, owned.committed)
 	o.uncommitted[partition] = commit
+}
+
+// seek moves the position in an owned partition, and with it the offset that the next commit has.
+func (o *ownedPartitions) seek(partition uint32, offset uint64) {
+	owned := o.partitions[partition]
+	commit, isUncommitted := o.uncommitted[partition]
+	if !owned.isInitialized || o.isCommitPending && isUncommitted {
+		owned.isInitialized, owned.deferredSeek = false, &offset
+		return
+	}
+	// An offset from an earlier generation stays, so that its events' batch is fenced.
+	if commit.generation == owned.generation {
+		delete(o.uncommitted, partition)
+	}
+	o.deliver(partition, offset)
+}
+
+// commitsFor returns the commits for only these records, which must be the next uncommitted ones of
+// their partitions.
+func (o *ownedPartitions) commitsFor(records []Record) []partitionCommit {
+	commits := map[uint32]partitionCommit{}
+	for i := range records {
+		commit := o.uncommitted[records[i].Partition]
+		commit.offset = max(records[i].Offset+1, commit.expected)
+		commits[commit.partition] = commit
+	}
+	return slices.Collect(maps.Values(commits))
+}
+
+// markPartlyCommitted records that a batch has committed with the result of commitsFor.
+func (o *ownedPartitions) markPartlyCommitted(commits []partitionCommit) {
+	for _, commit := range commits {
+		if rest := o.uncommitted[commit.partition]; rest.offset > commit.offset {
+			rest.expected = commit.offset
+			o.uncommitted[commit.partition] = rest
+		} else {
+			delete(o.uncommitted, commit.partition)
+		}
+		if owned := o.partitions[commit.partition]; owned != nil && owned.generation == commit.generation {
+			owned.committed = commit.offset
+		}
+	}
 }
 
 // commits are in order, so that a batch that is sent again under its ID is the same batch.
@@ -101,7 +151,7 @@ func (o *ownedPartitions) markCommitted() []partitionCommit {
 	o.isCommitPending = false
 	commits := make([]partitionCommit, 0, len(o.uncommitted))
 	for partition, commit := range o.uncommitted {
-		if owned := o.partitions[partition]; owned != nil && owned.isInitialized && owned.generation == commit.generation {
+		if owned := o.partitions[partition]; owned != nil && owned.generation == commit.generation {
 			owned.committed = commit.offset
 			commits = append(commits, commit)
 		}
@@ -118,10 +168,15 @@ func (o *ownedPartitions) rewind() bool {
 	}
 	o.isCommitPending = false
 	for partition := range o.uncommitted {
-		if owned := o.partitions[partition]; owned != nil {
-			owned.isInitialized = false
-		}
+		o.rewindPartition(partition)
 	}
-	clear(o.uncommitted)
 	return true
+}
+
+// rewindPartition goes back to the group's committed offset in one partition.
+func (o *ownedPartitions) rewindPartition(partition uint32) {
+	delete(o.uncommitted, partition)
+	if owned := o.partitions[partition]; owned != nil {
+		owned.isInitialized = false
+	}
 }

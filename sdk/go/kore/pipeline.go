@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/kore/sdk/go/korepb"
-	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -171,12 +170,14 @@ func (p *pipeline) read(heard func(), learn func(*korepb.CallResponse)) error {
 		if err != nil {
 			return err
 		}
-		response := new(korepb.CallResponse)
-		if err := proto.Unmarshal(frame, response); err != nil {
+		correlationID, r, err := decodeResponse(frame)
+		if err != nil {
 			return err
 		}
-		learn(response)
-		p.finish(response.CorrelationId, result{response: response})
+		if r.response != nil {
+			learn(r.response)
+		}
+		p.finish(correlationID, r)
 	}
 }
 

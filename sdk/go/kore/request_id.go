@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strconv"
 	"time"
+
+	"example.com/kore/sdk/go/korepb"
 )
 
 // RequestID identifies a batch across its retries. A batch is applied at most once under one ID, and
@@ -53,4 +55,18 @@ func (id RequestID) String() string {
 
 func generatedID(timeMs uint64, home group, random uint64) RequestID {
 	return RequestID{high: (timeMs<<16 | uint64(uint16(home))) &^ (1 << 63), low: random}
+}
+
+func (id RequestID) message() *korepb.RequestId {
+	if id.IsZero() {
+		return nil
+	}
+	if !id.isChosen {
+		return &korepb.RequestId{Kind: &korepb.RequestId_Generated{Generated: &korepb.GeneratedId{High: id.high, Low: id.low}}}
+	}
+	chosen := &korepb.ChosenId{Name: []byte(id.name), KeepMs: millis(id.keep)}
+	if id.routing != "" {
+		chosen.RoutingKey = []byte(id.routing)
+	}
+	return &korepb.RequestId{Kind: &korepb.RequestId_Chosen{Chosen: chosen}}
 }

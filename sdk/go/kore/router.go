@@ -58,6 +58,8 @@ type node struct {
 type clockReading struct {
 	clusterMs uint64
 	at        time.Duration
+	// wallLeadMs is how far the wall clock was then ahead.
+	wallLeadMs int64
 }
 
 func newRouter(ctx context.Context, config *Config, description *korepb.ClusterDescription) *router {
@@ -69,11 +71,12 @@ func newRouter(ctx context.Context, config *Config, description *korepb.ClusterD
 	return r
 }
 
-// idTimeMs is the later of the wall clock and cluster time, by which the cluster ages an ID.
+// idTimeMs estimates cluster time, by which the cluster ages an ID. The wall clock counts too,
+// because the monotonic clock stops while a machine is suspended.
 func (r *router) idTimeMs() uint64 {
 	wall := uint64(time.Now().UnixMilli())
 	if reading := r.clock.Load(); reading != nil {
-		return max(wall, reading.clusterMs+uint64((monotonic()-reading.at).Milliseconds()))
+		return max(wall-uint64(reading.wallLeadMs), reading.clusterMs+uint64((monotonic()-reading.at).Milliseconds()))
 	}
 	return wall
 }
@@ -272,7 +275,7 @@ func (r *router) applyDescription(d *korepb.ClusterDescription) {
 		r.setMap(newClusterMap(d.Map))
 	}
 	if d.TimeMs != nil {
-		r.clock.Store(&clockReading{*d.TimeMs, monotonic()})
+		r.clock.Store(&clockReading{*d.TimeMs, monotonic(), max(time.Now().UnixMilli()-int64(*d.TimeMs), 0)})
 	}
 	for _, it := range d.Leaders {
 		g, leader := groupOf(it.Partition), it.GetLeader()

@@ -118,6 +118,9 @@ func (s *session) heartbeat(ctx context.Context, known *membership, acked uint32
 		KnownGeneration:  known.generation,
 		AckedGeneration:  acked,
 	}
+	if s.config.Instance != "" {
+		heartbeat.Instance = &s.config.Instance
+	}
 	request := &korepb.GroupRequest{Group: s.config.Group, Request: &korepb.GroupRequest_Heartbeat{Heartbeat: heartbeat}}
 	response, err := s.client.callGroup(ctx, request, min(s.config.SessionTimeout/4, heartbeatHoldMax))
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/kore/sdk/go/korepb"
-	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -219,6 +218,9 @@ func (s *subscriptions) subscribe(ctx context.Context, target server, partitions
 	sub := &subscription{server: target, partitions: len(partitions), cancel: cancel}
 	sub.waitingSince.Store(int64(monotonic()))
 	s.open[sub] = true
+	if target.isFollower {
+		s.client.counters.followerReads.Add(1)
+	}
 	request := &korepb.TailRequest{Stream: s.stream.Name, StreamId: &s.stream.Id, Direct: true, FollowerRead: target.isFollower}
 	for _, partition := range partitions {
 		c := s.cursors[partition]
@@ -254,8 +256,8 @@ func (s *subscriptions) listen(ctx context.Context, sub *subscription, request *
 		if err != nil {
 			return
 		}
-		push := new(korepb.Push)
-		if err := proto.Unmarshal(frame, push); err != nil {
+		push, err := decodePush(frame)
+		if err != nil {
 			return
 		}
 		s.report(ctx, subscriptionEvent{sub, push})

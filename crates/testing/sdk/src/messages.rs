@@ -22,6 +22,9 @@ pub enum Op {
     Poll { reader: String, wait_ms: u64 },
     Close { reader: String },
     Orders(OrdersJob),
+    Inspect { id: Id },
+    Cancel { id: Id },
+    Scan { table: String, prefix: String },
 }
 
 /// One line of a driver's output. It has either `ok` or `error`.
@@ -109,6 +112,8 @@ pub struct Receipt {
     pub writes: Vec<WriteResult>,
     #[serde(deserialize_with = "list")]
     pub events: Vec<EventOffset>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replayed: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,6 +164,19 @@ pub struct Generated {
 pub struct Polled {
     #[serde(default, deserialize_with = "list")]
     pub records: Vec<Record>,
+}
+
+/// The `ok` of a `scan`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scanned {
+    #[serde(default, deserialize_with = "list")]
+    pub rows: Vec<ScannedRow>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ScannedRow {
+    pub key: String,
+    pub value: String,
 }
 
 /// The `ok` of a request that returns nothing.

@@ -4,12 +4,12 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_client::{ConsumerRecord, Error};
+use kore_client::{Committed, ConsumerRecord, Error};
 use kore_model::{self as model, AbortReason, Expect, FoundState, Mutation, NotAttempted};
 
 use crate::messages::{
     Batch, Condition, Event, EventOffset, Failure, FailureKind, Header, Id, Key, Receipt, Record,
-    Row, Write, WriteResult,
+    Row, ScannedRow, Write, WriteResult,
 };
 
 impl From<Key> for model::Key {
@@ -114,7 +114,20 @@ impl From<model::Receipt> for Receipt {
             reads: receipt.reads.into_iter().map(|row| row.map(Into::into)).collect(),
             writes: receipt.writes.into_iter().map(write).collect(),
             events: receipt.events.into_iter().map(event).collect(),
+            replayed: None,
         }
+    }
+}
+
+impl From<Committed> for Receipt {
+    fn from(committed: Committed) -> Self {
+        Self { replayed: Some(committed.is_replay), ..committed.receipt.into() }
+    }
+}
+
+impl From<model::ScannedRow> for ScannedRow {
+    fn from(scanned: model::ScannedRow) -> Self {
+        Self { key: text(scanned.key), value: text(scanned.row.value) }
     }
 }
 

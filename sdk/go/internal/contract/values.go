@@ -1,34 +1,39 @@
-package main
+// Package contract translates the JSON values of sdk/README.md, for the driver and the test vectors.
+package contract
 
 import (
 	"errors"
 	"log"
+	"time"
 
 	"example.com/kore/sdk/go/kore"
 )
 
-type key struct {
+// Object is a JSON object of a response.
+type Object = map[string]any
+
+type Key struct {
 	Table, Key string
 	RoutingKey string `json:"routing_key"`
 }
 
-type requestID struct {
+type RequestID struct {
 	Generated, Chosen string
 	KeepMs            int64 `json:"keep_ms"`
 }
 
-type batch struct {
-	ID         *requestID
+type Batch struct {
+	ID         *RequestID
 	Conditions []struct {
 		Kind, Value, Stream string
-		Key                 key
+		Key                 Key
 		Version, Offset     uint64
 		Partition           uint32
 	}
-	Reads  []key
+	Reads  []Key
 	Writes []struct {
 		Kind, Value    string
-		Key            key
+		Key            Key
 		TTLMs          *int64 `json:"ttl_ms"`
 		Delta          int64
 		Floor, Ceiling *int64
@@ -44,14 +49,14 @@ type batch struct {
 	}
 }
 
-func (k key) build() kore.Key { return kore.Key{Table: k.Table, Name: k.Key, RoutingKey: k.RoutingKey} }
+func (k Key) Build() kore.Key { return kore.Key{Table: k.Table, Name: k.Key, RoutingKey: k.RoutingKey} }
 
-func (id *requestID) build() kore.RequestID {
+func (id *RequestID) Build() kore.RequestID {
 	if id == nil {
 		return kore.RequestID{}
 	}
 	if id.Generated == "" {
-		return kore.ChosenID(id.Chosen, millis(id.KeepMs))
+		return kore.ChosenID(id.Chosen, Millis(id.KeepMs))
 	}
 	generated, err := kore.ParseGeneratedID(id.Generated)
 	if err != nil {
@@ -60,35 +65,35 @@ func (id *requestID) build() kore.RequestID {
 	return generated
 }
 
-func (b batch) build() *kore.Batch {
-	built := kore.NewBatch().WithID(b.ID.build())
+func (b Batch) Build() *kore.Batch {
+	built := kore.NewBatch().WithID(b.ID.Build())
 	for _, c := range b.Conditions {
 		switch c.Kind {
 		case "absent":
-			built.ExpectAbsent(c.Key.build())
+			built.ExpectAbsent(c.Key.Build())
 		case "present":
-			built.ExpectPresent(c.Key.build())
+			built.ExpectPresent(c.Key.Build())
 		case "version":
-			built.ExpectVersion(c.Key.build(), c.Version)
+			built.ExpectVersion(c.Key.Build(), c.Version)
 		case "value":
-			built.ExpectValue(c.Key.build(), []byte(c.Value))
+			built.ExpectValue(c.Key.Build(), []byte(c.Value))
 		case "next_offset":
 			built.ExpectNextOffset(c.Stream, c.Partition, c.Offset)
 		}
 	}
 	for _, key := range b.Reads {
-		built.Read(key.build())
+		built.Read(key.Build())
 	}
 	for _, w := range b.Writes {
 		switch {
 		case w.Kind == "add":
-			built.AddWithin(w.Key.build(), w.Delta, kore.Bounds{Floor: w.Floor, Ceiling: w.Ceiling})
+			built.AddWithin(w.Key.Build(), w.Delta, kore.Bounds{Floor: w.Floor, Ceiling: w.Ceiling})
 		case w.Kind == "delete":
-			built.Delete(w.Key.build())
+			built.Delete(w.Key.Build())
 		case w.TTLMs != nil:
-			built.PutWithTTL(w.Key.build(), []byte(w.Value), millis(*w.TTLMs))
+			built.PutWithTTL(w.Key.Build(), []byte(w.Value), Millis(*w.TTLMs))
 		default:
-			built.Put(w.Key.build(), []byte(w.Value))
+			built.Put(w.Key.Build(), []byte(w.Value))
 		}
 	}
 	for _, e := range b.Events {
@@ -105,19 +110,19 @@ func (b batch) build() *kore.Batch {
 	return built
 }
 
-func rowObject(row *kore.Row) object {
+func RowObject(row *kore.Row) Object {
 	if row == nil {
 		return nil
 	}
-	return object{"value": string(row.Value), "version": row.Version}
+	return Object{"value": string(row.Value), "version": row.Version}
 }
 
-func receiptObject(receipt *kore.Receipt, err error) (object, error) {
+func ReceiptObject(receipt *kore.Receipt, err error) (Object, error) {
 	if err != nil {
 		return nil, err
 	}
-	write := func(w kore.WriteResult) object {
-		result := object{}
+	write := func(w kore.WriteResult) Object {
+		result := Object{}
 		if w.Version != 0 {
 			result["version"] = w.Version
 		}
@@ -126,27 +131,27 @@ func receiptObject(receipt *kore.Receipt, err error) (object, error) {
 		}
 		return result
 	}
-	event := func(e kore.EventOffset) object { return object{"partition": e.Partition, "offset": e.Offset} }
-	return object{"reads": each(receipt.Reads, rowObject), "writes": each(receipt.Writes, write), "events": each(receipt.Events, event)}, nil
+	event := func(e kore.EventOffset) Object { return Object{"partition": e.Partition, "offset": e.Offset} }
+	return Object{"reads": Each(receipt.Reads, RowObject), "writes": Each(receipt.Writes, write), "events": Each(receipt.Events, event), "replayed": receipt.Replayed}, nil
 }
 
-func recordObject(r kore.Record) object {
-	header := func(h kore.Header) object { return object{"name": h.Name, "value": text(h.Value)} }
-	return object{
+func RecordObject(r kore.Record) Object {
+	header := func(h kore.Header) Object { return Object{"name": h.Name, "value": text(h.Value)} }
+	return Object{
 		"partition": r.Partition, "offset": r.Offset, "time_ms": r.Time.UnixMilli(),
-		"key": text(r.Key), "value": text(r.Value), "headers": each(r.Headers, header),
+		"key": text(r.Key), "value": text(r.Value), "headers": Each(r.Headers, header),
 	}
 }
 
-func errorObject(err error) object {
+func ErrorObject(err error) Object {
 	var (
 		aborted      *kore.AbortedError
 		notAttempted *kore.NotAttemptedError
 		unknown      *kore.UnknownOutcomeError
 	)
-	result := object{"kind": "other", "reason": "error", "message": err.Error()}
+	result := Object{"kind": "other", "reason": "error", "message": err.Error()}
 	switch {
-	case err == errUnsupported:
+	case err == errors.ErrUnsupported:
 		result["kind"] = "unsupported"
 	case errors.As(err, &notAttempted):
 		result["kind"], result["reason"] = "not_attempted", string(notAttempted.Reason)
@@ -168,8 +173,8 @@ func errorObject(err error) object {
 	return result
 }
 
-func each[T any](items []T, convert func(T) object) []object {
-	objects := make([]object, len(items))
+func Each[T any](items []T, convert func(T) Object) []Object {
+	objects := make([]Object, len(items))
 	for i, item := range items {
 		objects[i] = convert(item)
 	}
@@ -189,3 +194,5 @@ func text(bytes []byte) any {
 	}
 	return string(bytes)
 }
+
+func Millis(count int64) time.Duration { return time.Duration(count) * time.Millisecond }

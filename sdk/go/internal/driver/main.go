@@ -9,16 +9,18 @@ import (
 	"log"
 	"os"
 	"sync"
-	"time"
 
+	"example.com/kore/sdk/go/internal/contract"
 	"example.com/kore/sdk/go/kore"
 )
 
 type request struct {
 	Tag              uint64
 	Op               string
-	Key              key
-	Batch            batch
+	Key              contract.Key
+	ID               *contract.RequestID
+	Prefix           string
+	Batch            contract.Batch
 	Reader           string
 	Table            string
 	Stream           string
@@ -31,8 +33,7 @@ type request struct {
 	DurationMs       int64 `json:"duration_ms"`
 }
 
-// object is a JSON object of a response.
-type object = map[string]any
+type object = contract.Object
 
 type reader interface {
 	Poll(context.Context) ([]kore.Record, error)
@@ -43,10 +44,7 @@ type driver struct {
 	readers sync.Map
 }
 
-var (
-	errUnsupported = errors.New("unsupported")
-	outputMu       sync.Mutex
-)
+var outputMu sync.Mutex
 
 func main() {
 	config, err := kore.ConfigFromEnv()
@@ -75,7 +73,7 @@ func main() {
 func respond(tag uint64, ok object, err error) {
 	response := object{"tag": tag, "ok": ok}
 	if err != nil {
-		response = object{"tag": tag, "error": errorObject(err)}
+		response = object{"tag": tag, "error": contract.ErrorObject(err)}
 	}
 	outputMu.Lock()
 	defer outputMu.Unlock()
@@ -88,35 +86,48 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 	open, _ := d.readers.Load(r.Reader)
 	switch r.Op {
 	case "get":
-		row, err := d.client.Get(ctx, r.Key.build())
-		return object{"row": rowObject(row)}, err
+		row, err := d.client.Get(ctx, r.Key.Build())
+		return object{"row": contract.RowObject(row)}, err
 	case "end_offset":
 		offset, err := d.client.EndOffset(ctx, r.Stream, r.Partition)
 		return object{"offset": offset}, err
 	case "generate_id":
-		return object{"id": d.client.GenerateID(r.Batch.build()).String()}, nil
+		return object{"id": d.client.GenerateID(r.Batch.Build()).String()}, nil
 	case "commit":
 		if r.Reader != "" {
-			return receiptObject(open.(*kore.Consumer).Commit(ctx, r.Batch.build()))
+			return contract.ReceiptObject(open.(*kore.Consumer).Commit(ctx, r.Batch.Build()))
 		}
-		return receiptObject(d.client.Commit(ctx, r.Batch.build()))
+		return contract.ReceiptObject(d.client.Commit(ctx, r.Batch.Build()))
+	case "inspect":
+		return contract.ReceiptObject(d.client.Inspect(ctx, r.ID.Build()))
+	case "cancel":
+		return contract.ReceiptObject(d.client.Cancel(ctx, r.ID.Build()))
+	case "scan":
+		rows := []object{}
+		for entry, err := range d.client.Scan(ctx, kore.Scan{Table: r.Table, Prefix: r.Prefix}) {
+			if err != nil {
+				return nil, err
+			}
+			rows = append(rows, object{"key": entry.Key.Name, "value": string(entry.Value)})
+		}
+		return object{"rows": rows}, nil
 	case "tail":
 		tail, err := d.client.Tail(ctx, r.Stream, kore.Oldest())
 		d.readers.Store(r.Reader, tail)
 		return object{}, err
 	case "join":
-		config := kore.GroupConfig{Group: r.Group, Stream: r.Stream, SessionTimeout: millis(r.SessionTimeoutMs)}
+		config := kore.GroupConfig{Group: r.Group, Stream: r.Stream, SessionTimeout: contract.Millis(r.SessionTimeoutMs)}
 		consumer, err := d.client.Join(ctx, config)
 		d.readers.Store(r.Reader, consumer)
 		return object{}, err
 	case "poll":
-		ctx, cancel := context.WithTimeout(ctx, millis(r.WaitMs))
+		ctx, cancel := context.WithTimeout(ctx, contract.Millis(r.WaitMs))
 		defer cancel()
 		records, err := open.(reader).Poll(ctx)
 		if errors.Is(err, context.DeadlineExceeded) {
 			err = nil
 		}
-		return object{"records": each(records, recordObject)}, err
+		return object{"records": contract.Each(records, contract.RecordObject)}, err
 	case "close":
 		d.readers.Delete(r.Reader)
 		if consumer, ok := open.(*kore.Consumer); ok {
@@ -126,7 +137,5 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 	case "orders":
 		return runOrders(ctx, d.client, r)
 	}
-	return nil, errUnsupported
+	return nil, errors.ErrUnsupported
 }
-
-func millis(count int64) time.Duration { return time.Duration(count) * time.Millisecond }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/kore/sdk/go/internal/contract"
 	"example.com/kore/sdk/go/kore"
 )
 
@@ -68,7 +69,7 @@ func runOrders(ctx context.Context, client *kore.Client, r request) (object, err
 
 	began := time.Now()
 	for range r.Workers {
-		go func() { workers <- j.work(began.Add(millis(r.DurationMs))) }()
+		go func() { workers <- j.work(began.Add(contract.Millis(r.DurationMs))) }()
 	}
 	var sent, delivered tally
 	for range r.Workers {

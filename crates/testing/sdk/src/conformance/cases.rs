@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use kore_client::{Client, Token};
 use kore_model::Retention;
-use kore_sdk_tests::messages::{Done, FailureKind, Found, Op, Polled, Receipt, Record};
+use kore_sdk_tests::messages::{
+    Done, FailureKind, Found, Id, Op, Polled, Receipt, Record, Scanned, ScannedRow,
+};
 use serde_json::{Value, json};
 
 use crate::driver::{Access, Driver, Library};
@@ -42,7 +44,20 @@ pub async fn run(
     report("a poll takes the whole backlog", cases.backlog().await)?;
     report("a stream may be dropped and created again", cases.recreated_stream().await)?;
     report("a wrong token is refused", wrong_token(library, access).await)?;
-    println!("{} passes the fixed cases", library.name);
+    let mut skipped = String::new();
+    let (id, table, prefix) =
+        (Id::Chosen { chosen: "none".into(), keep_ms: 1 }, cases.name.clone(), "none".into());
+    if cases.supports(Op::Inspect { id }).await? {
+        report("an outcome can be looked up, and made final", cases.outcomes().await)?;
+    } else {
+        skipped += ", and lacks `inspect`";
+    }
+    if cases.supports(Op::Scan { table, prefix }).await? {
+        report("a scan gives each row once", cases.scans().await)?;
+    } else {
+        skipped += ", and lacks `scan`";
+    }
+    println!("{} passes the fixed cases{skipped}", library.name);
     Ok(())
 }
 
@@ -212,6 +227,50 @@ impl Cases<'_> {
         let placed = self.commit(json!({"events": [event]})).await?.events[0];
         ensure!((placed.partition, placed.offset) == (1, 0), "it was put at {placed:?}");
         Ok(())
+    }
+
+    async fn outcomes(&self) -> Result<()> {
+        let id = |name| json!({"chosen": format!("{}.{name}", self.name), "keep_ms": 600_000});
+        let ask = |op, name| json!({"op": op, "id": id(name)});
+        let batch = |name| json!({"id": id(name), "writes": [self.put(name, "x")]});
+        self.fails(ask("inspect", "paid"), json!({"kind": "unknown", "reason": "no_outcome"}))
+            .await?;
+        let (first, second) =
+            (self.commit(batch("paid")).await?, self.commit(batch("paid")).await?);
+        ensure!(second.replayed == Some(true), "a replay does not say that it is one");
+        for request in ["inspect", "cancel"] {
+            let found: Receipt = self.driver.ok(op(ask(request, "paid"))?).await?;
+            ensure!(found.writes == first.writes, "{request} found {found:?}, and not {first:?}");
+        }
+        for request in [ask("cancel", "late"), commit(batch("late")), ask("inspect", "late")] {
+            self.fails(request, json!({"kind": "aborted", "reason": "cancelled"})).await?;
+        }
+        Ok(())
+    }
+
+    /// The values are large enough that each partition has several pages.
+    async fn scans(&self) -> Result<()> {
+        let row = |n| ScannedRow { key: format!("scan/{n:03}"), value: "v".repeat(20_000) };
+        let rows: Vec<_> = (0..300).map(row).collect();
+        for chunk in rows.chunks(50) {
+            let writes: Vec<_> = chunk.iter().map(|row| self.put(&row.key, &row.value)).collect();
+            self.commit(json!({"writes": writes})).await?;
+        }
+        let scan = Op::Scan { table: self.name.clone(), prefix: "scan/".into() };
+        let Scanned { rows: mut found } = self.driver.ok(scan).await?;
+        found.sort();
+        ensure!(
+            found == rows,
+            "it gave {} rows, which are not the {} there",
+            found.len(),
+            rows.len()
+        );
+        Ok(())
+    }
+
+    async fn supports(&self, op: Op) -> Result<bool> {
+        let reply = self.driver.ask::<Value>(op).await?;
+        Ok(!reply.is_err_and(|failure| failure.kind == FailureKind::Unsupported))
     }
 
     fn key(&self, key: &str) -> Value {

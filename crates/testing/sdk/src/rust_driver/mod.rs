@@ -8,11 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::{FutureExt, StreamExt};
-use kore_client::{Client, CommitError, Committed, Consumer, ConsumerRecord, Error, Start, Tail};
-use kore_model::{Batch, StreamPartition};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use kore_client::{
+    Client, CommitError, Committed, Consumer, ConsumerRecord, Error, Inspection, Start, Tail,
+};
+use kore_model::{Batch, Scan, StreamPartition, UnknownOutcome};
 use kore_sdk_tests::messages::{
-    Done, End, Failure, Found, Generated, Op, Polled, Receipt, Request, Response,
+    Done, End, Failure, FailureKind, Found, Generated, Op, Polled, Receipt, Request, Response,
+    Scanned,
 };
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -41,7 +44,9 @@ pub async fn run() -> Result<()> {
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     while let Some(line) = lines.next_line().await? {
         let (Request { tag, op }, driver) = (serde_json::from_str(&line)?, driver.clone());
-        tokio::spawn(async move { respond(tag, driver.serve(op).await.map_err(failure)) });
+        tokio::spawn(async move {
+            respond(tag, driver.serve(op).await.map_err(failure).and_then(std::convert::identity))
+        });
     }
     Ok(())
 }
@@ -53,17 +58,14 @@ fn respond(tag: u64, result: Result<Value, Failure>) -> Result<()> {
 
 fn failure(error: anyhow::Error) -> Failure {
     let other = |error| Failure { message: Some(format!("{error:#}")), ..Failure::default() };
-    error.downcast::<Error>().map_or_else(other, Failure::from)
-}
-
-fn receipt(result: Result<Committed, CommitError>) -> Result<kore_model::Receipt, Error> {
-    Ok(result?.receipt)
+    let error = error.downcast::<CommitError>().map(Error::from).or_else(anyhow::Error::downcast);
+    error.map_or_else(other, Failure::from)
 }
 
 impl RustDriver {
-    async fn serve(&self, op: Op) -> Result<Value> {
+    async fn serve(&self, op: Op) -> Result<Result<Value, Failure>> {
         let client = &self.client;
-        Ok(match op {
+        Ok(Ok(match op {
             Op::Get { key } => json!(Found { row: client.get(key.into()).await?.map(Into::into) }),
             Op::EndOffset { stream, partition } => {
                 json!(End {
@@ -74,7 +76,7 @@ impl RustDriver {
                 json!(Generated { id: client.generate_id(&batch.try_into()?).to_string() })
             }
             Op::Commit { batch, reader: None } => {
-                json!(Receipt::from(receipt(client.commit(batch.try_into()?).await)?))
+                json!(Receipt::from(client.commit(batch.try_into()?).await?))
             }
             Op::Commit { batch, reader: Some(name) } => {
                 let (batch, mut reader) = (batch.try_into()?, self.take(&name)?);
@@ -104,7 +106,23 @@ impl RustDriver {
                 json!(Done {})
             }
             Op::Orders(job) => json!(orders::run(client, job).await?),
-        })
+            Op::Inspect { id } => match client.inspect(id.try_into()?).await? {
+                Inspection::Committed(receipt) => json!(Receipt::from(receipt)),
+                Inspection::Aborted(reason) => Err(Error::from(reason))?,
+                Inspection::Forgotten => Err(Error::from(UnknownOutcome::TooOld))?,
+                Inspection::NoOutcome => {
+                    let (kind, reason) = (FailureKind::Unknown, "no_outcome".into());
+                    return Ok(Err(Failure { kind, reason, ..Failure::default() }));
+                }
+            },
+            Op::Cancel { id } => {
+                json!(Receipt::from(client.cancel(id.try_into()?).await?.map_err(Error::from)?))
+            }
+            Op::Scan { table, prefix } => {
+                let rows = client.scan(Scan::new(table).with_prefix(prefix)).map_ok(Into::into);
+                json!(Scanned { rows: rows.try_collect().await? })
+            }
+        }))
     }
 
     fn take(&self, name: &str) -> Result<Reader> {
@@ -129,9 +147,9 @@ impl Reader {
         }
     }
 
-    async fn commit(&mut self, batch: Batch) -> Result<kore_model::Receipt> {
+    async fn commit(&mut self, batch: Batch) -> Result<Committed> {
         match self {
-            Self::Consumer(consumer) => Ok(receipt(consumer.commit(batch).await)?),
+            Self::Consumer(consumer) => Ok(consumer.commit(batch).await?),
             Self::Tail(_) => anyhow::bail!("a tail has no offsets to commit"),
         }
     }

@@ -15,8 +15,6 @@ use rand::{Rng, RngCore, SeedableRng};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::receipt;
-
 const ORDERS_PER_WORKER: usize = 16;
 const STATES: u8 = 4;
 const TTL: Duration = Duration::from_secs(30);
@@ -124,13 +122,13 @@ impl Job {
             batch.id = Some(self.client.generate_id(&batch));
             batch.clone()
         });
-        let first = receipt(self.client.commit(batch).await)?;
+        let first = self.client.commit(batch).await?.receipt;
         let placed = first.events[0];
         tally.add(&event, placed.partition.0, placed.offset.0, self.now_us() - began_us);
         let WriteResult::Version(version) = first.writes[1] else { anyhow::bail!("no version") };
         order.stored = Some((version, status));
         if let Some(batch) = repeat {
-            let second = receipt(self.client.commit(batch).await)?;
+            let second = self.client.commit(batch).await?.receipt;
             ensure!(second == first, "a batch that was sent again got another receipt");
         }
         Ok(())

@@ -1,0 +1,80 @@
+package kore
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"example.com/kore/sdk/go/korepb"
+)
+
+// Inspect answers "did this batch commit?", and changes nothing. It returns the receipt, an
+// [*AbortedError], or else an [*UnknownOutcomeError]: with [NoOutcome] if a copy of the batch may
+// still arrive, with [TooOld] if the ID has been forgotten, or with why the lookup failed.
+func (c *Client) Inspect(ctx context.Context, id RequestID) (*Receipt, error) {
+	return c.lookUp(ctx, id, &korepb.Call{Request: &korepb.Call_Inspect{Inspect: id.message()}})
+}
+
+// Cancel is like Inspect, but gives a final answer: an ID with no outcome is aborted as [Cancelled], so
+// that its batch can never commit. A batch that has committed stays committed. It is safe to retry.
+func (c *Client) Cancel(ctx context.Context, id RequestID) (*Receipt, error) {
+	return c.lookUp(ctx, id, &korepb.Call{Request: &korepb.Call_Cancel{Cancel: id.message()}})
+}
+
+// lookUp never fails as not attempted, which a caller could take for the fate of the batch.
+func (c *Client) lookUp(ctx context.Context, id RequestID, message *korepb.Call) (*Receipt, error) {
+	r, err := c.ask(ctx, func(m *clusterMap) (group, *NotAttemptedError) { return m.groupOfID(id) }, message)
+	var (
+		refusal *NotAttemptedError
+		unknown *UnknownOutcomeError
+	)
+	switch {
+	case errors.As(err, &unknown):
+		unknown.ID = id
+		return nil, unknown
+	case errors.As(err, &refusal) && refusal.Invalid:
+		return nil, &UnknownOutcomeError{Reason: refusal.Reason, ID: id, Cause: opaque(refusal)}
+	case refusal != nil:
+		return nil, &UnknownOutcomeError{Reason: TimedOut, ID: id, Cause: errors.Join(opaque(refusal), refusal.Cause)}
+	}
+	return r.outcome(&Batch{}, id)
+}
+
+// Update is a read-modify-write. It reads the keys at one instant, and commits the batch that decide
+// makes of their rows, on the condition that none of them has changed. If one has, it starts again,
+// until the client's timeout. An error from decide is returned as it is.
+//
+// The batch must have no request ID, because each attempt is another batch.
+func (c *Client) Update(ctx context.Context, keys []Key, decide func(rows []*Row) (*Batch, error)) (*Receipt, error) {
+	deadline := monotonic() + c.config.Timeout
+	for conflicts := 0; ; conflicts++ {
+		read, err := c.Commit(ctx, &Batch{reads: keys})
+		if unknown := (*UnknownOutcomeError)(nil); errors.As(err, &unknown) {
+			// Only the read is in doubt, and nothing has been written.
+			err = &NotAttemptedError{Reason: Unavailable, Cause: unknown.Cause}
+		}
+		if err != nil {
+			return nil, err
+		}
+		decided, err := decide(read.Reads)
+		if err != nil {
+			return nil, err
+		}
+		if decided == nil || !decided.id.IsZero() {
+			return nil, invalid(Malformed, "an update needs a batch, with no request ID")
+		}
+		batch := *decided
+		batch.conditions = slices.Clone(batch.conditions)
+		for i, key := range keys {
+			batch.ExpectUnchanged(key, read.Reads[i])
+		}
+		receipt, err := c.Commit(ctx, &batch)
+		var abort *AbortedError
+		isConflict := errors.As(err, &abort) && abort.Reason == ConditionFailed && abort.Index >= len(decided.conditions)
+		pause := backoff(conflicts)
+		if !isConflict || monotonic()+pause >= deadline {
+			return receipt, err
+		}
+		sleep(ctx, pause)
+	}
+}
