@@ -38,3 +38,16 @@ an index is freed in steps too.
 Kore keeps one version of each row. A snapshot of a table would need either old versions, or locks on every
 partition at once. So each row is as fresh as a get's, and the scan as a whole is not one instant. A reader that
 needs an exact copy combines a scan with the table's [change stream](change-streams.md).
+
+## Figures
+
+They are from one run on one machine, whose 32 cores had a load of about 70, so they are rough. It had three nodes
+with two shards each, 16 partitions, and 2 million rows with values of 100 bytes.
+
+| | |
+|---|---|
+| import | 13 s |
+| export | 15 s |
+| counting the table | 0.05 s |
+| counting a prefix that 2,231 rows have, with no index built | 2.5 s |
+| iterations of the event loops during the export | 99% took under 5 ms, and the longest under 20 ms |

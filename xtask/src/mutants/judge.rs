@@ -27,6 +27,8 @@ pub enum Judge {
     Control(String),
     /// The simulator, on this many seeds from the first.
     Seeds(u64),
+    /// The same, with timers and a change stream in the workload.
+    Timers(u64),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,6 +72,10 @@ impl Judge {
             Self::Storage(name) => test("-p kore-storage --test storage", name),
             Self::Cluster(name) => test("-p kore-cli --test cluster", name),
             Self::Control(name) => test("-p kore-control --tests", name),
+            Self::Timers(seeds) => {
+                let (build, run) = Self::Seeds(*seeds).commands();
+                (build, format!("{run} --timers"))
+            }
             Self::Seeds(seeds) => {
                 let target = "--release -p kore-sim";
                 (format!("build {target}"), format!("run {target} -- --seeds {seeds} --failures 1"))
@@ -92,6 +98,7 @@ impl fmt::Display for Judge {
                 write!(f, "the test {name}")
             }
             Self::Seeds(seeds) => write!(f, "the simulator, within {seeds} seeds"),
+            Self::Timers(seeds) => write!(f, "the simulator with timers, within {seeds} seeds"),
         }
     }
 }

@@ -61,6 +61,9 @@ pub struct Names {
     /// These two span a few, so that batches meet in them.
     pub notices: Name,
     pub ledger: Name,
+    /// A table and its change stream. Each recorder has its own, and checks them itself.
+    pub timers: Name,
+    pub timer_changes: Name,
 }
 
 /// The run's connections to the cluster, and the recorder of all that passes through them.
@@ -84,10 +87,12 @@ impl Default for Naming {
 }
 
 impl Names {
-    fn new(run: &str) -> Self {
+    fn new(Naming { run, recorder, .. }: &Naming) -> Self {
         let name = |name| format_smolstr!("{run}-{name}");
         let [payments, notices, ledger] = ["payments", "notices", "ledger"].map(name);
-        Self { tables: ["a", "b"].map(name), payments, notices, ledger }
+        let own = |name| format_smolstr!("{run}-{name}-{recorder}");
+        let [timers, timer_changes] = ["timers", "timer-changes"].map(own);
+        Self { tables: ["a", "b"].map(name), payments, notices, ledger, timers, timer_changes }
     }
 
     pub fn streams(&self) -> [&Name; 3] {
@@ -103,6 +108,8 @@ impl Names {
         for table in &self.tables {
             unless_taken(client.create_table(table.clone()).await)?;
         }
+        let (table, stream) = (self.timers.clone(), self.timer_changes.clone());
+        unless_taken(client.create_table_with_changes(table, stream, Retention::default()).await)?;
         let most = client.map().settings.partitions;
         for (stream, span) in self.streams().into_iter().zip([most, most.min(5), most.min(2)]) {
             unless_taken(
@@ -120,7 +127,7 @@ impl Clients {
         naming: &Naming,
         out: &Path,
     ) -> Result<Arc<Self>> {
-        let names = Names::new(&naming.run);
+        let names = Names::new(naming);
         let map = wait::until("the run's tables and streams exist", || async {
             let map = names.create(&settings.clone().connect(servers).await?).await?;
             map.catalog.stream(&names.ledger).context("the map is behind")?;

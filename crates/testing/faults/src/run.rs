@@ -163,8 +163,11 @@ impl Args {
 async fn conclude(lab: &mut Lab) -> Result<()> {
     say!(lab, "audit");
     let ended = lab.load.end().await;
+    let timers = lab.load.timers.judge().await.context("in the timers and their change stream");
     audit::run(&lab.load.clients).await?;
     ended?;
+    let timers = timers?;
+    say!(lab, "the change stream folds to its table: {timers:?}");
     lab.load.drain().await?;
     lab.expect_rest().await?;
     say!(lab, "shards migrated partitions {} times", lab.count_logged("migrated a partition")?);

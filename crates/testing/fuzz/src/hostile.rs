@@ -10,7 +10,7 @@ use kore_control::{MetadataChange, MetadataProposal, NodeState};
 use kore_model::{
     Add, Append, Batch, Condition, Event, Expect, GeneratedId, Generation, Header, Key, Mutation,
     Name, NodeId, Offset, OffsetCommit, PartitionCommit, PartitionId, Request, RequestId,
-    Retention, StreamPartition, Timestamp, Version, Write, limits,
+    Retention, Scan, ScanDetail, StreamPartition, Timestamp, Version, Write, limits,
 };
 
 use crate::rig::{ID_WINDOW, PARTITIONS, STREAM, TABLE};
@@ -22,12 +22,15 @@ pub struct Hostile<'a>(pub Unstructured<'a>);
 
 impl Hostile<'_> {
     pub fn request(&mut self, now: Timestamp) -> Result<Request> {
-        Ok(match self.choice(8)? {
+        Ok(match self.choice(11)? {
             0 => Request::Get(self.key()?),
             1 => Request::EndOffset {
                 stream: self.name(STREAM)?,
                 partition: StreamPartition(self.partition()?),
             },
+            8 => Request::Inspect(self.id(now)?),
+            9 => Request::Cancel(self.id(now)?),
+            10 => Request::Scan(self.scan()?.into()),
             _ => Request::Batch(self.batch(now)?),
         })
     }
@@ -36,7 +39,12 @@ impl Hostile<'_> {
         let change = match self.choice(8)? {
             0 => MetadataChange::DropTable { name: self.name(TABLE)? },
             1 => MetadataChange::DropStream { name: self.name(STREAM)? },
-            2 | 3 => MetadataChange::CreateTable { name: self.name(TABLE)? },
+            2 => MetadataChange::CreateTable { name: self.name(TABLE)? },
+            3 => MetadataChange::CreateTableWithChanges {
+                table: self.name(TABLE)?,
+                stream: self.name(STREAM)?,
+                retention: Retention::default(),
+            },
             4 => MetadataChange::SetNodeState {
                 node: self.node()?,
                 state: *self.0.choose(&STANDINGS)?,
@@ -72,6 +80,18 @@ impl Hostile<'_> {
             }
         }
         Ok(batch)
+    }
+
+    fn scan(&mut self) -> Result<Scan> {
+        Ok(Scan {
+            table: self.name(TABLE)?,
+            partition: PartitionId(self.partition()?),
+            prefix: self.maybe(Self::anything)?.unwrap_or_default(),
+            routing_key: self.maybe(Self::anything)?,
+            cursor: self.maybe(Self::anything)?.unwrap_or_default(),
+            limit: self.number()? as u32,
+            detail: *self.0.choose(&[ScanDetail::Rows, ScanDetail::Keys, ScanDetail::Count])?,
+        })
     }
 
     fn progress(&mut self) -> Result<OffsetCommit> {

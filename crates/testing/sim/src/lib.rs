@@ -7,7 +7,8 @@
 //!
 //! - `cluster` simulates the machines and the network, and drives the workers.
 //! - `world` adds the clients, and records what they send and get back.
-//! - `workload`, `traffic` and `consumers` make the requests, and `nemesis` injects the faults.
+//! - `workload`, `traffic`, `consumers` and `timers` make the requests, and `nemesis` injects the
+//!   faults.
 //! - `oracle` checks the recorded history against Kore's guarantees.
 
 mod cluster;
@@ -19,6 +20,7 @@ mod rng;
 mod run;
 mod schedule;
 mod shape;
+mod timers;
 mod trace;
 mod traffic;
 mod workload;
@@ -30,7 +32,7 @@ pub use cluster::{
 };
 pub use nemesis::Fault;
 pub use oracle::{CopyId, History, Judgement, OperationId, Violation};
-pub use run::{Report, run};
+pub use run::{Report, run, run_with_timers};
 pub use schedule::{Time, wall_clock};
 pub use shape::Shape;
 pub use workload::{FOR_EVER, NARROW_STREAM, STREAM, TABLE};

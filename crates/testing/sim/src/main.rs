@@ -29,6 +29,9 @@ struct Args {
     /// Run this seed alone
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
+    /// Add timers, a change stream, scans and inspections to the workload
+    #[arg(long)]
+    timers: bool,
     /// Print faults and elections (info), requests too (debug), or envelopes too (trace)
     #[arg(long, requires = "seed", num_args = 0..=1, default_missing_value = "debug")]
     trace: Option<Level>,
@@ -43,12 +46,16 @@ fn main() -> ExitCode {
         None => ProgressBar::new(args.seeds).with_style(style.expect("the template is valid")),
     };
     let (began, failures) = (Instant::now(), AtomicU64::new(0));
+    let (simulate, flag): (fn(_, _) -> _, _) = match args.timers {
+        true => (kore_sim::run_with_timers, " --timers"),
+        false => (kore_sim::run, ""),
+    };
     let run = |seed| {
-        let judgement = kore_sim::run(seed, args.trace);
+        let judgement = simulate(seed, args.trace);
         bar.inc(1);
         judgement.unwrap_or_else(|violation| {
             failures.fetch_add(1, Relaxed);
-            let replay = format!("cargo xtask sim --seed {seed} --trace");
+            let replay = format!("cargo xtask sim --seed {seed}{flag} --trace");
             bar.suspend(|| println!("seed {seed} failed: {violation}\n  replay: {replay}"));
             Report::default()
         })
@@ -73,6 +80,9 @@ fn summarise(report: &Report, with_paths: bool) {
         }
     }
     let mean = |sum: f64| sum / report.runs as f64;
+    if report.timers_fired > 0 {
+        println!("Timers: {} fired, {} cancelled.", report.timers_fired, report.timers_cancelled);
+    }
     println!("Faults: {:?}", report.faults);
     println!(
         "On average: {:.1} simulated seconds, {:.0} commits, {:.1} faults. Trace hash {:016x}.",

@@ -21,6 +21,11 @@ impl SimRng {
         Self::new(self.bits())
     }
 
+    /// The generator itself, for code that takes any.
+    pub fn inner(&mut self) -> &mut impl Rng {
+        &mut self.0
+    }
+
     pub fn bits(&mut self) -> u64 {
         self.0.next_u64()
     }

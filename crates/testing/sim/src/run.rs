@@ -11,6 +11,7 @@ use crate::consumers::Consumers;
 use crate::nemesis::{Fault, Nemesis};
 use crate::oracle::{Judgement, Violation, require};
 use crate::rng::SimRng;
+use crate::timers::Timers;
 use crate::trace::TraceSubscriber;
 use crate::traffic::Traffic;
 use crate::{Shape, World, misplaced_trust};
@@ -34,6 +35,8 @@ pub struct Report {
     pub runs: u64,
     pub simulated: Duration,
     pub commits: u64,
+    pub timers_fired: u64,
+    pub timers_cancelled: u64,
     pub faults: BTreeMap<Fault, u64>,
     /// How many runs reached each rare path.
     pub rare_paths: BTreeMap<String, u64>,
@@ -46,6 +49,8 @@ impl Report {
         self.runs += other.runs;
         self.simulated += other.simulated;
         self.commits += other.commits;
+        self.timers_fired += other.timers_fired;
+        self.timers_cancelled += other.timers_cancelled;
         self.hash ^= other.hash;
         for (fault, count) in other.faults {
             *self.faults.entry(fault).or_default() += count;
@@ -59,9 +64,21 @@ impl Report {
 
 /// Runs the seed, and prints what happens down to the level `trace`. A panic counts as a violation.
 pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_seed(seed, trace, false)
+}
+
+/// Like [`run`], and with clients of a table that has a change stream as well.
+pub fn run_with_timers(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_seed(seed, trace, true)
+}
+
+fn run_seed(seed: u64, trace: Option<Level>, has_timers: bool) -> Judgement<Report> {
     let subscriber = Arc::new(TraceSubscriber::new(trace));
-    let simulate =
-        || tracing::subscriber::with_default(subscriber.clone(), || simulate(seed, &subscriber));
+    let simulate = || {
+        tracing::subscriber::with_default(subscriber.clone(), || {
+            simulate(seed, has_timers, &subscriber)
+        })
+    };
     let report = catch_unwind(AssertUnwindSafe(simulate)).map_err(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str);
         Violation(format!("panic: {}", message.or(panic.downcast_ref().copied()).unwrap_or("?")))
@@ -85,7 +102,7 @@ pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     Ok(report)
 }
 
-fn simulate(seed: u64, subscriber: &TraceSubscriber) -> Judgement<Report> {
+fn simulate(seed: u64, has_timers: bool, subscriber: &TraceSubscriber) -> Judgement<Report> {
     let mut rng = SimRng::new(seed);
     let mut shape = Shape::draw(&mut rng);
     let mut churn = SimRng::new(!seed);
@@ -98,6 +115,7 @@ fn simulate(seed: u64, subscriber: &TraceSubscriber) -> Judgement<Report> {
         SimRng::new(seed.rotate_left(16) ^ 2).percent(IDENTITY_FAULTS_PERCENT);
     let mut world = World::new(shape, rng.bits())?;
     info!("{shape:?}");
+    let mut timers = has_timers.then(|| Timers::new(seed, &mut world)).transpose()?;
     let mut traffic = Traffic::new(rng.fork(), shape.settings.id_window);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     let mut group_rng = SimRng::new(seed.rotate_left(32) ^ 1);
@@ -108,6 +126,9 @@ fn simulate(seed: u64, subscriber: &TraceSubscriber) -> Judgement<Report> {
         traffic.act(&mut world)?;
         if let Some(consumers) = &mut consumers {
             consumers.act(&mut world);
+        }
+        if let Some(timers) = &mut timers {
+            timers.act(&mut world);
         }
         nemesis.act(&mut world, &mut traffic);
     }
@@ -135,12 +156,18 @@ fn simulate(seed: u64, subscriber: &TraceSubscriber) -> Judgement<Report> {
         world.history.slowest_clock = world.history.slowest_clock.max(world.cluster.last_reboot);
     }
     world.recover_and_judge()?;
+    let is_in_doubt = subscriber.rare_paths().contains("the length of a stop was in doubt");
+    let timers =
+        timers.map(|timers| timers.judge(&mut world, is_in_doubt)).transpose()?.unwrap_or_default();
     let commits = world.history.commits() as u64;
     let is_torn =
         subscriber.rare_paths().contains("a home had lost the record of a committed batch");
     require!(!is_torn, "a batch was aborted after its events were given offsets");
     // A lone node has nobody to show it that its disk is old, so no operator would be asked.
-    if world.cluster.map().nodes().count() > 1 && rng.percent(MISPLACED_TRUST_PERCENT) {
+    if world.cluster.map().nodes().count() > 1
+        && !has_timers
+        && rng.percent(MISPLACED_TRUST_PERCENT)
+    {
         *nemesis.inflicted.entry(Fault::MisplacedTrust).or_default() += 1;
         misplaced_trust::play(&mut world, &mut traffic, &mut rng)?;
     } else if shape.replicas() >= 3 && rng.percent(CLEAN_STOPS_PERCENT) {
@@ -160,6 +187,8 @@ fn simulate(seed: u64, subscriber: &TraceSubscriber) -> Judgement<Report> {
         runs: 1,
         simulated: world.now(),
         commits,
+        timers_fired: timers.timers_fired as u64,
+        timers_cancelled: timers.timers_cancelled as u64,
         faults: nemesis.inflicted,
         rare_paths: BTreeMap::new(),
         hash: world.cluster.hash(),

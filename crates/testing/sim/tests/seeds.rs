@@ -19,6 +19,16 @@ fn a_fixed_set_passes() {
 }
 
 #[test]
+fn changes_fold_to_the_table_and_each_timer_fires_once_or_is_cancelled() {
+    let run = |seed| match kore_sim::run_with_timers(seed, None) {
+        Ok(report) => report,
+        Err(violation) => panic!("cargo xtask sim --seed {seed} --timers --trace\n{violation}"),
+    };
+    let report = (0..40).into_par_iter().map(run).reduce(Default::default, kore_sim::Report::merge);
+    assert!(report.timers_fired > 0 && report.timers_cancelled > 0, "{report:?}");
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").par_lines().filter(|line| !line.starts_with('#'));
     pass(lines.flat_map_iter(str::split_whitespace).map(|seed| seed.parse().expect("a seed")));

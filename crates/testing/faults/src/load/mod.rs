@@ -7,6 +7,7 @@ mod groups;
 mod kafka;
 mod native_member;
 mod probes;
+mod timers;
 mod workloads;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use tokio::time::{Instant, interval};
 use self::actor::Actor;
 use self::consumers::Consumers;
 use self::groups::Groups;
+use self::timers::Timers;
 use crate::clients::Clients;
 
 /// In an outage, workloads beyond this many are skipped.
@@ -31,6 +33,7 @@ const BEAT: Duration = Duration::from_millis(2);
 
 pub struct Load {
     pub clients: Arc<Clients>,
+    pub timers: Timers,
     rate: u32,
     stage: Stage,
     consumers: Consumers,
@@ -75,7 +78,8 @@ impl Load {
         pacer.spawn(pace(stage.clone(), rate, seed));
         let (consumers, groups) =
             (Consumers::start(&stage), Groups::start(&clients, drivers, rate / 3));
-        Self { clients, rate, consumers, groups, stage, _pacer: pacer }
+        let timers = Timers::start(&clients, seed);
+        Self { clients, timers, rate, consumers, groups, stage, _pacer: pacer }
     }
 
     /// Starts two seconds' worth of actors at one instant, however many are at work already.

@@ -281,7 +281,7 @@ impl World {
         }
         require!(groups.len() == map.partitions.len() + 1, "a group has no replica");
         let ends: Vec<_> = match self.cluster.has_lost_writes {
-            false => self.history.ends().collect(),
+            false => self.ends().collect(),
             true => self.published_ends(&groups),
         };
         for (stream_partition @ (stream, partition), end) in ends {

@@ -2,6 +2,7 @@
 //!
 //! A seeded run and a scripted test drive the same world, and the same oracle checks both.
 
+mod changes;
 mod clients;
 mod groups;
 mod liveness;
@@ -20,6 +21,7 @@ use tracing::debug;
 
 pub use clients::CallId;
 
+use self::changes::Changes;
 use self::clients::{Clients, ReturnPath};
 use self::reads::{Reader, UnconfirmedReads};
 use crate::cluster::Observation;
@@ -38,6 +40,7 @@ pub struct World {
     pub history: History,
     /// What happened in the last step.
     pub(crate) step_events: Vec<WorldEvent>,
+    pub(crate) changes: Changes,
     rng: SimRng,
     clients: Clients,
     /// The group coordinator of each process that has been asked about a group.
@@ -56,6 +59,7 @@ struct OpenJob {
     tag: Option<GroupBatchTag>,
     /// For an unconfirmed get, and for the questions that go with it.
     reader: Option<Reader>,
+    timer_call: Option<kore_timers::CallId>,
 }
 
 /// Something that happened in a step, to which the nemesis, the traffic or a consumer may react.
@@ -73,7 +77,7 @@ pub(crate) enum WorldEvent {
 
 impl OpenJob {
     fn at(host: HostId) -> Self {
-        Self { host, copy: None, reply_to: None, tag: None, reader: None }
+        Self { host, copy: None, reply_to: None, tag: None, reader: None, timer_call: None }
     }
 }
 
@@ -86,6 +90,7 @@ impl World {
         let mut world = Self {
             history: History::new(&shape),
             step_events: Vec::new(),
+            changes: Changes::default(),
             clients: Clients::new(&shape, cluster.map(), &mut rng),
             coordinators: BTreeMap::new(),
             jobs: BTreeMap::new(),
@@ -290,6 +295,7 @@ impl World {
             Observation::Replied { host, caller, response } => {
                 let unasked = || Violation(format!("{host} replied twice: {response:?}"));
                 let job = self.jobs.remove(&caller).ok_or_else(unasked)?;
+                self.changes.answers.extend(job.timer_call.map(|call| (call, response.clone())));
                 let response = response.ignoring_replay();
                 self.collect_evidence(&job, &response)?;
                 let is_final = !matches!(response, Response::Unconfirmed(_));
@@ -321,7 +327,13 @@ impl World {
                     return Ok(());
                 }
                 for event in &events {
-                    if let Some(by) =
+                    if stream_partition.0.changed_table().is_some() {
+                        self.changes.publish(
+                            stream_partition,
+                            *next,
+                            (timestamp, event.clone()),
+                        )?;
+                    } else if let Some(by) =
                         self.history.published(stream_partition, *next, timestamp, event, now)?
                     {
                         debug!(
@@ -333,17 +345,15 @@ impl World {
                 }
             }
             Observation::Resumed { host, partition, next_offsets } => {
-                let published = &mut self.published[host.0];
-                published.retain(|(_, other), _| *other != partition);
+                self.published[host.0].retain(|(_, other), _| *other != partition);
                 for (stream, next) in next_offsets {
                     let known = self
-                        .history
                         .ends()
                         .find(|(stream_partition, _)| *stream_partition == (stream, partition));
                     let end = known.map_or(0, |(_, end)| end);
                     let is_known = next.0 <= end || self.cluster.has_lost_writes;
                     require!(is_known, "{host} resumed {stream} of {partition} past its end");
-                    published.insert((stream, partition), next);
+                    self.published[host.0].insert((stream, partition), next);
                 }
             }
             Observation::Mapped(map) => self.history.named(&map.catalog),

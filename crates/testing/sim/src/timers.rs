@@ -1,0 +1,120 @@
+//! Drives [`kore_timers`]: timers on a table with a change stream, scans and inspections.
+//!
+//! Each request goes straight to every host that believes it leads, including deposed ones.
+
+use std::time::Duration;
+
+use kore_control::MetadataChange;
+use kore_model::{Event, PartitionId, Request, Response, Retention, Scan, ScannedRow, Timestamp};
+use kore_timers::{CallId, Summary, Workload};
+
+use crate::oracle::{Judgement, Violation, require};
+use crate::rng::SimRng;
+use crate::{CALL_TIMEOUT, Time, World, wall_clock};
+
+const TABLE: &str = "timers";
+const STREAM: &str = "timer-changes";
+/// The longest TTL is a second. This also covers the wait for a corrected clock to be trusted.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(100);
+
+pub struct Timers {
+    rng: SimRng,
+    workload: Workload,
+    next: Time,
+}
+
+impl Timers {
+    pub fn new(seed: u64, world: &mut World) -> Judgement<Self> {
+        let (table, stream, retention) = (TABLE.into(), STREAM.into(), Retention::default());
+        let create = MetadataChange::CreateTableWithChanges { table, stream, retention };
+        let response = world.alter_cluster(create, CALL_TIMEOUT)?;
+        require!(matches!(response, Response::Changed { .. }), "no change stream: {response:?}");
+        let partitions = world.cluster.map().settings.partitions;
+        let workload = Workload::new(TABLE.into(), STREAM.into(), partitions);
+        Ok(Self { rng: SimRng::new(seed.rotate_left(48) ^ 3), workload, next: Time::ZERO })
+    }
+
+    /// Follows every step of the world.
+    pub fn act(&mut self, world: &mut World) {
+        self.take_answers(world);
+        if world.now() >= self.next {
+            let call = self.workload.draw(world.now(), self.rng.inner());
+            self.send(call, world);
+            self.next = world.now() + self.rng.micros(100..300_000);
+            world.set_timer(self.next);
+        }
+    }
+
+    /// Settles every batch, waits for the last timer, and checks the history. Every fault is over.
+    ///
+    /// After a stop of all machines whose length is in doubt, lifetimes start by the wall clocks, so
+    /// that nothing expires early. If those were far ahead, a timer that was set then is not yet due.
+    pub fn judge(mut self, world: &mut World, was_stop_in_doubt: bool) -> Judgement<Summary> {
+        let deadline = world.now() + SETTLE_TIMEOUT;
+        let due_by = match was_stop_in_doubt {
+            true => wall_clock(world.now() + SETTLE_TIMEOUT / 2),
+            false => Timestamp(u64::MAX),
+        };
+        loop {
+            self.take_answers(world);
+            let open = self.workload.settle(world.now());
+            open.iter().for_each(|&call| self.send(call, world));
+            if open.is_empty() {
+                let (stream, table) = (read_stream(world), self.read_table(world)?);
+                let is_due = |it: &ScannedRow| it.row.expires.is_some_and(|time| time <= due_by);
+                let is_settled = !table.iter().any(is_due) && read_stream(world) == stream;
+                if is_settled || world.now() > deadline {
+                    let summary = self.workload.history.check(&stream, &table, due_by);
+                    // This requires that every replica has stored the same events.
+                    return summary.map_err(Violation).and_then(|it| world.recover().and(Ok(it)));
+                }
+            }
+            require!(world.now() <= deadline, "{} batches have no outcome", open.len());
+            world.run_for(POLL)?;
+        }
+    }
+
+    fn take_answers(&mut self, world: &mut World) {
+        for (call, response) in std::mem::take(&mut world.changes.answers) {
+            if let Some(read) =
+                self.workload.answered(call, response, world.now(), self.rng.inner())
+            {
+                self.send(read, world);
+            }
+        }
+    }
+
+    fn send(&mut self, call: CallId, world: &mut World) {
+        let request = self.workload.history.request(call);
+        let Ok(partition) = world.cluster.map().catalog.route(request) else { return };
+        for host in world.cluster.leaders(partition.into()) {
+            world.send_timer_call(host, call, request, self.rng.millis(20..3000));
+        }
+    }
+
+    fn read_table(&mut self, world: &mut World) -> Judgement<Vec<ScannedRow>> {
+        let (mut rows, deadline) = (Vec::new(), world.now() + SETTLE_TIMEOUT);
+        for partition in (0..world.cluster.map().settings.partitions).map(PartitionId) {
+            let mut scan = Scan { partition, limit: 50, ..self.workload.scan() };
+            loop {
+                require!(world.now() < deadline, "{scan:?} is stuck");
+                let request = Request::Scan(scan.clone().into());
+                let Response::Scanned(page) = world.call(request, CALL_TIMEOUT)? else { continue };
+                rows.extend(page.rows);
+                scan.cursor = page.cursor;
+                if page.is_done {
+                    break;
+                }
+            }
+        }
+        Ok(rows)
+    }
+}
+
+/// All that any replica has published.
+fn read_stream(world: &World) -> Vec<Vec<(Timestamp, Event)>> {
+    let catalog = &world.cluster.map().catalog;
+    let (id, partitions) = (catalog.streams[STREAM].id, (0..catalog.partitions).map(PartitionId));
+    partitions.map(|partition| world.changes.events((id, partition)).to_vec()).collect()
+}

@@ -1,0 +1,65 @@
+//! What the world keeps for [`crate::timers`]. The oracle knows only the events that clients sent,
+//! so change streams and their clients' calls are recorded here instead.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kore_model::{Event, Offset, PartitionId, Request, Response, StreamId, Timestamp};
+use kore_node::Job;
+use kore_timers::CallId;
+
+use super::{OpenJob, World};
+use crate::HostId;
+use crate::oracle::{Judgement, require};
+
+type StreamPartitionKey = (StreamId, PartitionId);
+
+#[derive(Default)]
+pub(crate) struct Changes {
+    published: BTreeMap<StreamPartitionKey, Vec<(Timestamp, Event)>>,
+    /// The answers that the workload has yet to take.
+    pub answers: Vec<(CallId, Response)>,
+}
+
+impl Changes {
+    pub fn events(&self, of: StreamPartitionKey) -> &[(Timestamp, Event)] {
+        self.published.get(&of).map_or(&[], Vec::as_slice)
+    }
+
+    /// Some replica publishes a change. It must be the one that any other has at that offset.
+    pub(super) fn publish(
+        &mut self,
+        to: StreamPartitionKey,
+        offset: Offset,
+        change: (Timestamp, Event),
+    ) -> Judgement {
+        let events = self.published.entry(to).or_default();
+        match events.get(offset.0 as usize) {
+            Some(first) => require!(*first == change, "{to:?} had {first:?}, and now {change:?}"),
+            None => events.push(change),
+        }
+        Ok(())
+    }
+}
+
+impl World {
+    /// Gives a call of the timers' workload straight to one host.
+    pub(crate) fn send_timer_call(
+        &mut self,
+        host: HostId,
+        call: CallId,
+        request: &Request,
+        timeout: Duration,
+    ) {
+        let Some(process) = self.cluster[host].process() else { return };
+        let Ok(job) = Job::new(&process.map, request) else { return };
+        let caller = self.cluster.submit(host, job, timeout);
+        self.jobs.insert(caller, OpenJob { timer_call: Some(call), ..OpenJob::at(host) });
+    }
+
+    /// How many events each stream partition has had on any replica, change streams included.
+    pub(super) fn ends(&self) -> impl Iterator<Item = (StreamPartitionKey, u64)> {
+        let changes = self.changes.published.iter().map(|(&of, events)| (of, events.len() as u64));
+        self.history.ends().chain(changes)
+    }
+}
