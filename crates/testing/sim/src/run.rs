@@ -156,9 +156,6 @@ fn simulate(seed: u64, has_timers: bool, subscriber: &TraceSubscriber) -> Judgem
         world.history.slowest_clock = world.history.slowest_clock.max(world.cluster.last_reboot);
     }
     world.recover_and_judge()?;
-    let is_in_doubt = subscriber.rare_paths().contains("the length of a stop was in doubt");
-    let timers =
-        timers.map(|timers| timers.judge(&mut world, is_in_doubt)).transpose()?.unwrap_or_default();
     let commits = world.history.commits() as u64;
     let is_torn =
         subscriber.rare_paths().contains("a home had lost the record of a committed batch");
@@ -176,6 +173,9 @@ fn simulate(seed: u64, has_timers: bool, subscriber: &TraceSubscriber) -> Judgem
         while world.now() < end {
             world.step()?;
             traffic.act(&mut world)?;
+            if let Some(timers) = &mut timers {
+                timers.act(&mut world);
+            }
             second.act(&mut world, &mut traffic);
         }
         world.recover_and_judge()?;
@@ -183,6 +183,9 @@ fn simulate(seed: u64, has_timers: bool, subscriber: &TraceSubscriber) -> Judgem
             *nemesis.inflicted.entry(fault).or_default() += count;
         }
     }
+    let is_in_doubt = subscriber.rare_paths().contains("the length of a stop was in doubt");
+    let timers =
+        timers.map(|timers| timers.judge(&mut world, is_in_doubt)).transpose()?.unwrap_or_default();
     Ok(Report {
         runs: 1,
         simulated: world.now(),
