@@ -16,7 +16,7 @@ use crate::{ClusterMap, ClusterMember, DiskId, GroupId, NodeState, PlacementChan
 
 /// Far more changes than are made while one caller is still retrying.
 const RECENT_TOKENS_MAX: usize = 1024;
-/// Keeps the map, which is always sent whole, within a few megabytes.
+/// Keeps the map, which is sometimes sent whole, within a few megabytes.
 const NAMES_MAX: usize = 10_000;
 const NAME_NOT_YET_FREE: NotAttempted =
     NotAttempted::Busy { retry_after: Duration::from_millis(100) };

@@ -9,6 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMember, Placement, Users};
 
+/// A cluster of more nodes than this is *large*. See [`ClusterMap::is_large`].
+const SMALL_NODES_MAX: usize = 64;
+/// How many nodes each node of a large cluster passes a new map on to. Four hops reach 4,680.
+const RELAY_FAN_OUT: usize = 8;
+
 /// Identifies a cluster. It is drawn at random at bootstrap.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[display("{_0:016x}")]
@@ -221,15 +226,48 @@ impl ClusterMap {
     /// The nodes that exchange heartbeats and maps with `node`. They are those that share a group
     /// with it, so their number does not grow with the cluster, and those next to it on the ring,
     /// so that a new map reaches every node. A node with no group also has the control group's
-    /// nodes.
+    /// nodes, or in a large cluster, where they could not bear that, two more from the ring.
     pub fn neighbours(&self, node: NodeId) -> BTreeSet<NodeId> {
         let shared = self.groups().filter(|(_, placement)| placement.is_held_by(node));
         let mut neighbours: BTreeSet<_> = shared.flat_map(|(_, it)| it.holders()).collect();
-        if neighbours.len() <= 1 {
+        if neighbours.len() <= 1 && self.is_large() {
+            neighbours.extend(self.ring_neighbours(node, 2));
+        } else if neighbours.len() <= 1 {
             neighbours.extend(&self.control.replicas);
         }
-        neighbours.extend(self.ring_neighbours(node));
+        neighbours.extend(self.ring_neighbours(node, 1));
         neighbours.remove(&node);
         neighbours
+    }
+
+    /// Whether the cluster has so many nodes that none should keep in touch with all the others.
+    /// See `journal/thousand.md`.
+    pub fn is_large(&self) -> bool {
+        self.ring.len() > SMALL_NODES_MAX
+    }
+
+    /// The nodes to which `node` passes this map on. From neighbour to neighbour, a map would take
+    /// hundreds of hops round a large ring. So the nodes that are not silent also form a tree,
+    /// whose root is the control group's leader.
+    pub fn relay_targets(&self, node: NodeId, leads_control: bool) -> Vec<NodeId> {
+        if !self.is_large() {
+            return Vec::new();
+        }
+        let tree = || self.nodes().filter(|it| it.1.silent_since.is_none()).map(|(id, _)| id);
+        let own = tree().position(|it| it == node).map(|at| at + 1);
+        let parents = leads_control.then_some(0).into_iter().chain(own);
+        let children = |parent| tree().skip(parent * RELAY_FAN_OUT).take(RELAY_FAN_OUT);
+        parents.flat_map(children).filter(|&it| it != node).collect()
+    }
+
+    /// Whether the control group has recorded the node as silent.
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.members.get(&node).is_some_and(|member| member.silent_since.is_some())
+    }
+
+    /// The best guess at the group's leader: the first of its replicas that is not silent.
+    pub fn likely_leader(&self, group: GroupId) -> Option<NodeId> {
+        let replicas = &self.placement(group)?.replicas;
+        replicas.iter().find(|&&node| !self.is_silent(node)).or(replicas.first()).copied()
     }
 }

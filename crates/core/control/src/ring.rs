@@ -14,15 +14,27 @@ use crate::{ClusterMap, NodeState, Placement};
 impl ClusterMap {
     /// Places all partitions, the first time that enough nodes are active.
     pub(crate) fn place_when_ready(&mut self) {
+        let needed = self.settings.nodes.max(1) as usize;
+        if self.is_formed() || self.ring.len() < needed {
+            return;
+        }
         let mut nodes = self.ring.clone();
         nodes.retain(|node| self.members[node].state == NodeState::Active);
-        if self.is_formed() || nodes.len() < self.settings.nodes.max(1) as usize {
+        if nodes.len() < needed {
             return;
         }
         (self.ring, nodes) = (self.interleave(&self.ring), self.interleave(&nodes));
         let copysets = self.copysets(&nodes, nodes.len().min(self.settings.replicas as usize));
-        let sets = copysets.iter().cycle().take(self.settings.partitions as usize);
-        self.partitions = sets.cloned().map(Placement::new).collect();
+        let (partitions, sets) = (self.settings.partitions as usize, copysets.len());
+        // The last lap of the ring is not a whole one. Where nodes have few partitions, it must be
+        // spread out, or the planner would begin by moving them.
+        let (last_lap, is_large) = (partitions % sets, self.is_large());
+        let set_of = |partition: usize| match partition.checked_sub(partitions - last_lap) {
+            Some(nth) if is_large => nth * sets / last_lap,
+            _ => partition % sets,
+        };
+        let place = |partition| Placement::new(copysets[set_of(partition)].clone());
+        self.partitions = (0..partitions).map(place).collect();
     }
 
     /// The copyset that each of `nodes` starts. They must be in the ring's order, and number at
@@ -48,6 +60,11 @@ impl ClusterMap {
     /// The position on the ring that is furthest from the other nodes of the node's rack. Of equal
     /// ones, it is the last.
     pub(crate) fn ring_position_for(&self, node: NodeId) -> usize {
+        // Placing the partitions orders the ring afresh. Until then the search would be wasted, and
+        // every node of a large cluster repeats it for every join.
+        if self.is_large() && !self.is_formed() {
+            return self.ring.len();
+        }
         let reach = self.settings.replicas as usize;
         let is_in_other_rack = |other: &&NodeId| self.rack(**other) != self.rack(node);
         let clearance = |&gap: &usize| {
@@ -58,10 +75,16 @@ impl ClusterMap {
         (0..=self.ring.len()).max_by_key(clearance).unwrap_or(0)
     }
 
-    /// The nodes on either side of this one.
-    pub(crate) fn ring_neighbours(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+    /// The two nodes that are `distance` places from this one, which is at most the ring's length.
+    pub(crate) fn ring_neighbours(
+        &self,
+        node: NodeId,
+        distance: usize,
+    ) -> impl Iterator<Item = NodeId> {
         let (at, len) = (self.ring.iter().position(|other| *other == node), self.ring.len());
-        at.into_iter().flat_map(move |at| [at + 1, at + len - 1]).map(move |at| self.ring[at % len])
+        at.into_iter()
+            .flat_map(move |at| [at + distance, at + len - distance])
+            .map(move |at| self.ring[at % len])
     }
 
     /// How many of `others` are in the node's rack, apart from itself.

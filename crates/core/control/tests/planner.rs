@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use kore_control::{
     ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, GroupId, MetadataChange,
-    MetadataProposal, NodeState, PlacementChange, Planner, ReplicaReport, ReplicaReports,
+    MetadataProposal, NodeState, Placement, PlacementChange, Planner, ReplicaReport,
+    ReplicaReports,
 };
 use kore_model::{Instant, Invalid, NodeId, NotAttempted, PartitionId, Timestamp};
 
@@ -27,11 +28,16 @@ struct Fleet {
 
 impl Fleet {
     fn new(nodes: u32, racks: u32) -> Self {
+        Self::with_partitions(nodes, racks, ClusterSettings::default().partitions)
+    }
+
+    fn with_partitions(nodes: u32, racks: u32, partitions: u32) -> Self {
         let member = |n: u32| {
             ClusterMember::new(DiskId(n.into()), format!("{n}:1"), (n * racks / nodes).to_string())
         };
         let settings = ClusterSettings {
             nodes,
+            partitions,
             replace_after: Duration::from_secs(60),
             ..ClusterSettings::default()
         };
@@ -307,4 +313,76 @@ fn room_is_soon_made_for_a_hot_partition_on_its_replicas_and_again_after_a_failo
     fleet.down.clear();
     fleet.run(60);
     assert_eq!((fleet.map.partitions[0].replicas[0], fleet.run(60)), (successor, 0));
+}
+
+/// Twenty racks, of which the first is nodes 1 to 50.
+fn thousand() -> Fleet {
+    Fleet::with_partitions(1000, 20, 4096)
+}
+
+fn moving(fleet: &Fleet) -> Vec<&Placement> {
+    fleet.map.partitions.iter().filter(|it| !it.leaving.is_empty()).collect()
+}
+
+#[test]
+fn a_thousand_nodes_start_even_and_have_few_neighbours() {
+    for partitions in [4096, 100] {
+        let mut fleet = Fleet::with_partitions(1000, 20, partitions);
+        assert_eq!(fleet.run(6), 0);
+        let mut heard = BTreeMap::<NodeId, usize>::new();
+        for (node, _) in fleet.map.nodes() {
+            fleet
+                .map
+                .neighbours(node)
+                .into_iter()
+                .for_each(|it| *heard.entry(it).or_default() += 1);
+        }
+        assert!(heard.values().all(|&senders| senders <= 8), "{heard:?}");
+    }
+}
+
+#[test]
+fn a_map_is_relayed_to_a_thousand_nodes_in_four_hops_round_the_silent_ones() {
+    let mut fleet = thousand();
+    fleet.down.extend((2..=50).map(NodeId));
+    fleet.run(5);
+    let (leader, map) = (NodeId(700), &fleet.map);
+    let mut reached = BTreeSet::from([leader]);
+    for _ in 0..4 {
+        let next = reached.iter().flat_map(|&node| map.relay_targets(node, node == leader));
+        reached.extend(next.collect::<Vec<_>>());
+    }
+    assert!(reached.len() == 951 && reached.is_disjoint(&fleet.down));
+}
+
+#[test]
+fn repair_is_paced_and_takes_the_partitions_with_fewest_copies_first() {
+    let mut fleet = thousand();
+    fleet.map.settings.replace_after = Duration::from_secs(5);
+    fleet.down.extend((951..=1000).map(NodeId));
+    fleet.run(5);
+    // The partitions of these nodes have all three copies, and must wait.
+    (451..=500).for_each(|node| fleet.set(node, NodeState::Draining).unwrap());
+    fleet.run(1);
+    assert_eq!(moving(&fleet).len(), 256);
+    let has_lost_a_copy = |it: &&Placement| it.leaving.iter().any(|node| fleet.down.contains(node));
+    assert!(moving(&fleet).iter().all(has_lost_a_copy));
+    for _ in 0..12 {
+        fleet.run(1);
+        assert!(moving(&fleet).len() <= 256);
+    }
+    assert!((451..=500).chain(951..=1000).all(|node| fleet.held(node) == 0));
+}
+
+#[test]
+fn the_last_nodes_back_from_a_long_network_partition_are_not_replaced() {
+    let mut fleet = Fleet::new(40, 8);
+    fleet.down.extend((26..=40).map(NodeId));
+    fleet.run(100);
+    fleet.down.retain(|node| node.0 > 35);
+    fleet.run(55);
+    assert_eq!(fleet.copied, 0);
+    // If they stay away for the whole wait, they are dead after all.
+    fleet.run(30);
+    assert!((36..=40).all(|node| fleet.held(node) == 0));
 }

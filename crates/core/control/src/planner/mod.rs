@@ -101,10 +101,18 @@ impl Planner {
         reports: &ReplicaReports,
     ) -> Vec<MetadataChange> {
         self.absent.retain(|node, _| !reports.contains_key(node) && !map.is_retired(*node));
+        // A network that heals, or a site that gets its power back, returns its nodes a few at a
+        // time. The last of them are not dead just because they are late, so their wait restarts.
+        let is_recovering =
+            map.is_mass_silence() && reports.keys().any(|&node| map.is_silent(node));
         let mut changes = Vec::new();
         for (node, member) in map.nodes() {
             if reports.contains_key(&node) {
                 changes.extend(member.silent_since.map(|_| (node, None)));
+                continue;
+            } else if is_recovering && member.silent_since.is_some() {
+                self.absent.insert(node, now);
+                changes.push((node, Some(wall)));
                 continue;
             }
             let absence = now - *self.absent.entry(node).or_insert(now);

@@ -14,6 +14,9 @@ use crate::{GroupId, Placement, PlacementChange};
 
 /// The most replicas that may be moving to one node at once. The node throttles their bytes itself.
 const INCOMING_MAX: usize = 32;
+/// The most partitions that may be moving at once in the whole cluster. After the loss of a rack,
+/// the rest wait their turn, so that repair takes a bounded share of the network.
+const MOVING_MAX: usize = 256;
 /// Nodes count as balanced when they differ by no more than this many replicas, or by the mean
 /// divided by [`TOLERANCE_DIVISOR`].
 const TOLERANCE_MIN: usize = 2;
@@ -26,6 +29,9 @@ struct ReplicaBalancer<'a> {
     /// The load of each available node, as it will be after the moves planned so far.
     loads: BTreeMap<NodeId, NodeLoad>,
     moves: BTreeMap<GroupId, PlacementChange>,
+    /// How many earlier moves are under way. One that is stuck does not count, or it could hold up
+    /// all repair.
+    under_way: usize,
 }
 
 /// A node's counts of replicas, of preferred leaderships, and of replicas that are moving to it.
@@ -67,7 +73,9 @@ pub(super) fn plan(view: &PlannerView) -> Vec<PlacementChange> {
 impl<'a> ReplicaBalancer<'a> {
     fn new(view: &'a PlannerView, copysets: Vec<Vec<NodeId>>) -> Self {
         let loads = view.available.iter().map(|&node| (node, NodeLoad::default())).collect();
-        let mut balancer = Self { view, copysets, loads, moves: BTreeMap::new() };
+        let under_way = view.map.groups().filter(|&(group, _)| view.is_move_advancing(group));
+        let under_way = under_way.count();
+        let mut balancer = Self { view, copysets, loads, moves: BTreeMap::new(), under_way };
         for (group, placement) in view.map.groups().filter(|it| it.0 != GroupId::Control) {
             placement.replicas.iter().for_each(|&node| balancer.count(node, |it| it.replicas += 1));
             balancer.count(placement.replicas[0], |it| it.leads += 1);
@@ -78,6 +86,9 @@ impl<'a> ReplicaBalancer<'a> {
 
     /// Moves the group to the copyset that needs the fewest new copies.
     fn move_to_nearest(&mut self, group: GroupId) {
+        if self.is_full() {
+            return;
+        }
         let from = &self.view.placement(group).replicas;
         let cost = |to: &&Vec<NodeId>| (difference(to, from).count(), self.weight(to, from));
         let nearest = self.copysets.iter().min_by_key(cost).cloned();
@@ -89,6 +100,9 @@ impl<'a> ReplicaBalancer<'a> {
     /// Moves the group to the copyset that balances the nodes best, unless one that needs fewer new
     /// copies does almost as well.
     fn move_to_lightest(&mut self, group: GroupId) {
+        if self.is_full() {
+            return;
+        }
         let (from, tolerance) = (&self.view.placement(group).replicas, self.tolerance());
         let cost =
             |to: &&Vec<NodeId>| self.weight(to, &[]) + tolerance * difference(to, from).count();
@@ -110,7 +124,9 @@ impl<'a> ReplicaBalancer<'a> {
         let counts = || self.loads.values().map(|load| load.replicas);
         let threshold = counts().min().unwrap_or(0) + tolerance;
         sources.retain(|nodes, _| nodes.iter().any(|node| self.loads[node].replicas > threshold));
-        while let Some(from) = sources.keys().max_by_key(|it| self.weight(it, &[])).cloned() {
+        while let Some(from) = sources.keys().max_by_key(|it| self.weight(it, &[])).cloned()
+            && !self.is_full()
+        {
             let gain = |to: &Vec<NodeId>| {
                 let relief = self.weight(&from, to).saturating_sub(self.weight(to, &from));
                 relief.checked_div(difference(to, &from).count()).unwrap_or(0)
@@ -139,6 +155,10 @@ impl<'a> ReplicaBalancer<'a> {
         self.count(to[0], |it| it.leads += 1);
         self.moves.insert(group, PlacementChange { group, after: *moves, to });
         true
+    }
+
+    fn is_full(&self) -> bool {
+        self.under_way + self.moves.len() >= MOVING_MAX
     }
 
     /// The number of replicas on those of `nodes` that are not among `others`.

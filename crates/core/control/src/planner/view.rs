@@ -99,6 +99,15 @@ impl<'a> PlannerView<'a> {
             && replica_reports().flatten().any(|it| it.leads)
     }
 
+    /// Whether the group is moving, and has all that it needs to finish: a leader, and an answer
+    /// from each of its new nodes.
+    pub fn is_move_advancing(&self, group: GroupId) -> bool {
+        let placement = self.placement(group);
+        !placement.leaving.is_empty()
+            && self.has_leader(group)
+            && placement.replicas.iter().all(|node| self.reports.contains_key(node))
+    }
+
     /// Whether the group has no move in progress.
     pub fn is_stable(&self, group: GroupId) -> bool {
         self.placement(group).leaving.is_empty() && self.is_move_complete(group)
