@@ -8,7 +8,7 @@ use kore_model::{Collection, Instant, NodeId, PartitionId, Resource, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::shard::TransferMessage;
-use crate::system::NodeHeartbeat;
+use crate::system::{MapChanges, NodeHeartbeat};
 use crate::{CheckpointCursor, Corrupt, WalPosition, replica};
 
 /// A message from one node to another, with the Raft group that it concerns. The driver delivers it
@@ -48,6 +48,8 @@ pub(crate) enum PeerMessage {
     RttProbe(RttProbe),
     /// Announces a busy partition's new leader to the nodes that have no replica of it.
     Elected { term: Term },
+    /// The changes that make a newer cluster map of the receiver's, between system workers.
+    MapChanges(Box<MapChanges>),
 }
 
 /// A two-phase commit message, with what is needed to route its answer.
@@ -98,6 +100,13 @@ impl Envelope {
 
     pub fn is_heartbeat(&self) -> bool {
         matches!(self.body, PeerMessage::Heartbeat(_))
+    }
+
+    /// Whether a system worker sends it to nodes that are not its neighbours. Such an envelope may
+    /// be lost or overtaken, as a shard's may, so it needs no connection of its own.
+    pub fn is_broadcast(&self) -> bool {
+        use PeerMessage::{Map, MapChanges, PressureReport};
+        matches!(self.body, Map(_) | MapChanges(_) | PressureReport(_))
     }
 
     /// The commit protocol's message, if that is what this carries.

@@ -18,6 +18,9 @@ use crate::{Broker, BrokerBackend};
 /// How long another node's answer is cached. However many clients ask, other nodes are asked no
 /// more often than this.
 const CACHE_TTL: Duration = Duration::from_millis(500);
+/// A large cluster answers from its map for more partitions than this, or each request for a whole
+/// topic would ask hundreds of nodes. The map takes some seconds to show that a node is down.
+const ASKED_PARTITIONS_MAX: usize = 64;
 
 /// The leader of each partition that has one.
 pub type Leaders = BTreeMap<PartitionId, NodeId>;
@@ -58,6 +61,10 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     async fn remote_leaders(&self, map: &ClusterMap, partitions: BTreeSet<PartitionId>) -> Leaders {
+        if map.is_large() && partitions.len() > ASKED_PARTITIONS_MAX {
+            let guess = |it: PartitionId| Some((it, live_replicas(map, it).next()?));
+            return partitions.into_iter().filter_map(guess).collect();
+        }
         let mut cache = self.leader_cache.0.lock().await;
         cache.retain(|_, (when, _)| when.elapsed() < CACHE_TTL);
         let uncached = partitions.iter().copied().filter(|it| !cache.contains_key(it)).collect();

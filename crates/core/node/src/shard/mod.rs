@@ -331,6 +331,7 @@ impl Shard {
             | PeerMessage::Flushed(_)
             | PeerMessage::RttProbe(_)
             | PeerMessage::Map(_)
+            | PeerMessage::MapChanges(_)
             | PeerMessage::Dropped(..)
             | PeerMessage::PressureReport(_)
             | PeerMessage::Elected { .. }

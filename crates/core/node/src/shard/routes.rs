@@ -102,10 +102,17 @@ impl LeaderRoutes {
         let (now, replicas) = (cx.now.instant, || cx.replicas(to.into()));
         let Route { guess, since, .. } = match self.routes.entry(to) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unknown) => unknown.insert(Route::new(*replicas().first()?, now)),
+            Entry::Vacant(unknown) => {
+                unknown.insert(Route::new(cx.state.map.likely_leader(to.into())?, now))
+            }
         };
         let has_died = self.down.get(guess).is_some_and(|down| down >= since);
-        let is_doubtful = || unanswered || !cx.is_holder(*guess, to.into());
+        let is_doubtful = || {
+            // In a large cluster, only the map tells us of most nodes that are down.
+            let map = &cx.state.map;
+            let is_silent = map.is_large() && map.is_silent(*guess);
+            unanswered || is_silent || !cx.is_holder(*guess, to.into())
+        };
         if has_died || (now - *since >= GUESS_LIFETIME_MIN && is_doubtful()) {
             let next = replicas().iter().position(|node| node == guess).map_or(0, |at| at + 1);
             (*guess, *since) = (replicas()[next % replicas().len()], now);

@@ -11,6 +11,7 @@ use kore_model::{
 use kore_partition::epoch;
 use rand::Rng;
 
+use super::map_log::MapLog;
 use crate::context::Context;
 use crate::replica::{LogEntry, LogStorage, RaftGroup};
 use crate::wal::{WalLocation, WalRecord};
@@ -158,7 +159,7 @@ impl ControlReplica {
 
     /// Applies what has committed. Returns replies, which must be sent only once the node has
     /// installed the map that they refer to.
-    pub fn process_ready(&mut self, cx: &mut Context) -> Vec<(Caller, Response)> {
+    pub fn process_ready(&mut self, log: &mut MapLog, cx: &mut Context) -> Vec<(Caller, Response)> {
         let mut replies = Vec::new();
         if let Some(replica) = self.replica.as_mut().filter(|it| it.has_diverged()) {
             replica.discard_diverged(LogIndex::MAX, cx);
@@ -172,9 +173,14 @@ impl ControlReplica {
             }
             for index in ready.indexes() {
                 let entry = self.replica.as_ref().expect("it has advanced").entry(index).clone();
+                let version = self.map.version;
                 let Some((token, result)) = self.apply(&entry).expect("a leader wrote it") else {
                     continue;
                 };
+                if let Some(proposal) = proposal(&entry).filter(|_| self.map.version == version + 1)
+                {
+                    log.record(version, proposal);
+                }
                 let is_theirs = |waiting: &PendingChange| waiting.token == token;
                 match result {
                     Ok(()) => {
@@ -294,9 +300,12 @@ fn answer(
 
 /// The number of the control group's move that the entry finishes, if it finishes one.
 fn arrival(entry: &LogEntry) -> Option<u32> {
-    let MetadataProposal { change, .. } = postcard::from_bytes(entry.command_bytes()?).ok()?;
-    let MetadataChange::FinishMoves(groups) = change else { return None };
+    let MetadataChange::FinishMoves(groups) = proposal(entry)?.change else { return None };
     groups.into_iter().find_map(|(group, moves)| (group == GroupId::Control).then_some(moves))
+}
+
+fn proposal(entry: &LogEntry) -> Option<MetadataProposal> {
+    postcard::from_bytes(entry.command_bytes()?).ok()
 }
 
 fn propose(replica: &mut RaftGroup, proposal: &MetadataProposal, cx: &mut Context) {

@@ -1,6 +1,7 @@
 //! The system worker, which handles what concerns the node as a whole and tells the shards of it:
 //!
-//! - The cluster map, and the node's replica of the control group (`control`).
+//! - The cluster map, and the node's replica of the control group (`control`), and the
+//!   changes that bring other nodes' maps up to date (`map_log`).
 //! - Heartbeats between nodes (`neighbours`), and what they show: a peer that has stopped
 //!   (`failure_detector`), or that this node is slow (`slow_node`).
 //! - Cluster time (`cluster_time`), and which nodes are near a limit (`pressure`).
@@ -18,6 +19,7 @@ mod cluster_time;
 mod control;
 mod designation;
 mod failure_detector;
+mod map_log;
 mod neighbours;
 mod pressure;
 mod previous_incarnation;
@@ -39,6 +41,8 @@ use self::cluster_time::ClusterTime;
 pub(crate) use self::cluster_time::SavedTime;
 use self::control::ControlReplica;
 use self::failure_detector::FailureDetector;
+pub(crate) use self::map_log::MapChanges;
+use self::map_log::MapLog;
 use self::neighbours::Neighbours;
 pub(crate) use self::neighbours::NodeHeartbeat;
 use self::pressure::PressureReports;
@@ -60,6 +64,7 @@ const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 /// The worker that runs the control group, node heartbeats and cluster time. A node has one.
 pub(crate) struct SystemWorker {
     control: ControlReplica,
+    map_log: MapLog,
     neighbours: Neighbours,
     time: ClusterTime,
     /// The last cluster time that an earlier incarnation left in the WAL.
@@ -94,6 +99,7 @@ impl SystemWorker {
     pub fn new(config: &NodeConfig, map: &Arc<ClusterMap>) -> Self {
         Self {
             control: ControlReplica::new(map.first()),
+            map_log: MapLog::default(),
             neighbours: Neighbours::default(),
             time: ClusterTime::default(),
             saved_time: None,
@@ -177,6 +183,7 @@ impl SystemWorker {
                     self.mark_at = Some(at);
                     let time = self.time.report(cx.now.instant);
                     self.neighbours.send_heartbeats(mark, time, self.slow_node.report(), cx);
+                    self.neighbours.send_maps(&self.map_log, cx);
                     if mark.proven && std::mem::take(&mut self.awaits_repair) {
                         rare!("a damaged log was repaired");
                         cx.effects.push(Effect::Repaired);
@@ -233,7 +240,7 @@ impl SystemWorker {
             return;
         }
         let earlier = cx.effects.len();
-        let replies = self.control.process_ready(cx);
+        let replies = self.control.process_ready(&mut self.map_log, cx);
         if self.control.map.version > self.newest_version(cx) {
             self.next_map = Some(Arc::new(self.control.map.clone()));
         }
@@ -285,6 +292,12 @@ impl SystemWorker {
             PeerMessage::Heartbeat(heartbeat) => self.receive_heartbeat(from, *heartbeat, cx),
             PeerMessage::Map(map) if map.version > self.newest_version(cx) => {
                 self.next_map = Some(map)
+            }
+            PeerMessage::MapChanges(changes) => {
+                let newest = self.next_map.as_ref().unwrap_or(&cx.state.map);
+                if let Some(map) = self.map_log.replay(newest, *changes) {
+                    self.next_map = Some(Arc::new(map));
+                }
             }
             PeerMessage::Dropped(partition, drops) => {
                 self.control.count_drops(partition, drops, cx)
@@ -344,6 +357,7 @@ impl SystemWorker {
     fn tick(&mut self, cx: &mut Context) {
         self.failure_detector.tick(|node| self.neighbours.is_placed(node), cx);
         self.with_raft_group(|replica| _ = replica.tick_fast_election(cx));
+        self.map_log.relay(self.control.replica.as_ref().is_some_and(RaftGroup::is_leader), cx);
         if self.raft_ticks.is_due(cx.now.instant, RAFT_TICK) {
             self.with_raft_group(|replica| {
                 replica.tick(false, cx);

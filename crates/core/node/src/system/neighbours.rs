@@ -16,6 +16,7 @@ use super::attestor::{Attestation, Attestor, WATCH_GAP_MAX, WalMark};
 use super::clock::ClockBounds;
 use super::cluster_time::{PeerClocks, TimeEstimate, TimeReport};
 use super::designation::{AttestorId, CANDIDATE_TIMEOUT, Designation, Designations};
+use super::map_log::MapLog;
 use super::slow_node::SpeedReport;
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
@@ -48,13 +49,19 @@ pub(crate) struct NodeHeartbeat {
     pub(super) attestation: Option<Attestation>,
     /// How many attestations the sender has counted, for all peers together.
     attestations: u32,
+    /// Whether the sender's map makes the two neighbours. If not, this is only an answer, and gets
+    /// none. Otherwise two nodes that were once neighbours would answer each other for ever.
+    is_placed: bool,
 }
 
 /// Sends this node's heartbeats, and keeps what those of its peers have said.
 #[derive(Debug, Default)]
 pub(super) struct Neighbours {
-    /// Our neighbours by the map. We also answer any other node that sends us heartbeats.
+    /// Our neighbours by the map. We also answer any other node that takes us for its neighbour.
     placed: BTreeSet<NodeId>,
+    /// Those of them whose clocks we wait for. One that is known to be down and holds no replica
+    /// may never return.
+    awaited: BTreeSet<NodeId>,
     peers: BTreeMap<NodeId, Peer>,
     designations: Designations,
 }
@@ -69,6 +76,14 @@ struct Peer {
     reading: Option<(Instant, ClockBounds, Option<TimeEstimate>)>,
     attestor: Attestor,
     maps: Interval,
+    /// The version that it had when we first sent it changes to that version, and when that was.
+    behind: Option<(u64, Instant)>,
+}
+
+impl Peer {
+    fn recent_heartbeat(&self, now: Instant) -> Option<NodeHeartbeat> {
+        self.last.filter(|(heard, _)| now - *heard < PEER_TIMEOUT).map(|(_, it)| it)
+    }
 }
 
 impl NodeHeartbeat {
@@ -95,7 +110,11 @@ impl NodeHeartbeat {
 
 impl Neighbours {
     pub fn follow_map(&mut self, cx: &Context) {
-        self.placed = cx.state.map.neighbours(cx.id());
+        let map = &cx.state.map;
+        self.placed = map.neighbours(cx.id());
+        let holds_any = |node| map.groups().any(|(_, placement)| placement.is_held_by(node));
+        let is_awaited = |&node: &NodeId| !map.is_silent(node) || holds_any(node);
+        self.awaited = self.placed.iter().copied().filter(is_awaited).collect();
         self.peers.retain(|&node, _| !cx.state.map.is_retired(node));
         self.designations.retain(|node| !cx.state.map.is_retired(node));
         for &node in &self.placed {
@@ -166,8 +185,7 @@ impl Neighbours {
         }
     }
 
-    /// Sends each peer a heartbeat with `mark`, which must be synced, and our map if the peer's is
-    /// older.
+    /// Sends each peer a heartbeat with `mark`, which must be synced.
     pub fn send_heartbeats(
         &mut self,
         mark: WalMark,
@@ -183,10 +201,9 @@ impl Neighbours {
                 self.designations.count(us, node, attestation, now);
             }
         }
-        for (&node, peer) in &mut self.peers {
-            let recent =
-                peer.last.filter(|(heard, _)| now - *heard < PEER_TIMEOUT).map(|(_, it)| it);
-            if recent.is_none() && !self.placed.contains(&node) {
+        for (&node, peer) in &self.peers {
+            let (recent, is_placed) = (peer.recent_heartbeat(now), self.placed.contains(&node));
+            if !is_placed && !recent.is_some_and(|theirs| theirs.is_placed) {
                 continue;
             }
             let may_attest = |it: &Attestation| self.designations.may_attest(us, node, *it, now);
@@ -201,36 +218,51 @@ impl Neighbours {
                 speed,
                 attestation: peer.attestor.attestation().filter(may_attest),
                 attestations: self.designations.attestations(),
+                is_placed,
             };
             cx.send(node, GroupId::Control, PeerMessage::Heartbeat(heartbeat.into()));
-            // A silent peer is sent the map too, because it may not know that we exist.
-            let is_behind = recent.is_none_or(|theirs| theirs.map_version < map_version);
-            let period = if recent.is_some() { MAP_PERIOD } else { PEER_TIMEOUT };
-            if is_behind && map_version > 1 && peer.maps.is_due(now, period) {
-                cx.send(node, GroupId::Control, PeerMessage::Map(Arc::clone(&cx.state.map)));
-            }
         }
     }
 
-    /// The recent readings of our neighbours' clocks. It is `None` while we have neighbours and
-    /// have heard from none. We do not wait for a neighbour that is known to be down and holds no
-    /// replica, because it may never return.
+    /// Brings the peers whose maps are older up to date. A silent neighbour is sent the whole map,
+    /// because it may not know that we exist. So is a peer on which changes have had no effect.
+    pub fn send_maps(&mut self, log: &MapLog, cx: &mut Context) {
+        let (now, map) = (cx.now.instant, Arc::clone(&cx.state.map));
+        for (&node, peer) in self.peers.iter_mut().filter(|_| map.version > 1) {
+            let update = match peer.recent_heartbeat(now).map(|it| it.map_version) {
+                Some(theirs) if theirs < map.version && peer.maps.is_due(now, MAP_PERIOD) => {
+                    peer.behind.take_if(|(version, _)| *version != theirs);
+                    let (_, since) = *peer.behind.get_or_insert((theirs, now));
+                    if now - since < PEER_TIMEOUT {
+                        log.update_from(theirs, &map)
+                    } else {
+                        peer.behind = None;
+                        PeerMessage::Map(Arc::clone(&map))
+                    }
+                }
+                None if self.placed.contains(&node) && peer.maps.is_due(now, PEER_TIMEOUT) => {
+                    PeerMessage::Map(Arc::clone(&map))
+                }
+                _ => continue,
+            };
+            cx.send(node, GroupId::Control, update);
+        }
+    }
+
+    /// The recent readings of our neighbours' clocks. It is `None` while we wait for some and
+    /// have heard from none.
     pub fn clocks(&self, cx: &Context) -> Option<PeerClocks> {
         let now = cx.now.instant;
         let reading = |peer: &Peer| peer.reading.filter(|(taken, ..)| now - *taken < PEER_TIMEOUT);
         let recent = self.peers.values().filter_map(reading);
         let mut readings: Vec<_> = recent.clone().map(|(_, wall, _)| wall).collect();
-        let map = &cx.state.map;
-        let is_awaited = |node: &NodeId| {
-            map.members[node].silent_since.is_none() || map.holders().contains(node)
-        };
-        if readings.is_empty() && self.placed.iter().any(is_awaited) {
+        if readings.is_empty() && !self.awaited.is_empty() {
             return None;
         }
         readings.push(ClockBounds::read(cx.now.wall, now, now));
         let peers = recent.filter_map(|(.., time)| time).collect();
         let is_heard = |node| self.peers.get(node).and_then(reading).is_some();
-        let is_complete = self.placed.iter().all(|node| is_heard(node) || !is_awaited(node));
+        let is_complete = self.awaited.iter().all(is_heard);
         Some(PeerClocks { walls: ClockBounds::agree(readings), peers, is_complete })
     }
 }

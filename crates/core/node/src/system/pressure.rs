@@ -19,6 +19,10 @@ use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
 
 const PERIOD: Duration = Duration::from_millis(250);
+/// A large cluster's reports are repeated less often, so that no node sends or gets more than 250 a
+/// second, even when all are near their limits.
+const PERIOD_PER_NODE: Duration = Duration::from_millis(4);
+/// A report lasts this long, and for three periods at least.
 const REPORT_TTL: Duration = Duration::from_secs(2);
 
 /// Sends this node's pressure reports, and expires those of other nodes.
@@ -52,11 +56,12 @@ impl PressureReports {
 
     pub fn tick(&mut self, cx: &mut Context) {
         let now = cx.now.instant;
-        if self.ours.is_some() && self.repeats.is_due(now, PERIOD) {
+        let period = PERIOD.max(PERIOD_PER_NODE * cx.state.map.ring.len() as u32);
+        let ttl = REPORT_TTL.max(3 * period);
+        if self.ours.is_some() && self.repeats.is_due(now, period) {
             self.broadcast(self.ours, cx);
         }
-        while let Some((&node, _)) = self.heard.iter().find(|&(_, &heard)| now - heard > REPORT_TTL)
-        {
+        while let Some((&node, _)) = self.heard.iter().find(|&(_, &heard)| now - heard > ttl) {
             self.hear(node, None, cx);
         }
     }

@@ -5,7 +5,8 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use kore_control::{ClusterMap, DiskId, MetadataProposal};
+use kore_control::{ClusterMap, DiskId, MetadataChange, MetadataProposal};
+use kore_model::Response;
 use kore_node::{
     Envelope, Epoch, EpochOrder, Incarnation, Input, Job, LinkEvent, WalPosition, WorkerId,
 };
@@ -44,6 +45,15 @@ impl LocalNode<'_> {
         NodeInfo { map: newest.or_else(|| self.saved_map.cloned()), ..self.info.clone() }
     }
 
+    /// Copying and encoding a large map takes a millisecond, and a whole fleet may ask at once. So
+    /// callers take turns, between which this thread reads the heartbeats that have come.
+    async fn node_info_in_turn(&self) -> HelloResponse {
+        static TURNS: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+        let _turn = TURNS.lock().await;
+        tokio::task::yield_now().await;
+        HelloResponse::NodeInfo(self.node_info().into())
+    }
+
     /// Whether the node is empty, or has been replaced and wants its place back. Either way the
     /// member that peers expect at this address is not here, so a peer that restarts must not wait
     /// for it.
@@ -63,12 +73,13 @@ pub async fn serve(
         (Hello::Admit(cluster, proposal), Some(peers))
             if cluster == peers.node.view.map().cluster =>
         {
-            admit(peers, proposal).await;
-            HelloResponse::NodeInfo(local.node_info().into())
+            if admit(peers, proposal).await {
+                local.node_info_in_turn().await
+            } else {
+                HelloResponse::NodeInfo(local.info.clone().into())
+            }
         }
-        (Hello::GetNodeInfo | Hello::Admit(..), _) => {
-            HelloResponse::NodeInfo(local.node_info().into())
-        }
+        (Hello::GetNodeInfo | Hello::Admit(..), _) => local.node_info_in_turn().await,
         (
             Hello::Envelopes(DialerInfo { expected_disk, .. }) | Hello::GetEpoch(expected_disk),
             _,
@@ -149,10 +160,12 @@ async fn epoch_at(address: &str, disk: DiskId, peers: &Peers) -> io::Result<Epoc
 }
 
 /// Proposes to admit a new node. Only the control group's leader can, so the new node asks every
-/// voter.
-async fn admit(peers: &Peers, proposal: MetadataProposal) {
+/// voter. Returns whether the caller now needs the map, which a running member does not.
+async fn admit(peers: &Peers, proposal: MetadataProposal) -> bool {
+    let is_member = matches!(proposal.change, MetadataChange::Advertise { .. });
     let deadline = clock::instant() + ADMIT_TIMEOUT;
-    peers.node.run(Job::alter_cluster(proposal), RequestCost::of(0), deadline).await;
+    let response = peers.node.run(Job::alter_cluster(proposal), RequestCost::of(0), deadline).await;
+    !is_member && matches!(response, Response::Changed { .. })
 }
 
 async fn serve_envelopes(

@@ -42,6 +42,10 @@ const PACKET_BYTES: usize = 48 << 10;
 /// A write carries a probe of the round-trip time if none has for this long.
 const PROBE_PERIOD: Duration = Duration::from_millis(20);
 
+/// In a large cluster, a socket is closed after a whole period of this length with no traffic. Load
+/// connects every node to every other, and idle ones would go on probing each other.
+const IDLE_PERIOD: Duration = Duration::from_secs(60);
+
 /// All of a node's channels.
 #[derive(Default)]
 pub struct Channels {
@@ -84,6 +88,8 @@ struct State {
     next_probe: Instant,
     /// When the peer sent its last probe by its clock, and when that arrived by ours.
     to_echo: Option<(Instant, Instant)>,
+    /// Whether anything has been sent or read in this [`IDLE_PERIOD`].
+    is_used: bool,
 }
 
 /// The sending side of a channel's current socket.
@@ -101,6 +107,31 @@ impl Channels {
         };
         self.all.lock().entry((peer, lane)).or_insert_with(new).clone()
     }
+
+    /// Shuts down our side of each socket that has been idle since the last call. Each side reads
+    /// all that the other had written, and dials again when it has more.
+    pub(super) fn close_idle(&self) {
+        let channels: Vec<_> = self.all.lock().values().cloned().collect();
+        for channel in channels {
+            let mut state = channel.state.lock();
+            let is_empty = state.pending.is_empty() && state.outgoing.is_empty();
+            if !take(&mut state.is_used) && is_empty && !state.is_writing {
+                channel.disconnect(&mut state);
+            }
+        }
+    }
+}
+
+impl Peers {
+    /// Runs for ever.
+    pub async fn close_idle_channels(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(IDLE_PERIOD).await;
+            if self.node.view.map().is_large() {
+                self.channels.close_idle();
+            }
+        }
+    }
 }
 
 impl Channel {
@@ -115,6 +146,7 @@ impl Channel {
         runtime: &Handle,
     ) -> Option<Linger> {
         let (now, mut state) = (clock::instant(), self.state.lock());
+        state.is_used = true;
         let backlog = state.pending.len() + state.outgoing.len() - state.written;
         if state.pending.is_empty() && backlog < BACKLOG_BYTES_MAX {
             swap(&mut state.pending, frames);
@@ -152,6 +184,7 @@ impl Channel {
     pub fn before_read(&self, is_writable: bool, peers: &Peers) {
         let mut state = self.state.lock();
         state.is_full &= !is_writable;
+        state.is_used = true;
         if replace(&mut state.owes_ack, true) && !state.pending.is_empty() {
             state.coalescer.make_due(clock::instant());
         }

@@ -177,3 +177,19 @@ async fn a_node_that_is_dialled_learns_which_of_its_processes_the_dialler_accept
         ends[1].accepted_before.clear();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_connection_is_closed_at_both_ends_and_dialled_again_when_needed() {
+    let mut ends = pair().await;
+    ends[0].send([1]);
+    run_until(&mut ends, |ends| ends[1].received == [1] && ends[0].inbound.len() == 1);
+    ends[0].peers.channels.close_idle();
+    ends[1].send([2]);
+    run_until(&mut ends, |ends| ends[0].received == [2]);
+    assert_eq!(ends.each_ref().map(|end| end.sockets), [1, 1]);
+
+    (0..2).for_each(|_| ends[0].peers.channels.close_idle());
+    run_until(&mut ends, |ends| ends.iter().all(|end| end.inbound.len() == 0));
+    ends[1].send([3]);
+    run_until(&mut ends, |ends| ends[0].received == [2, 3]);
+}

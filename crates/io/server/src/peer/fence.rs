@@ -23,6 +23,9 @@ pub struct Fence {
     pub epoch: Epoch,
     node: NodeId,
     saved: ArcSwap<Epochs>,
+    /// The epochs that callers wait to have saved. A node may meet a thousand peers at once, so one
+    /// write saves them all.
+    unsaved: parking_lot::Mutex<Epochs>,
     disk: Mutex<Arc<dyn Disk>>,
 }
 
@@ -43,7 +46,8 @@ impl Fence {
             Ok(()) | Err(kore_storage::Error::Full) => {}
             Err(error) => return Err(error.into()),
         }
-        Ok(Self { epoch, node, saved: ArcSwap::from_pointee(saved), disk: Mutex::new(disk) })
+        let (saved, unsaved) = (ArcSwap::from_pointee(saved), parking_lot::Mutex::default());
+        Ok(Self { epoch, node, saved, unsaved, disk: Mutex::new(disk) })
     }
 
     pub fn of(&self, peer: NodeId) -> Option<Epoch> {
@@ -76,11 +80,13 @@ impl Fence {
     /// Fences every earlier process of the peer. Fails if this one has been fenced itself.
     pub async fn accept(&self, peer: NodeId, epoch: Epoch) -> io::Result<()> {
         if self.compare(peer, epoch) == EpochOrder::Newer {
+            self.unsaved.lock().raise(peer, epoch);
             // The timeout keeps callers from piling up behind a disk that hangs.
             let disk = timeout(HANDSHAKE_TIMEOUT, self.disk.lock()).await?;
             let mut raised = Epochs::clone(&self.saved.load());
             raised.raise(peer, epoch);
             if raised != **self.saved.load() {
+                let raised = raised.merge(std::mem::take(&mut self.unsaved.lock()));
                 let disk = Arc::clone(&disk);
                 match spawn_blocking(move || save(&*disk, &raised).map(|()| raised)).await? {
                     Ok(raised) => self.saved.store(Arc::new(raised)),

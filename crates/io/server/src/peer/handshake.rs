@@ -24,7 +24,7 @@ use crate::shared::peer_connection::PeerLane;
 use crate::shared::peer_frames::{self, FrameReader, malformed};
 
 /// The version of the peer protocol. Raise it whenever any bytes between nodes change.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// Every version opens with these five bytes and a frame. No HTTP request starts with a `K`.
 pub const MAGIC: [u8; 5] = [b'K', b'O', b'R', b'E', VERSION];
 /// The time allowed for a whole handshake, connecting included.
@@ -39,7 +39,7 @@ const RESPONSE_BYTES_MAX: usize = 32 << 20;
 pub enum Hello {
     GetNodeInfo,
     /// Asks the node to admit the caller to the cluster. Once it has tried, it answers as to
-    /// `GetNodeInfo`.
+    /// `GetNodeInfo`, but with a map only if it has admitted a node.
     Admit(ClusterId, MetadataProposal),
     /// Opens a connection on which envelopes will follow.
     Envelopes(DialerInfo),

@@ -33,6 +33,6 @@ pub fn is_lane_per_shard(node: &Node) -> bool {
 }
 
 fn count(node: &Node) -> usize {
-    let (shards, peers) = (node.shards().len(), node.view.borrow_map().nodes().count().max(2) - 1);
+    let (shards, peers) = (node.shards().len(), node.view.borrow_map().ring.len().max(2) - 1);
     (2 * shards / peers).clamp(1, shards.min(u8::MAX.into()))
 }

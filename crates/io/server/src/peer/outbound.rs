@@ -74,6 +74,7 @@ impl PeerOutbox {
     pub fn put(&mut self, peer: NodeId, envelope: &Envelope) {
         let is_bulk = envelope.snapshot_chunk_end().is_some();
         let lane = self.lane.map(|usual| if is_bulk { PeerLane::Bulk } else { usual });
+        let lane = lane.or_else(|| self.broadcast_lane(peer, envelope));
         let index = *self.route_index.entry((peer, lane)).or_insert_with(|| {
             let connection = match lane {
                 None => Connection::System(SystemConnection::new(&self.peers, peer)),
@@ -95,6 +96,15 @@ impl PeerOutbox {
             urgencies.add(envelope.urgency());
             peer_frames::put(frames, |out| envelope.encode(out));
         }
+    }
+
+    /// In a large cluster, a system worker reaches nodes that are not its neighbours over the
+    /// shards' connections. One of its own to each would have to be told of every flush.
+    fn broadcast_lane(&self, peer: NodeId, envelope: &Envelope) -> Option<PeerLane> {
+        let is_shared = envelope.is_broadcast()
+            && !self.route_index.contains_key(&(peer, None))
+            && self.peers.node.view.borrow_map().is_large();
+        is_shared.then_some(PeerLane::Shared(0))
     }
 
     /// Sends what is due, from this iteration and from earlier ones. It never blocks.

@@ -6,6 +6,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use kore_model::NodeId;
@@ -14,11 +15,16 @@ use kore_tls::MaybeTlsStream;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use tracing::debug;
 
 use super::dial::dial;
 use super::handshake::ConnectionPurpose;
 use super::{BACKLOG_BYTES_MAX, Peers, reset_on_close};
+
+/// A connection is reset after a whole period of this length with nothing to send, which happens only
+/// once the peer has ceased to be a neighbour. Each that is open costs a system call in every flush.
+const IDLE_PERIOD: Duration = Duration::from_secs(10);
 
 /// The system worker's connection to one peer. It dials again when it next has something to send.
 pub(super) struct SystemConnection {
@@ -39,6 +45,8 @@ struct State {
     direct_socket: Option<Arc<MaybeTlsStream>>,
     backlog: BytesMut,
     overflowed: bool,
+    /// Whether the worker has sent anything in this [`IDLE_PERIOD`].
+    is_used: bool,
 }
 
 impl SystemConnection {
@@ -59,6 +67,7 @@ impl SystemConnection {
             state.backlog.extend(self.peers.attestors.flush_frame());
             runtime.spawn(self.clone().run());
         }
+        state.is_used = true;
         self.write(&mut state, frames);
         if let Some(socket) = &state.direct_socket {
             flush_cork(socket);
@@ -118,14 +127,19 @@ impl SystemConnection {
         state.epoch.map_or(Ok(()), |epoch| self.peers.fence.check(self.peer, epoch))
     }
 
-    /// Writes out each backlog, until the connection fails.
+    /// Writes out each backlog, until the connection fails or falls idle.
     async fn drain_backlogs(&self, socket: &Arc<MaybeTlsStream>) -> io::Result<()> {
+        let mut periods = interval_at(Instant::now() + IDLE_PERIOD, IDLE_PERIOD);
+        periods.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let is_drained = self.write_backlog(socket)?;
             tokio::select! {
                 () = self.has_backlog.notified() => {}
                 writable = socket.tcp().writable(), if !is_drained => writable?,
                 ended = wait_for_close(socket) => return ended,
+                _ = periods.tick() => if !std::mem::take(&mut self.state.lock().is_used) {
+                    return Ok(());
+                },
             }
         }
     }

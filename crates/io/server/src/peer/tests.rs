@@ -382,7 +382,8 @@ async fn nodes_of_two_versions_each_name_both() {
             .await
             .unwrap_err();
     let message = error.to_string();
-    assert!(message.contains("version 1 ") && message.contains("only version 2"), "{message}");
+    let ours = format!("only version {}", handshake::MAGIC[4]);
+    assert!(message.contains("version 1 ") && message.contains(&ours), "{message}");
     let mut reply = [0; handshake::MAGIC.len()];
     older.read_exact(&mut reply).await.unwrap();
     assert_eq!(reply, handshake::MAGIC);

@@ -22,10 +22,28 @@ use crate::{Error, halt};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
+/// Every node of a fleet that is starting asks the same few seeds. So a node that is not a seed backs
+/// off further, by this much for each node that the cluster has or expects.
+const BACKOFF_MIN_PER_NODE: Duration = Duration::from_millis(1);
+const BACKOFF_MAX_PER_NODE: Duration = Duration::from_millis(5);
 const REPORTS_TIMEOUT: Duration = Duration::from_secs(2);
 const LOG_PERIOD: Duration = Duration::from_secs(3);
 /// The most that one frozen seed can add to a restart.
 const VERIFY_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The growing, random pauses between a node's requests to the seeds or the control group.
+#[derive(Default)]
+struct Backoff(Duration);
+
+impl Backoff {
+    /// The next pause, where so many nodes may be asking.
+    fn next(&mut self, nodes: usize) -> Duration {
+        let least = BACKOFF_MIN.max(BACKOFF_MIN_PER_NODE * nodes as u32);
+        let most = BACKOFF_MAX.max(BACKOFF_MAX_PER_NODE * nodes as u32);
+        self.0 = (self.0 + self.0 / 4).clamp(least, most);
+        self.0.mul_f64(rand::random_range(0.5..1.5))
+    }
+}
 
 /// Founds or joins a cluster, however long that takes, and returns a map that has this node's disk.
 /// Without `settings` it never founds one.
@@ -34,7 +52,9 @@ pub async fn find_cluster(
     me: &NodeInfo,
     settings: Option<ClusterSettings>,
 ) -> ClusterMap {
-    let (mut backoff, mut last_logged) = (BACKOFF_MIN, Instant::now());
+    let (mut backoff, mut last_logged) = (Backoff::default(), Instant::now());
+    let is_seed = me.seeds.contains(&me.address);
+    let expected = settings.filter(|_| !is_seed).map_or(0, |it| it.nodes as usize);
     loop {
         let responses =
             ask_all(security, &me.seeds, &Hello::GetNodeInfo, handshake::HANDSHAKE_TIMEOUT).await;
@@ -56,8 +76,8 @@ pub async fn find_cluster(
             info!("waiting to join a cluster: {why}");
             last_logged = Instant::now();
         }
-        sleep(backoff).await;
-        backoff = BACKOFF_MAX.min(backoff + backoff / 4);
+        let maps = responses.iter().flatten().filter_map(|it| it.map.as_ref());
+        sleep(backoff.next(maps.map(|map| map.ring.len()).fold(expected, usize::max))).await;
     }
 }
 
@@ -122,7 +142,7 @@ async fn request_admission(
 /// may be too old to show that a later incarnation advertised another address.
 pub async fn advertise(node: Arc<Node>, kafka: String) {
     let security = &node.security;
-    let mut backoff = BACKOFF_MIN;
+    let mut backoff = Backoff::default();
     loop {
         let map = node.view.map();
         if map.advertises(node.id, &kafka) {
@@ -131,8 +151,7 @@ pub async fn advertise(node: Arc<Node>, kafka: String) {
         }
         let change = MetadataChange::Advertise { node: node.id, kafka: kafka.clone() };
         propose(security, &map, MetadataProposal { token: rand::random(), change }).await;
-        sleep(backoff).await;
-        backoff = BACKOFF_MAX.min(backoff + backoff / 4);
+        sleep(backoff.next(map.ring.len())).await;
     }
 }
 

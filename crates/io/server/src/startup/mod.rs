@@ -204,6 +204,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     }
     // Backfill gets half of the rate, because old events are the less urgent part of catching up.
     runtimes.clients.spawn(fanout.clone().backfill(options.catch_up_bytes_per_second / 2));
+    runtimes.peers.spawn(peers.clone().close_idle_channels());
     listener.open(peers.clone(), api.clone().open());
 
     runtimes.clients.spawn(fanout.notifier.clone().run(node.load.clone()));

@@ -19,8 +19,9 @@ use crate::shared::inbox::RequestCost;
 use crate::shared::node::Node;
 
 const PERIOD: Duration = Duration::from_secs(1);
-/// A large cluster is polled less often, so that the cost to this node stays the same.
-const PERIOD_PER_NODE: Duration = Duration::from_millis(10);
+/// The time between the polls of two nodes. A large cluster's rounds take longer, so the cost to this
+/// node stays the same. Polled all at once, its nodes would time out on our one busy core.
+const POLL_GAP: Duration = Duration::from_millis(5);
 /// The time allowed for a node's report, and for a metadata change. A change that fails is planned
 /// again.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,15 +30,17 @@ pub async fn run(node: Arc<Node>) {
     let client = node.security.client().timeout(TIMEOUT).with_map(node.view.map());
     let mut planner = Planner::default();
     loop {
-        sleep(PERIOD.max(PERIOD_PER_NODE * node.view.map().ring.len() as u32)).await;
+        sleep(PERIOD).await;
         if node.view.leader(GroupId::Control) != Some(node.id) {
             planner = Planner::default();
             continue;
         }
         let map = node.view.map();
         let reports = collect_reports(&client, &map, map.ring.clone()).await;
-        for change in planner.plan(clock::instant(), node.view.now(), &map, &reports) {
-            log(&change);
+        // A large cluster's plan can take a tenth of a second, and consumers share this runtime.
+        let plan = || planner.plan(clock::instant(), node.view.now(), &map, &reports);
+        for change in tokio::task::block_in_place(plan) {
+            log(&change, &map);
             let job = Job::alter_cluster(MetadataProposal { token: rand::random(), change });
             match node.run(job, RequestCost::of(0), clock::instant() + TIMEOUT).await {
                 Response::Changed { .. } => {}
@@ -52,17 +55,21 @@ pub async fn collect_reports(
     map: &ClusterMap,
     nodes: Vec<NodeId>,
 ) -> ReplicaReports {
-    let ask =
-        async |node: NodeId| Some((node, client.member_status(map, node).await.ok()?.conditions()));
-    let questions: Vec<_> = nodes.into_iter().map(ask).collect();
+    let gap = if map.is_large() { POLL_GAP } else { Duration::ZERO };
+    let ask = async |(node, nth): (NodeId, u32)| {
+        sleep(gap * nth).await;
+        Some((node, client.member_status(map, node).await.ok()?.conditions()))
+    };
+    let questions: Vec<_> = nodes.into_iter().zip(0..).map(ask).collect();
     join_all(questions).await.into_iter().flatten().collect()
 }
 
-fn log(change: &MetadataChange) {
+fn log(change: &MetadataChange, map: &ClusterMap) {
     match change {
         MetadataChange::RecordLiveness(changes) => {
             for (node, since) in changes {
                 match since {
+                    Some(_) if map.is_silent(*node) => info!(%node, "a silent node gets more time"),
                     Some(_) => warn!(%node, "a node has fallen silent"),
                     None => info!(%node, "a silent node is back"),
                 }

@@ -95,9 +95,10 @@ impl WorkerTask {
         let (mut inputs, mut envelopes) = (batch.messages.len(), &batch.envelopes[..]);
         for messages in batch.messages.drain(..) {
             // Envelopes do not count as activity, as most are heartbeats. The rest lead to a write,
-            // whose `Written` counts.
+            // whose `Written` counts. An idle node's log grows too, by its marks.
             self.was_active |=
-                matches!(messages, InboxMessage::Input(_) | InboxMessage::Job { .. });
+                matches!(messages, InboxMessage::Input(_) | InboxMessage::Job { .. })
+                    && !matches!(messages, InboxMessage::Input(Input::LogGrew { .. }));
             match messages {
                 InboxMessage::Input(input) | InboxMessage::Routine(input) => {
                     driver.step(now, input)

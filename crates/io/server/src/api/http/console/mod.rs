@@ -15,7 +15,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Extension, Router};
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use kore_client::ClusterStatus;
 use kore_control::{Permission, Right};
 use kore_model::NodeId;
@@ -34,6 +34,7 @@ const REFRESH_PER_NODE: Duration = Duration::from_millis(5);
 /// No rates are computed from samples that are further apart, because they would not be current.
 const RATE_SPAN_MAX: Duration = Duration::from_secs(15);
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(2);
+const ASKED_AT_ONCE: usize = 128;
 const HISTORY: Duration = Duration::from_secs(180);
 
 /// Each file's path, type and contents.
@@ -114,12 +115,13 @@ impl ClusterSample {
         let (began, map) = (Instant::now(), api.node.view.map());
         let client = &api.forwarder.client().with_timeout(ACTIVITY_TIMEOUT);
         let mut asked = Vec::new();
-        for (node, member) in map.nodes() {
+        for (node, member) in map.nodes().filter(|it| !(map.is_large() && map.is_silent(it.0))) {
             asked.push(
                 async move { Some((node, client.node_activity(&member.address).await.ok()?)) },
             );
         }
-        let (status, activity) = tokio::join!(client.status(), join_all(asked));
+        let activity = stream::iter(asked).buffer_unordered(ASKED_AT_ONCE).collect::<Vec<_>>();
+        let (status, activity) = tokio::join!(client.status(), activity);
         Self { began, status, activity: activity.into_iter().flatten().collect() }
     }
 }
