@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal, NodeState};
 use kore_health::ClusterHealth;
 use kore_model::{Name, NodeId, Response, Retention, StreamInfo, StreamPartition, Timestamp};
@@ -17,6 +17,9 @@ use crate::{Client, Error};
 /// This is short, so that one frozen node does not delay the status of the rest for a whole
 /// timeout.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most nodes that are asked at once. A thousand would pass the usual limit on open files, and
+/// on a small machine would time out on our own work.
+const ASKED_AT_ONCE: usize = 256;
 
 /// The cluster map, and the status of every node.
 #[derive(Clone, Debug)]
@@ -133,7 +136,10 @@ impl Client {
         let quick = self.with_timeout(self.timeout.min(STATUS_TIMEOUT));
         let map = quick.describe().await.unwrap_or_else(|_| self.map());
         let members: Vec<_> = map.nodes().map(|(node, _)| quick.member(&map, node)).collect();
-        ClusterStatus { members: join_all(members).await, map }
+        let mut members: Vec<_> =
+            stream::iter(members).buffer_unordered(ASKED_AT_ONCE).collect().await;
+        members.sort_by_key(|member| member.node);
+        ClusterStatus { members, map }
     }
 
     /// Returns one member's status. It fails if the member's address leads to another node, or to

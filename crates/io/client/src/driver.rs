@@ -25,6 +25,8 @@ const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 /// client then asks its seeds again, at most once in `REBOOTSTRAP_INTERVAL`.
 const FAILURES_BEFORE_REBOOTSTRAP: usize = 5;
 const REBOOTSTRAP_INTERVAL: Duration = Duration::from_secs(1);
+/// In a large cluster, a link is closed when it has not been used for this many of those intervals.
+const IDLE_INTERVALS_MAX: u32 = 10;
 
 type Waiter = oneshot::Sender<Response>;
 
@@ -45,7 +47,7 @@ pub struct Driver {
 #[derive(Debug)]
 struct State {
     dispatcher: Dispatcher<Waiter>,
-    links: BTreeMap<NodeId, (LinkId, Link)>,
+    links: BTreeMap<NodeId, OpenLink>,
     last_link: LinkId,
     /// The nodes whose links have failed since any node last described the cluster.
     failed: BTreeSet<NodeId>,
@@ -53,6 +55,14 @@ struct State {
     seeds: Option<(ClientBuilder, Vec<String>)>,
     /// The timer's current deadline, and the channel that tells the timer's task of a new one.
     timer: (Option<Instant>, watch::Sender<Option<Instant>>),
+}
+
+#[derive(Debug)]
+struct OpenLink {
+    id: LinkId,
+    link: Link,
+    /// How many times [`IDLE_REFRESH_INTERVAL`] has ended since it was last used.
+    idle_intervals: u32,
 }
 
 /// Distinguishes a node's link from an earlier one, whose last reports may still arrive.
@@ -164,7 +174,7 @@ impl Driver {
                 (node, self.link(state, node).refresh_metadata(now, known_version))
             }
             Effect::Disconnect(node) => {
-                if !state.links.get(&node).is_some_and(|(_, link)| link.keep_logging_in()) {
+                if !state.links.get(&node).is_some_and(|it| it.link.keep_logging_in()) {
                     state.links.remove(&node);
                 }
                 return None;
@@ -179,7 +189,7 @@ impl Driver {
 
     fn link<'a>(&self, state: &'a mut State, node: NodeId) -> &'a Link {
         let State { links, last_link, dispatcher, .. } = state;
-        let (_, link) = links.entry(node).or_insert_with(|| {
+        let open = links.entry(node).or_insert_with(|| {
             last_link.0 += 1;
             let (id, driver) = (*last_link, self.weak_self.clone());
             let report = move |report| {
@@ -187,14 +197,16 @@ impl Driver {
                     driver.report(node, id, report);
                 }
             };
-            (id, Link::open(self.member(dispatcher.map(), node), report))
+            let link = Link::open(self.member(dispatcher.map(), node), report);
+            OpenLink { id, link, idle_intervals: 0 }
         });
-        link
+        open.idle_intervals = 0;
+        &open.link
     }
 
     fn report(&self, node: NodeId, link: LinkId, report: LinkReport) {
         let mut state = self.state.lock();
-        if state.links.get(&node).is_some_and(|(current, _)| *current == link) {
+        if state.links.get(&node).is_some_and(|current| current.id == link) {
             let has_time = matches!(&report, LinkReport::Described(it) if it.time.is_some());
             let input = state.input(node, report);
             let has_failed = matches!(input, Input::Broken(_) | Input::Unreachable(_));
@@ -245,6 +257,7 @@ impl Driver {
                     changed = deadlines.changed() => if changed.is_err() { return },
                     _ = idle_refresh.tick() => {
                         let Some(driver) = driver.upgrade() else { return };
+                        driver.state.lock().close_idle_links();
                         driver.with(Dispatcher::request_refresh);
                     }
                     () = tokio::time::sleep_until(due.unwrap_or(origin)), if due.is_some() => {
@@ -280,6 +293,14 @@ impl State {
             LinkReport::Broken => Input::Broken(node),
             LinkReport::Unreachable => Input::Unreachable(node),
             LinkReport::LoginRefused(why) => Input::LoginRefused { node, why },
+        }
+    }
+
+    /// No call waits on such a link, because an overdue call causes refreshes from its node.
+    fn close_idle_links(&mut self) {
+        if self.dispatcher.map().is_large() {
+            self.links.values_mut().for_each(|it| it.idle_intervals += 1);
+            self.links.retain(|_, it| it.idle_intervals <= IDLE_INTERVALS_MAX);
         }
     }
 

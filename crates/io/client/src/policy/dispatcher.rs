@@ -187,7 +187,7 @@ impl<W> Dispatcher<W> {
 
     /// Requests a metadata refresh from any node, even though nothing has failed.
     pub fn request_refresh(&mut self) {
-        self.refreshes.request(self.router.map().nodes().map(|(node, _)| node));
+        self.refreshes.request(self.router.contacts());
     }
 
     /// Sends no more calls to the node until it responds to something.

@@ -2,12 +2,16 @@
 //!
 //! Any of it may be stale. A wrong entry costs a refusal or a wait, but never a wrong result.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Instant, NodeId, Term};
+use kore_model::{Instant, NodeId, PartitionId, Term};
 use kore_wire::{ClusterDescription, Leadership};
+
+/// How many nodes of a large cluster a client chooses from, when any node could answer.
+const CONTACTS_MAX: usize = 8;
 
 /// The cluster map, with the presumed leaders and the suspected nodes.
 #[derive(Debug)]
@@ -36,15 +40,17 @@ struct NodeHealth {
 }
 
 impl Route {
-    fn guess(replicas: &[NodeId]) -> Self {
-        Self { leader: replicas.first().copied(), term: Term(0) }
+    fn guess(group: impl Into<GroupId>, map: &ClusterMap) -> Self {
+        Self { leader: map.likely_leader(group.into()), term: Term(0) }
     }
 }
 
 impl Router {
     pub fn new(map: Arc<ClusterMap>) -> Self {
-        let control = Route::guess(&map.control.replicas);
-        let partitions = map.partitions.iter().map(|p| Route::guess(&p.replicas)).collect();
+        let control = Route::guess(GroupId::Control, &map);
+        let partitions = (0..map.partitions.len() as u32)
+            .map(|it| Route::guess(PartitionId(it), &map))
+            .collect();
         Self { map, control, partitions, health: BTreeMap::new() }
     }
 
@@ -59,15 +65,36 @@ impl Router {
         (is_member && !self.is_suspect(leader)).then_some(leader)
     }
 
-    /// Returns the nodes to ask about the group: its replicas, or all nodes if every replica is
+    /// Returns the nodes to ask about the group: its replicas, and others too if every replica is
     /// suspected.
     pub fn nodes_to_ask(&self, group: GroupId) -> Vec<NodeId> {
         match self.map.placement(group).map(|placement| &placement.replicas) {
             Some(replicas) if replicas.iter().any(|&node| !self.is_suspect(node)) => {
                 replicas.clone()
             }
-            _ => self.map.nodes().map(|(node, _)| node).collect(),
+            replicas => {
+                let mut nodes = self.contacts();
+                let others = replicas.into_iter().flatten().filter(|it| !nodes.contains(it));
+                nodes.extend(others.collect::<Vec<_>>());
+                nodes
+            }
         }
+    }
+
+    /// Returns the nodes to ask when any will do. In a large cluster they are a few that have
+    /// answered us, if there are any, so that asking opens no new connection.
+    pub fn contacts(&self) -> Vec<NodeId> {
+        let is_contact = |(&node, health): (&NodeId, &NodeHealth)| {
+            (!health.suspect && !self.map.is_retired(node)).then_some(node)
+        };
+        let mut known: Vec<_> = self.health.iter().filter_map(is_contact).collect();
+        if known.is_empty() || !self.map.is_large() {
+            return self.map.nodes().map(|(node, _)| node).collect();
+        }
+        // The latest to answer differ from one client to the next, which the lowest IDs would not.
+        known.sort_by_key(|&node| Reverse(self.last_heard(node)));
+        known.truncate(CONTACTS_MAX);
+        known
     }
 
     pub fn is_suspect(&self, node: NodeId) -> bool {
@@ -120,9 +147,12 @@ impl Router {
 
     pub fn learn(&mut self, description: ClusterDescription) {
         if let Some(map) = description.map.filter(|map| map.version > self.map.version) {
-            let newly_placed = map.partitions.iter().skip(self.partitions.len());
-            self.partitions.extend(newly_placed.map(|placement| Route::guess(&placement.replicas)));
+            let newly_placed = self.partitions.len() as u32..map.partitions.len() as u32;
+            self.partitions.extend(newly_placed.map(|it| Route::guess(PartitionId(it), &map)));
             self.map = map;
+            if self.map.is_large() {
+                self.avoid_silent_nodes();
+            }
         }
         // A call that waits for the latest map is never redirected by a node that has left the
         // control group, so that case is detected here.
@@ -131,6 +161,16 @@ impl Router {
         }
         for leadership in description.leaders {
             self.apply_leadership(description.node, leadership);
+        }
+    }
+
+    /// Routes round the nodes that the map has as silent. When a rack is down, finding that out for
+    /// ourselves would cost a timeout for each of its nodes. A wrong guess costs one redirect.
+    fn avoid_silent_nodes(&mut self) {
+        for (partition, route) in (0..).map(PartitionId).zip(&mut self.partitions) {
+            if route.leader.is_some_and(|leader| self.map.is_silent(leader)) {
+                route.leader = self.map.likely_leader(partition.into());
+            }
         }
     }
 

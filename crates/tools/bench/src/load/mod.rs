@@ -293,10 +293,14 @@ async fn connect(seeds: Seeds, count: usize) -> Result<Vec<Client>, kore_client:
     clients.buffer_unordered(CONNECTING_AT_ONCE).try_collect().await
 }
 
-/// A client connects to a node when it first needs to, so ask each for something.
+/// A client connects to a node when it first needs to, so ask each for something. In a large cluster
+/// that would be millions of connections at once, so there the warm-up opens those that are needed.
 async fn connect_everywhere(seeds: &Seeds) -> Result<Client, kore_client::Error> {
     let client = seeds.connect().await?;
     let map = client.map();
+    if map.is_large() {
+        return Ok(client);
+    }
     let leaders = map.partitions.iter().map(|placement| placement.replicas.first());
     let led: BTreeMap<_, _> = leaders.zip((0..).map(StreamPartition)).collect();
     try_join_all(led.into_values().map(|partition| client.end_offset(STREAM, partition))).await?;

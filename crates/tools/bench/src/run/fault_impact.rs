@@ -18,6 +18,9 @@ use crate::measure::{Bystanders, Moment, Timeline, WritePauses};
 use crate::report::{Millis, or_dash};
 
 const STEP: Duration = Duration::from_millis(250);
+/// In a large cluster, nodes that are found to have failed within this time make one fault. It is
+/// longer than a round of the watcher's questions.
+const TOGETHER: Duration = Duration::from_secs(10);
 
 /// One generator's figures for a quarter of a second.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -31,7 +34,9 @@ pub struct Trace {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct FaultImpact {
+    /// That of the first node, if several failed together.
     address: String,
+    nodes: usize,
     at_s: f64,
     partitions_led: usize,
     led_hot_partition: bool,
@@ -87,30 +92,43 @@ impl Run<'_> {
             traces.iter().take(step_of(at)).next_back().map(|it| it.attempts).unwrap_or_default()
         };
         let since_start = |at: Instant| seconds(at - Instant(0));
-        let fault_impact = |(number, outage): (usize, &Outage)| {
-            let &Outage { node, at, returned, caught_up, .. } = outage;
-            let next = outages.get(number + 1).map(|next| next.at.max(at + IMPACT_WINDOW));
+        let is_large = self.client.map().is_large();
+        let faults: Vec<_> = outages.chunk_by(|a, b| is_large && b.at - a.at < TOGETHER).collect();
+        let fault_impact = |(number, fault): (usize, &&[Outage])| {
+            let &Outage { node, at, ref address, .. } = &fault[0];
+            let next = faults.get(number + 1).map(|next| next[0].at.max(at + IMPACT_WINDOW));
             let steps = traces.iter().take(next.map_or(usize::MAX, step_of)).skip(step_of(at));
             let bystanders = steps.clone().filter_map(|it| it.bystanders.slowest_sparing(node));
+            let bystanders = bystanders.max().filter(|_| fault.len() == 1);
             let attempts = attempts_before(at + IMPACT_WINDOW) - attempts_before(at);
+            let returned = last_of_all(fault, |it| it.returned);
+            let caught_up = last_of_all(fault, |it| Some(it.caught_up?.at));
+            let rejoins = || fault.iter().map(|it| it.caught_up);
+            let bytes: Option<u64> = rejoins().map(|it| Some(it?.transferred_bytes)).sum();
             FaultImpact {
-                address: outage.address.clone(),
+                address: address.clone(),
+                nodes: fault.len(),
                 at_s: since_start(at),
-                partitions_led: outage.led.len(),
-                led_hot_partition: outage.led.contains(&hot),
+                partitions_led: fault.iter().map(|it| it.led.len()).sum(),
+                led_hot_partition: fault.iter().any(|it| it.led.contains(&hot)),
                 write_pause_ms: steps.map(|it| it.write_pause).max().map(Millis::from),
-                bystander_consumer_pause_ms: bystanders.max().map(Millis::from),
+                bystander_consumer_pause_ms: bystanders.map(Millis::from),
                 recovery_s: timeline.recovery(at).map(seconds),
                 attempts_per_commit_after_fault: attempts.per_commit().map(|it| round(it, 4)),
                 returned_at_s: returned.map(since_start),
-                catch_up_s: caught_up.zip(returned).map(|(it, from)| seconds(it.at - from)),
-                transferred_mb: caught_up.map(|it| it.transferred_bytes >> 20),
-                one_pass: caught_up.map(|it| it.is_one_pass),
+                catch_up_s: caught_up.zip(returned).map(|(to, from)| seconds(to - from)),
+                transferred_mb: bytes.map(|bytes| bytes >> 20),
+                one_pass: caught_up.map(|_| rejoins().flatten().all(|it| it.is_one_pass)),
                 around_fault: timeline.around(at),
             }
         };
-        outages.iter().enumerate().map(fault_impact).collect()
+        faults.iter().enumerate().map(fault_impact).collect()
     }
+}
+
+/// When something happened to the last of a fault's nodes, if it has happened to all.
+fn last_of_all(fault: &[Outage], when: impl Fn(&Outage) -> Option<Instant>) -> Option<Instant> {
+    fault.iter().try_fold(Instant(0), |last, outage| Some(last.max(when(outage)?)))
 }
 
 fn step_of(at: Instant) -> usize {
@@ -120,8 +138,13 @@ fn step_of(at: Instant) -> usize {
 impl Display for FaultImpact {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { address, at_s, partitions_led, .. } = self;
+        let others =
+            if self.nodes > 1 { format!(" and {} more", self.nodes - 1) } else { "".into() };
         let hot = if self.led_hot_partition { ", the hot one among them" } else { "" };
-        writeln!(f, "fault       {address} at {at_s} s, leading {partitions_led} partitions{hot}")?;
+        writeln!(
+            f,
+            "fault       {address}{others} at {at_s} s, leading {partitions_led} partitions{hot}"
+        )?;
         let [writes, bystanders] =
             [self.write_pause_ms, self.bystander_consumer_pause_ms].map(or_dash);
         writeln!(

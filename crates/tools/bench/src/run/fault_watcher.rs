@@ -21,6 +21,8 @@ use kore_progress::Progress;
 
 /// A node that takes longer to answer has failed.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A large cluster is asked less often, so that this generator has time for its share of the load.
+const POLL_PER_NODE: Duration = Duration::from_millis(3);
 
 pub struct FaultWatcher<'a> {
     client: Client,
@@ -60,7 +62,8 @@ struct Absence {
 
 impl<'a> FaultWatcher<'a> {
     pub fn new(client: &Client, shared: &'a Shared, progress: &'a Progress) -> Self {
-        let (client, absences) = (client.with_timeout(STATUS_TIMEOUT), BTreeMap::new());
+        let time_limit = STATUS_TIMEOUT.max(POLL_PER_NODE * client.map().ring.len() as u32);
+        let (client, absences) = (client.with_timeout(time_limit), BTreeMap::new());
         Self { client, shared, progress, last: None, absences, outages: Vec::new() }
     }
 
@@ -68,11 +71,12 @@ impl<'a> FaultWatcher<'a> {
         loop {
             let (asked, status) = (self.shared.clock.now(), self.client.status().await);
             meter.follow(&status);
+            let (is_large, nodes) = (status.map.is_large(), status.members.len() as u32);
             for member in &status.members {
                 self.notice_failure(member);
                 match &member.status {
                     Ok(own) => self.notice_return(&member.address, own, &status),
-                    Err(_) => self.notice_silence(&member.address, asked).await,
+                    Err(_) => self.notice_silence(&member.address, asked, !is_large).await,
                 }
             }
             // An update that a fault held up must still count as having touched the failed node.
@@ -83,7 +87,7 @@ impl<'a> FaultWatcher<'a> {
                     (0..status.map.catalog.partitions).map(leader).collect();
             }
             self.last = Some((asked, status));
-            sleep(POLL).await;
+            sleep(POLL.max(POLL_PER_NODE * nodes)).await;
         }
     }
 
@@ -103,10 +107,11 @@ impl<'a> FaultWatcher<'a> {
         self.outages.push(Outage { address, node, at: *at, led, returned: None, caught_up: None });
     }
 
-    async fn notice_silence(&mut self, address: &str, asked: Instant) {
+    /// Probing takes up to [`POLL`] for each node, which is too long when a rack is down.
+    async fn notice_silence(&mut self, address: &str, asked: Instant, should_probe: bool) {
         let Some(absence) = self.absences.get_mut(address) else { return };
         absence.last_silent = asked;
-        if !matches!(timeout(POLL, TcpStream::connect(address)).await, Ok(Ok(_))) {
+        if should_probe && !matches!(timeout(POLL, TcpStream::connect(address)).await, Ok(Ok(_))) {
             absence.last_closed = Some(asked);
         }
     }

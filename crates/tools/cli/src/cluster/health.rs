@@ -1,6 +1,9 @@
-//! `kore cluster status`: a line for each node, and one for each kind of problem.
+//! `kore cluster status`: a line for each node, and one for each kind of problem. A large
+//! cluster gets a line for each rack instead, and only the first few problems of each kind.
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::mem::discriminant;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
@@ -15,18 +18,27 @@ use crate::failure::{Failure, Kind};
 use crate::output::{Output, columns, count, or_dash};
 
 const POLL: Duration = Duration::from_millis(250);
+const POLL_PER_NODE: Duration = Duration::from_millis(2);
+/// How many problems of one kind a summary shows.
+const ALIKE_SHOWN: usize = 3;
 
 /// Prints the status once the cluster is healthy or `wait` is over, and fails unless it is healthy.
-pub async fn show(connection: &Connection, wait: Duration, output: Output) -> Result<(), Failure> {
+pub async fn show(
+    connection: &Connection,
+    wait: Duration,
+    all: bool,
+    output: Output,
+) -> Result<(), Failure> {
     let began = Instant::now();
     let health = loop {
         let is_last = began.elapsed() >= wait;
         match connection.open().await {
             Ok(client) => {
-                let health = Health::of(&client.status().await);
+                let health = Health::of(&client.status().await, all);
                 if health.healthy || is_last {
                     break health;
                 }
+                tokio::time::sleep(POLL_PER_NODE * health.nodes.len() as u32).await;
             }
             Err(failure) if is_last => return Err(failure),
             Err(_) => {}
@@ -53,6 +65,8 @@ pub struct Health {
     control_leader: Option<NodeId>,
     nodes: Vec<Node>,
     problems: Vec<Problem>,
+    #[serde(skip)]
+    is_summary: bool,
 }
 
 /// One row of the status. Its figures are `None` if the node did not answer.
@@ -71,13 +85,14 @@ struct Node {
 }
 
 impl Health {
-    pub fn of(status: &ClusterStatus) -> Self {
+    pub fn of(status: &ClusterStatus, all: bool) -> Self {
         let health = status.health();
         let leaders = &health.leaders;
-        let leads = |node| {
-            let led = leaders.iter().filter(|&(_, &leader)| leader == node);
-            led.filter_map(|(group, _)| group.partition()).count()
-        };
+        let mut led = BTreeMap::<NodeId, usize>::new();
+        for (_, &leader) in leaders.iter().filter(|(group, _)| group.partition().is_some()) {
+            *led.entry(leader).or_default() += 1;
+        }
+        let leads = |node| led.get(&node).copied().unwrap_or(0);
         let node = |member: &MemberStatus| {
             Node::of(member, &status.map.members[&member.node], leads(member.node))
         };
@@ -89,8 +104,56 @@ impl Health {
             control_leader: leaders.get(&GroupId::Control).copied(),
             nodes: status.members.iter().map(node).collect(),
             problems: health.problems,
+            is_summary: status.map.is_large() && !all,
         }
     }
+
+    fn summarize(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut racks = BTreeMap::<&str, Vec<&Node>>::new();
+        self.nodes.iter().for_each(|node| racks.entry(&node.rack).or_default().push(node));
+        let heading = [
+            "RACK",
+            "NODES",
+            "UP",
+            "UNREACHABLE",
+            "REPLICAS",
+            "LEADS",
+            "KEYS",
+            "MOST MEMORY",
+            "MOST DISK",
+        ];
+        columns(f, heading, racks.iter().map(|(rack, nodes)| rack_row(rack, nodes)))?;
+        writeln!(f)?;
+        for alike in self.problems.chunk_by(|a, b| discriminant(&a.cause) == discriminant(&b.cause))
+        {
+            alike.iter().take(ALIKE_SHOWN).try_for_each(|problem| writeln!(f, "- {problem}"))?;
+            if alike.len() > ALIKE_SHOWN {
+                writeln!(f, "- And {} more of that kind.", alike.len() - ALIKE_SHOWN)?;
+            }
+        }
+        writeln!(f, "Add --all for every node and problem.")
+    }
+}
+
+fn rack_row(rack: &str, nodes: &[&Node]) -> [String; 9] {
+    let in_state = |state| nodes.iter().filter(|it| it.state == state).count().to_string();
+    let sum = |of: fn(&Node) -> Option<usize>| nodes.iter().filter_map(|it| of(it)).sum::<usize>();
+    let fullest = |of: fn(&Node) -> Option<ResourceUsage>| {
+        let fill = |it: &ResourceUsage| it.used as f64 / it.limit as f64;
+        let all = nodes.iter().filter_map(|it| of(it));
+        or_dash(all.max_by(|a, b| fill(a).total_cmp(&fill(b))).map(share))
+    };
+    [
+        or_dash(Some(rack).filter(|rack| !rack.is_empty())),
+        nodes.len().to_string(),
+        in_state("up"),
+        in_state("unreachable"),
+        sum(|it| it.replicas).to_string(),
+        sum(|it| it.leads).to_string(),
+        nodes.iter().filter_map(|it| it.keys).sum::<u64>().to_string(),
+        fullest(|it| it.memory),
+        fullest(|it| it.disk),
+    ]
 }
 
 impl Node {
@@ -156,6 +219,9 @@ impl fmt::Display for Health {
             write!(f, ", control group led by node {node}")?;
         }
         writeln!(f, ".\n")?;
+        if self.is_summary {
+            return self.summarize(f);
+        }
         let heading = [
             "NODE", "ADDRESS", "RACK", "STATE", "REPLICAS", "LEADS", "KEYS", "INTENTS", "MEMORY",
             "DISK",

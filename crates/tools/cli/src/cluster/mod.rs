@@ -25,6 +25,9 @@ pub enum Verb {
         /// Keep asking until the cluster is healthy, for at most this long
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         wait: Option<Duration>,
+        /// List every node and problem, even of a cluster of over 64 nodes
+        #[arg(long)]
+        all: bool,
     },
     /// Move all of a node's replicas to other nodes, and give it no more
     #[command(after_help = "Example:\n  kore cluster drain 4")]
@@ -66,8 +69,8 @@ pub enum Verb {
 impl Verb {
     pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
         match self {
-            Self::Status { wait } => {
-                health::show(connection, wait.unwrap_or_default(), output).await
+            Self::Status { wait, all } => {
+                health::show(connection, wait.unwrap_or_default(), all, output).await
             }
             Self::Drain(node) => {
                 node.set_state(NodeState::Draining, &connection.open().await?, output).await
