@@ -9,6 +9,7 @@ mod deny;
 mod drivers;
 mod faults;
 mod figures;
+mod fleet;
 mod fuzz;
 mod ledger;
 mod monitoring;
@@ -36,6 +37,7 @@ enum Chore {
     Console(monitoring::Console),
     Deny(deny::Args),
     Faults(faults::Args),
+    Fleet(fleet::Args),
     Fuzz(fuzz::Args),
     Ledger(ledger::Args),
     Mutants(mutants::Args),
@@ -63,6 +65,7 @@ fn run() -> Result<()> {
         Chore::Console(args) => args.run(&sh),
         Chore::Deny(args) => args.run(&sh),
         Chore::Faults(args) => args.run(&sh),
+        Chore::Fleet(args) => args.run(&sh),
         Chore::Fuzz(args) => args.run(&sh),
         Chore::Ledger(args) => args.run(&sh),
         Chore::Mutants(args) => args.run(&sh),

@@ -32,8 +32,10 @@ pub use cluster::{
 };
 pub use nemesis::Fault;
 pub use oracle::{CopyId, History, Judgement, OperationId, Violation};
+pub use rng::SimRng;
 pub use run::{Report, run, run_with_timers};
 pub use schedule::{Time, wall_clock};
 pub use shape::Shape;
+pub use traffic::Traffic;
 pub use workload::{FOR_EVER, NARROW_STREAM, STREAM, TABLE};
 pub use world::{CALL_TIMEOUT, CallId, World};

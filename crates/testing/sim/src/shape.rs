@@ -45,6 +45,8 @@ pub struct Shape {
     /// How many machines are off until the operator adds them.
     pub spares: u32,
     pub racks: u32,
+    /// The time between the starts of the nodes that join.
+    pub start_gap: Duration,
 }
 
 impl Shape {
@@ -77,6 +79,21 @@ impl Shape {
             churns: false,
             spares: 0,
             racks: 1,
+            start_gap: Duration::ZERO,
+        }
+    }
+
+    /// The shape of a large cluster in ten racks. Five nodes found it, and the rest start over
+    /// five seconds.
+    pub fn large(nodes: u32, partitions: u32) -> Self {
+        Self {
+            initial_nodes: 5,
+            churns: true,
+            racks: 10,
+            start_gap: Duration::from_secs(5) / nodes,
+            segment_bytes: 256 << 10,
+            log_bytes: 2 << 20,
+            ..Self::plain(nodes, partitions)
         }
     }
 

@@ -19,6 +19,8 @@ pub enum Axis {
     Seconds(Range<f64>),
     /// So many a second, between these powers of ten. Each point is a run, and is marked.
     Rates(RangeInclusive<i32>),
+    /// The size of a cluster, between these powers of ten. Each point is marked.
+    Nodes(RangeInclusive<i32>),
 }
 
 pub struct Panel {

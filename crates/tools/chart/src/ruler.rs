@@ -13,7 +13,7 @@ pub struct Ruler {
 impl Ruler {
     pub fn across(axis: &Axis) -> Self {
         match axis {
-            Axis::Rates(powers) => Self::logarithmic(powers),
+            Axis::Rates(powers) | Axis::Nodes(powers) => Self::logarithmic(powers),
             Axis::Seconds(span) => {
                 Self::linear(span.clone(), round_up((span.end - span.start) / 16.0))
             }

@@ -85,7 +85,11 @@ impl Frame<'_> {
 
     fn draw_grid(&self, f: &mut Formatter) -> fmt::Result {
         let (top, width) = (self.top, self.chart.width());
-        let unit = if matches!(self.chart.axis, Axis::Rates(_)) { "/s" } else { " s" };
+        let unit = match self.chart.axis {
+            Axis::Seconds(_) => " s",
+            Axis::Rates(_) => "/s",
+            Axis::Nodes(_) => " nodes",
+        };
         for &mark in &self.across.marks {
             let x = self.x(mark);
             writeln!(f, "<path d='M{x:.1} {top}v{PANEL}' stroke='#eaeef2'/>")?;
@@ -127,7 +131,7 @@ impl Frame<'_> {
             pen = if point.is_some() { 'L' } else { 'M' };
         }
         writeln!(f, "'/>")?;
-        if matches!(self.chart.axis, Axis::Rates(_)) {
+        if !matches!(self.chart.axis, Axis::Seconds(_)) {
             for (x, y) in line.points.iter().filter_map(place) {
                 writeln!(f, "<circle cx='{x:.1}' cy='{y:.1}' r='3' fill='{colour}'/>")?;
             }

@@ -14,6 +14,8 @@ use super::host::HostState;
 use super::{Cluster, Due, HostId};
 
 const RETRY_PERIOD: Duration = Duration::from_millis(150);
+/// In a larger cluster, only the control group's nodes are asked for admission.
+const ASK_ALL_MAX: usize = 16;
 
 /// All that a data directory holds, while it is not mounted.
 #[derive(Clone)]
@@ -79,11 +81,15 @@ impl Cluster {
     }
 
     pub(super) fn begin_joining(&mut self, host: HostId) {
+        self.begin_joining_after(host, Duration::ZERO);
+    }
+
+    pub(super) fn begin_joining_after(&mut self, host: HostId, delay: Duration) {
         // A process knows its disk to be new only if it is the first to run on it.
         let disk = self.rng.pick(&[DiskState::New, DiskState::New, DiskState::Intact]);
         let incarnation = Incarnation(self.rng.bits());
         self[host].state = HostState::Joining { incarnation, disk };
-        self.schedule.after(Duration::ZERO, Due::Join(host, incarnation));
+        self.schedule.after(delay, Due::Join(host, incarnation));
     }
 
     /// Adopts a peer's map if that has our disk, and else asks to be admitted.
@@ -121,7 +127,11 @@ impl Cluster {
         match map.admission(me, &reports) {
             Ok(change) => {
                 let token = self.rng.bits();
-                for peer in self.peers_in_reach(host) {
+                let mut peers = self.peers_in_reach(host);
+                if map.ring.len() > ASK_ALL_MAX {
+                    peers.retain(|&it| map.control.holders().any(|node| self.host_of(node) == it));
+                }
+                for peer in peers {
                     self.alter_cluster(peer, token, change.clone());
                 }
             }

@@ -37,7 +37,8 @@ use crate::schedule::Schedule;
 use crate::trace::set_trace_context;
 use crate::{Shape, Time};
 
-/// A machine, shown as a letter. It keeps its address when it loses its disk and its node ID.
+/// A machine, shown as a letter, or as a number once the letters run out. It keeps its address when
+/// it loses its disk and its node ID.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct HostId(pub usize);
 
@@ -144,7 +145,7 @@ impl Cluster {
             cluster[host].clock_error_ms = cluster.rng.within(-5..=5);
             match cluster[host].identity {
                 Some(_) => cluster.boot(host, DiskState::New),
-                None => cluster.begin_joining(host),
+                None => cluster.begin_joining_after(host, shape.start_gap * host.0 as u32),
             }
         }
         cluster
@@ -179,8 +180,8 @@ impl Cluster {
 
     /// The host at the node's address.
     pub fn host_of(&self, node: NodeId) -> HostId {
-        let address = self.map.members[&node].address.as_bytes();
-        HostId(usize::from(address[0] - b'A'))
+        let address = &self.map.members[&node].address;
+        HostId(address.parse().unwrap_or_else(|_| usize::from(address.as_bytes()[0] - b'A')))
     }
 
     /// The host that this endpoint reaches at the node's address, which may be the wrong one.
@@ -194,6 +195,20 @@ impl Cluster {
         let mut claims: Vec<_> = self.hosts().filter_map(claim).collect();
         claims.sort_unstable();
         claims.into_iter().rev().map(|(_, host)| host).collect()
+    }
+
+    /// Whether the partitions are placed, and every running node has the newest map.
+    pub fn has_spread_map(&self) -> bool {
+        let mut running = self.hosts.iter().filter_map(Host::process);
+        self.map.is_formed() && running.all(|it| it.map.version == self.map.version)
+    }
+
+    /// Whether the partitions are placed, and some running replica believes that it leads each group.
+    pub fn is_led_everywhere(&self) -> bool {
+        let leads = |node, group| self[self.host_of(node)].process()?.term_led(group);
+        let mut groups = self.map.groups();
+        self.map.is_formed()
+            && groups.all(|(group, it)| it.holders().any(|node| leads(node, group).is_some()))
     }
 
     /// Gives a job to the host's process, which must be running.
@@ -266,7 +281,7 @@ impl IndexMut<HostId> for Cluster {
 
 impl fmt::Display for HostId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        char::from(b'A' + self.0 as u8).fmt(f)
+        if self.0 < 26 { char::from(b'A' + self.0 as u8).fmt(f) } else { self.0.fmt(f) }
     }
 }
 

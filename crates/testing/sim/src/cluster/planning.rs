@@ -17,6 +17,9 @@ use tracing::info;
 use super::{Cluster, Due, HostId};
 
 const PERIOD: Duration = Duration::from_millis(250);
+/// The longest time between two polls, and that of all the polls of a round.
+const GAP_MICROS_MAX: u64 = 100_000;
+const ROUND_MICROS_MAX: u64 = 10_000_000;
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -74,7 +77,8 @@ impl Cluster {
                 self.alter_cluster(host, token, change);
             }
         }
-        self.schedule.after(self.rng.micros(100..100_000), next);
+        let gap_max = GAP_MICROS_MAX.min(ROUND_MICROS_MAX / self.map.ring.len() as u64);
+        self.schedule.after(self.rng.micros(100..gap_max), next);
     }
 
     pub(super) fn ask(

@@ -84,6 +84,18 @@ impl OpenJob {
 impl World {
     /// Bootstraps a cluster, and runs it until it has the workload's table and streams.
     pub fn new(shape: Shape, seed: u64) -> Judgement<Self> {
+        let mut world = Self::bootstrap(shape, seed)?;
+        world.expect("every node has the names", |world| {
+            let cluster = &world.cluster;
+            cluster
+                .hosts()
+                .all(|host| cluster[host].process().map(|p| &p.map) == Some(cluster.map()))
+        })?;
+        Ok(world)
+    }
+
+    /// Like [`Self::new`], but only the control group is sure to have the names yet.
+    pub fn bootstrap(shape: Shape, seed: u64) -> Judgement<Self> {
         set_trace_context(Time::ZERO, None);
         let (mut rng, settings) = (SimRng::new(seed), shape.settings);
         let cluster = Cluster::bootstrap(shape, rng.fork());
@@ -103,12 +115,6 @@ impl World {
             let response = world.alter_cluster(change, CALL_TIMEOUT)?;
             require!(matches!(response, Response::Changed { .. }), "no names: {response:?}");
         }
-        world.expect("every node has the names", |world| {
-            let cluster = &world.cluster;
-            cluster
-                .hosts()
-                .all(|host| cluster[host].process().map(|p| &p.map) == Some(cluster.map()))
-        })?;
         Ok(world)
     }
 
@@ -153,6 +159,22 @@ impl World {
             self.step()?;
         }
         Ok(is_done(self))
+    }
+
+    /// Runs until `holds`, and returns how long that took. Unlike [`Self::expect`] it asks only ten
+    /// times a second, so it suits questions about every node of a large cluster.
+    pub fn wait_until(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        holds: impl Fn(&Cluster) -> bool,
+    ) -> Judgement<Duration> {
+        let began = self.now();
+        while !holds(&self.cluster) {
+            require!(self.now() - began < limit, "it never happened that {what}");
+            self.run_for(Duration::from_millis(100))?;
+        }
+        Ok(self.now() - began)
     }
 
     /// Runs until `holds`, which must come soon.
