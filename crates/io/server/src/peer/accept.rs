@@ -162,10 +162,11 @@ async fn epoch_at(address: &str, disk: DiskId, peers: &Peers) -> io::Result<Epoc
 /// Proposes to admit a new node. Only the control group's leader can, so the new node asks every
 /// voter. Returns whether the caller now needs the map, which a running member does not.
 async fn admit(peers: &Peers, proposal: MetadataProposal) -> bool {
-    let is_member = matches!(proposal.change, MetadataChange::Advertise { .. });
+    let needs_map =
+        matches!(proposal.change, MetadataChange::Join { .. } | MetadataChange::Replace { .. });
     let deadline = clock::instant() + ADMIT_TIMEOUT;
     let response = peers.node.run(Job::alter_cluster(proposal), RequestCost::of(0), deadline).await;
-    !is_member && matches!(response, Response::Changed { .. })
+    needs_map && matches!(response, Response::Changed { .. })
 }
 
 async fn serve_envelopes(

@@ -163,6 +163,7 @@ pub async fn advertise(node: Arc<Node>, kafka: String) {
 pub async fn register_address(peers: Arc<Peers>, me: NodeInfo) {
     let Peers { node, is_accepted, .. } = &*peers;
     let (security, addresses) = (&node.security, &node.view.addresses);
+    let mut backoff = Backoff::default();
     loop {
         let map = node.view.map();
         if map.members[&node.id].address == me.address || map.is_retired(node.id) {
@@ -185,7 +186,7 @@ pub async fn register_address(peers: Arc<Peers>, me: NodeInfo) {
             let proposal = MetadataProposal { token: rand::random(), change };
             propose(security, &addresses.correct(map), proposal).await;
         }
-        sleep(BACKOFF_MAX).await;
+        sleep(backoff.next(node.view.map().ring.len()).max(BACKOFF_MAX)).await;
     }
 }
 
