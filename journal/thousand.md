@@ -68,7 +68,9 @@ None of these was measured on its own.
 - **The first placement** put the last 96 of 4,096 partitions on the first 98 nodes, which the planner would then
   have had to even out. They are now spread round the ring.
 - **Repair** was bounded only for each node. At most 256 partitions now move at once, those with the fewest copies
-  first. A move that lacks a leader or a target does not count, so it cannot hold up the rest.
+  first. A move that silent nodes hold up does not count, so it cannot stop the rest. At first a move counted only
+  if some report named its leader, and the 1,000-node simulation passed the bound. We take that for leads that passed
+  between two polls.
 - **A network partition** already replaced nobody while a quarter of the nodes were silent. But once it had half
   healed, the rest were overdue, and were replaced at once. Their wait now starts again.
 - **Pressure reports** went to every node four times a second, each over a system worker's connection. Even nodes

@@ -94,7 +94,8 @@ fn repairs_the_loss_of_the_control_leaders_rack(
     println!("every group had a leader within {took:?}");
     run_until(world, traffic, "the rack was replaced", |cluster| {
         let map = cluster.map();
-        assert!(map.partitions.iter().filter(|it| !it.leaving.is_empty()).count() <= 256);
+        let moving = map.partitions.iter().filter(|it| !it.leaving.is_empty()).count();
+        assert!(moving <= 256, "{moving} partitions are moving");
         map.holders().into_iter().all(|node| !lost.contains(&cluster.host_of(node)))
     })
 }
