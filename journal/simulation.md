@@ -24,6 +24,11 @@ One seed in 100,000 still gave up (79199): a rejection open for seven seconds ne
 few adds near its start. From a dead end the search now goes back first to choices on the stuck
 batch's keys. That seed takes 40,000 branches, and none of 6,000 others more than 3,000.
 
+Seed 1126 at `cea8fca` gave up too, on a history that is sound. A stall left fourteen unbounded adds
+open together. Only five had an order that mattered, but shared keys tied in the rest, and the search
+tried their subsets. An unbounded add now has no rival if all that overlap it are such adds too, and no
+order of them can overflow. That seed takes 8,780 branches.
+
 A search that gives up counts as a failure.
 
 ## Where the oracle was wrong

@@ -3,7 +3,9 @@
 //!
 //! Versions fix most of the order, so the search seldom has a choice. It branches only where a
 //! change overlaps something that no version places: an unbounded add, a key seen absent, a
-//! batch whose receipt nobody got.
+//! batch whose receipt nobody got. Unbounded adds that overlap only each other need no branch.
+//!
+//! Such rules only choose which orders to try. A history passes only once a whole order has run.
 
 use std::collections::HashSet;
 use std::fmt::Write as _;
@@ -156,16 +158,18 @@ impl<'a> Search<'a> {
         let later = (prefix.unopened..self.transactions.len())
             .take_while(|&index| self.transactions[index].from < end);
         let others = prefix.open.iter().copied().filter(|&index| index != next).chain(later);
-        // A write counts even if it changes nothing now: it might, after its rival.
-        let mut changed =
-            (self.places[next].iter().zip(cells).zip(&self.transactions[next].touches)).filter(
-                |((place, cell), touch)| {
-                    touch.change.is_some() || prefix.table[place.cell].0 != **cell
-                },
-            );
-        changed.any(|((ours, _), _)| {
-            let mut theirs = others.clone().flat_map(|index| &self.places[index]);
-            theirs.any(|theirs| theirs.cell == ours.cell && theirs.after.and(ours.after).is_none())
+        let touches =
+            |index: usize| self.places[index].iter().zip(&self.transactions[index].touches);
+        touches(next).zip(cells).any(|((ours, touch), after)| {
+            let (before, _) = prefix.table[ours.cell];
+            let is_unordered =
+                |theirs: &Place| theirs.cell == ours.cell && theirs.after.and(ours.after).is_none();
+            let theirs = others.clone().flat_map(touches).filter(|(it, _)| is_unordered(it));
+            let rivals = theirs.map(|(_, touch)| touch);
+            // A write counts even if it changes nothing now: it might, after its rival.
+            (touch.change.is_some() || before != *after)
+                && rivals.clone().next().is_some()
+                && !before.is_same_in_any_order(rivals.chain([touch]))
         })
     }
 
@@ -238,6 +242,18 @@ impl<'a> Cell<'a> {
                 allows(*add, sum.into()).then_some(Self { value, version, ..self })?
             }
         })
+    }
+
+    /// Whether these are all unbounded adds that saw nothing, and no order of them can overflow.
+    fn is_same_in_any_order<'t>(self, mut touches: impl Iterator<Item = &'t Touch<'t>>) -> bool {
+        let widen = |reach: i64, touch: &Touch| match touch.change {
+            Some(Change::Add(add)) if !add.is_bounded() && touch.seen.is_empty() => {
+                reach.checked_add(add.delta.checked_abs()?)
+            }
+            _ => None,
+        };
+        let start = self.counter().and_then(i64::checked_abs);
+        start.and_then(|start| touches.try_fold(start, widen)).is_some()
     }
 
     fn shows(self, seen: Seen) -> bool {

@@ -41,6 +41,12 @@ impl Story {
         self.call(Request::Batch(batch.with_id(id)), from, to, answer)
     }
 
+    fn add(&mut self, deltas: &[(&'static str, i64)], from: u64, to: u64) {
+        let add = |batch: Batch, &(name, delta)| batch.add(key(name), Add::unbounded(delta));
+        let added = Receipt { writes: vec![Written::Added; deltas.len()], ..Receipt::default() };
+        self.batch(deltas.iter().fold(Batch::new(), add), from, to, Response::Verdict(Ok(added)));
+    }
+
     fn get(&mut self, name: &'static str, from: u64, to: u64, row: Option<Row>) {
         self.call(Request::Get(key(name)), from, to, Response::Row(row));
     }
@@ -48,6 +54,13 @@ impl Story {
     fn publish(&mut self, offset: u64, by: OperationId, at: u64) -> Judgement {
         let (stream_partition, at) = ((StreamId(1), PartitionId(0)), Time::from_millis(at));
         self.0.published(stream_partition, Offset(offset), Timestamp(0), &event(by), at).map(drop)
+    }
+
+    /// The search must come to an answer: giving up is neither.
+    fn has_serial_order(&self) -> bool {
+        let Err(violation) = self.0.judge() else { return true };
+        assert!(violation.0.starts_with("there is no serial order"), "{violation}");
+        false
     }
 
     fn is_sound(&self) -> bool {
@@ -120,6 +133,39 @@ fn a_sum_has_each_add_once_in_any_order() {
         }
         story.get("n", 20, 30, row(sum, 7));
         assert_eq!(story.is_sound(), is_sound);
+    }
+}
+
+/// As after a long stall. Only the order of the adds to "read" matters, but those tie in the crowd.
+#[test]
+fn a_crowd_of_unread_adds_does_not_hide_the_order_of_the_rest() {
+    for (first, second, total, is_sound) in [
+        ("100", "101", "33", true),
+        ("100", "11", "33", false),
+        ("100", "102", "33", false),
+        ("100", "101", "32", false),
+    ] {
+        let mut story = Story::new();
+        [1, 10, 100].into_iter().for_each(|it| story.add(&[("read", it), ("unread", 1)], 10, 80));
+        (0..30).for_each(|_| story.add(&[("unread", 1)], 10, 80));
+        story.get("read", 20, 90, row(first, 7));
+        story.get("read", 20, 90, row(second, 8));
+        story.get("unread", 100, 110, row(total, 9));
+        assert_eq!(story.has_serial_order(), is_sound, "{first}, {second}, {total}");
+    }
+}
+
+#[test]
+fn adds_near_the_limit_of_a_counter_need_an_order_in_which_none_overflows() {
+    for (lowered_at, is_sound) in [(20, true), (60, false)] {
+        let mut story = Story::new();
+        story.add(&[("n", i64::MAX - 5)], 0, 5);
+        // Taking this one first, as it fits, would leave no room for the next.
+        story.add(&[("n", 5)], 10, 45);
+        story.add(&[("n", 3), ("order", 1)], 10, 50);
+        story.add(&[("n", -3), ("order", 10)], lowered_at, 70);
+        story.get("order", 20, 70, row("1", 7));
+        assert_eq!(story.has_serial_order(), is_sound);
     }
 }
 
