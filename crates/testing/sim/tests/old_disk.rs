@@ -117,6 +117,31 @@ fn an_incarnation_cannot_come_and_go_while_an_attestor_is_not_watching() -> Judg
     only_b_knows(world)
 }
 
+/// A trusted run needs no reports, so C never accepts it, and cannot name it to the run after it.
+/// Only the wait keeps it from coming and going between two of C's looks.
+#[test]
+fn nor_can_a_run_that_an_operator_trusts() -> Judgement {
+    // Whether a run could fit in one blink depends on its election, so this tries several.
+    for moments in 1..=8 {
+        let mut world = an_order_that_is_pending()?;
+        world.cluster.kill(A);
+        let copy = world.cluster.copy_disk(A);
+        world.run_for(moments * A_MOMENT)?;
+
+        cut_off(&mut world);
+        let began = world.now();
+        boot(&mut world, A)?;
+        world.cluster.trust_disk(A);
+        commit(&mut world, "paid")?;
+        let took = world.now() - began;
+
+        world.cluster.put_back(A, &copy);
+        only_b_knows(world)?;
+        assert!(took >= Duration::from_secs(2), "it did not wait for C: {took:?}");
+    }
+    Ok(())
+}
+
 /// C hears every heartbeat, and the copy has the last of them. It lacks only the last flushes.
 #[test]
 fn a_copy_that_is_younger_than_the_last_heartbeat_is_not_attested() -> Judgement {
