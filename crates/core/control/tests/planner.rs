@@ -296,6 +296,26 @@ fn a_demoted_node_is_given_no_leaders_and_gets_them_back_a_few_at_a_time() {
 }
 
 #[test]
+fn a_demoted_node_that_follows_no_hot_partition_gets_its_whole_share_back() {
+    let mut fleet = Fleet::new(10, 1);
+    fleet.rate = |_, _| 300;
+    fleet.run(30);
+    let slow = fleet.map.partitions[0].replicas[0];
+    fleet.demoted = Some(slow);
+    fleet.run(15);
+    assert_eq!(fleet.led(slow), 0);
+
+    fleet.demoted = None;
+    for _ in 0..60 {
+        let before = fleet.led(slow);
+        fleet.run(1);
+        assert!(fleet.led(slow) <= before + 16);
+    }
+    assert!(fleet.led(slow) >= 40, "{}", fleet.led(slow));
+    assert_eq!(fleet.copied, 0);
+}
+
+#[test]
 fn room_is_soon_made_for_a_hot_partition_on_its_replicas_and_again_after_a_failover() {
     let mut fleet = Fleet::new(40, 1);
     fleet.rate = |group, _| if group == HOT { 75_000 } else { 4_000 };
