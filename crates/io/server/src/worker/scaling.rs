@@ -42,6 +42,10 @@ const MERGED_COST: f64 = 0.6;
 const MEAN_LOAD_WITHOUT_SPARE: f64 = 0.78;
 const PEAK_LOAD_WITHOUT_SPARE: f64 = 1.0;
 
+/// The most that one period counts of what a thread reports, and the most that is left for later ones.
+const COUNTED_MAX: f64 = 1.5;
+const UNCOUNTED_MAX: f64 = 50.0;
+
 /// The measurements of one period.
 pub struct LoadSample {
     /// Each thread's load, without its waits for a core. `behind` is its share of time in long
@@ -64,6 +68,8 @@ pub struct Scaler {
     /// The moving averages of each thread's load, and of its share of time in long iterations.
     loads: Vec<f64>,
     behind: Vec<f64>,
+    /// What has been reported and not yet counted in `weights`, `loads` and `behind`.
+    uncounted: [Vec<f64>; 3],
     spare_cores: usize,
     is_short_of_cores: bool,
     /// The periods in a row in which one thread fewer would have sufficed. A thread is removed at
@@ -83,6 +89,7 @@ impl Scaler {
             assignment,
             weights: zeroes.clone(),
             behind: zeroes.clone(),
+            uncounted: [(); 3].map(|()| zeroes.clone()),
             spare_cores: shards,
             is_short_of_cores: false,
             loads: zeroes,
@@ -97,12 +104,10 @@ impl Scaler {
     pub fn step(&mut self, sample: &LoadSample) -> &[usize] {
         let LoadSample { threads, behind, shards, .. } = sample;
         (self.spare_cores, self.is_short_of_cores) = (sample.spare_cores, sample.is_short_of_cores);
-        for (smoothed, latest) in self.behind.iter_mut().zip(behind) {
-            *smoothed += BEHIND_SMOOTHING * (latest.min(2.0) - *smoothed);
-        }
-        let pairs = self.loads.iter_mut().zip(threads).chain(self.weights.iter_mut().zip(shards));
-        // Samples are capped, because a thread reports a long iteration all at once.
-        pairs.for_each(|(smoothed, latest)| *smoothed += SMOOTHING * (latest.min(1.5) - *smoothed));
+        let [of_shards, of_threads, of_behind] = &mut self.uncounted;
+        smooth(&mut self.weights, of_shards, shards, SMOOTHING);
+        smooth(&mut self.loads, of_threads, threads, SMOOTHING);
+        smooth(&mut self.behind, of_behind, behind, BEHIND_SMOOTHING);
         self.cooldown = self.cooldown.saturating_sub(1);
         self.since_shrinking = self.since_shrinking.saturating_add(1);
         if self.since_shrinking.is_multiple_of(SHRINK_AFTER_PERIODS_MAX) {
@@ -249,6 +254,19 @@ impl Scaler {
     }
 }
 
+/// Moves each average towards its latest report.
+///
+/// A thread reports an iteration of its event loop when that ends, however many periods it took.
+/// The excess counts in the next periods. If it were dropped, a thread would look idler the further
+/// it fell behind, and would never get help.
+fn smooth(averages: &mut [f64], uncounted: &mut [f64], reports: &[f64], weight: f64) {
+    for ((average, uncounted), report) in averages.iter_mut().zip(uncounted).zip(reports) {
+        let counted = (*uncounted + report).min(COUNTED_MAX);
+        *uncounted = (*uncounted + report - counted).min(UNCOUNTED_MAX);
+        *average += weight * (counted - *average);
+    }
+}
+
 fn min_by_key(items: impl Iterator<Item = usize>, key: impl Fn(usize) -> f64) -> Option<usize> {
     items.map(|item| (key(item), item)).min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, item)| item)
 }
@@ -346,6 +364,29 @@ mod tests {
         assert_eq!(scaler.threads(), 1);
         run_with(0, &mut scaler, &[0.3; 7], 3 * SECOND);
         assert!(wanted(&scaler, &[0.3; 7]).iter().all(|&it| it <= 1.0));
+    }
+
+    #[test]
+    fn a_thread_whose_iterations_last_many_periods_gets_help() {
+        for spare_cores in [0, 2] {
+            let mut scaler = idle(7);
+            let home = scaler.assignment[0];
+            for period in 1..=SECOND {
+                let reported = if period % 12 == 0 { 12.0 } else { 0.0 };
+                let mut threads = vec![0.0; 7];
+                threads[home] = reported;
+                let (behind, shards) = (threads.clone(), vec![reported / 7.0; 7]);
+                let is_short_of_cores = false;
+                scaler.step(&LoadSample {
+                    threads,
+                    behind,
+                    shards,
+                    spare_cores,
+                    is_short_of_cores,
+                });
+            }
+            assert!(scaler.threads() > 1, "with {spare_cores} spare cores");
+        }
     }
 
     #[test]
