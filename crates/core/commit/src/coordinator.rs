@@ -233,7 +233,12 @@ impl<C> Coordinator<C> {
                 return None;
             }
         };
-        self.session(attempt.home).on_home_reply(window, cx.now);
+        let is_late = batch.is_answer_late(cx.now);
+        let session = self.session(attempt.home);
+        session.on_home_reply(window, cx.now);
+        if !is_late {
+            session.congestion.on_timely_answer(session.running, cx.now);
+        }
         self.on_decide_result(attempt, result, cx);
         record.filter(|record| !record.participants.is_empty())
     }
@@ -279,11 +284,11 @@ impl<C> Coordinator<C> {
         self.overdue_partitions.clear();
         for (&sequence, batch) in &mut self.batches {
             self.overdue_partitions.extend(batch.overdue(now));
-            if batch.leave_window(now) {
-                self.sessions
-                    .get_mut(&batch.attempt.home)
-                    .expect("a batch in a window has a session")
-                    .running -= 1;
+            if let Some(session) = self.sessions.get_mut(&batch.attempt.home) {
+                session.running -= u32::from(batch.leave_window(now));
+                if batch.is_answer_late(now) {
+                    session.congestion.on_late_answer(now);
+                }
             }
             if !batch.is_irrevocable() && batch.callers.iter().all(|(_, deadline)| *deadline <= now)
             {

@@ -16,6 +16,7 @@ use kore_partition::{
 };
 use smallvec::SmallVec;
 
+use crate::congestion::LATE_AFTER;
 use crate::coordinator::{BUSY, INTERRUPTED};
 use crate::message::ResendTimer;
 use crate::plan::SubBatchMeta;
@@ -126,6 +127,11 @@ impl<C> InflightBatch<C> {
     /// Whether it waits for home's answer to its Decide.
     pub fn is_sent(&self) -> bool {
         matches!(self.stage, Stage::Sent { .. })
+    }
+
+    /// Whether that answer is so late that home seems overloaded.
+    pub fn is_answer_late(&self, now: Instant) -> bool {
+        matches!(self.stage, Stage::Sent { until } if now + DECIDE_TIMEOUT >= until + LATE_AFTER)
     }
 
     pub fn is_backing_off(&self) -> bool {

@@ -22,6 +22,7 @@
 //! The numbered rules are in `docs/commit.md`. `journal/commit-protocol.md` and
 //! `journal/parallel-commit.md` have the alternatives.
 
+mod congestion;
 mod coordinator;
 mod gate;
 mod inflight;

@@ -22,6 +22,10 @@ const INQUIRY_PERIOD: Duration = Duration::from_millis(100);
 /// An Inquire aborts a remote coordinator's attempt if that is undecided. So such an intent waits
 /// this many periods, which is about as long as its coordinator waits for votes.
 const REMOTE_INQUIRY_PERIODS: usize = 5;
+/// When more of those are overdue than this, home is probably overloaded, and every partition has as
+/// many. Each is then asked about only once in [`ROTATION_PERIODS`], so as not to make that worse.
+const REMOTE_INQUIRIES_FEW: usize = 16;
+const ROTATION_PERIODS: u64 = 5;
 
 /// The participant's role in two-phase commit.
 #[derive(Clone, Debug, Hash)]
@@ -34,6 +38,8 @@ pub(crate) struct ParticipantRole {
     next_inquiry: Instant,
     /// The partition's positions at the last few checks, latest first. They tell an intent's age.
     past_positions: [ApplyPosition; REMOTE_INQUIRY_PERIODS],
+    /// Selects the remote attempts to ask about next, when there are many.
+    rotation: u64,
 }
 
 impl ParticipantRole {
@@ -43,6 +49,7 @@ impl ParticipantRole {
             resolving: Unordered::default(),
             next_inquiry: cx.now,
             past_positions: [cx.partition.position(); REMOTE_INQUIRY_PERIODS],
+            rotation: 0,
         }
     }
 
@@ -112,13 +119,20 @@ impl ParticipantRole {
         if cx.now < self.next_inquiry {
             return;
         }
-        for (attempt, position) in cx.partition.unresolved_intents(self.past_positions[0]) {
-            let is_due =
-                !attempt.is_remote() || position <= self.past_positions[REMOTE_INQUIRY_PERIODS - 1];
-            if is_due && !self.resolving.contains_key(&attempt) {
-                let message = Message::Inquire { attempt, position };
-                cx.actions.push(TxnAction::Send { to: attempt.home, message, is_resend: true });
-            }
+        let is_due = |&(attempt, position): &(Attempt, ApplyPosition)| {
+            let is_old = position <= self.past_positions[REMOTE_INQUIRY_PERIODS - 1];
+            (is_old || !attempt.is_remote()) && !self.resolving.contains_key(&attempt)
+        };
+        let mut due: Vec<_> =
+            cx.partition.unresolved_intents(self.past_positions[0]).filter(is_due).collect();
+        if due.iter().filter(|(attempt, _)| attempt.is_remote()).count() > REMOTE_INQUIRIES_FEW {
+            self.rotation = (self.rotation + 1) % ROTATION_PERIODS;
+            let has_turn = |it: &Attempt| it.sequence % ROTATION_PERIODS == self.rotation;
+            due.retain(|(attempt, _)| !attempt.is_remote() || has_turn(attempt));
+        }
+        for (attempt, position) in due {
+            let message = Message::Inquire { attempt, position };
+            cx.actions.push(TxnAction::Send { to: attempt.home, message, is_resend: true });
         }
         self.past_positions.rotate_right(1);
         (self.next_inquiry, self.past_positions[0]) =

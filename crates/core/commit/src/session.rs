@@ -13,6 +13,7 @@ use std::time::Duration;
 use kore_model::{Instant, NotAttempted, PartitionId, Response, Term};
 use kore_partition::{Attempt, Decide, SessionId, rare};
 
+use crate::congestion::CongestionWindow;
 use crate::coordinator::{BUSY, Submission};
 use crate::{Message, TxnAction, TxnContext};
 
@@ -33,8 +34,9 @@ pub(crate) struct Session<C> {
     home: PartitionId,
     /// Home's term, and its ID for this session. `None` until home has first answered.
     opened: Option<(Term, SessionId)>,
-    /// How many batches may run at once, and how many do.
+    /// How many batches home lets us run at once. `congestion` may allow fewer.
     window: u32,
+    pub congestion: CongestionWindow,
     pub running: u32,
     /// The serial number of the last Decide sent.
     serial: u64,
@@ -50,6 +52,7 @@ impl<C> Session<C> {
             home,
             opened: None,
             window: 0,
+            congestion: CongestionWindow::new(),
             running: 0,
             serial: 0,
             waiting: VecDeque::new(),
@@ -80,7 +83,8 @@ impl<C> Session<C> {
 
     /// Takes the next waiting batch, if the window has room for it.
     pub fn admit(&mut self) -> Option<Submission<C>> {
-        (self.running < self.window).then(|| self.waiting.pop_front())?.map(|(_, it)| it)
+        let has_room = self.running < self.window.min(self.congestion.size());
+        has_room.then(|| self.waiting.pop_front())?.map(|(_, it)| it)
     }
 
     /// Handles home's answer to an Open. Returns whether that ends an earlier session.

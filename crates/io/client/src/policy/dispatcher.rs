@@ -497,6 +497,11 @@ impl<W> Dispatcher<W> {
         if call.pending.is_map_recent_enough(self.map()) {
             response = call.pending.on_map_refreshed(now, self.router.map(), &mut self.rng);
         }
+        if let (CallStage::Sent { group, .. }, Some(Response::Final(_))) = (sent, &response)
+            && let (Some(home), None) = (group.partition(), call.pending.coordinator)
+        {
+            self.hot_homes.on_decided_at(home);
+        }
         // When a remote coordinator is busy, the cause is the batch's home.
         let home =
             || call.pending.coordinator.and_then(|_| call.pending.group(&self.map().catalog).ok());

@@ -12,8 +12,9 @@ use super::router::Router;
 /// After this long, one batch goes directly to the home, whose response shows whether it is still
 /// hot.
 const RENEW_AFTER: Duration = Duration::from_secs(5);
-/// Meanwhile the other batches use remote coordinators for this long, which outlasts a failover of
-/// the home.
+/// Meanwhile the other batches go on using remote coordinators. The hint ends if the home has decided
+/// that batch, and has not said within this long that it is hot. A home that is too busy to decide it
+/// is sent another batch instead.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The partitions that the client believes to be hot.
@@ -24,12 +25,21 @@ pub struct HotHomes(BTreeMap<PartitionId, Hint>);
 struct Hint {
     until: Instant,
     is_renewing: bool,
+    /// Home has decided a batch that was sent to it since the renewal began.
+    is_answered: bool,
 }
 
 impl HotHomes {
     pub fn learn(&mut self, now: Instant, partitions: Vec<PartitionId>) {
-        let hint = Hint { until: now + RENEW_AFTER, is_renewing: false };
+        let hint = Hint { until: now + RENEW_AFTER, is_renewing: false, is_answered: false };
         self.0.extend(partitions.into_iter().map(|partition| (partition, hint)));
+    }
+
+    /// Notes that a batch which was sent directly to its home has been decided.
+    pub fn on_decided_at(&mut self, home: PartitionId) {
+        if let Some(hint) = self.0.get_mut(&home) {
+            hint.is_answered = hint.is_renewing;
+        }
     }
 
     /// Returns the partition whose leader should coordinate the batch, if that is not its home. A
@@ -59,10 +69,10 @@ impl HotHomes {
         if now < hint.until {
             return Some(coordinator);
         }
-        if hint.is_renewing {
+        if hint.is_answered {
             self.0.remove(&home);
         } else {
-            self.0.insert(home, Hint { until: now + RENEWAL_TIMEOUT, is_renewing: true });
+            self.0.insert(home, Hint { until: now + RENEWAL_TIMEOUT, is_renewing: true, ..hint });
         }
         None
     }

@@ -247,7 +247,7 @@ impl<'a> Cell<'a> {
     /// Whether these are all unbounded adds that saw nothing, and no order of them can overflow.
     fn is_same_in_any_order<'t>(self, mut touches: impl Iterator<Item = &'t Touch<'t>>) -> bool {
         let widen = |reach: i64, touch: &Touch| match touch.change {
-            Some(Change::Add(add)) if !add.is_bounded() && touch.seen.is_empty() => {
+            Some(Mutation::Add(add)) if !add.is_bounded() && touch.seen.is_empty() => {
                 reach.checked_add(add.delta.checked_abs()?)
             }
             _ => None,

@@ -31,6 +31,18 @@ fn one_batch_renews_the_hint_and_without_an_answer_it_lapses() {
 }
 
 #[test]
+fn the_hint_lasts_while_home_is_too_busy_to_decide_the_batch_that_renews_it() {
+    let mut story = Story::new();
+    story.step(Input::HotPartitions(vec![P0]));
+    for _ in 0..3 {
+        story.wait_ms(6000);
+        story.put();
+        assert_eq!(story.coordinator(), None);
+        assert!(story.commit_one().is_some());
+    }
+}
+
+#[test]
 fn a_batch_that_is_sent_home_goes_there_at_once_and_alone() {
     let mut story = Story::new();
     story.step(Input::HotPartitions(vec![P0]));
