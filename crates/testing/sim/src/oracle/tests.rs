@@ -43,8 +43,9 @@ impl Story {
 
     fn add(&mut self, deltas: &[(&'static str, i64)], from: u64, to: u64) {
         let add = |batch: Batch, &(name, delta)| batch.add(key(name), Add::unbounded(delta));
-        let added = Receipt { writes: vec![Written::Added; deltas.len()], ..Receipt::default() };
-        self.batch(deltas.iter().fold(Batch::new(), add), from, to, Response::Verdict(Ok(added)));
+        let added =
+            Receipt { writes: vec![WriteResult::Added; deltas.len()], ..Receipt::default() };
+        self.batch(deltas.iter().fold(Batch::new(), add), from, to, Response::Final(Ok(added)));
     }
 
     fn get(&mut self, name: &'static str, from: u64, to: u64, row: Option<Row>) {
