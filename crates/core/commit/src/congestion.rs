@@ -4,6 +4,9 @@
 //! queued a whole window, attempts would time out before they were decided, and it would spend its
 //! time on work that nobody waits for. So each session also keeps a window of its own, which shrinks
 //! while home's answers are late. Only speed depends on it. See `journal/hot-home.md`.
+//!
+//! There is no slow start. The window also counts batches that wait for votes, so a small one would
+//! let a silent participant hold up the batches that do not need it (rule 12).
 
 use std::time::Duration;
 
@@ -12,38 +15,39 @@ use kore_model::Instant;
 /// An answer to a Decide is late after this long. That is well before participants begin to ask home
 /// about the attempt.
 pub(crate) const LATE_AFTER: Duration = Duration::from_millis(250);
-const SIZE_INITIAL: u32 = 16;
+/// The window stops applying when no answer has been late for this long.
+const LIFTED_AFTER: Duration = Duration::from_secs(5);
 const SIZE_MIN: u32 = 4;
 
 /// How many batches a session may run without adding to a queue at home.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct CongestionWindow {
     size: u32,
-    /// Until then, late answers are to Decides from before the last decrease.
-    next_decrease: Instant,
+    last_decrease: Option<Instant>,
 }
 
 impl CongestionWindow {
-    pub fn new() -> Self {
-        Self { size: SIZE_INITIAL, next_decrease: Instant::default() }
-    }
-
-    pub fn size(&self) -> u32 {
-        self.size
+    pub fn size(&self, now: Instant) -> u32 {
+        if self.has_decreased_within(LIFTED_AFTER, now) { self.size } else { u32::MAX }
     }
 
     /// Grows by one, and so doubles in a round trip, if at least half of the window is in use.
     pub fn on_timely_answer(&mut self, running: u32, now: Instant) {
-        if 2 * running >= self.size && now >= self.next_decrease {
+        if 2 * running >= self.size && !self.has_decreased_within(LATE_AFTER, now) {
             self.size += 1;
         }
     }
 
-    pub fn on_late_answer(&mut self, now: Instant) {
-        if now >= self.next_decrease {
-            self.size = (self.size / 2).max(SIZE_MIN);
-            self.next_decrease = now + LATE_AFTER;
+    /// Halves the window, unless the late Decide was sent before the last decrease.
+    pub fn on_late_answer(&mut self, running: u32, now: Instant) {
+        if !self.has_decreased_within(LATE_AFTER, now) {
+            self.size = (self.size(now).min(running) / 2).max(SIZE_MIN);
+            self.last_decrease = Some(now);
         }
+    }
+
+    fn has_decreased_within(&self, period: Duration, now: Instant) -> bool {
+        self.last_decrease.is_some_and(|then| now < then + period)
     }
 }
 
@@ -52,19 +56,29 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_grows_only_while_it_is_used_and_halves_once_for_each_period() {
-        let (mut window, start) = (CongestionWindow::new(), Instant::default());
+    fn it_halves_once_for_each_period_and_grows_only_while_it_is_used() {
+        let (mut window, start) = (CongestionWindow::default(), Instant::default());
+        window.on_late_answer(40, start);
+        window.on_late_answer(40, start + LATE_AFTER / 2);
+        window.on_timely_answer(40, start + LATE_AFTER / 2);
+        assert_eq!(window.size(start), 20);
+
+        let later = start + LATE_AFTER;
         for _ in 0..100 {
-            window.on_timely_answer(20, start);
+            window.on_timely_answer(20, later);
         }
-        assert_eq!(window.size(), 41);
-        window.on_late_answer(start);
-        window.on_late_answer(start + LATE_AFTER / 2);
-        window.on_timely_answer(20, start + LATE_AFTER / 2);
-        assert_eq!(window.size(), 20);
+        assert_eq!(window.size(later), 41);
         for period in 1..10 {
-            window.on_late_answer(start + period * LATE_AFTER);
+            window.on_late_answer(40, start + period * LATE_AFTER);
         }
-        assert_eq!(window.size(), SIZE_MIN);
+        assert_eq!(window.size(start + 10 * LATE_AFTER), SIZE_MIN);
+    }
+
+    #[test]
+    fn it_applies_only_while_answers_have_lately_been_late() {
+        let (mut window, start) = (CongestionWindow::default(), Instant::default());
+        assert_eq!(window.size(start), u32::MAX);
+        window.on_late_answer(40, start);
+        assert_eq!(window.size(start + LIFTED_AFTER), u32::MAX);
     }
 }

@@ -141,7 +141,7 @@ impl<C> Coordinator<C> {
 
     /// Starts as many of the session's batches as its window has room for.
     fn admit(&mut self, home: PartitionId, cx: &mut TxnContext<C>) {
-        while let Some(submission) = self.session(home).admit() {
+        while let Some(submission) = self.session(home).admit(cx.now) {
             let bytes = submission.plan.bytes;
             match self.join_inflight_copy(submission, cx) {
                 Some(submission) => {
@@ -287,7 +287,7 @@ impl<C> Coordinator<C> {
             if let Some(session) = self.sessions.get_mut(&batch.attempt.home) {
                 session.running -= u32::from(batch.leave_window(now));
                 if batch.is_answer_late(now) {
-                    session.congestion.on_late_answer(now);
+                    session.congestion.on_late_answer(session.running, now);
                 }
             }
             if !batch.is_irrevocable() && batch.callers.iter().all(|(_, deadline)| *deadline <= now)

@@ -52,7 +52,7 @@ impl<C> Session<C> {
             home,
             opened: None,
             window: 0,
-            congestion: CongestionWindow::new(),
+            congestion: CongestionWindow::default(),
             running: 0,
             serial: 0,
             waiting: VecDeque::new(),
@@ -82,8 +82,8 @@ impl<C> Session<C> {
     }
 
     /// Takes the next waiting batch, if the window has room for it.
-    pub fn admit(&mut self) -> Option<Submission<C>> {
-        let has_room = self.running < self.window.min(self.congestion.size());
+    pub fn admit(&mut self, now: Instant) -> Option<Submission<C>> {
+        let has_room = self.running < self.window.min(self.congestion.size(now));
         has_room.then(|| self.waiting.pop_front())?.map(|(_, it)| it)
     }
 
