@@ -57,6 +57,7 @@ impl RaftGroup {
         assert!(self.can_propose());
         let (last, payload) = (self.last_log_id(), Bytes::from(payload));
         cx.state.catch_up.note_proposed(payload.len());
+        self.log_samples.note_proposed(payload.len());
         if self.has_ready() {
             return self.append(Entry { data: payload, ..Entry::default() });
         }

@@ -3,25 +3,25 @@
 //!
 //! See `journal/catch-up.md`.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use kore_model::NodeId;
 use kore_partition::rare;
 use raft::eraftpb::{Entry, EntryType};
 
+use super::pacing::MESSAGE_BYTES;
 use super::{RaftGroup, node_id, raft_internals};
 use crate::Effect;
 use crate::context::Context;
 use crate::wal::{WalRecord, read_record};
 
-/// Old entries are sent in messages of about this size.
-const READ_BYTES: u32 = 128 << 10;
-/// How many messages of entries from the WAL may be in flight to one follower. It is small, so that
-/// hundreds of groups can catch up together without flooding the follower's node.
-const READS_IN_FLIGHT: usize = 2;
-/// The same for entries from memory. It is larger, so that a follower can gain on a hot partition.
+/// How many messages of entries from memory may be in flight to one follower. It is enough to gain on
+/// a hot partition.
 const FROM_MEMORY_IN_FLIGHT: usize = 32;
 /// About how many bytes an entry adds to a message besides its payload.
 const ENTRY_BYTES: usize = 16;
+const SIZE_SAMPLES: usize = 8;
 
 impl RaftGroup {
     /// Sends lagging followers the old entries that are still in memory, as far as the budget
@@ -34,7 +34,7 @@ impl RaftGroup {
             let (log, mut bytes) = (self.raft.store(), 0);
             let entries = (next..=log.last()).map(|index| log.in_memory(index));
             let entries = entries.take_while(|entry| {
-                let fits = bytes < READ_BYTES as usize;
+                let fits = bytes < MESSAGE_BYTES;
                 bytes += if fits { entry.payload.len() + ENTRY_BYTES } else { 0 };
                 fits
             });
@@ -67,24 +67,26 @@ impl RaftGroup {
     pub(super) fn catch_up_from_disk(&mut self, cx: &mut Context) {
         let log = self.raft.store();
         for (&follower, progress) in self.raft.prs().iter() {
-            let has_room = !progress.is_paused() && progress.ins.count() < READS_IN_FLIGHT;
             let on_disk = progress.next_idx..log.first_in_memory();
             if on_disk.is_empty()
                 || on_disk.start < log.first().max(self.readable_from)
-                || !has_room
+                || progress.is_paused()
                 || follower == self.raft.id
                 || self.reading_for.contains_key(&follower)
                 || self.leader_transfer.is_at_disk_limit(node_id(follower))
-                || !self.may_send_old_entries(cx)
             {
+                continue;
+            }
+            let window = self.log_samples.read_window(self.estimate_bytes(on_disk.clone(), cx));
+            if progress.ins.count() >= window.messages || !self.may_send_old_entries(cx) {
                 continue;
             }
             let mut bytes = 0;
             let locations = on_disk.filter_map(|index| log.location(index));
             let spans = locations.map_while(|location| cx.state.wal.span(location));
             let spans = spans.take_while(|span| {
-                let fits = bytes < READ_BYTES;
-                bytes += span.len;
+                let fits = bytes < window.message_bytes;
+                bytes += span.len as usize;
                 fits
             });
             let spans: Vec<_> = spans.collect();
@@ -95,6 +97,14 @@ impl RaftGroup {
             self.reading_for.insert(follower, self.needs_from);
             cx.effects.push(Effect::Read { group: self.group, ticket: follower, spans });
         }
+    }
+
+    /// About how many bytes of the WAL these entries take, going by the first few.
+    fn estimate_bytes(&self, indexes: Range<u64>, cx: &Context) -> usize {
+        let count = (indexes.end - indexes.start) as usize;
+        let locations = indexes.take(SIZE_SAMPLES).filter_map(|it| self.raft.store().location(it));
+        let sampled = locations.filter_map(|it| cx.state.wal.span(it)).map(|it| it.len as usize);
+        sampled.sum::<usize>() * count / count.min(SIZE_SAMPLES)
     }
 
     /// Sends the entries that were read from the WAL for a follower, if it still needs them.

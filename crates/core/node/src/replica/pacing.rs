@@ -27,6 +27,14 @@ const EARNED_PER_BYTE: i64 = 2;
 /// node has about four leaders' nodes sending to it.
 const SENDERS: u64 = 4;
 const BYTES_PER_SECOND_MIN: u64 = 16 << 20;
+/// Old entries are sent in messages of about this size, or larger for a hot partition.
+pub(super) const MESSAGE_BYTES: usize = 128 << 10;
+const MESSAGE_BYTES_MAX: usize = 1 << 20;
+/// How many messages of entries from the WAL may be in flight to one follower.
+const READS_MIN: usize = 2;
+const READS_MAX: usize = 8;
+/// All groups' backlogs are in one WAL, so this bounds their windows together to a part of its size.
+const BACKLOG_PER_WINDOW: usize = 32;
 
 /// A token bucket for the old entries that one worker sends.
 #[derive(Debug, Default)]
@@ -40,7 +48,33 @@ pub(crate) struct CatchUpBudget {
 pub(super) struct LogSamples {
     applied: [u64; 2],
     last: [u64; 2],
+    /// The bytes that it proposed between those samples, and since.
+    proposed: [usize; 2],
     samples: Interval,
+}
+
+/// How much of the WAL may be in flight to one follower.
+pub(super) struct ReadWindow {
+    pub message_bytes: usize,
+    pub messages: usize,
+}
+
+impl LogSamples {
+    pub fn note_proposed(&mut self, bytes: usize) {
+        self.proposed[1] += bytes;
+    }
+
+    /// The window for a follower that lacks about `backlog_bytes` of the WAL.
+    ///
+    /// It is small for most groups, so that hundreds can catch up together without flooding the
+    /// follower's node. It holds two periods of the group's writes, or a follower with a long round
+    /// trip would never gain on a hot partition. It also holds a share of a large backlog, because a
+    /// new leader has no writes until that follower has caught up.
+    pub fn read_window(&self, backlog_bytes: usize) -> ReadWindow {
+        let bytes = (2 * self.proposed[0]).max(backlog_bytes / BACKLOG_PER_WINDOW);
+        let message_bytes = (bytes / READS_MAX).clamp(MESSAGE_BYTES, MESSAGE_BYTES_MAX);
+        ReadWindow { message_bytes, messages: (bytes / message_bytes).clamp(READS_MIN, READS_MAX) }
+    }
 }
 
 impl CatchUpBudget {
@@ -68,6 +102,7 @@ impl RaftGroup {
             (self.applied(), self.last_log_id().index, &mut self.log_samples);
         if log.samples.is_due(cx.now.instant, SAMPLE_PERIOD) {
             (log.applied, log.last) = ([log.applied[1], applied], [log.last[1], last]);
+            log.proposed = [log.proposed[1], 0];
         }
         self.raft.mut_store().withheld_through = self.log_samples.applied[0];
     }
@@ -77,5 +112,24 @@ impl RaftGroup {
     pub(super) fn may_send_old_entries(&self, cx: &mut Context) -> bool {
         self.raft.raft_log.committed < self.log_samples.last[0].min(self.last_log_id().index)
             || cx.state.catch_up.has_room(&cx.state.config, cx.now.instant)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn window_bytes(proposed: usize, backlog: usize) -> usize {
+        let samples = LogSamples { proposed: [proposed, 0], ..LogSamples::default() };
+        let ReadWindow { message_bytes, messages } = samples.read_window(backlog);
+        message_bytes * messages
+    }
+
+    #[test]
+    fn the_window_grows_only_for_a_high_rate_of_writes_or_a_large_backlog() {
+        assert_eq!(window_bytes(50 << 10, 4 << 20), 256 << 10);
+        assert_eq!(window_bytes(2 << 20, 0), 4 << 20);
+        assert_eq!(window_bytes(0, 64 << 20), 2 << 20);
+        assert_eq!(window_bytes(1 << 30, 1 << 30), 8 << 20);
     }
 }
