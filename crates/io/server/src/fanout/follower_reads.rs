@@ -44,6 +44,9 @@ const REDIRECT_AFTER_REVIEWS: RangeInclusive<usize> = 2..=10;
 const REPLAY_EVENTS: u64 = 100_000;
 /// A follower whose newest events are this old is not keeping up.
 const FOLLOWER_LAG_MAX: Duration = Duration::from_millis(500);
+/// The same for a hot partition. Its readers would fill the leader's link, and so delay the appends
+/// that its followers need in order to catch up.
+const HOT_FOLLOWER_LAG_MAX: Duration = Duration::from_secs(3);
 
 /// The recent progress of one reader in one partition.
 #[derive(Debug, Default)]
@@ -122,9 +125,8 @@ impl ReaderStats {
             !std::mem::replace(&mut self.was_idle, events_sent == 0) && events_sent == 0;
         let is_quiet =
             (events_sent < QUIET_EVENTS && !is_paused) || self.cool_reviews >= Some(COOL_REVIEWS);
-        let is_late = self
-            .last_page_time
-            .is_some_and(|last_page_time| last_page_time + FOLLOWER_LAG_MAX < now);
+        let lag_max = if self.is_hot() { HOT_FOLLOWER_LAG_MAX } else { FOLLOWER_LAG_MAX };
+        let is_late = self.last_page_time.is_some_and(|time| time + lag_max < now);
         self.events_left == Some(0) && (self.has_replayed || is_quiet || is_late)
     }
 
@@ -132,6 +134,17 @@ impl ReaderStats {
     /// each review. Without this, a follower that once stalled would never get its readers back.
     pub fn should_rebalance(&self, random: u32) -> bool {
         self.events_left == Some(0) && random.is_multiple_of(REBALANCE_REVIEWS)
+    }
+
+    /// Whether a follower on a slow node sends this reader back. It keeps the readers of a hot
+    /// partition, because they may be what makes it slow, and would do the same to the next replica.
+    pub fn should_leave_slow_node(&self) -> bool {
+        self.has_sent_page() && !self.is_hot()
+    }
+
+    /// Whether a follower's reviews have found the partition hot.
+    fn is_hot(&self) -> bool {
+        self.cool_reviews.is_some()
     }
 
     fn is_replaying(&self) -> bool {
@@ -187,6 +200,16 @@ mod tests {
             at_follower.should_return(NOW)
         });
         assert_eq!(returned_at, Some(stall.len() + COOL_REVIEWS - 1));
+    }
+
+    #[test]
+    fn a_follower_that_is_slow_or_a_little_late_keeps_only_the_readers_of_a_hot_partition() {
+        for (events, returns) in [(5000, false), (300, true)] {
+            let mut at_follower = ReaderStats::default();
+            send(&mut at_follower, events, 0);
+            assert_eq!(at_follower.should_return(NOW + 2 * FOLLOWER_LAG_MAX), returns);
+            assert_eq!(at_follower.should_leave_slow_node(), returns);
+        }
     }
 
     #[test]

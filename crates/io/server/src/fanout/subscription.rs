@@ -180,7 +180,7 @@ impl LocalSubscription {
                     if stats.should_return(now)
                         || stats.should_rebalance(rand::random())
                         || leader() == Some(node.id)
-                        || (stats.has_sent_page() && node.view.is_slow(node.id)) =>
+                        || (stats.should_leave_slow_node() && node.view.is_slow(node.id)) =>
                 {
                     let why = NotAttempted::NotLeader {
                         partition: Some(raft_partition),
@@ -260,10 +260,12 @@ impl LocalSubscription {
 }
 
 impl Fanout {
-    /// Picks the follower for the partition's next redirected reader, and skips slow nodes.
+    /// Picks the follower for the partition's next redirected reader. It skips slow nodes, unless
+    /// the partition is hot: the fewer replicas share its readers, the slower those become.
     fn next_follower(&self, partition: PartitionId) -> Option<NodeId> {
         let mut followers = self.node.view.map().placement(partition.into())?.replicas.clone();
-        followers.retain(|&it| it != self.node.id && !self.node.view.is_slow(it));
+        let is_hot = self.node.hot_partitions.contains(partition);
+        followers.retain(|&it| it != self.node.id && (is_hot || !self.node.view.is_slow(it)));
         self.follower_rotation.lock().next(partition, &followers)
     }
 }
