@@ -126,4 +126,5 @@ Read these five first:
 | [peers](peers.md) | Is the comparison with other systems fair? | PostgreSQL, etcd and Kafka were each tuned, and one search and one rule judge them all. | Stands. |
 | [other-traffic](other-traffic.md) | What of contended keys, large values and idle clusters? | Under contention, the oldest batch in backoff retries whenever another is answered. Nothing else needed a change. | Stands. |
 | [fleet](fleet.md) | What changes at forty nodes? | Many generators verify one run by exchanging sums of hashes. Packets for each update grow with the cluster, and little else does. | `packets` acts on it. |
+| [forty-machines](forty-machines.md) | What happened to the whole job on forty VMs? | It commits 249,000 a second, and is limited by packets. A hot partition's follower could never catch up, which is fixed. | Measurements. |
 | [thousand](thousand.md) | What changes at a thousand nodes? | The control group's nodes ended up with every other as a neighbour, and sent each the whole map. Now no node has more than eight, and maps travel as changes down a tree. | Stands. |
