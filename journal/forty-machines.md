@@ -30,7 +30,7 @@ The window now grows with the group's rate of writes, and with the backlog (`4c2
 alone. The 19.6 s came from that build: a new leader that cannot commit has no writes to measure.
 
 To show it, we paused a follower for 3 s and killed the leader 20 s later. That was on eight VMs, with 75,000 of 95,000 updates a
-second on one partition.
+second on one partition. The output of three further runs, two of them of the old build, was lost.
 
 | | the follower catches up in | writes pause |
 |---|--:|--:|
