@@ -47,6 +47,7 @@ Read these five first:
 | [old-disks](old-disks.md) | What if a node restarts on an old copy of its disk? | A restarted replica takes no part in Raft until it has heard from every other replica, or a peer attests that its disk is complete. | Stands. `two-copies` narrows who may attest. |
 | [two-copies](two-copies.md) | What if two copies of one disk start on two sides of a cut? | A node names in advance the one peer that may attest, and a backup. | Stands. |
 | [trust-disk](trust-disk.md) | What if an operator trusts a disk that did forget? | The group jumps to a new epoch of terms, and replicas that diverged start over. | Stands. |
+| [lost-majority](lost-majority.md) | What if a majority is gone for good? | One command fences the lost nodes, and has each group's best survivor go on alone. | Stands. |
 | [clean-stop](clean-stop.md) | How does a node come back, at any address, while another is down? | A clean stop records who was absent, and only those are not waited for. | Stands. |
 | [identity](identity.md) | Who is at an address? | Epochs fence clones, clients name the node that they mean, and an empty disk replaces only a member that can be spared. | Stands. |
 | [time](time.md) | What if one clock is wrong? | Entries carry bounds on the time, taken from the clocks of a node and its neighbours. A lifetime starts at the upper bound and ends by the lower. | Stands. `cluster-time` changes which clocks are compared. |

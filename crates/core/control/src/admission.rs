@@ -64,7 +64,9 @@ impl ClusterMap {
 
     /// Whether the node is retired, and another member has its address. It may then come back.
     pub fn is_replaced(&self, node: NodeId) -> bool {
-        self.is_retired(node) && self.node_at(&self.members[&node].address).is_some()
+        self.is_retired(node)
+            && !self.lost.contains(&node)
+            && self.node_at(&self.members[&node].address).is_some()
     }
 
     /// Whether some retired member had this node's address.

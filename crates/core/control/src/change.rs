@@ -103,6 +103,8 @@ pub enum MetadataChange {
         node: NodeId,
         address: String,
     },
+    /// Retires these nodes for good, even if that leaves groups without a majority.
+    DeclareLost(Vec<NodeId>),
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -150,6 +152,7 @@ impl ClusterMap {
             MetadataChange::Advertise { node, kafka } => self.advertise(node, kafka)?,
             MetadataChange::SetNodeState { node, state } => self.set_node_state(node, state)?,
             MetadataChange::ChooseVoters(voters) => self.choose_voters(voters)?,
+            MetadataChange::DeclareLost(nodes) => self.declare_lost(&nodes)?,
             MetadataChange::TrustDisks(is_on) => self.trusts_disks = is_on,
             MetadataChange::SetAddress { node, address } => self.set_address(node, address)?,
             MetadataChange::CreateTable { name } => {

@@ -12,6 +12,7 @@ mod map;
 mod membership;
 mod placement;
 mod planner;
+mod recovery;
 mod rights;
 mod ring;
 mod users;
@@ -22,5 +23,9 @@ pub use map::{ClusterId, ClusterMap, ClusterSettings, DiskId, GroupId};
 pub use membership::{ClusterMember, NodeState};
 pub use placement::{Placement, PlacementChange};
 pub use planner::{Planner, ReplicaReport, ReplicaReports};
+pub use recovery::{
+    PlannedRebuild, RebuildOrder, RecoveryBlocked, RecoveryPlan, RecoveryStep, SurvivorReport,
+    SurvivorReports,
+};
 pub use rights::{Grant, Permission, Right, Scope};
 pub use users::{Quotas, ROOT, ROOT_HASH_FILE, Token, TokenHash, TokenId, User, UserChange, Users};

@@ -1,8 +1,8 @@
 //! The cluster's members, and the changes to them.
 //!
-//! A node is retired only when its disk is gone or it holds no replica. A node that is merely
-//! silent may have the only other copy of the newest writes, so it remains a member, and may come
-//! back.
+//! A node is retired only when its disk is gone, it holds no replica, or an operator declares it
+//! lost. A node that is merely silent may have the only other copy of the newest writes, so it
+//! remains a member, and may come back.
 
 use std::collections::BTreeSet;
 
@@ -92,7 +92,7 @@ impl ClusterMap {
         member.check()?;
         let new = self.node_with_disk(member.disk).unwrap_or(self.next_node());
         let is_free = |it: &ClusterMember| it.is_retired() && it.address == member.address;
-        if !self.members.get(&new).is_none_or(is_free) {
+        if !self.members.get(&new).is_none_or(is_free) || self.lost.contains(&new) {
             return Ok(());
         }
         let Some(old) = self.node_at(&member.address).filter(|_| members == self.ring) else {

@@ -12,6 +12,7 @@ pub mod limits;
 mod offset_commit;
 mod outcome;
 mod read_quorum;
+mod recovery;
 mod request;
 mod request_id;
 mod routing;
@@ -31,6 +32,7 @@ pub use outcome::{
     Resource, Row, UnknownOutcome, WriteResult,
 };
 pub use read_quorum::{NodeIncarnation, TermReport, UnconfirmedRead};
+pub use recovery::{RecoveryStatus, UnsettledBatch, UnsettledPart, UnsettledState};
 pub use request::{Request, Response};
 pub use request_id::{GeneratedId, RequestId};
 pub use routing::unqualify;

@@ -1,12 +1,12 @@
 //! Everything that enters and leaves a worker, and the contract that its driver must keep. The
 //! server and the simulator are the two drivers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use derive_more::Display;
-use kore_control::{ClusterMap, GroupId};
+use kore_control::{ClusterMap, GroupId, RebuildOrder};
 use kore_model::{
     ClockStatus, Event, Instant, NodeId, Offset, PartitionId, Resource, Response, SkippedTime,
     StreamId, Term, Timestamp,
@@ -118,6 +118,11 @@ pub enum Input {
     /// Tells the system worker that an operator declares this node's disk to have forgotten
     /// nothing.
     TrustDisk,
+    /// Tells the worker of a group that has lost its majority to go on from this node's replica.
+    Rebuild(RebuildOrder),
+    /// Asks a shard for the batches that depend on these partitions, which are to be rebuilt or have
+    /// just been. Gets one [`Effect::Status`] at once.
+    ListUnsettled { caller: Caller, rebuilt: Arc<BTreeSet<PartitionId>> },
     /// Tells the system worker that an operator declares the wall clocks to be right. A node that
     /// cannot compare its clock with a peer's ignores it.
     AcceptClocks,
@@ -136,7 +141,9 @@ impl Input {
         match *self {
             Self::Job { ref job, .. } => job.group().partition(),
             Self::Peer { ref envelope, .. } => envelope.group().partition(),
-            Self::Read { group, .. } => group.partition(),
+            Self::Read { group, .. } | Self::Rebuild(RebuildOrder { group, .. }) => {
+                group.partition()
+            }
             Self::CheckpointWritten { partition }
             | Self::CheckpointRead { partition, .. }
             | Self::CheckpointLost { partition } => Some(partition),

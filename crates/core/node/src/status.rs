@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::{LogIndex, NodeId, Slowness, Term};
+use kore_model::{LogIndex, NodeId, RecoveryStatus, Slowness, Term, UnsettledPart};
 
 use crate::context::Context;
 
@@ -21,6 +21,8 @@ pub struct WorkerStatus {
     pub silent_peers: Vec<NodeId>,
     /// Why the node is demoted for being slow, if it is.
     pub slowness: Option<Slowness>,
+    /// The answer to [`crate::Input::ListUnsettled`].
+    pub unsettled: Vec<UnsettledPart>,
 }
 
 impl WorkerStatus {
@@ -33,6 +35,7 @@ impl WorkerStatus {
             is_stopping: cx.state.is_stopping,
             silent_peers: Vec::new(),
             slowness: None,
+            unsettled: Vec::new(),
         }
     }
 }
@@ -83,4 +86,5 @@ pub struct LocalReplicaStatus {
     pub moves: u32,
     /// The requests that the replica has served as leader, including those from other partitions.
     pub requests: u64,
+    pub recovery: RecoveryStatus,
 }

@@ -7,7 +7,7 @@
 //! See `journal/write-ahead-log.md`.
 
 use std::collections::VecDeque;
-use std::ops::Add;
+use std::ops::{Add, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -251,17 +251,10 @@ impl WorkerWal {
     ) -> Result<Vec<(GroupId, WalRecord, WalLocation)>, Corrupt> {
         self.total_bytes += (position.0 - self.end.0).min(PADDING_BYTES_MAX);
         let chunk = self.next_synced();
-        let mut records = Vec::new();
-        let mut rest = bytes;
-        while !rest.is_empty() {
-            let (framed, body) = split_record(rest)?;
-            if ours(postcard::from_bytes(body)?) {
-                let (offset, len) = ((bytes.len() - rest.len()) as u32, framed.len() as u32);
-                let (group, record) = read_record(framed)?;
-                records.push((group, record, WalLocation::InChunk { chunk, offset, len }));
-            }
-            rest = &rest[framed.len()..];
-        }
+        let locate = |(group, record, at): (_, _, Range<u32>)| {
+            (group, record, WalLocation::InChunk { chunk, offset: at.start, len: at.len() as u32 })
+        };
+        let records: Vec<_> = read_chunk(bytes, ours)?.into_iter().map(locate).collect();
         if !records.is_empty() {
             self.synced.push_back((position, self.total_bytes));
         }
@@ -285,6 +278,23 @@ impl WorkerWal {
             }
         }
     }
+}
+
+/// Decodes the records of the groups that are `ours`, each with its place in the chunk.
+pub(crate) fn read_chunk(
+    bytes: &[u8],
+    ours: impl Fn(GroupId) -> bool,
+) -> Result<Vec<(GroupId, WalRecord, Range<u32>)>, Corrupt> {
+    let (mut records, mut offset) = (Vec::new(), 0);
+    while offset < bytes.len() {
+        let (framed, body) = split_record(&bytes[offset..])?;
+        if ours(postcard::from_bytes(body)?) {
+            let (group, record) = read_record(framed)?;
+            records.push((group, record, offset as u32..(offset + framed.len()) as u32));
+        }
+        offset += framed.len();
+    }
+    Ok(records)
 }
 
 /// Verifies and decodes the record at the start of `framed`.

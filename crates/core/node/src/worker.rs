@@ -9,6 +9,7 @@ use kore_model::PartitionId;
 use crate::context::{Context, WorkerState};
 use crate::shard::Shard;
 use crate::system::SystemWorker;
+use crate::wal::read_chunk;
 use crate::{Corrupt, Effect, Input, NodeConfig, Now, WalPosition, WorkerId};
 
 /// One single-threaded state machine of a node: the system worker or a shard.
@@ -18,6 +19,8 @@ use crate::{Corrupt, Effect, Input, NodeConfig, Now, WalPosition, WorkerId};
 pub struct Worker {
     state: WorkerState,
     role: Role,
+    /// How many holes [`Self::salvage`] has met.
+    holes: usize,
 }
 
 enum Role {
@@ -35,7 +38,7 @@ impl Worker {
                 WorkerId::SYSTEM => Role::System(Box::new(SystemWorker::new(config, &map))),
                 _ => Role::Shard(Shard::new(map.settings.partitions, id, config.shards).into()),
             };
-            Self { state: WorkerState::new(config, id, Arc::clone(&map)), role }
+            Self { state: WorkerState::new(config, id, Arc::clone(&map)), role, holes: 0 }
         };
         (0..=config.shards).map(WorkerId).map(worker).collect()
     }
@@ -75,6 +78,22 @@ impl Worker {
             }
         }
         Ok(())
+    }
+
+    /// Takes a chunk from beyond the damage in a damaged log, which is an optional third step of
+    /// recovery. The chunks must come in order, each with whether some may be missing before it.
+    pub fn salvage(&mut self, follows_hole: bool, chunk: &[u8]) {
+        self.holes += usize::from(follows_hole);
+        let (id, shards) = (self.state.worker, self.state.config.shards);
+        let Ok(records) = read_chunk(chunk, |group| WorkerId::of(group, shards) == id) else {
+            return self.holes += 1;
+        };
+        for (group, record, _) in records {
+            match &mut self.role {
+                Role::System(system) => system.salvage(record, self.holes),
+                Role::Shard(shard) => shard.salvage(group, record, self.holes, &self.state),
+            }
+        }
     }
 
     /// Handles one input. Most of the work that follows from it waits for [`Self::finish`].

@@ -31,6 +31,7 @@ mod sub_batch;
 mod table;
 mod txn_record;
 mod unordered;
+mod unsettled;
 
 pub use checkpoint::{CheckpointLoader, CheckpointSlice};
 pub use command::{

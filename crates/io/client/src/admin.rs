@@ -199,7 +199,7 @@ impl Client {
         MemberStatus { node, status, address: map.members[&node].address.clone() }
     }
 
-    async fn change(&self, change: MetadataChange) -> Result<(), Error> {
+    pub(crate) async fn change(&self, change: MetadataChange) -> Result<(), Error> {
         let proposal = MetadataProposal { token: rand::random_range(1..=u64::MAX), change };
         match self.alter_cluster(proposal, self.timeout).await {
             // The change has been made. If the new map does not come now, the first request that

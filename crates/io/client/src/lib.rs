@@ -32,6 +32,7 @@ mod fetch;
 mod group;
 mod outcomes;
 pub mod policy;
+mod recovery;
 mod scan;
 mod tail;
 mod transport;

@@ -134,7 +134,9 @@ fn node_causes(status: &NodeStatus) -> impl Iterator<Item = ProblemCause> {
 
 /// What is wrong with a replica, by its own account.
 fn replica_cause(map: &ClusterMap, node: NodeId, replica: &ReplicaStatus) -> Option<ProblemCause> {
-    if !replica.waiting_for.is_empty() {
+    if replica.recovery.has_lost_majority {
+        Some(ProblemCause::LostMajority { incomplete: replica.waiting_for.clone() })
+    } else if !replica.waiting_for.is_empty() {
         let address = map.members.get(&node).map(|it| it.address.clone()).unwrap_or_default();
         Some(ProblemCause::Waiting { node, address, waiting_for: replica.waiting_for.clone() })
     } else if replica.restoring {

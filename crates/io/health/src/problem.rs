@@ -27,6 +27,10 @@ pub enum ProblemCause {
     Forming {
         nodes_needed: u32,
     },
+    /// These voters are a majority, and their logs are known to be damaged, empty or gone.
+    LostMajority {
+        incomplete: Vec<NodeId>,
+    },
     NoMajority {
         missing: Vec<NodeId>,
     },
@@ -141,9 +145,14 @@ impl Display for Problem {
             ProblemCause::Forming { nodes_needed } => {
                 write!(f, "No partition is placed until {nodes_needed} nodes have joined.")
             }
+            ProblemCause::LostMajority { incomplete } => {
+                write!(f, "A majority has lost data in {groups}: {}.\n  ", nodes(incomplete))?;
+                write!(f, "Unless a volume is only not mounted, see `kore cluster recover`.")
+            }
             ProblemCause::NoMajority { missing } => {
                 write!(f, "No majority in {groups}.\n  ")?;
-                write!(f, "Requests there wait for the return of {}.", nodes(missing))
+                write!(f, "Requests there wait for the return of {}.\n  ", nodes(missing))?;
+                write!(f, "If disks are gone for good, see `kore cluster recover`.")
             }
             ProblemCause::NoLeader => {
                 write!(f, "No leader in {groups}.\n  ")?;

@@ -8,8 +8,8 @@ use kore_control::{
     ClusterId, ClusterMap, GroupId, MetadataChange, MetadataProposal, ReplicaReport,
 };
 use kore_model::{
-    Bottleneck, ClockState, ClockStatus, Invalid, LogIndex, NodeId, Slowness, Term, Timestamp,
-    limits,
+    Bottleneck, ClockState, ClockStatus, Invalid, LogIndex, NodeId, RecoveryStatus, Slowness, Term,
+    Timestamp, limits,
 };
 use prost::Message;
 use serde::Serialize;
@@ -127,6 +127,7 @@ pub struct ReplicaStatus {
     pub moves: u32,
     /// Requests that it has served as leader, including those from other partitions.
     pub requests: u64,
+    pub recovery: RecoveryStatus,
 }
 
 impl NodeStatus {
@@ -181,6 +182,9 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             }
             MetadataChange::DropStream { name } => Kind::DropStream(name.into()),
             MetadataChange::AlterUser { name, change } => Kind::AlterUser((name, change).into()),
+            MetadataChange::DeclareLost(lost) => {
+                Kind::DeclareLost(alter_cluster_request::DeclareLost { nodes: node_numbers(&lost) })
+            }
             MetadataChange::TrustDisks(is_on) => Kind::TrustDisks(is_on),
             // Only nodes may propose these. They become an empty request, which is invalid.
             MetadataChange::Join { .. }
@@ -209,6 +213,7 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
         use alter_cluster_request::{Change as Kind, CreateStream};
         let change = match required(request.change, "the metadata change")? {
             Kind::Barrier(_) => MetadataChange::Barrier,
+            Kind::DeclareLost(lost) => MetadataChange::DeclareLost(nodes(lost.nodes)),
             Kind::TrustDisks(is_on) => MetadataChange::TrustDisks(is_on),
             Kind::SetNodeState(set) => MetadataChange::SetNodeState {
                 node: NodeId(set.node),
@@ -411,6 +416,7 @@ impl From<ReplicaStatus> for pb::ReplicaStatus {
             txn_records: replica.records,
             moves: replica.moves,
             requests: replica.requests,
+            recovery: Some(replica.recovery.into()),
         }
     }
 }
@@ -438,6 +444,7 @@ impl From<pb::ReplicaStatus> for ReplicaStatus {
             bytes: replica.bytes,
             oldest_intent: replica.oldest_intent_ms.map(Duration::from_millis),
             records: replica.txn_records,
+            recovery: replica.recovery.unwrap_or_default().into(),
             moves: replica.moves,
             requests: replica.requests,
         }

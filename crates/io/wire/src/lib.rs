@@ -23,6 +23,7 @@ mod page;
 mod parse;
 pub mod pushes;
 mod read_quorum;
+mod recovery;
 mod scan;
 pub mod status;
 mod stream;

@@ -46,6 +46,9 @@ pub struct Replica {
     pub bytes: u64,
     /// All the events of some of the logs that the partition carries.
     pub logs: Vec<(Log, Vec<Delivered>)>,
+    /// Replicas may be read several times in a run. Those of one round must agree.
+    #[serde(default)]
+    pub round: u32,
 }
 
 /// An event, and where its receipt put it.

@@ -11,10 +11,14 @@ use crate::report::{Findings, found};
 const COPIES_MIN: usize = 2;
 
 pub fn check(history: &History, findings: &Findings) {
-    let mut firsts: HashMap<u32, &Replica> = HashMap::new();
+    let mut firsts: HashMap<(u32, u32), &Replica> = HashMap::new();
     let mut copies: HashMap<&Log, Vec<(&Replica, &[Delivered])>> = HashMap::new();
     for replica in &history.replicas {
-        compare(firsts.entry(replica.partition).or_insert(replica), replica, findings);
+        compare(
+            firsts.entry((replica.round, replica.partition)).or_insert(replica),
+            replica,
+            findings,
+        );
         for (log, events) in &replica.logs {
             copies.entry(log).or_default().push((replica, events));
         }

@@ -15,7 +15,7 @@ use kore_local::{Options, network};
 use rand::seq::SliceRandom;
 
 use crate::lab::{Lab, say};
-use crate::scenario::{Scenario, trust_disk};
+use crate::scenario::Scenario;
 use crate::{audit, verdict};
 
 /// Short enough that late duplicates fall on both sides of it.
@@ -115,9 +115,14 @@ impl Args {
             lab.heal()?;
         }
         let mut audited = conclude(&mut lab).await;
-        let is_wanted = self.only.is_empty() || self.only.contains(&Scenario::TrustDisk);
-        if is_wanted && played.is_ok() && audited.is_ok() {
-            audited = trust_disk::play(&mut lab).await.context("in the scenario trust-disk");
+        for scenario in Scenario::LAST {
+            let is_wanted = self.only.is_empty() || self.only.contains(&scenario);
+            if is_wanted && played.is_ok() && audited.is_ok() {
+                let name = scenario.name();
+                say!(lab, "{name}");
+                audited =
+                    scenario.play_last(&mut lab).await.context(format!("in the scenario {name}"));
+            }
         }
         lab.load.clients.recorder.flush()?;
         if played.is_ok() {

@@ -13,6 +13,7 @@
 
 mod cluster;
 mod consumers;
+pub mod lost_majority;
 mod misplaced_trust;
 mod nemesis;
 mod oracle;

@@ -14,7 +14,7 @@ use crate::rng::SimRng;
 use crate::timers::Timers;
 use crate::trace::TraceSubscriber;
 use crate::traffic::Traffic;
-use crate::{Shape, World, misplaced_trust};
+use crate::{Shape, World, lost_majority, misplaced_trust};
 
 /// How long faults and traffic go on before everything is healed.
 const FAULT_PHASE: Duration = Duration::from_secs(20);
@@ -28,6 +28,7 @@ const GROUPS_PERCENT: u32 = 40;
 const MISPLACED_TRUST_PERCENT: u32 = 15;
 /// The share of runs that have a second phase of faults, with clean stops.
 const CLEAN_STOPS_PERCENT: u32 = 25;
+const LOST_MAJORITY_PERCENT: u32 = 30;
 
 /// The statistics of one run, or the sum of many.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -93,6 +94,7 @@ fn run_seed(seed: u64, trace: Option<Level>, has_timers: bool) -> Judgement<Repo
         Fault::OldDiskTrap,
         Fault::MisplacedTrust,
         Fault::CleanStopTrap,
+        Fault::LostMajority,
     ];
     require!(
         disk_faults.iter().any(|damage| report.faults.contains_key(damage))
@@ -182,6 +184,10 @@ fn simulate(seed: u64, has_timers: bool, subscriber: &TraceSubscriber) -> Judgem
         for (fault, count) in second.inflicted {
             *nemesis.inflicted.entry(fault).or_default() += count;
         }
+    } else if world.cluster.hosts().count() > 1 && !has_timers && rng.percent(LOST_MAJORITY_PERCENT)
+    {
+        *nemesis.inflicted.entry(Fault::LostMajority).or_default() += 1;
+        lost_majority::play(&mut world, &mut traffic, &mut rng)?;
     }
     let is_in_doubt = subscriber.rare_paths().contains("the length of a stop was in doubt");
     let timers =

@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::fast_path::{FastAppend, FastAppendAck};
 use super::leader_transfer::Eligibility;
+use super::log::LogId;
 use super::probation::RecoveryRequest;
 use super::read_index::ReadIndexId;
+use super::rebuild::{SalvageRequest, SalvageResponse};
 use super::recovery_round::RecoveryResponse;
 use super::snapshot::SnapshotMeta;
 use super::term_history::TermHistory;
@@ -25,6 +27,8 @@ pub(crate) enum Message {
     RecoveryResponse(RecoveryResponse),
     ReadIndex(ReadIndexId),
     ReadIndexAck(ReadIndexId),
+    SalvageRequest(SalvageRequest),
+    SalvageResponse(Box<SalvageResponse>),
 }
 
 /// One entry of a group's Raft log.
@@ -124,6 +128,10 @@ impl Message {
 }
 
 impl LogEntry {
+    pub(super) fn log_id(&self) -> LogId {
+        LogId { term: self.term, index: self.index }
+    }
+
     pub fn term(&self) -> Term {
         Term(self.term)
     }

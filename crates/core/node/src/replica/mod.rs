@@ -7,6 +7,7 @@
 //! - Leadership: `election`, `leader_transfer`, and `read_index` for linearizable reads.
 //! - Compaction: `truncation` lets old entries go, and `snapshot` serves followers that need them.
 //! - Disks that may have lost data: `probation`, `recovery_round` and `divergence`.
+//! - A majority that is gone for good: `rebuild` and `salvage`.
 //!
 //! Terms and indexes are plain integers in here, as they are in the library. Everywhere else they
 //! are a [`Term`] or a [`LogIndex`].
@@ -28,7 +29,9 @@ mod persistence;
 mod probation;
 mod raft_internals;
 mod read_index;
+mod rebuild;
 mod recovery_round;
+mod salvage;
 mod snapshot;
 mod term_history;
 mod truncation;
@@ -54,6 +57,8 @@ pub(crate) use self::message::{LogEntry, Message};
 pub(crate) use self::pacing::CatchUpBudget;
 use self::pacing::LogSamples;
 use self::probation::Probation;
+use self::rebuild::Rebuild;
+pub(crate) use self::salvage::Salvage;
 use self::snapshot::RestoringPeer;
 pub(crate) use self::snapshot::SnapshotMeta;
 pub(crate) use self::truncation::TruncationPoint;
@@ -115,6 +120,9 @@ pub(crate) struct RaftGroup {
     applied_by_last_tick: u64,
     /// The leader and the term that we last reported in an [`Effect::Leader`].
     announced: (Option<NodeId>, Term),
+    rebuild: Option<Rebuild>,
+    /// What lay beyond damage in the WAL. It is kept until probation ends.
+    salvage: Salvage,
 }
 
 /// What a group has ready to apply. The caller must apply it before it uses the group again.
@@ -189,6 +197,8 @@ impl RaftGroup {
             needs_from: WalPosition(0),
             applied_by_last_tick: 0,
             announced: (None, Term(0)),
+            rebuild: None,
+            salvage: Salvage::default(),
         }
     }
 
@@ -255,6 +265,8 @@ impl RaftGroup {
             }
             Message::RecoveryRequest(request) => self.answer_recovery_request(from, request, cx),
             Message::RecoveryResponse(response) => self.note_recovery_response(from, response, cx),
+            Message::SalvageRequest(request) => self.answer_salvage_request(from, request, cx),
+            Message::SalvageResponse(response) => self.note_salvage_response(from, *response, cx),
             Message::ReadIndex(request) => self.answer_read_index(from, request, cx),
             Message::ReadIndexAck(request) => self.note_read_index_ack(from, request),
         }
@@ -289,8 +301,10 @@ impl RaftGroup {
     /// Writes and sends what Raft has ready, and returns what may be applied. The caller must
     /// repeat it until it returns `None`.
     pub fn advance(&mut self, cx: &mut Context) -> Option<CommittedEntries> {
-        self.advance_probation(cx);
-        self.install_own_checkpoint(cx);
+        if !self.is_rebuilding() {
+            self.advance_probation(cx);
+            self.install_own_checkpoint(cx);
+        }
         if self.is_leader() {
             self.catch_up_from_memory(cx);
         }
@@ -348,11 +362,15 @@ impl RaftGroup {
             records: 0,
             moves: cx.state.map.placement(self.group).map_or(0, |placement| placement.moves),
             requests: 0,
+            recovery: self.recovery_status(cx),
         }
     }
 
     /// Passes a peer's message to the library, unless one of Kore's own rules forbids it.
     fn step(&mut self, mut message: eraftpb::Message, cx: &Context) {
+        if self.is_rebuilding() {
+            return;
+        }
         let from = node_id(message.from);
         let floor = self.probation.as_ref().map(|probation| probation.floor);
         // A replica takes no part in the first stage of probation, or while its disk is hung.

@@ -17,7 +17,8 @@
 //! latest: that leader's log has all that ever committed.
 //!
 //! This is safe while only a minority has lost data. If a majority is known to have, the replica
-//! waits until an operator lets it go on in a new [epoch](super::divergence).
+//! waits until an operator lets it go on in a new [epoch](super::divergence), or has the group
+//! [rebuilt](super::rebuild).
 //!
 //! See `journal/old-disks.md`.
 
@@ -81,9 +82,9 @@ impl Probation {
 }
 
 impl RaftGroup {
-    /// Whether the replica is past probation, and has not diverged since.
+    /// Whether the replica is past probation, and has not diverged or begun a rebuild since.
     pub fn is_proven(&self) -> bool {
-        self.probation.is_none() && !self.has_diverged()
+        self.probation.is_none() && !self.has_diverged() && !self.is_rebuilding()
     }
 
     /// Records that the planner has seen the group finish its move number `moves`. That stays true
@@ -112,6 +113,15 @@ impl RaftGroup {
             cx.state.pending_attestors.clone(),
         ];
         reasons.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default()
+    }
+
+    /// Whether no response that is still to come could end the first stage.
+    pub(super) fn has_lost_majority(&self, cx: &Context) -> bool {
+        let waiting = self.probation.as_ref().filter(|it| it.floor.is_none());
+        waiting.is_some_and(|probation| {
+            probation.recovery.unanswered().next().is_none()
+                && !self.majority_with_data_loss(probation, cx).is_empty()
+        })
     }
 
     pub(super) fn send_recovery_requests(&mut self, cx: &mut Context) {
@@ -214,11 +224,18 @@ impl RaftGroup {
             true => !probation.is_newcomer && self.is_lone_control_voter(cx),
             false => is_trusted,
         };
-        if is_unchecked && cx.state.config.disk != DiskState::New {
+        // A recovery has given the group to its only founder, whose empty log makes it the only voter.
+        let is_refounded = has_reached_floor
+            && has_moved
+            && self.last_log_id() == LogId::default()
+            && self.membership().all_voters().eq([cx.id()])
+            && cx.peers(self.group).is_empty();
+        if is_refounded || (is_unchecked && cx.state.config.disk != DiskState::New) {
             self.begin_epoch(cx);
         }
         if is_trusted || has_reached_floor {
             self.election.campaign_if_preferred(self.raft.term);
+            self.salvage = Default::default();
         } else {
             self.probation = Some(probation);
         }
@@ -311,7 +328,7 @@ impl RaftGroup {
 
     /// Whether our log is known to lack what it once held, if others take us for a voter. An empty
     /// log shows that, because a new replica becomes a voter only once it has entries.
-    fn is_incomplete(&self, cx: &Context) -> bool {
+    pub(super) fn is_incomplete(&self, cx: &Context) -> bool {
         let is_blank = self.last_log_id() == LogId::default() && !self.is_voter(cx);
         is_blank || (cx.state.config.disk == DiskState::Damaged && !self.is_proven())
     }

@@ -13,7 +13,7 @@ use raft::eraftpb::{Entry, Message};
 use raft::{INVALID_ID, ProgressState};
 use smallvec::SmallVec;
 
-use super::{LogId, LogStorage, node_id};
+use super::{LogEntry, LogId, LogStorage, node_id};
 
 type Raft = raft::Raft<LogStorage>;
 
@@ -98,6 +98,16 @@ pub(super) fn mark_snapshot_stored(raft: &mut Raft, index: u64) {
 /// Relies on: `commit_to` ignores a lower index, and a follower does nothing else on a commit.
 pub(super) fn commit_to(raft: &mut Raft, index: u64) {
     raft.raft_log.commit_to(index);
+}
+
+/// Appends entries that follow `base`, as if a leader had sent them, and commits none. Returns false
+/// if the log does not have `base`, which must not be before the commit index.
+///
+/// Relies on: `maybe_append` is all that the library does to a follower's log on an append. It
+/// replaces the entries that conflict, and lowers `persisted` to match.
+pub(super) fn append_as_follower(raft: &mut Raft, base: LogId, entries: Vec<LogEntry>) -> bool {
+    let entries: Vec<_> = entries.into_iter().map(Entry::from).collect();
+    raft.raft_log.maybe_append(base.index, base.term, 0, &entries).is_some()
 }
 
 /// Commits up to an entry that is known to be committed, if our log has that entry.

@@ -162,7 +162,7 @@ impl RaftGroup {
     }
 
     /// Whether storage holds Raft's whole log, and every committed entry is applied.
-    fn is_quiescent(&self) -> bool {
+    pub(super) fn is_quiescent(&self) -> bool {
         !self.has_ready() && self.raft.raft_log.committed == self.applied()
     }
 

@@ -26,6 +26,7 @@ mod leader_state;
 mod migration;
 mod partition_replica;
 mod reads;
+mod rebuild;
 mod replica_table;
 mod routes;
 mod scans;
@@ -55,7 +56,7 @@ use crate::context::{Context, Interval, WorkerState};
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
 use crate::local_message::LocalMessage;
-use crate::replica::{self, LogStorage, RAFT_TICK};
+use crate::replica::{self, LogStorage, RAFT_TICK, Salvage};
 use crate::wal::{WalLocation, WalRecord};
 use crate::{Corrupt, Effect, Envelope, Input, Job, WalPosition, WorkerId, WorkerStatus};
 
@@ -94,12 +95,13 @@ struct RecoveredPartition {
     log: LogStorage,
     /// The checkpoint's log index, and the size of its blocks.
     checkpoint: Option<(LogIndex, usize)>,
+    salvage: Salvage,
 }
 
 impl RecoveredPartition {
     fn empty(id: PartitionId, state: &WorkerState) -> Self {
         let applier = Applier::new(Partition::new(id, state.map.settings.id_window));
-        Self { applier, log: LogStorage::default(), checkpoint: None }
+        Self { applier, log: LogStorage::default(), checkpoint: None, salvage: Salvage::default() }
     }
 }
 
@@ -162,8 +164,21 @@ impl Shard {
         Ok(())
     }
 
+    pub fn salvage(
+        &mut self,
+        group: GroupId,
+        record: WalRecord,
+        holes: usize,
+        state: &WorkerState,
+    ) {
+        let id = group.partition().expect("a shard salvages only partitions");
+        let recovered =
+            self.recovered.entry(id).or_insert_with(|| RecoveredPartition::empty(id, state));
+        recovered.salvage.add(record, holes);
+    }
+
     pub fn step(&mut self, input: Input, cx: &mut Context) {
-        if self.is_halted && !matches!(input, Input::Status { .. }) {
+        if self.is_halted && !matches!(input, Input::Status { .. } | Input::ListUnsettled { .. }) {
             return;
         }
         if let Some(PartitionSlot::Elsewhere(to)) =
@@ -225,6 +240,15 @@ impl Shard {
                 let replicas =
                     present.chain(self.migrating.values().map(|it| it.status.clone())).collect();
                 let status = WorkerStatus::new(replicas, cx);
+                cx.effects.push(Effect::Status { caller, status });
+            }
+            Input::Rebuild(order) => {
+                self.with_replica(order.group, |it| it.begin_rebuild(order, cx))
+            }
+            Input::ListUnsettled { caller, rebuilt } => {
+                let unsettled =
+                    self.replicas.iter().flat_map(|it| it.unsettled(&rebuilt)).collect();
+                let status = WorkerStatus { unsettled, ..WorkerStatus::default() };
                 cx.effects.push(Effect::Status { caller, status });
             }
             Input::MigrateOut { to, is_overloaded } => self.migrate_out(to, is_overloaded, cx),

@@ -11,6 +11,7 @@ use super::applier::Applier;
 use super::checkpoint_scheduler::CheckpointScheduler;
 use super::checkpoints::CheckpointPermits;
 use super::leader_state::{BUSY, LeaderState};
+use super::rebuild::RebuildRecord;
 use super::routes::LeaderRoutes;
 use super::scans::Scanner;
 use super::snapshot_transfer::SnapshotTransfer;
@@ -31,6 +32,7 @@ pub(super) struct PartitionReplica {
     pub applier: Applier,
     pub checkpoints: CheckpointScheduler,
     pub transfer: Option<Box<SnapshotTransfer>>,
+    pub rebuild: RebuildRecord,
     /// The first step of [`Self::start_over`] has begun.
     is_writing_empty_checkpoint: bool,
     leader_state: Option<Box<LeaderState>>,
@@ -53,18 +55,20 @@ pub(super) enum LeaderInput {
 
 impl PartitionReplica {
     pub fn new(
-        RecoveredPartition { applier, log, checkpoint }: RecoveredPartition,
+        RecoveredPartition { applier, log, checkpoint, salvage }: RecoveredPartition,
         cx: &mut Context,
     ) -> Self {
         let id = applier.partition.id();
         let saved = checkpoint.map_or(LogIndex(0), |(index, _)| index);
         let mut raft = RaftGroup::new(id.into(), log, saved, cx);
         raft.set_state_membership(applier.partition.membership());
+        raft.set_salvage(salvage);
         Self {
             raft,
             applier,
             checkpoints: CheckpointScheduler::new(checkpoint.map(|(_, bytes)| bytes), cx),
             transfer: None,
+            rebuild: RebuildRecord::default(),
             is_writing_empty_checkpoint: false,
             leader_state: None,
             held: VecDeque::new(),
@@ -175,6 +179,9 @@ impl PartitionReplica {
         if self.raft.has_diverged() && !self.start_over(routes, cx) {
             return;
         }
+        if self.raft.is_rebuilding() {
+            self.advance_rebuild(cx);
+        }
         loop {
             self.update_leader_state(routes, cx);
             if let Some(leader_state) = &mut self.leader_state {
@@ -222,6 +229,10 @@ impl PartitionReplica {
     pub fn status(&self, cx: &Context) -> LocalReplicaStatus {
         let stats = self.applier.partition.stats();
         let now = cx.cluster_time().map(|time| time.earliest);
+        let (mut status, partition) = (self.raft.status(cx), &self.applier.partition);
+        if self.is_state_behind_log() {
+            status.recovery.last_entry = (partition.term(), partition.index());
+        }
         LocalReplicaStatus {
             bytes: stats.bytes as u64,
             keys: stats.keys as u64,
@@ -231,7 +242,7 @@ impl PartitionReplica {
             records: stats.records as u64,
             requests: self.requests,
             serving: self.leader_state.is_some(),
-            ..self.raft.status(cx)
+            ..status
         }
     }
 
@@ -285,6 +296,7 @@ impl PartitionReplica {
                 // event store may be ahead of the state.
                 self.applier.truncate_events(cx.effects);
             }
+            self.record_unsettled();
             self.leader_state =
                 Some(Box::new(LeaderState::new(term, &self.applier.partition, cx.now.instant)));
         }

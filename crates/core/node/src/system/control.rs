@@ -4,16 +4,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal};
+use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal, RebuildOrder};
 use kore_model::{
     Collection, Instant, LogIndex, Name, NotAttempted, PartitionId, Response, Term, UnknownOutcome,
 };
-use kore_partition::epoch;
+use kore_partition::{epoch, first_term};
 use rand::Rng;
 
 use super::map_log::MapLog;
 use crate::context::Context;
-use crate::replica::{LogEntry, LogStorage, RaftGroup};
+use crate::replica::{LogEntry, LogStorage, RaftGroup, Salvage};
 use crate::wal::{WalLocation, WalRecord};
 use crate::{Caller, Corrupt, Effect};
 
@@ -31,6 +31,8 @@ pub(super) struct ControlReplica {
     pub replica: Option<RaftGroup>,
     /// The log from the WAL, until a replica is opened on it.
     replayed: LogStorage,
+    /// The same for what lay beyond damage.
+    pub salvage: Salvage,
     waiting: VecDeque<PendingChange>,
     /// For each table or stream that is being dropped, the partitions that are known to have logged
     /// the drop.
@@ -57,6 +59,7 @@ impl ControlReplica {
             index: LogIndex(0),
             replica: None,
             replayed: LogStorage::default(),
+            salvage: Salvage::default(),
             waiting: VecDeque::new(),
             drops: BTreeMap::new(),
             restored: (Term(0), 0),
@@ -86,6 +89,7 @@ impl ControlReplica {
                 let replica =
                     self.replica.insert(RaftGroup::new(GroupId::Control, log, LogIndex::MAX, cx));
                 replica.note_arrival(arrival);
+                replica.set_salvage(std::mem::take(&mut self.salvage));
                 // Damage to the WAL may have made replay discard the log.
                 if replica.applied_index() != self.index {
                     (self.map, self.index) = (self.map.first(), LogIndex(0));
@@ -104,6 +108,21 @@ impl ControlReplica {
             }
             _ => {}
         }
+    }
+
+    /// Rebuilds the group from our replica. If we have none, then all are lost, and this returns a
+    /// map that gives us an empty one. The next order rebuilds the group from that, and
+    /// [`Self::restore_newer_map`] puts the map back.
+    pub fn rebuild(&mut self, order: RebuildOrder, cx: &mut Context) -> Option<ClusterMap> {
+        if let Some(replica) = &mut self.replica {
+            replica.begin_rebuild(order, cx);
+            return None;
+        }
+        let mut map = ClusterMap::clone(&cx.state.map);
+        let next_epoch = (epoch(Term(map.version)) + 1).max(cx.now.wall.0 / 1000);
+        let is_current = order.moves == map.control.moves;
+        map.seize_control(cx.id(), first_term(next_epoch).0 + u64::from(cx.id().0));
+        is_current.then_some(map)
     }
 
     /// Proposes a change to the map, or refuses it if we cannot.
@@ -167,6 +186,7 @@ impl ControlReplica {
             self.update_snapshot_state();
         }
         self.restore_newer_map(cx);
+        self.replica.iter_mut().for_each(|replica| replica.advance_rebuild(cx));
         while let Some(ready) = self.replica.as_mut().and_then(|replica| replica.advance(cx)) {
             if let Some((_, state)) = &ready.snapshot {
                 self.restore_state(state).expect("a leader wrote it");

@@ -75,6 +75,7 @@ pub(crate) struct SystemWorker {
     slow_node: SlowNodeDetector,
     /// A newer map than the node's. It is installed at the end of the iteration.
     next_map: Option<Arc<ClusterMap>>,
+    salvaged_map: Option<Arc<ClusterMap>>,
     /// Where the map and the last synced mark are in the WAL.
     map_at: Option<WalLocation>,
     mark_at: Option<WalLocation>,
@@ -109,6 +110,7 @@ impl SystemWorker {
             slow_node: SlowNodeDetector::default(),
             next_map: Some(Arc::clone(map)),
             map_at: None,
+            salvaged_map: None,
             mark_at: None,
             previous: PreviousIncarnation::default(),
             marks: 0,
@@ -140,6 +142,14 @@ impl SystemWorker {
         Ok(())
     }
 
+    /// Takes a record from beyond the damage in the WAL. A map is good wherever it is found.
+    pub fn salvage(&mut self, record: WalRecord, holes: usize) {
+        match record {
+            WalRecord::Map(map) => self.salvaged_map = Some(map.into()),
+            record => self.control.salvage.add(record, holes),
+        }
+    }
+
     pub fn step(&mut self, input: Input, cx: &mut Context) {
         if self.stop.is_some() && !matches!(input, Input::Status { .. }) {
             return self.step_halted(input, cx);
@@ -157,6 +167,7 @@ impl SystemWorker {
                 // last mark is another's.
                 self.write_mark(cx);
                 cx.state.wal.close_chunk(cx.now.instant, cx.effects);
+                self.next_map = self.salvaged_map.take().filter(|it| it.version > map.version);
                 self.install_map(map, cx);
             }
             Input::Tick => self.tick(cx),
@@ -204,6 +215,11 @@ impl SystemWorker {
             Input::NearLimit(resource) => self.pressure.broadcast(resource, cx),
             Input::PacketLoss { ppm } => self.gauges.loss_ppm = ppm,
             Input::TrustDisk => announce(LocalMessage::Trust(DiskTrust::Full), cx),
+            Input::Rebuild(order) if self.next_map.is_none() => {
+                self.next_map = self.control.rebuild(order, cx).map(Arc::new)
+            }
+            // The operator's command repeats it.
+            Input::Rebuild(_) => {}
             Input::AcceptClocks => {
                 if let Some(heard) = self.neighbours.clocks(cx) {
                     self.time.accept(heard.walls, cx.now.instant);
@@ -227,6 +243,7 @@ impl SystemWorker {
             | Input::CheckpointRead { .. }
             | Input::CheckpointLost { .. }
             | Input::MigrateOut { .. }
+            | Input::ListUnsettled { .. }
             | Input::MigrateIn(_) => {
                 unreachable!("the control group has no checkpoint")
             }

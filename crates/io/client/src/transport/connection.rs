@@ -140,6 +140,19 @@ impl GrpcClient {
         self.received(done).map(|pb::Unit {}| ())
     }
 
+    pub async fn rebuild(mut self, request: pb::RebuildRequest) -> Result<(), Error> {
+        let done = self.grpc.rebuild(request).await;
+        self.received(done).map(|pb::Unit {}| ())
+    }
+
+    pub async fn list_unsettled(
+        mut self,
+        request: pb::ListUnsettledRequest,
+    ) -> Result<pb::UnsettledList, Error> {
+        let list = self.grpc.list_unsettled(request).await;
+        self.received(list)
+    }
+
     pub async fn accept_clocks(mut self) -> Result<(), Error> {
         let done = self.grpc.accept_clocks(pb::Unit {}).await;
         self.received(done).map(|pb::Unit {}| ())

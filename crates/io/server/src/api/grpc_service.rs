@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use kore_control::{Permission, Right};
-use kore_model::{Invalid, NotAttempted, Response};
+use kore_control::{Permission, RebuildOrder, Right};
+use kore_model::{Invalid, NotAttempted, PartitionId, Response};
 use kore_node::{Input, WorkerId};
 use kore_wire::pb::kore_server::Kore;
 use kore_wire::status::{to_result, to_status};
@@ -204,6 +204,28 @@ impl Kore for GrpcService {
             self.0.node.inbox(WorkerId::SYSTEM).post([Input::TrustDisk]);
         })
         .await
+    }
+
+    async fn rebuild(&self, request: Request<pb::RebuildRequest>) -> Reply<pb::Unit> {
+        let (node, orders) = (&self.0.node, &request.get_ref().orders);
+        self.audited_action(&request, &format!("rebuild {} groups", orders.len()), || {
+            for order in orders.iter().copied().map(RebuildOrder::from) {
+                node.inbox(node.worker_of(order.group)).post([Input::Rebuild(order)]);
+            }
+        })
+        .await
+    }
+
+    async fn list_unsettled(
+        &self,
+        request: Request<pb::ListUnsettledRequest>,
+    ) -> Reply<pb::UnsettledList> {
+        let rebuilt = Arc::new(request.into_inner().rebuilt.into_iter().map(PartitionId).collect());
+        let mut parts = Vec::new();
+        for shard in self.0.node.shards() {
+            parts.extend(shard.unsettled(Arc::clone(&rebuilt)).await.into_iter().map(Into::into));
+        }
+        reply(pb::UnsettledList { parts })
     }
 
     async fn accept_clocks(&self, request: Request<pb::Unit>) -> Reply<pb::Unit> {

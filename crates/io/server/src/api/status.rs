@@ -80,5 +80,6 @@ fn replica_status(
         records: replica.records,
         moves: replica.moves,
         requests: replica.requests,
+        recovery: replica.recovery,
     }
 }

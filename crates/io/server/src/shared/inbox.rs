@@ -6,13 +6,15 @@
 //!
 //! See `journal/threads-and-connections.md`.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use kore_model::{Instant, NodeId, NotAttempted, Response};
+use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Response, UnsettledPart};
 use kore_node::{Caller, Input, Job, WorkerId, WorkerStatus};
 use mio::unix::SourceFd;
 use mio::{Events, Poll, Registry};
@@ -74,6 +76,7 @@ pub enum InboxMessage {
     /// The response to a job that this worker registered, and that finished on another shard.
     Reply(Caller, Response),
     Status(oneshot::Sender<WorkerStatus>),
+    ListUnsettled(Arc<BTreeSet<PartitionId>>, oneshot::Sender<WorkerStatus>),
     /// Envelopes from one node: the next `len` bytes of [`InboxBatch::envelopes`].
     Envelopes {
         from: NodeId,
@@ -203,6 +206,13 @@ impl Inbox {
         let (sender, status) = oneshot::channel();
         self.post_message(InboxMessage::Status(sender));
         status.await.expect("a worker answers")
+    }
+
+    /// See [`Input::ListUnsettled`].
+    pub async fn unsettled(&self, rebuilt: Arc<BTreeSet<PartitionId>>) -> Vec<UnsettledPart> {
+        let (sender, status) = oneshot::channel();
+        self.post_message(InboxMessage::ListUnsettled(rebuilt, sender));
+        status.await.expect("a worker answers").unsettled
     }
 
     /// From now on, messages and the worker's sockets wake the thread that owns this poller.

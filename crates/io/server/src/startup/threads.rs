@@ -9,7 +9,6 @@ use kore_node::{Worker, WorkerId};
 use kore_storage::Wal;
 
 use super::flags::ServerConfig;
-use crate::Error;
 use crate::api::Api;
 use crate::disk::checkpointer::{self, Checkpointer};
 use crate::disk::flush_queue::FlushQueue;
@@ -28,6 +27,10 @@ use crate::worker::outgoing::OutputBuffers;
 use crate::worker::pool::ThreadPool;
 use crate::worker::replay::ReplayFanout;
 use crate::worker::task::WorkerTask;
+use crate::{Error, halt};
+
+/// At most one part in this many of the memory limit is read from beyond damage in the log.
+const SALVAGE_SHARE: u64 = 8;
 
 /// Starts the threads, and returns once every worker has replayed the log.
 pub fn start(
@@ -63,7 +66,7 @@ pub fn start(
         checkpointer,
     };
     let replayed = Arc::new(Barrier::new(workers.len() + 1));
-    let mut replay = ReplayFanout::default();
+    let (mut replay, mut salvage) = (ReplayFanout::default(), ReplayFanout::default());
     let pollers: io::Result<Vec<_>> = workers.iter().map(|_| Poller::new()).collect();
     let pollers = pollers.map_err(Error::Thread)?;
     let pool = Arc::new(ThreadPool::new(pollers.iter().map(Poller::wakeup), options.pool()));
@@ -81,17 +84,25 @@ pub fn start(
         );
         let (peers, api, pool) = (peers.clone(), api.clone(), pool.clone());
         let core = id.0.checked_sub(1).and_then(|shard| options.shard_cores.get(shard).copied());
-        let (batches, replayed) = (replay.subscribe(), replayed.clone());
+        let (batches, salvaged, replayed) =
+            (replay.subscribe(), salvage.subscribe(), replayed.clone());
         spawn(&name, move || {
             machine::pin_to_cores(core.as_slice());
             driver.load(&mut out);
             batches.for_each(|batch| driver.replay(&batch, &mut out));
+            salvaged.for_each(|batch| driver.salvage(&batch));
             replayed.wait();
             let task = WorkerTask::start(driver, peers.node.inbox(id), &peers, api);
             kore_heap::with_thread_cache(|| EventLoop::new(id.0, poller, pool, out).run(task))
         })?;
     }
-    replay.broadcast(wal.replay());
+    replay.broadcast(wal.replay().map(|chunk| chunk.unwrap_or_else(|error| halt(error))));
+    // The workers keep what they salvage in memory, until their replicas have caught up.
+    let mut room = options.memory_limit / SALVAGE_SHARE;
+    salvage.broadcast(wal.salvage().take_while(|(_, chunk)| {
+        room = room.saturating_sub(chunk.len() as u64);
+        room > 0
+    }));
     Flusher::start(
         wal,
         flush_queue,

@@ -102,6 +102,10 @@ impl WorkerDriver {
         }
     }
 
+    pub fn salvage(&mut self, chunks: &[(bool, Bytes)]) {
+        chunks.iter().for_each(|(follows_hole, chunk)| self.worker.salvage(*follows_hole, chunk));
+    }
+
     pub fn step(&mut self, now: Now, input: Input) {
         self.worker.step(now, input, &mut self.effects);
     }
@@ -125,9 +129,14 @@ impl WorkerDriver {
         }
     }
 
-    pub fn request_status(&mut self, now: Now, to: oneshot::Sender<WorkerStatus>) {
+    pub fn request_status(
+        &mut self,
+        now: Now,
+        to: oneshot::Sender<WorkerStatus>,
+        input: impl FnOnce(Caller) -> Input,
+    ) {
         let caller = Caller(self.statuses.insert(to) as u64);
-        self.step(now, Input::Status { caller });
+        self.step(now, input(caller));
     }
 
     /// Decodes a peer's envelopes and gives them to the worker. Returns how many there were.

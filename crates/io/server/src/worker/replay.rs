@@ -4,31 +4,28 @@ use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
 use bytes::Bytes;
-use kore_storage::WalReplay;
-
-use crate::halt;
 
 /// Chunks are sent to the workers in batches of this size. The reader stays at most `BATCHES_AHEAD`
 /// ahead of the slowest.
 const BATCH_BYTES: usize = 1 << 20;
 const BATCHES_AHEAD: usize = 32;
 
-/// Chunks and their positions in the log.
-type ReplayBatch = Arc<[(u64, Bytes)]>;
+/// Chunks, each with a label such as its position in the log.
+type ReplayBatch<T> = Arc<[(T, Bytes)]>;
 
 /// Sends every chunk of the log to every worker.
 #[derive(Default)]
-pub struct ReplayFanout(Vec<SyncSender<ReplayBatch>>);
+pub struct ReplayFanout<T>(Vec<SyncSender<ReplayBatch<T>>>);
 
-impl ReplayFanout {
-    pub fn subscribe(&mut self) -> impl Iterator<Item = ReplayBatch> + use<> {
+impl<T> ReplayFanout<T> {
+    pub fn subscribe(&mut self) -> impl Iterator<Item = ReplayBatch<T>> + use<T> {
         let (sender, batches) = sync_channel(BATCHES_AHEAD);
         self.0.push(sender);
         batches.into_iter()
     }
 
-    pub fn broadcast(self, replay: WalReplay) {
-        let mut chunks = replay.map(|chunk| chunk.unwrap_or_else(|error| halt(error))).peekable();
+    pub fn broadcast(self, chunks: impl Iterator<Item = (T, Bytes)>) {
+        let mut chunks = chunks.peekable();
         while chunks.peek().is_some() {
             let mut bytes = 0;
             let next = || {
@@ -36,7 +33,7 @@ impl ReplayFanout {
                 bytes += chunk.1.len();
                 Some(chunk)
             };
-            let batch: ReplayBatch = std::iter::from_fn(next).collect();
+            let batch: ReplayBatch<T> = std::iter::from_fn(next).collect();
             self.0.iter().for_each(|worker| worker.send(batch.clone()).expect("it takes them all"));
         }
     }

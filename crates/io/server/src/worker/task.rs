@@ -108,7 +108,13 @@ impl WorkerTask {
                     driver.step(now, Input::Job { caller, job, deadline });
                 }
                 InboxMessage::Reply(caller, response) => driver.reply(caller, response, out),
-                InboxMessage::Status(to) => driver.request_status(now, to),
+                InboxMessage::Status(to) => {
+                    driver.request_status(now, to, |caller| Input::Status { caller })
+                }
+                InboxMessage::ListUnsettled(rebuilt, to) => {
+                    driver
+                        .request_status(now, to, |caller| Input::ListUnsettled { caller, rebuilt })
+                }
                 InboxMessage::Envelopes { from, len } => {
                     let theirs = envelopes.split_off(..len).expect("they were posted together");
                     inputs += driver.step_envelopes(now, from, theirs);

@@ -59,11 +59,18 @@ pub fn decode(
     start: BlockAddress,
     trailer: BlockTrailer,
     previous: u32,
-    mut payloads: Bytes,
+    payloads: Bytes,
 ) -> Option<Vec<LocatedChunk>> {
-    if digest(previous, payloads.chunks_exact(PAYLOAD_BYTES).map(block::hash)) != trailer.digest {
-        return None;
-    }
+    follows(previous, trailer, &payloads).then(|| split(start, payloads))?
+}
+
+/// Whether this flush was written right after the one whose digest is `previous`.
+pub fn follows(previous: u32, trailer: BlockTrailer, payloads: &[u8]) -> bool {
+    digest(previous, payloads.chunks_exact(PAYLOAD_BYTES).map(block::hash)) == trailer.digest
+}
+
+/// Splits a flush's concatenated payloads into its chunks.
+pub fn split(start: BlockAddress, mut payloads: Bytes) -> Option<Vec<LocatedChunk>> {
     let end = start.position() + payloads.len() as u64;
     let mut chunks = Vec::new();
     for _ in 0..payloads.try_get_u32_le().ok()? {

@@ -15,6 +15,7 @@ mod layout;
 mod manifest;
 mod reader;
 mod recovery;
+mod salvage;
 mod scan;
 mod segment;
 mod segment_pool;
@@ -119,6 +120,13 @@ impl Wal {
             FlushScanner::new(self.pool.disk.clone(), &self.pool.manifest()),
             self.synced_end.next,
         )
+    }
+
+    /// Yields the chunks that recovery has set aside because of damage, each with whether something
+    /// may be missing before it. The first of them may also be in the log.
+    pub fn salvage(&self) -> impl Iterator<Item = (bool, Bytes)> + use<> {
+        let is_damaged = self.health() == WalHealth::Damaged;
+        is_damaged.then(|| salvage::chunks(self.pool.disk.clone())).into_iter().flatten()
     }
 
     /// Every finished chunk lies before this position, and every later one at or after it.

@@ -26,7 +26,7 @@ use crate::error::{unless_damaged, unless_full};
 use crate::{Disk, Error, File, Result};
 
 /// Marks the name of a file that recovery has set aside, out of the log, because of damage.
-const SET_ASIDE_MARKER: &str = ".damaged-";
+pub const SET_ASIDE_MARKER: &str = ".damaged-";
 
 /// Recovers the log, and returns its manifest, its segments' seed digests and its tail. Everything
 /// before the tail is durable.

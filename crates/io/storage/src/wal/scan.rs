@@ -67,15 +67,12 @@ impl FlushScanner {
 
 impl BlockReader {
     pub fn open(disk: &dyn Disk, number: u32) -> Result<Option<Self>> {
-        let Some(segment) = WalSegment::open(disk, number)? else { return Ok(None) };
+        WalSegment::open(disk, number)?.map(Self::new).transpose()
+    }
+
+    pub fn new(segment: WalSegment) -> Result<Self> {
         let size = segment.file.size()?;
-        Ok(Some(Self {
-            segment,
-            size,
-            window: Vec::new(),
-            window_offset: 0,
-            unreadable: Vec::new(),
-        }))
+        Ok(Self { segment, size, window: Vec::new(), window_offset: 0, unreadable: Vec::new() })
     }
 
     /// Whether the file is smaller than it was created.
@@ -103,7 +100,7 @@ impl BlockReader {
 
     /// Returns the trailer and the concatenated payloads of the flush at `start`, if all its blocks
     /// are valid.
-    fn read_flush(&mut self, start: BlockAddress) -> Result<Option<(BlockTrailer, Vec<u8>)>> {
+    pub fn read_flush(&mut self, start: BlockAddress) -> Result<Option<(BlockTrailer, Vec<u8>)>> {
         let Some((trailer, _)) = self.get(start)? else { return Ok(None) };
         let end = start.offset() + u64::from(trailer.blocks) * BLOCK_BYTES as u64;
         if trailer.first != start.block || end > self.size {

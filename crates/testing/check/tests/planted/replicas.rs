@@ -13,6 +13,7 @@ fn after_trust(tamper: impl FnOnce(&mut Vec<Replica>)) -> Story {
     let log = Log("trusted".into(), 0);
     let events = vec![Delivered(0, 10, event("before")), Delivered(1, 20, event("since"))];
     let replica = |node: &str| Replica {
+        round: 0,
         node: node.into(),
         partition: 0,
         applied: 9,

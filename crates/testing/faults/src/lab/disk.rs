@@ -1,6 +1,6 @@
 //! Damages a data directory. It knows no file format, only that the log's files end in `.wal`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -92,29 +92,32 @@ pub fn damage(
     Ok(format!("{damage:?} {}", places.join(", ")))
 }
 
-/// The log's newest file at one moment. Files are reused, so only a second look tells where in
-/// it the log ends.
-pub struct LogEnd {
-    path: PathBuf,
-    bytes: Vec<u8>,
-}
+/// The log's newest files at one moment. They are made ahead of need and reused, so only a second
+/// look tells where among them the log ends.
+pub struct LogEnd(BTreeMap<PathBuf, Vec<u8>>);
 
 impl LogEnd {
+    /// More than the node makes ahead of need.
+    const FILES: usize = 8;
+
     pub fn look(dir: &Path) -> Result<Self> {
-        let path = files(dir)?.into_iter().rfind(|path| is_log(path)).context("there is no log")?;
-        Ok(Self { bytes: fs::read(&path)?, path })
+        let newest = files(&dir.join("wal"))?.into_iter().filter(|path| is_log(path)).rev();
+        // A node that runs may recycle a file meanwhile.
+        let read = |path: PathBuf| fs::read(&path).ok().map(|bytes| (path, bytes));
+        Ok(Self(newest.take(Self::FILES).filter_map(read).collect()))
     }
 
     pub fn put_back(self) -> Result<()> {
-        Ok(fs::write(self.path, self.bytes)?)
+        let mut kept = self.0.into_iter().filter(|(path, _)| path.exists());
+        Ok(kept.try_for_each(|(path, bytes)| fs::write(path, bytes))?)
     }
 
-    /// Flips a bit of the last byte to be written since `earlier`, and says which.
-    pub fn flip_last(self, earlier: &Self, rng: &mut impl Rng) -> Result<String> {
-        let before = if earlier.path == self.path { &earlier.bytes[..] } else { &[] };
-        let at = last_change(before, &self.bytes);
-        flip(&self.path, at, rng)?;
-        Ok(format!("FlipBit {} at byte {at}, the last", self.path.display()))
+    /// The last byte that was written since `earlier`, if any was.
+    pub fn written_since(self, earlier: &Self) -> Option<(PathBuf, u64)> {
+        self.0.into_iter().rev().find_map(|(path, bytes)| {
+            let before = earlier.0.get(&path).filter(|&before| *before != bytes)?;
+            Some((path, last_change(before, &bytes)))
+        })
     }
 }
 
@@ -133,7 +136,7 @@ fn last_change(before: &[u8], after: &[u8]) -> u64 {
         as u64
 }
 
-fn flip(path: &Path, at: u64, rng: &mut impl Rng) -> io::Result<()> {
+pub fn flip(path: &Path, at: u64, rng: &mut impl Rng) -> io::Result<()> {
     let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
     file.read_exact_at(&mut byte, at)?;
     file.write_all_at(&[byte[0] ^ 1 << rng.random_range(0..8)], at)

@@ -63,6 +63,30 @@ impl Lab {
         recovered
     }
 
+    /// Waits until `kore cluster status` would say this.
+    pub async fn expect_problem(&self, phrase: &str) -> Result<()> {
+        let operator = self.operator()?;
+        wait::until(phrase, || async {
+            let problems = operator.status().await.health().problems;
+            ensure!(problems.iter().any(|it| it.summary().contains(phrase)), "{problems:?}");
+            Ok(())
+        })
+        .await
+    }
+
+    /// Waits until all the nodes are members, and any one of them could be stopped.
+    pub async fn expect_redundancy(&mut self) -> Result<()> {
+        let (operator, nodes) = (self.operator()?, self.nodes());
+        self.may_have_moved = true;
+        wait::until("any node can be stopped", || async {
+            let status = operator.status().await;
+            let health = status.health();
+            ensure!(status.members.len() == nodes && health.can_stop_any_node(), "{health:?}");
+            Ok(())
+        })
+        .await
+    }
+
     pub async fn expect_no_probation(&self, nodes: &[usize]) -> Result<()> {
         let nodes = || nodes.iter().map(|&node| self.load.clients.nodes[node].status());
         wait::until("no replica is on probation", || async {

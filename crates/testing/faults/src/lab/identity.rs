@@ -85,6 +85,15 @@ impl Lab {
         Ok(())
     }
 
+    /// The node must have stopped by itself, on learning that it was declared lost.
+    pub fn expect_removed(&mut self, node: usize) -> Result<()> {
+        let end = block_in_place(|| self.cluster.await_end(node));
+        let log = self.sh.read_file(self.cluster.log_file(node))?;
+        let says_why = log.lines().rev().take(10).any(|line| line.contains("has been removed"));
+        ensure!(end.is_some() && says_why, "node{} was not turned away: {end:?}", node + 1);
+        Ok(())
+    }
+
     /// `from` is a node, or else the clients.
     pub fn misdirect(&mut self, from: Option<usize>, meant: usize, host: usize) -> Result<()> {
         let who = from.map_or("clients".into(), |node| format!("node{}", node + 1));

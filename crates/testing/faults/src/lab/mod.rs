@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kore_check::record::{Record, Spell};
 use kore_client::{Client, Connector, Grant, Quotas};
 use kore_disk_faults::BadSectors;
@@ -29,6 +29,7 @@ use self::disk::{Damage, LogEnd};
 use crate::clients::{Clients, Naming};
 use crate::load::Load;
 use crate::recorder::micros;
+use crate::wait;
 
 /// Time for a signal or a rule to bite, after which an outage is certain.
 const ONSET: Duration = Duration::from_millis(100);
@@ -303,11 +304,26 @@ impl Lab {
     pub async fn damage_last_write(&mut self, node: usize) -> Result<()> {
         let dir = self.cluster.data_dir(node);
         let earlier = LogEnd::look(&dir)?;
-        sleep(ONSET / 4).await;
+        // On a busy machine it may log nothing for a while.
+        let known = self.find_end_of_log(node).await?;
         self.kill(node)?;
-        let what = LogEnd::look(&dir)?.flip_last(&earlier, &mut self.rng)?;
-        say!(self, "  {what}");
-        Ok(())
+        self.flip_bit_at(LogEnd::look(&dir)?.written_since(&earlier).unwrap_or(known))
+    }
+
+    /// A place in what the node is logging now.
+    pub async fn find_end_of_log(&mut self, node: usize) -> Result<(PathBuf, u64)> {
+        let dir = self.cluster.data_dir(node);
+        wait::until("the log grows", || async {
+            let earlier = LogEnd::look(&dir)?;
+            sleep(ONSET / 4).await;
+            LogEnd::look(&dir)?.written_since(&earlier).context("it has not")
+        })
+        .await
+    }
+
+    pub fn flip_bit_at(&mut self, (path, at): (PathBuf, u64)) -> Result<()> {
+        say!(self, "  FlipBit {} at byte {at}", path.display());
+        Ok(disk::flip(&path, at, &mut self.rng)?)
     }
 
     /// Kills the node, and puts its log back as it was a moment before. That leaves no trace.

@@ -4,9 +4,11 @@
 //! goes.
 
 mod identity;
+mod lossy;
+mod lost_majority;
 mod overload;
 mod restarts;
-pub mod trust_disk;
+mod trust_disk;
 
 use std::time::Duration;
 
@@ -106,6 +108,10 @@ pub enum Scenario {
     PartialReturn,
     /// The same with no operator, where disks are always trusted
     AlwaysTrusted,
+    /// After the audit: damage the logs of two replicas that alone have the newest writes; recover
+    DamagedMajority,
+    /// After the audit: lose two replicas for good, recover, let one return, and replace both
+    LostMajority,
 }
 
 /// How a node comes to have forgotten.
@@ -137,6 +143,18 @@ impl Scenario {
             Self::WrongClock | Self::TwoClocks | Self::ClockJump => lab.has_clocks(),
             Self::ClonedNode | Self::SwappedAddresses => network::can_misdirect(),
             _ => true,
+        }
+    }
+
+    /// The scenarios that come after the audit, in their order. Each may lose only its own writes.
+    pub const LAST: [Self; 3] = [Self::TrustDisk, Self::DamagedMajority, Self::LostMajority];
+
+    /// Plays one of [`Self::LAST`].
+    pub async fn play_last(self, lab: &mut Lab) -> Result<()> {
+        match self {
+            Self::DamagedMajority => lossy::play(lab, 1, lost_majority::damage_logs).await,
+            Self::LostMajority => lossy::play(lab, 2, lost_majority::lose_disks).await,
+            _ => trust_disk::play(lab).await,
         }
     }
 
@@ -223,8 +241,8 @@ impl Scenario {
                 return lagging_attestor(lab, [a, b, c], Amnesia::LastWrite).await;
             }
             Self::LostTailTrap => return lagging_attestor(lab, [a, b, c], Amnesia::Tail).await,
-            // It loses writes, so it is played once, when the history is complete.
-            Self::TrustDisk => return Ok(()),
+            // These may lose writes, so they are played once, when the history is complete.
+            Self::TrustDisk | Self::DamagedMajority | Self::LostMajority => return Ok(()),
             Self::NoVolume => return identity::boot_without_volumes(lab, [a, b]).await,
             Self::ClonedNode => return identity::clone_node(lab, [a, b]).await,
             Self::SwappedAddresses => return identity::swap_addresses(lab, [a, b]).await,

@@ -40,6 +40,10 @@ impl Log {
         (self.health() == WalHealth::Damaged).then_some(DiskState::Damaged)
     }
 
+    pub fn salvage(&self) -> Vec<(bool, Bytes)> {
+        self.wal.salvage().collect()
+    }
+
     pub fn health(&self) -> WalHealth {
         self.wal.health()
     }

@@ -6,8 +6,10 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{ClusterMap, GroupId};
-use kore_model::{ClockStatus, NodeId, Resource, Slowness, Term, Timestamp};
+use kore_control::{ClusterMap, GroupId, RebuildOrder};
+use kore_model::{
+    ClockStatus, NodeId, PartitionId, Resource, Slowness, Term, Timestamp, UnsettledPart,
+};
 use kore_node::{
     Caller, DiskState, Effect, Epoch, Incarnation, Input, LocalReplicaStatus, NodeConfig,
     WalPosition, Worker, WorkerId, WorkerStatus,
@@ -166,10 +168,35 @@ impl Cluster {
     }
 
     pub fn worker_statuses(&mut self, host: HostId) -> Vec<WorkerStatus> {
+        self.ask_workers(host, WorkerId::SYSTEM, || Input::Status { caller: Caller(0) })
+    }
+
+    /// The host's parts of the batches that depend on the `rebuilt` partitions.
+    pub fn unsettled(
+        &mut self,
+        host: HostId,
+        rebuilt: &BTreeSet<PartitionId>,
+    ) -> Vec<UnsettledPart> {
+        let input = || Input::ListUnsettled { caller: Caller(0), rebuilt: rebuilt.clone().into() };
+        self.ask_workers(host, WorkerId(1), input).into_iter().flat_map(|it| it.unsettled).collect()
+    }
+
+    /// An operator has a group go on from the host's replica.
+    pub fn rebuild(&mut self, host: HostId, order: RebuildOrder) {
+        let worker = self.running(host).worker_of(order.group);
+        self.post(host, worker, Input::Rebuild(order));
+    }
+
+    fn ask_workers(
+        &mut self,
+        host: HostId,
+        first: WorkerId,
+        input: impl Fn() -> Input,
+    ) -> Vec<WorkerStatus> {
         let (now, mut effects) = (self.clocks(host), Vec::new());
         if let HostState::Running(process) = &mut self[host].state {
-            for thread in &mut process.threads {
-                thread.worker.step(now, Input::Status { caller: Caller(0) }, &mut effects);
+            for thread in &mut process.threads[first.0..] {
+                thread.worker.step(now, input(), &mut effects);
             }
         }
         let status = |effect| match effect {
@@ -224,12 +251,14 @@ impl Cluster {
             let worker = &mut workers[WorkerId::of(partition.into(), config.shards).0];
             worker.load(partition, blocks.into_iter(), &mut effects).expect("the file is verified");
         }
+        let salvaged = log.salvage();
         let threads = workers.into_iter().map(|mut worker| {
             for (position, chunk) in &chunks {
                 worker
                     .replay(WalPosition(*position), chunk, &mut effects)
                     .expect("the log verified the chunk");
             }
+            salvaged.iter().for_each(|(follows_hole, chunk)| worker.salvage(*follows_hole, chunk));
             Thread {
                 worker,
                 inbox: vec![Input::Start],

@@ -67,6 +67,7 @@ pub enum Fault {
     CleanStop,
     CleanStopMany,
     CleanStopTrap,
+    LostMajority,
 }
 
 const FAULTS: [Fault; 24] = {
@@ -386,7 +387,9 @@ impl Nemesis {
             Fault::CleanStop => self.stop_cleanly(cluster, victim, span),
             Fault::CleanStopMany => self.stop_all_cleanly(cluster, victim, span),
             Fault::CleanStopTrap => self.begin_clean_stop_trap(cluster),
-            Fault::MisplacedTrust => unreachable!("it comes only after the history is judged"),
+            Fault::MisplacedTrust | Fault::LostMajority => {
+                unreachable!("it comes only after the history is judged")
+            }
         }
         *self.inflicted.entry(fault).or_default() += 1;
     }

@@ -128,6 +128,18 @@ impl World {
         self.clients.calls.len()
     }
 
+    /// Has every client ask this host for the map, as the library asks its seeds once no node that
+    /// it knows of answers.
+    pub(crate) fn rebootstrap_clients(&mut self, host: HostId) {
+        let Some(description) = self.cluster[host].process().map(|it| it.describe(0)) else {
+            return;
+        };
+        for client in 0..self.clients.all.len() {
+            let (node, description) = (description.node, description.clone());
+            self.dispatch(client, Input::Described { node, description });
+        }
+    }
+
     /// Makes sure of a step at `time`, even if every process is down.
     pub(crate) fn set_timer(&mut self, time: Time) {
         self.clients.schedule.at(time, Due::Timer);

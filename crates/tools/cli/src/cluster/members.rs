@@ -82,7 +82,7 @@ pub async fn voters(
     Ok(output.print(&Voters { voters, chosen_by_operator: map.voters_are_chosen })?)
 }
 
-fn find(map: &ClusterMap, name: &str) -> Result<NodeId, Failure> {
+pub fn find(map: &ClusterMap, name: &str) -> Result<NodeId, Failure> {
     let at_address = || map.nodes().find(|(_, it)| it.address == name).map(|(node, _)| node);
     name.parse().ok().map(NodeId).or_else(at_address).ok_or_else(|| {
         Failure::new(Kind::NotAttempted, format!("the cluster has no node at `{name}`"))

@@ -3,6 +3,8 @@
 mod clocks;
 mod health;
 mod members;
+mod recover;
+mod recovery_report;
 mod trust;
 
 use std::time::Duration;
@@ -64,6 +66,12 @@ pub enum Verb {
         trust::WARNING
     ))]
     TrustDisk(trust::Trust),
+    /// Rebuild the groups whose majority is gone for good, from their best surviving replicas
+    #[command(after_help = format!(
+        "Warning: {}\n\nExamples:\n  kore cluster recover --dry-run\n  kore cluster recover 2,3",
+        recover::WARNING
+    ))]
+    Recover(recover::Recover),
 }
 
 impl Verb {
@@ -88,6 +96,7 @@ impl Verb {
             Self::AcceptClocks { yes } => {
                 clocks::accept(yes, &connection.open().await?, output).await
             }
+            Self::Recover(recover) => recover.run(&connection.open().await?, output).await,
             Self::TrustDisk(trust) => trust.run(connection, output).await,
         }
     }

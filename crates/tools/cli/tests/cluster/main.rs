@@ -38,6 +38,7 @@ mod memory;
 mod outages;
 mod outcomes;
 mod random;
+mod recovery;
 mod request_ids;
 mod restarts;
 mod scans;

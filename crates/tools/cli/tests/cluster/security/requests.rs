@@ -44,6 +44,8 @@ enum Rpc {
     NodeActivity,
     TrustDisk,
     AcceptClocks,
+    Rebuild,
+    ListUnsettled,
 }
 
 fn subscription() -> TailRequest {
@@ -123,6 +125,9 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         (Rpc::NodeActivity, admin),
         (Rpc::TrustDisk, admin),
         (Rpc::AcceptClocks, admin),
+        (Rpc::Rebuild, admin),
+        (Rpc::ListUnsettled, admin),
+        (Rpc::AlterCluster(MetadataChange::DeclareLost(Vec::new())), admin),
     ]
 }
 
@@ -178,6 +183,10 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
             Rpc::NodeStatus => grpc.node_status(unit).await.map(|_| None)?,
             Rpc::NodeActivity => grpc.node_activity(unit).await.map(|_| None)?,
             Rpc::TrustDisk => grpc.trust_disk(unit).await.map(|_| None)?,
+            Rpc::Rebuild => grpc.rebuild(pb::RebuildRequest::default()).await.map(|_| None)?,
+            Rpc::ListUnsettled => {
+                grpc.list_unsettled(pb::ListUnsettledRequest::default()).await.map(|_| None)?
+            }
             Rpc::AcceptClocks => grpc.accept_clocks(unit).await.map(|_| None)?,
         })
     }

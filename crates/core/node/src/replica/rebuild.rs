@@ -1,0 +1,221 @@
+//! Rebuilds a group that has lost its majority for good, from one surviving replica, on an
+//! operator's order. Its nearest relative is TiKV's unsafe recovery.
+//!
+//! 1. The survivor moves to a new [epoch](super::divergence), and takes no part in Raft meanwhile.
+//! 2. If its state does not fit its log, it starts the log again from the state.
+//! 3. It extends its log with what it and its peers have [salvaged](super::salvage).
+//! 4. It appends the changes of membership that leave it the only voter, and commits its whole log
+//!    without asking anybody. It then elects itself, and adds the other replicas as usual.
+//!
+//! Those changes are the ordinary ones, step by step, so any other replica can apply them. One that
+//! had committed more than the survivor has diverged, and starts over.
+//!
+//! See `journal/lost-majority.md`.
+
+use std::time::Duration;
+
+use kore_control::RebuildOrder;
+use kore_model::{Instant, LogIndex, NodeId, RecoveryStatus, Term};
+use kore_partition::rare;
+use raft::eraftpb::HardState;
+use serde::{Deserialize, Serialize};
+use tracing::warn;
+
+use super::divergence::epoch;
+use super::term_history::TermHistory;
+use super::{
+    LogEntry, LogId, LogStorage, Membership, Message, RaftGroup, Salvage, SnapshotMeta,
+    TruncationPoint, raft_internals,
+};
+use crate::context::{Context, Interval};
+use crate::wal::WalRecord;
+
+const REQUEST_PERIOD: Duration = Duration::from_millis(200);
+/// The rebuild goes on without a peer that has not answered for this long.
+const SALVAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Asks a peer for the salvaged entries that continue the sender's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SalvageRequest {
+    committed: LogId,
+    last: LogId,
+}
+
+/// Answers a [`SalvageRequest`], with entries and the one that they follow, or with nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SalvageResponse {
+    request: SalvageRequest,
+    continuation: Option<(LogId, Vec<LogEntry>)>,
+}
+
+/// A rebuild that is under way.
+#[derive(Debug)]
+pub(super) struct Rebuild {
+    /// The peers that have nothing to add to our log as it is now.
+    exhausted: Vec<NodeId>,
+    last_progress: Instant,
+    requests: Interval,
+}
+
+impl Rebuild {
+    fn new(cx: &Context) -> Self {
+        Self { exhausted: Vec::new(), last_progress: cx.now.instant, requests: Interval::default() }
+    }
+}
+
+impl RaftGroup {
+    pub fn set_salvage(&mut self, salvage: Salvage) {
+        self.salvage = salvage;
+    }
+
+    pub fn is_rebuilding(&self) -> bool {
+        self.rebuild.is_some()
+    }
+
+    /// Begins a rebuild, and returns whether it did. A group that has a leader needs none, whatever
+    /// the operator saw.
+    pub fn begin_rebuild(&mut self, order: RebuildOrder, cx: &Context) -> bool {
+        let moves = cx.state.map.placement(self.group).map(|placement| placement.moves);
+        let is_current = order.term == self.term() && Some(order.moves) == moves;
+        if !is_current || self.leader().is_some() || self.is_rebuilding() || self.has_diverged() {
+            return false;
+        }
+        self.begin_epoch(cx);
+        self.rebuild = Some(Rebuild::new(cx));
+        true
+    }
+
+    /// Whether the state holds entries that the log lacks.
+    pub fn is_state_ahead_of_log(&self) -> bool {
+        self.state_log_id > self.last_log_id()
+    }
+
+    /// Whether all that Raft has done is synced and applied.
+    pub fn is_at_rest(&self) -> bool {
+        self.unsynced.is_empty() && self.is_quiescent()
+    }
+
+    /// Replaces the log with an empty one that follows the state. The replica must be at rest, and
+    /// the state must be in its checkpoint.
+    pub fn restart_log_at_state(&mut self, cx: &mut Context) {
+        rare!("a survivor started its log again from its state");
+        let founders = &cx.state.map.placement(self.group).expect("the group is placed").founders;
+        let membership = self.state_membership.clone().unwrap_or_else(|| Membership::of(founders));
+        let (base, mut term_history) = (self.state_log_id, TermHistory::default());
+        if base.index > 0 {
+            term_history.note(base);
+        }
+        let meta =
+            SnapshotMeta { applied: base, term_history, membership, state: Default::default() };
+        let mut log = LogStorage::default();
+        log.restart(base);
+        log.restore_meta(meta.clone());
+        log.hard_state = HardState { commit: 0, ..self.raft.hard_state() };
+        let old = std::mem::replace(self, Self::new(self.group, log, self.checkpoint_index(), cx));
+        (self.announced, self.state_log_id) = (old.announced, base);
+        (self.rebuild, self.salvage) = (Some(Rebuild::new(cx)), old.salvage);
+        cx.state.wal.append(self.group, &WalRecord::Discard);
+        self.write_truncation_point(TruncationPoint { base, discards_suffix: true, meta }, cx);
+    }
+
+    /// Takes the next step of a rebuild, if there is one. The state must fit the log.
+    pub fn advance_rebuild(&mut self, cx: &mut Context) {
+        if !self.is_rebuilding() || !self.is_at_rest() {
+            return;
+        }
+        let request = self.salvage_request();
+        if self.extend_log(self.salvage.continuation(request.committed, request.last), cx) {
+            return;
+        }
+        let rebuild = self.rebuild.as_mut().expect("one is under way");
+        let mut peers = cx.peers(self.group);
+        peers.retain(|peer| !rebuild.exhausted.contains(peer));
+        if peers.is_empty() || cx.now.instant - rebuild.last_progress > SALVAGE_TIMEOUT {
+            self.become_only_voter(cx);
+        } else if rebuild.requests.is_due(cx.now.instant, REQUEST_PERIOD) {
+            peers.into_iter().for_each(|to| self.send(to, Message::SalvageRequest(request), cx));
+        }
+    }
+
+    pub(super) fn answer_salvage_request(
+        &self,
+        from: NodeId,
+        request: SalvageRequest,
+        cx: &mut Context,
+    ) {
+        let continuation = self.salvage.continuation(request.committed, request.last);
+        self.send(
+            from,
+            Message::SalvageResponse(SalvageResponse { request, continuation }.into()),
+            cx,
+        );
+    }
+
+    pub(super) fn note_salvage_response(
+        &mut self,
+        from: NodeId,
+        response: SalvageResponse,
+        cx: &Context,
+    ) {
+        let is_current = self.is_rebuilding() && response.request == self.salvage_request();
+        if is_current
+            && !self.extend_log(response.continuation, cx)
+            && let Some(rebuild) = &mut self.rebuild
+            && !rebuild.exhausted.contains(&from)
+        {
+            rebuild.exhausted.push(from);
+        }
+    }
+
+    /// What this replica could contribute to a rebuild, if its state is not behind its log.
+    pub(super) fn recovery_status(&self, cx: &Context) -> RecoveryStatus {
+        let LogId { term, index } = self.last_log_id().max(self.state_log_id);
+        let Membership { voters, outgoing, .. } = self.durable_membership();
+        RecoveryStatus {
+            last_entry: (Term(term), LogIndex(index)),
+            incoming_voters: voters.iter().copied().filter(|_| !outgoing.is_empty()).collect(),
+            is_incomplete: self.is_incomplete(cx) || self.is_rebuilding(),
+            has_lost_majority: self.has_lost_majority(cx),
+        }
+    }
+
+    fn salvage_request(&self) -> SalvageRequest {
+        let (index, term) = self.raft.raft_log.commit_info();
+        SalvageRequest { committed: LogId { term, index }, last: self.last_log_id() }
+    }
+
+    /// Appends salvaged entries, and returns whether that made the log more up to date.
+    fn extend_log(&mut self, continuation: Option<(LogId, Vec<LogEntry>)>, cx: &Context) -> bool {
+        // An entry of our own epoch or a later one would hide the gap that we are about to make.
+        let is_gain = |(_, entries): &(LogId, Vec<LogEntry>)| {
+            let end = entries.last().map(LogEntry::log_id).unwrap_or_default();
+            end > self.last_log_id() && epoch(end.term) < epoch(self.raft.term)
+        };
+        let Some((base, entries)) = continuation.filter(is_gain) else { return false };
+        rare!("a survivor took salvaged entries");
+        self.rebuild = Some(Rebuild::new(cx));
+        raft_internals::append_as_follower(&mut self.raft, base, entries)
+    }
+
+    fn become_only_voter(&mut self, cx: &mut Context) {
+        rare!("a survivor rebuilt its group");
+        let (last, term) = (self.last_log_id(), self.raft.term);
+        warn!(
+            "an operator has {} go on from this replica, after entry {}. Any later entries are lost",
+            self.group, last.index
+        );
+        let logged = self.raft.store().unapplied().filter(|entry| entry.is_membership).last();
+        let logged = logged.map(|it| postcard::from_bytes(&it.payload).expect("a leader wrote it"));
+        let first = logged.unwrap_or_else(|| self.membership().clone());
+        let steps = std::iter::successors(Some(first), |it| it.step(&[cx.id()], |_| true)).skip(1);
+        let entries = (last.index + 1..).zip(steps).map(|(index, membership)| {
+            let payload = postcard::to_stdvec(&membership).expect("memory has no limit").into();
+            LogEntry { term, index, is_membership: true, payload }
+        });
+        raft_internals::append_as_follower(&mut self.raft, last, entries.collect());
+        let end = self.last_log_id().index;
+        raft_internals::commit_to(&mut self.raft, end);
+        (self.rebuild, self.probation, self.salvage) = (None, None, Salvage::default());
+        self.election.campaign_if_preferred(term);
+    }
+}

@@ -1,0 +1,67 @@
+//! A partition's part in a rebuild: it makes its state and its log fit together, and lists the
+//! batches that were under way. The rest is in `replica/rebuild.rs`.
+
+use std::collections::BTreeSet;
+
+use kore_control::RebuildOrder;
+use kore_model::{LogIndex, PartitionId, UnsettledPart};
+
+use super::partition_replica::PartitionReplica;
+use crate::context::Context;
+
+/// What a replica keeps of a rebuild.
+#[derive(Debug, Default)]
+pub(super) enum RebuildRecord {
+    #[default]
+    NotRebuilt,
+    /// The replica is being rebuilt, or has yet to lead since.
+    Pending,
+    /// What was unsettled when it began to lead. Two-phase commit settles all that at once.
+    Unsettled(Vec<UnsettledPart>),
+}
+
+impl PartitionReplica {
+    pub fn begin_rebuild(&mut self, order: RebuildOrder, cx: &Context) {
+        if self.raft.begin_rebuild(order, cx) {
+            self.rebuild = RebuildRecord::Pending;
+        }
+    }
+
+    pub fn advance_rebuild(&mut self, cx: &mut Context) {
+        self.raft.set_state_log_id(self.applier.last_applied());
+        // The entries that wait in the backlog for a snapshot are of no use without it.
+        if !self.is_state_behind_log() && !self.raft.is_state_ahead_of_log() {
+            self.raft.advance_rebuild(cx);
+        } else if self.raft.checkpoint_index() < self.applier.partition.index() {
+            self.checkpoints.make_due();
+        } else if self.raft.is_at_rest() && !self.checkpoints.is_busy() {
+            self.transfer = None;
+            self.applier.drop_backlog_through(LogIndex::MAX);
+            self.raft.set_state_membership(self.applier.partition.membership());
+            self.raft.restart_log_at_state(cx);
+        }
+    }
+
+    /// Must be called when the replica begins to lead, before it proposes anything.
+    pub fn record_unsettled(&mut self) {
+        if let RebuildRecord::Pending = self.rebuild {
+            self.rebuild = RebuildRecord::Unsettled(self.applier.partition.unsettled(|_| true));
+        }
+    }
+
+    /// Our parts of the batches that depend on the `rebuilt` partitions. If ours is one of those,
+    /// that is known only once it has been rebuilt here.
+    pub fn unsettled(&self, rebuilt: &BTreeSet<PartitionId>) -> Vec<UnsettledPart> {
+        match &self.rebuild {
+            _ if !rebuilt.contains(&self.id()) => {
+                self.applier.partition.unsettled(|partition| rebuilt.contains(&partition))
+            }
+            RebuildRecord::Unsettled(parts) => parts.clone(),
+            RebuildRecord::NotRebuilt | RebuildRecord::Pending => Vec::new(),
+        }
+    }
+
+    pub fn is_state_behind_log(&self) -> bool {
+        self.applier.gap(self.raft.applied_index()).is_some()
+    }
+}

@@ -1,0 +1,39 @@
+//! Lists the batches that are under way, for an operator who rebuilds partitions.
+
+use kore_model::{PartitionId, UnsettledPart, UnsettledState};
+
+use crate::txn_record::Phase;
+use crate::{Attempt, BatchPart, Partition};
+
+impl Partition {
+    /// Our intents and records of the batches that depend on a partition which `is_rebuilt`.
+    pub fn unsettled(&self, is_rebuilt: impl Fn(PartitionId) -> bool) -> Vec<UnsettledPart> {
+        let (mut parts, is_ours) = (Vec::new(), is_rebuilt(self.id));
+        let mut add = |attempt: Attempt, state| {
+            parts.push(UnsettledPart { batch: attempt.to_string(), partition: self.id, state })
+        };
+        for (attempt, intent) in self.intents.all.sorted() {
+            let (mut writes, mut events) = (Vec::new(), Vec::new());
+            for (_, part) in intent.sub_batch.open().parts() {
+                match part {
+                    BatchPart::Write(key, _) | BatchPart::CommitOffset(key, ..) => {
+                        writes.push((key.table, key.bytes.to_vec().into()))
+                    }
+                    BatchPart::Event(stream, partition, _) => events.push((stream, partition)),
+                    _ => {}
+                }
+            }
+            if is_ours || is_rebuilt(attempt.home) {
+                add(attempt, UnsettledState::Intent { writes, events });
+            }
+        }
+        for (attempt, record) in self.records.sorted() {
+            let participants: Vec<_> = record.participants.iter().map(|it| it.partition).collect();
+            let is_aborted = matches!(&record.phase, Phase::Resolving(Some(it)) if it.is_err());
+            if !is_aborted && (is_ours || participants.iter().copied().any(&is_rebuilt)) {
+                add(attempt, UnsettledState::Committed { participants });
+            }
+        }
+        parts
+    }
+}

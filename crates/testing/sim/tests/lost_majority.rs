@@ -1,0 +1,253 @@
+//! A majority is gone for good, and an operator recovers from what is left. Where the survivors have
+//! everything, the oracle checks that nothing is lost.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kore_control::{GroupId, MetadataChange, RecoveryBlocked};
+use kore_model::{Batch, Event, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_sim::lost_majority::{plan, recover};
+use kore_sim::{
+    CALL_TIMEOUT, Delivery, DiskDamage, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World,
+};
+
+const A: HostId = HostId(0);
+const B: HostId = HostId(1);
+const C: HostId = HostId(2);
+const A_WHILE: Duration = Duration::from_secs(3);
+
+#[test]
+fn a_complete_survivor_loses_nothing_and_empty_nodes_join_it() -> Judgement {
+    let mut world = World::new(Shape { churns: true, ..Shape::plain(3, 4) }, 0)?;
+    write(&mut world, 20)?;
+    world.run_for(A_WHILE)?;
+    for host in [B, C] {
+        world.cluster.wipe_disk(host);
+        world.cluster.start(host);
+    }
+    world.run_for(A_WHILE)?;
+    assert!(recover(&mut world, &nodes([2, 3]))?.is_empty());
+    world.expect("every group has three replicas again", |world| {
+        world.cluster.map().groups().all(|(_, placement)| placement.replicas.len() == 3)
+    })?;
+    world.recover_and_judge()
+}
+
+#[test]
+fn the_most_up_to_date_survivor_is_chosen() -> Judgement {
+    for behind in [A, B] {
+        let mut shape = Shape::plain(5, 2);
+        shape.settings.replicas = 5;
+        let mut world = World::new(shape, 0)?;
+        world.cluster.kill(behind);
+        write(&mut world, 20)?;
+        world.run_for(A_WHILE)?;
+        (2..5).for_each(|host| world.cluster.cut_power(HostId(host)));
+        world.cluster.start(behind);
+        world.run_for(A_WHILE)?;
+        recover(&mut world, &nodes([3, 4, 5]))?;
+        world.recover_and_judge()?;
+    }
+    Ok(())
+}
+
+/// Only A and B have the writes. Each log is damaged among them, and C is too far behind to help.
+#[test]
+fn two_damaged_logs_repair_each_other() -> Judgement {
+    for places in [[1, 2], [2, 1]] {
+        let mut world = World::new(Shape { segment_bytes: 1 << 20, ..Shape::plain(3, 2) }, 0)?;
+        world.cluster.kill(C);
+        let mut flips = Vec::new();
+        for _ in 0..3 {
+            write(&mut world, 10)?;
+            flips.push([A, B].map(|host| flip_near_end(&world, host)));
+        }
+        let late = MetadataChange::CreateTable { name: "late".into() };
+        world.alter_cluster(late, CALL_TIMEOUT)?;
+        write(&mut world, 10)?;
+        for host in [A, B] {
+            world.cluster.kill(host);
+            flips[places[host.0]][host.0].inflict(&world.cluster[host].disk);
+        }
+        [A, B, C].into_iter().for_each(|host| world.cluster.start(host));
+        world.run_for(A_WHILE)?;
+        assert!(world.cluster.status(C).iter().all(|it| it.recovery.has_lost_majority));
+
+        recover(&mut world, &nodes([]))?;
+        world.recover_and_judge()?;
+        assert!(world.cluster[C].process().unwrap().map.catalog.tables.contains_key("late"));
+    }
+    Ok(())
+}
+
+/// The two go on as a majority of their own until they meet the survivor.
+#[test]
+fn lost_nodes_that_return_are_not_heard() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    write(&mut world, 3)?;
+    world.run_for(A_WHILE)?;
+    [B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+    world.run_for(A_WHILE)?;
+    recover(&mut world, &nodes([2, 3]))?;
+    [B, C].into_iter().for_each(|host| world.cluster.start(host));
+    write(&mut world, 3)?;
+    world.run_for(A_WHILE)?;
+    for host in [B, C] {
+        assert!(world.cluster.status(host).iter().all(|it| it.waiting_for == [NodeId(1)]));
+    }
+    world.recover_and_judge()
+}
+
+#[test]
+fn a_lost_disk_cannot_take_its_place_back_from_a_new_node() -> Judgement {
+    let mut world = World::new(Shape { churns: true, ..Shape::plain(3, 1) }, 0)?;
+    for host in [B, C] {
+        world.cluster.unmount(host);
+        world.cluster.start(host);
+    }
+    world.run_for(A_WHILE)?;
+    recover(&mut world, &nodes([2, 3]))?;
+    world.run_for(3 * A_WHILE)?;
+    world.cluster.mount(B);
+    world.cluster.start(B);
+    world.run_for(3 * A_WHILE)?;
+    assert!(
+        world.cluster.map().is_retired(NodeId(2)) && !world.cluster.map().is_replaced(NodeId(2))
+    );
+    Ok(())
+}
+
+#[test]
+fn the_map_outlives_every_replica_of_the_control_group() -> Judgement {
+    let mut world = World::new(Shape::plain(7, 7), 0)?;
+    write(&mut world, 20)?;
+    world.run_for(A_WHILE)?;
+    world.accept_loss();
+    let lost = BTreeSet::from_iter(world.cluster.map().control.holders());
+    lost.iter().for_each(|&node| world.cluster.cut_power(world.cluster.host_of(node)));
+    world.run_for(A_WHILE)?;
+    recover(&mut world, &lost)?;
+    write(&mut world, 20)?;
+    world.converge()
+}
+
+/// C gets a batch's Prepare, and nothing after it. Home then forgets the batch, as it is complete.
+#[test]
+fn a_batch_that_the_recovery_tears_is_listed_with_its_key() -> Judgement {
+    let mut world = World::new(Shape::plain(5, 5), 0)?;
+    world.accept_loss();
+    // Partition 0 is on A, B and C. Partition 2 is on C and the other two.
+    let catalog = world.cluster.map().catalog.clone();
+    let key_on = |partition| {
+        let keys = (0..).map(|number| Key::new(TABLE, format!("key/{number}")));
+        keys.into_iter().find(|key| catalog.partition_of_key(&key.bytes).0 == partition).unwrap()
+    };
+    world.cluster.network.intercept(|packet| match packet.envelope.commit_message() {
+        Some(message) if format!("{message:?}").starts_with("Resolve") => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    let batch = Batch::new().put(key_on(0), "torn").put(key_on(2), "torn");
+    let batch = batch.with_id(RequestId::chosen(world.history.next_id().label(0), FOR_EVER));
+    let operation =
+        world.history.begin(Request::Batch(Batch { home: Some(PartitionId(2)), ..batch }));
+    world.begin_call(0, operation, CALL_TIMEOUT);
+    world.run_for(A_WHILE)?;
+    world.cluster.network.intercept(|packet| match packet.envelope.group() {
+        GroupId::Partition(PartitionId(0))
+            if packet.to == NodeId(3) && packet.envelope.commit_message().is_none() =>
+        {
+            Delivery::Drop
+        }
+        _ => Delivery::Pass,
+    });
+    world.run_for(A_WHILE)?;
+    [A, B].into_iter().for_each(|host| world.cluster.cut_power(host));
+    world.cluster.network.heal();
+    world.run_for(A_WHILE)?;
+
+    let batches: Vec<_> = recover(&mut world, &nodes([1, 2]))?.into_values().collect();
+    let mut row = |key| world.call(Request::Get(key), CALL_TIMEOUT);
+    assert!(matches!(
+        [row(key_on(0))?, row(key_on(2))?],
+        [Response::Row(None), Response::Row(Some(_))]
+    ));
+    assert!(batches.len() == 1 && batches[0].is_in_doubt(), "{batches:?}");
+    assert!(batches[0].writes.iter().map(|(_, key)| key).eq([&key_on(0).bytes]));
+    world.converge()
+}
+
+#[test]
+fn no_plan_passes_over_a_node_that_may_have_more() -> Judgement {
+    let mut shape = Shape::plain(5, 1);
+    shape.settings.replicas = 5;
+    let mut world = World::new(shape, 0)?;
+    (1..5).for_each(|host| world.cluster.cut_power(HostId(host)));
+    let mut why = |lost| plan(&mut world, &lost).unwrap_err().to_string();
+    let silent = RecoveryBlocked::Silent { node: NodeId(2), group: PartitionId(0).into() };
+    assert_eq!(why(nodes([3, 4, 5])), silent.to_string());
+    assert_eq!(why(nodes([1, 2])), RecoveryBlocked::StillAnswers(NodeId(1)).to_string());
+    Ok(())
+}
+
+/// The operator is so quick that the leader has yet to notice that it is alone.
+#[test]
+fn a_leader_that_has_just_lost_its_majority_does_not_hide_that() -> Judgement {
+    let mut world = World::new(Shape { segment_bytes: 1 << 20, ..Shape::plain(3, 1) }, 0)?;
+    let group = PartitionId(0).into();
+    write(&mut world, 10)?;
+    let leader = world.cluster.leaders(group)[0];
+    let followers = [A, B, C].into_iter().filter(|&host| host != leader);
+    let flips: Vec<_> = followers.map(|host| (host, flip_near_end(&world, host))).collect();
+    write(&mut world, 10)?;
+    for (host, flip) in flips {
+        world.cluster.kill(host);
+        flip.inflict(&world.cluster[host].disk);
+        world.cluster.start(host);
+    }
+    world.run_for(Duration::from_millis(50))?;
+    assert!(world.cluster.status(leader).iter().any(|it| it.group == group && it.serving));
+    assert!(plan(&mut world, &nodes([]))?.rebuilds.contains_key(&group));
+    recover(&mut world, &nodes([]))?;
+    world.recover_and_judge()
+}
+
+/// The operator took two nodes for lost, and they came back before the order arrived.
+#[test]
+fn a_group_that_has_a_leader_ignores_an_order() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    let group = PartitionId(0).into();
+    let follower = if world.cluster.leaders(group) == [A] { B } else { A };
+    let term =
+        world.cluster.status(follower).into_iter().find(|it| it.group == group).unwrap().term;
+    world.cluster.rebuild(follower, kore_control::RebuildOrder { group, term, moves: 0 });
+    write(&mut world, 3)?;
+    world.run_for(A_WHILE)?;
+    assert!(world.cluster.status(follower).iter().all(|it| it.term.0 < 1000));
+    world.recover_and_judge()
+}
+
+fn nodes<const N: usize>(numbers: [u32; N]) -> BTreeSet<NodeId> {
+    numbers.map(NodeId).into()
+}
+
+fn write(world: &mut World, times: usize) -> Judgement {
+    for _ in 0..times {
+        let label = world.history.next_id().label(0);
+        let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+        let batch = batch.put(Key::new(TABLE, label.clone()), "v");
+        let batch = batch.append(STREAM, Event::new(label.clone(), label));
+        let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
+        assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
+    }
+    Ok(())
+}
+
+/// A bit in one of the last flushes so far.
+fn flip_near_end(world: &World, host: HostId) -> DiskDamage {
+    let (copy, files) = (world.cluster.copy_disk(host), world.cluster[host].disk.files());
+    let (path, size) = files.into_iter().find(|(path, _)| path.ends_with(".wal")).unwrap();
+    let flip = |block: u64| DiskDamage::FlipBit { path: path.clone(), bit: 8 * 512 * block };
+    let blocks: Vec<_> = (8..size / 512).collect();
+    let noticed = blocks.partition_point(|&it| copy.clone().damaged(&flip(it)).shows_damage());
+    flip(blocks[noticed - 1])
+}

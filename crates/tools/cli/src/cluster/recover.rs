@@ -1,0 +1,177 @@
+//! `kore cluster recover`: the way back when groups have lost their majority for good.
+//!
+//! It shows a plan, asks, and then plans again after every step until nothing is left to do. It
+//! never rebuilds a group that was not in the plan that it showed. See `journal/lost-majority.md`.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use kore_client::{Client, ClusterStatus, Error};
+use kore_control::{GroupId, RecoveryBlocked, RecoveryPlan, RecoveryStep};
+use kore_model::{NodeId, PartitionId, UnsettledBatch, UnsettledPart};
+use tokio::time::sleep;
+
+use super::members::find;
+use super::recovery_report::{Outcome, PlanReport};
+use crate::confirm::confirm;
+use crate::failure::{CHECK_NODES, Failure, Kind};
+use crate::output::{Output, note};
+
+pub const WARNING: &str = "\
+This cannot be undone. Writes that only the lost or damaged disks had are lost, even if they were \
+acknowledged, and a batch may be torn. If a lost node can be started with its disk, do that instead.";
+
+const POLL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Recover {
+    /// The nodes that are gone for good, by number or address [default: all that do not answer]
+    #[arg(value_name = "NODE,...", value_delimiter = ',')]
+    lost: Vec<String>,
+    /// Only show the plan
+    #[arg(long, conflicts_with = "yes")]
+    dry_run: bool,
+    /// Do not ask. The lost nodes must then be named
+    #[arg(long)]
+    yes: bool,
+    /// How long to wait for the rebuilt groups to serve
+    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = humantime::parse_duration)]
+    wait: Duration,
+}
+
+/// A recovery that the operator has agreed to.
+struct Recovery<'a> {
+    client: &'a Client,
+    lost: BTreeSet<NodeId>,
+    groups: BTreeSet<GroupId>,
+    partitions: BTreeSet<PartitionId>,
+    /// What the other partitions held before any was rebuilt. They settle it as soon as one is.
+    unsettled_elsewhere: Option<Vec<UnsettledPart>>,
+    /// The groups that have come to need a rebuild since the plan was shown.
+    unplanned: usize,
+    last_note: String,
+}
+
+impl Recover {
+    pub async fn run(self, client: &Client, output: Output) -> Result<(), Failure> {
+        let status = client.status().await;
+        let named = self.lost.iter().map(|name| find(&status.map, name));
+        let mut lost = named.collect::<Result<BTreeSet<_>, _>>()?;
+        if lost.is_empty() && !self.yes {
+            lost.extend(status.members.iter().filter(|it| it.status.is_err()).map(|it| it.node));
+        }
+        let plan = plan(&status, &lost).map_err(|why| {
+            Failure::new(Kind::NotAttempted, why)
+                .advise("Nothing was changed.")
+                .advise("Start every node that can be started, and name the others as lost.")
+        })?;
+        output.print(&PlanReport::new(&plan, &status))?;
+        if plan.next_step().is_none() || self.dry_run {
+            return Ok(());
+        } else if !self.yes {
+            confirm("a recovery", WARNING, "recover")?;
+        }
+
+        let groups: BTreeSet<_> = plan.rebuilds.into_keys().collect();
+        let partitions = groups.iter().filter_map(|group| group.partition()).collect();
+        let mut recovery = Recovery {
+            client,
+            lost,
+            groups,
+            partitions,
+            unsettled_elsewhere: None,
+            unplanned: 0,
+            last_note: String::new(),
+        };
+        let deadline = Instant::now() + self.wait;
+        loop {
+            match recovery.advance().await {
+                Ok(Some(outcome)) => {
+                    output.print(&outcome)?;
+                    let why = "groups that were not in the plan have lost their majority too";
+                    let failure = Failure::new(Kind::Failed, why).advise("Run the command again.");
+                    return if recovery.unplanned == 0 { Ok(()) } else { Err(failure) };
+                }
+                unfinished if Instant::now() > deadline => {
+                    let failure = Failure::new(Kind::Unknown, "the recovery has not finished")
+                        .advise("Some of it may have been done. It is safe to run it again.")
+                        .advise(CHECK_NODES);
+                    return Err(unfinished.err().into_iter().fold(failure, Failure::with_cause));
+                }
+                _ => sleep(POLL).await,
+            }
+        }
+    }
+}
+
+impl Recovery<'_> {
+    /// Takes one step. Returns the outcome once every rebuilt group serves, or why it must try again.
+    async fn advance(&mut self) -> Result<Option<Outcome>, String> {
+        let (client, text) = (self.client, |error: Error| error.to_string());
+        let status = client.status().await;
+        let mut plan = plan(&status, &self.lost).map_err(|why| why.to_string())?;
+        self.unplanned = plan.rebuilds.keys().filter(|group| !self.groups.contains(group)).count();
+        plan.rebuilds.retain(|group, _| self.groups.contains(group));
+        match plan.next_step() {
+            Some(RecoveryStep::Fence(nodes)) => {
+                self.note("Fencing the lost nodes.");
+                client.declare_lost(nodes).await.map_err(text)?;
+            }
+            Some(RecoveryStep::Rebuild(orders)) => {
+                if plan.rebuilds.contains_key(&GroupId::Control) {
+                    self.note("Rebuilding the control group.");
+                } else {
+                    self.note(&format!("Rebuilding {} of the partitions.", plan.rebuilds.len()));
+                    if self.unsettled_elsewhere.is_none() {
+                        self.unsettled_elsewhere =
+                            Some(self.unsettled(&status, false).await.map_err(text)?);
+                    }
+                }
+                let sent =
+                    orders.into_iter().map(|(node, it)| client.rebuild(&status.map, node, it));
+                try_join_all(sent).await.map_err(text)?;
+            }
+            None if self.groups.is_subset(&serving(&status)) => {
+                let mut parts = self.unsettled(&status, true).await.map_err(text)?;
+                parts.extend(self.unsettled_elsewhere.take().unwrap_or_default());
+                let batches = UnsettledBatch::gather(&parts, &self.partitions);
+                return Ok(Some(Outcome::new(&self.lost, &self.groups, batches, &status.map)));
+            }
+            None => {}
+        }
+        Ok(None)
+    }
+
+    /// A step is taken again until it has had its effect, but is announced once.
+    fn note(&mut self, step: &str) {
+        if std::mem::replace(&mut self.last_note, step.into()) != step {
+            note(step);
+        }
+    }
+
+    /// The unsettled parts on the rebuilt partitions, or else on all the others.
+    async fn unsettled(
+        &self,
+        status: &ClusterStatus,
+        on_rebuilt: bool,
+    ) -> Result<Vec<UnsettledPart>, Error> {
+        let up = status.members.iter().filter(|member| member.status.is_ok());
+        let asked = up.map(|it| self.client.list_unsettled(&status.map, it.node, &self.partitions));
+        let mut parts = try_join_all(asked).await?.concat();
+        parts.retain(|part| self.partitions.contains(&part.partition) == on_rebuilt);
+        Ok(parts)
+    }
+}
+
+fn plan(status: &ClusterStatus, lost: &BTreeSet<NodeId>) -> Result<RecoveryPlan, RecoveryBlocked> {
+    let members = status.members.iter();
+    let reports =
+        members.filter_map(|it| Some((it.node, it.status.clone().ok()?.survivor_reports())));
+    RecoveryPlan::new(&status.map, &reports.collect(), lost)
+}
+
+fn serving(status: &ClusterStatus) -> BTreeSet<GroupId> {
+    let replicas = status.members.iter().flat_map(|it| &it.status).flat_map(|it| &it.replicas);
+    replicas.filter(|replica| replica.serving).map(|replica| replica.group).collect()
+}

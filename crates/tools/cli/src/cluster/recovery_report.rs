@@ -1,0 +1,176 @@
+//! What `kore cluster recover` prints: its plan, and then its outcome.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use kore_client::ClusterStatus;
+use kore_control::{ClusterMap, GroupId, PlannedRebuild, RecoveryPlan};
+use kore_health::{AffectedGroups, nodes};
+use kore_model::{LogIndex, NodeId, PartitionId, UnsettledBatch};
+use serde::Serialize;
+
+use crate::data::JsonBytes;
+use crate::output::{columns, count, or_dash};
+
+#[derive(Serialize)]
+pub struct PlanReport {
+    lost: Vec<NodeId>,
+    rebuilds: Vec<Rebuild>,
+}
+
+#[derive(Serialize)]
+struct Rebuild {
+    /// `None` for the control group.
+    partition: Option<PartitionId>,
+    /// `None` if nothing of the group is left.
+    survivor: Option<NodeId>,
+    last_index: LogIndex,
+    keys: u64,
+    missing_events: u64,
+    /// The survivor's own log is damaged, or was never complete.
+    is_incomplete: bool,
+}
+
+#[derive(Serialize)]
+pub struct Outcome {
+    fenced: Vec<NodeId>,
+    rebuilt: AffectedGroups,
+    /// How many batches were under way, and commit whole.
+    settled: usize,
+    in_doubt: Vec<InDoubt>,
+}
+
+#[derive(Serialize)]
+struct InDoubt {
+    batch: String,
+    committed: bool,
+    /// If it is committed, the partitions that may lack their part.
+    unconfirmed: Vec<PartitionId>,
+    /// What its intents held. If it is not committed, this is what was dropped.
+    writes: Vec<(String, JsonBytes)>,
+    events: Vec<(String, u32)>,
+}
+
+impl PlanReport {
+    pub fn new(plan: &RecoveryPlan, status: &ClusterStatus) -> Self {
+        let rebuild = |(&group, planned): (&GroupId, &PlannedRebuild)| {
+            let member = status.members.iter().filter(|it| it.node == planned.survivor);
+            let mut replicas = member.flat_map(|it| &it.status).flat_map(|it| &it.replicas);
+            let replica = replicas.find(|replica| replica.group == group);
+            Rebuild {
+                partition: group.partition(),
+                survivor: replica.map(|_| planned.survivor),
+                last_index: planned.last_entry.1,
+                keys: replica.map_or(0, |it| it.keys),
+                missing_events: replica.map_or(0, |it| it.missing_events),
+                is_incomplete: replica.is_some_and(|it| it.recovery.is_incomplete || it.restoring),
+            }
+        };
+        Self { lost: plan.unfenced.clone(), rebuilds: plan.rebuilds.iter().map(rebuild).collect() }
+    }
+}
+
+impl Rebuild {
+    fn row(&self) -> [String; 5] {
+        let mut loss = match (self.partition, self.survivor) {
+            (None, _) => "changes that no running node has heard of",
+            (_, None) => "ALL its rows and events",
+            _ if self.is_incomplete => "later entries, unless they can be salvaged",
+            _ => "later entries, if it was behind",
+        }
+        .to_owned();
+        if self.missing_events > 0 {
+            loss += &format!("; {} old events that it lacks", self.missing_events);
+        }
+        [
+            self.partition.map_or("control".into(), |it| it.to_string()),
+            or_dash(self.survivor),
+            self.last_index.to_string(),
+            or_dash(self.partition.map(|_| self.keys)),
+            loss,
+        ]
+    }
+}
+
+impl Outcome {
+    pub fn new(
+        lost: &BTreeSet<NodeId>,
+        groups: &BTreeSet<GroupId>,
+        batches: BTreeMap<String, UnsettledBatch>,
+        map: &ClusterMap,
+    ) -> Self {
+        let (tables, streams) = (&map.catalog.tables, &map.catalog.streams);
+        let table = |id| {
+            tables.iter().find(|it| *it.1 == id).map_or(format!("#{id}"), |it| it.0.to_string())
+        };
+        let stream = |id| {
+            streams.iter().find(|it| it.1.id == id).map_or(format!("#{id}"), |it| it.0.to_string())
+        };
+        let (in_doubt, settled): (Vec<_>, Vec<_>) =
+            batches.into_iter().partition(|it| it.1.is_in_doubt());
+        let describe = |(batch, it): (String, UnsettledBatch)| InDoubt {
+            batch,
+            committed: it.is_committed,
+            unconfirmed: it.unconfirmed,
+            writes: it.writes.into_iter().map(|(id, key)| (table(id), JsonBytes(key))).collect(),
+            events: it.events.into_iter().map(|(id, at)| (stream(id), at.0)).collect(),
+        };
+        Self {
+            fenced: lost.iter().copied().collect(),
+            rebuilt: AffectedGroups {
+                control: groups.contains(&GroupId::Control),
+                partitions: groups.iter().filter_map(|group| group.partition()).collect(),
+            },
+            settled: settled.len(),
+            in_doubt: in_doubt.into_iter().map(describe).collect(),
+        }
+    }
+}
+
+impl fmt::Display for PlanReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.lost.is_empty() {
+            writeln!(f, "To be removed for good, and never let back in: {}.", nodes(&self.lost))?;
+        }
+        if self.rebuilds.is_empty() {
+            return writeln!(f, "No group has lost its majority.");
+        }
+        writeln!(f, "To be rebuilt from one replica: {}.\n", count(self.rebuilds.len(), "group"))?;
+        let heading = ["PARTITION", "FROM NODE", "LAST ENTRY", "KEYS", "WHAT MAY BE LOST"];
+        columns(f, heading, self.rebuilds.iter().map(Rebuild::row))?;
+        writeln!(f)
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.fenced.is_empty() {
+            writeln!(f, "Removed {}.", nodes(&self.fenced))?;
+        }
+        if self.rebuilt != AffectedGroups::default() {
+            writeln!(f, "Rebuilt {}, which now serve.", self.rebuilt)?;
+            let (settled, in_doubt) = (self.settled, self.in_doubt.len());
+            writeln!(
+                f,
+                "Batches that were under way: {settled} commit whole, {in_doubt} may be torn."
+            )?;
+        }
+        self.in_doubt.iter().try_for_each(|batch| writeln!(f, "- {batch}"))?;
+        writeln!(f, "Add nodes if need be, and wait for `kore cluster status` to be healthy.")
+    }
+}
+
+impl fmt::Display for InDoubt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.committed {
+            let groups = AffectedGroups { control: false, partitions: self.unconfirmed.clone() };
+            write!(f, "{} is committed, but its part may be missing in {groups}.", self.batch)?;
+        } else {
+            write!(f, "{} is aborted, but other parts of it may have committed.", self.batch)?;
+        }
+        self.writes.iter().try_for_each(|(table, key)| write!(f, "\n  key {key} of {table}"))?;
+        self.events
+            .iter()
+            .try_for_each(|(stream, at)| write!(f, "\n  an event for partition {at} of {stream}"))
+    }
+}

@@ -1,0 +1,79 @@
+//! `kore cluster recover`, on real processes.
+
+use std::os::unix::fs::FileExt;
+
+use kore_model::Batch;
+
+use crate::support::load::Load;
+use crate::support::{Kore, STREAM, committed, key, until};
+
+async fn says(kore: &Kore, phrase: &str) {
+    until(phrase, async || kore.run("cluster status --timeout 2s").stdout.contains(phrase)).await;
+}
+
+#[tokio::test]
+async fn one_survivor_brings_the_cluster_back_and_the_lost_nodes_stay_out() {
+    let mut kore = Kore::start(3).await;
+    let load = Load::start(&kore).await;
+    load.advance().await;
+    load.audit(&kore).await;
+    kore.settle().await;
+    let (total, events) = (kore.value(&key("total")).await, kore.values(1).await);
+    kore.nodes.wipe(1).unwrap();
+    kore.nodes.kill(2);
+    kore.nodes.restart(1).unwrap();
+    says(&kore, "kore cluster recover").await;
+
+    let shown = kore.run("cluster recover --timeout 2s");
+    shown.failed(2, &["cannot be undone", "--yes", "Nothing was changed"]);
+    assert!(shown.stdout.contains("nodes 2, 3") && shown.stdout.contains("6 groups"), "{shown:?}");
+    kore.run("cluster recover 1,2 --yes --timeout 2s").failed(4, &["node 1 answers"]);
+    let unnamed = kore.run("cluster recover --yes --timeout 2s");
+    assert!(unnamed.text().contains("No group has lost"), "{unnamed:?}");
+
+    let done = kore.run("cluster recover 2,3 --yes --timeout 5s");
+    assert!(done.text().contains("and the control group, which now serve"), "{done:?}");
+    assert_eq!((kore.value(&key("total")).await, kore.values(1).await), (total.clone(), events));
+
+    kore.nodes.restart(2).unwrap();
+    assert!(!kore.nodes.await_end(2).unwrap().success());
+    assert!(std::fs::read_to_string(kore.nodes.log_file(2)).unwrap().contains("has been removed"));
+    kore.nodes.wipe(2).unwrap();
+    kore.nodes.restart(2).unwrap();
+    until("any node can stop again", async || {
+        kore.run("cluster status --json").status()["can_stop_any_node"] == true
+    })
+    .await;
+    kore.nodes.kill(0);
+    assert_eq!(kore.value(&key("total")).await, total);
+}
+
+/// The third node has none of the writes, and each log is cut among them.
+#[tokio::test]
+async fn two_damaged_logs_repair_each_other() {
+    let mut kore = Kore::start(3).await;
+    kore.nodes.kill(2);
+    for number in 0..60 {
+        let batch = Batch::new().put(key(number), format!("value-{number:02}"));
+        committed(kore.client.commit_outcome(batch.append(STREAM, kore.event_on(0, number))).await);
+    }
+    kore.nodes.kill_all();
+    for (node, value) in [(0, "value-20"), (1, "value-40")] {
+        let path = kore.nodes.data_dir(node).join("wal/0000000000.wal");
+        // If the value lies across two blocks, the next will do.
+        let (log, name) = (std::fs::read(&path).unwrap(), value.as_bytes());
+        let find = |text: &[u8]| log.windows(text.len()).position(|it| it == text);
+        let at = find(name).or_else(|| find(&[&name[..7], b"1"].concat())).unwrap();
+        let file = std::fs::File::options().write(true).open(&path).unwrap();
+        file.write_all_at(&[log[at] ^ 1], at as u64).unwrap();
+    }
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    says(&kore, "A majority has lost data in 5 partitions").await;
+
+    kore.run("cluster recover --yes --timeout 2s").text();
+    kore.run("cluster status --wait 60s").text();
+    for number in 0..60 {
+        assert_eq!(kore.value(&key(number)).await.unwrap(), format!("value-{number:02}"));
+    }
+    assert_eq!(kore.values(0).await, Vec::from_iter((0..60).map(|it| it.to_string())));
+}
