@@ -114,7 +114,7 @@ func (c *call) send(p *pipeline, g group, now time.Duration, options callOptions
 	body := c.body
 	if c.withOptions != nil {
 		var err error
-		if body, err = proto.Marshal(c.withOptions(options.message())); err != nil {
+		if body, err = proto.Marshal(c.withOptions(&korepb.CallOptions{TimeoutMs: options.timeoutMs(), Direct: true})); err != nil {
 			return result{}, invalid(Malformed, "%v", err)
 		}
 	}

@@ -68,12 +68,13 @@ func (c *Client) Commit(ctx context.Context, batch *Batch) (*Receipt, error) {
 	if id.IsZero() && !batch.isReadOnly() {
 		id = c.GenerateID(batch)
 	}
-	body, err := encodeBatch(batch, id)
-	if err != nil {
-		return nil, invalid(Malformed, "%v", err)
+	e := newEncoder()
+	defer e.release()
+	if e.batch(batch, id); e.err != nil {
+		return nil, invalid(Malformed, "%v", e.err)
 	}
 	route := func(m *clusterMap) (group, *NotAttemptedError) { return m.home(batch) }
-	r, err := c.do(ctx, request{route: route, body: body, batch: batch, id: id})
+	r, err := c.do(ctx, request{route: route, body: e.out, batch: batch, id: id})
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +86,10 @@ func (c *Client) Commit(ctx context.Context, batch *Batch) (*Receipt, error) {
 }
 
 func (r result) outcome(batch *Batch, id RequestID) (*Receipt, error) {
+	if r.receipt != nil {
+		r.receipt.ID = id
+		return r.receipt, nil
+	}
 	switch it := r.response.GetResponse().(type) {
 	case *korepb.CallResponse_Committed:
 		receipt := receiptFrom(it.Committed)
@@ -111,14 +116,18 @@ func (c *Client) GenerateID(batch *Batch) RequestID {
 // Get reads one key, linearizably. It returns nil if the key is absent. To read several keys at one
 // instant, commit a batch of [Batch.Read]s.
 func (c *Client) Get(ctx context.Context, key Key) (*Row, error) {
-	body, err := encodeGet(key)
-	if err != nil {
-		return nil, invalid(Malformed, "%v", err)
+	e := newEncoder()
+	defer e.release()
+	if e.get(key); e.err != nil {
+		return nil, invalid(Malformed, "%v", e.err)
 	}
 	route := func(m *clusterMap) (group, *NotAttemptedError) { return m.groupOfKey(key), nil }
-	r, err := c.do(ctx, request{route: route, body: body, isRepeatable: true})
+	r, err := c.do(ctx, request{route: route, body: e.out, isRepeatable: true})
 	if err != nil {
 		return nil, err
+	}
+	if r.isRead {
+		return r.row, nil
 	}
 	if read := r.response.GetRead(); read != nil {
 		return rowFrom(read.Row), nil

@@ -14,8 +14,6 @@ var (
 	EncodeDestination = encodeDestination
 	AppendLogin       = appendLogin
 	AppendRecords     = appendRecords
-	DecodeResponse    = decodeResponse
-	DecodePush        = decodePush
 )
 
 const PipelineOpening = pipelineOpening
@@ -30,8 +28,9 @@ func Home(m *korepb.ClusterMap, batch *Batch) int {
 }
 
 func BatchFrame(batch *Batch) []byte {
-	body, _ := encodeBatch(batch, batch.id)
-	return appendCall(nil, 1, callOptions{4500 * time.Millisecond, noGroup}, body)
+	var e encoder
+	e.batch(batch, batch.id)
+	return appendCall(nil, 1, callOptions{4500 * time.Millisecond, noGroup}, e.out)
 }
 
 // Outcome returns what a response means for a batch that gets no other.

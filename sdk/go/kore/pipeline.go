@@ -48,7 +48,11 @@ type attempt struct {
 // result is how a copy ended: with a response, or else with the reason why none came.
 type result struct {
 	response *korepb.CallResponse
-	lost     Reason
+	// The usual responses to a batch and to a get are decoded into these, in place of response.
+	receipt *Receipt
+	row     *Row
+	isRead  bool
+	lost    Reason
 }
 
 var attempts = sync.Pool{New: func() any { return &attempt{done: make(chan result, 1)} }}
