@@ -20,7 +20,10 @@ use crate::policy::{FollowerChoice, NewSubscription, SubscriptionId, TailSubscri
 use crate::transport::{AbortOnDrop, ConnectTarget, PushReader};
 use crate::{Client, Error};
 
-/// After this long without a push, a subscription's partitions move if they have another leader.
+/// After this long without a push, a leader's partitions move if they are known to have another. The
+/// client may have heard of an election while the reader was busy, which is not counted as silence.
+const QUIET_TIMEOUT: Duration = Duration::from_millis(150);
+/// After this long without a push, the node is suspected too, so the client looks for new leaders.
 const SILENCE_TIMEOUT: Duration = KEEP_ALIVE.saturating_mul(4);
 /// After this long without a push, the connection is closed as dead. The largest push needs 4
 /// Mbit/s to arrive in time.
@@ -34,6 +37,7 @@ const MERGED_PAGES_MAX: usize = 1 << 10;
 /// What a subscription's listener reports to the [`TailTask`].
 enum SubscriptionEvent {
     Push(Push),
+    Quiet,
     Silence,
     /// The reader has caught up with a follower, which has then been silent for longer than is
     /// normal for a busy partition.
@@ -123,6 +127,11 @@ impl TailTask {
         let Some(node) = self.subscriptions.node(id) else { return Ok(()) };
         match event {
             SubscriptionEvent::Push(push) => return self.deliver(id, node, push, reader).await,
+            SubscriptionEvent::Quiet => {
+                self.subscriptions.mark_silent(id);
+                self.drop_unused_listeners();
+                return Ok(());
+            }
             SubscriptionEvent::Silence => self.subscriptions.mark_silent(id),
             // So short a silence is no reason to suspect the node, which would delay calls to it.
             SubscriptionEvent::FollowerStalled { had_pushed } => {
@@ -223,17 +232,22 @@ async fn listen(
     let (mut pushes, mut silence) = (pin!(subscribe.try_flatten_stream()), Duration::ZERO);
     let (mut is_replaying, mut had_pushed, mut is_reader_behind) = (false, false, false);
     while silence < CONNECTION_TIMEOUT {
-        let stall_timeout =
-            stall_timeout.filter(|&stall_timeout| !is_replaying && stall_timeout < SILENCE_TIMEOUT);
+        let is_leader = stall_timeout.is_none();
+        let (limit, if_exceeded) = match stall_timeout {
+            Some(limit) if !is_replaying && limit < SILENCE_TIMEOUT => {
+                (limit, SubscriptionEvent::FollowerStalled { had_pushed })
+            }
+            _ if is_leader && silence.is_zero() => (QUIET_TIMEOUT, SubscriptionEvent::Quiet),
+            _ if is_leader && silence == QUIET_TIMEOUT => {
+                (SILENCE_TIMEOUT - QUIET_TIMEOUT, SubscriptionEvent::Silence)
+            }
+            _ => (SILENCE_TIMEOUT, SubscriptionEvent::Silence),
+        };
         let mut event;
-        (event, silence) =
-            match timeout(stall_timeout.unwrap_or(SILENCE_TIMEOUT), pushes.next()).await {
-                Ok(push) => (SubscriptionEvent::Push(push?.ok()?), Duration::ZERO),
-                Err(_) if stall_timeout.is_some() => {
-                    (SubscriptionEvent::FollowerStalled { had_pushed }, Duration::ZERO)
-                }
-                Err(_) => (SubscriptionEvent::Silence, silence + SILENCE_TIMEOUT),
-            };
+        (event, silence) = match timeout(limit, pushes.next()).await {
+            Ok(push) => (SubscriptionEvent::Push(push?.ok()?), Duration::ZERO),
+            Err(_) => (if_exceeded, silence + limit),
+        };
         if is_reader_behind && let SubscriptionEvent::Push(push) = &mut event {
             merge_waiting(push, &mut pushes).ok()?;
         }
