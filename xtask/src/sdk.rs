@@ -72,6 +72,19 @@ fn build_go(sh: &Shell) -> Result<Vec<String>> {
 fn test_go(sh: &Shell) -> Result<()> {
     let unformatted = cmd!(sh, "gofmt -l sdk/go").read()?;
     ensure!(unformatted.is_empty(), "run gofmt on {unformatted}");
+    // Older messages still work, since the protos only grow, so this is no reason to fail.
+    let fresh = sh.create_temp_dir()?;
+    let fresh = fresh.path();
+    cmd!(sh, "go -C sdk/go/korepb/generate run . ../../../../proto {fresh}").run()?;
+    for file in sh.read_dir(fresh)? {
+        let stored = Path::new("sdk/go/korepb").join(file.strip_prefix(fresh)?);
+        if sh.read_file(&stored).ok() != Some(sh.read_file(&file)?) {
+            eprintln!(
+                "warning: {} is stale; run `go -C sdk/go generate ./korepb`",
+                stored.display()
+            );
+        }
+    }
     cmd!(sh, "go -C sdk/go vet ./...").run()?;
     Ok(cmd!(sh, "go -C sdk/go test -race -count=1 ./...").run()?)
 }
