@@ -127,7 +127,9 @@ impl<C> TxnLeader<C> {
                 }
                 self.coordinator.on_decide_result(attempt, result, cx);
             }
-            ApplyOutput::Published { .. } | ApplyOutput::Unpublished { .. } => {}
+            ApplyOutput::Published { .. }
+            | ApplyOutput::Unpublished { .. }
+            | ApplyOutput::Cut(_) => {}
         }
     }
 

@@ -6,6 +6,7 @@
 mod batch;
 mod catalog;
 pub mod changes;
+mod cut;
 pub mod group;
 mod ids;
 pub mod limits;
@@ -22,6 +23,7 @@ mod time;
 
 pub use batch::{Add, Append, Batch, Condition, Event, Expect, Header, Key, Mutation, Write};
 pub use catalog::{Catalog, Collection, Name, PRODUCERS, Retention, StreamInfo};
+pub use cut::{CutId, CutRequest, CutResponse, CutState, LogEnd};
 pub use ids::{
     Generation, LogIndex, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Term,
     Version,

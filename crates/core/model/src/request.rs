@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, FinalOutcome, Key, Name, NotAttempted, Offset, Outcome, RequestId, Row, Scan, ScanPage,
-    StreamPartition, TermReport, UnconfirmedRead, UnknownOutcome,
+    Batch, CutResponse, FinalOutcome, Key, Name, NotAttempted, Offset, Outcome, RequestId, Row,
+    Scan, ScanPage, StreamPartition, TermReport, UnconfirmedRead, UnknownOutcome,
 };
 
 /// A request for a partition's leader.
@@ -52,6 +52,8 @@ pub enum Response {
     NoOutcome,
     /// The result of a scan.
     Scanned(Box<ScanPage>),
+    /// A replica's answer to a backup. No other client gets it.
+    Cut(Box<CutResponse>),
 }
 
 impl Request {

@@ -2,7 +2,9 @@
 
 use kore_commit::BatchPlan;
 use kore_control::{ClusterMap, GroupId, MetadataProposal};
-use kore_model::{Batch, Invalid, Name, PartitionId, Request, Scan, StreamId, TableId, limits};
+use kore_model::{
+    Batch, CutRequest, Invalid, Name, PartitionId, Request, Scan, StreamId, TableId, limits,
+};
 use kore_partition::{RequestIdPart, RowKey};
 
 /// A request that has been validated, with its names resolved and its Raft group chosen.
@@ -40,6 +42,8 @@ pub(crate) enum JobBody {
     /// Asks for the replica's term. A follower answers it too.
     Term,
     AlterCluster(MetadataProposal),
+    /// A step of a backup. Any replica answers it.
+    Cut(CutRequest),
 }
 
 /// What a read looks up. The name is kept for the error, in case the table or stream has been
@@ -61,7 +65,11 @@ impl JobBody {
                 Self::Read(ReadQuery::Row(_, key))
                 | Self::UnconfirmedRead(ReadQuery::Row(_, key)) => key.bytes.len(),
                 Self::Read(ReadQuery::Scan(_, scan)) => scan.prefix.len() + scan.cursor.len(),
-                Self::Read(_) | Self::UnconfirmedRead(_) | Self::Term | Self::AlterCluster(_) => 0,
+                Self::Read(_)
+                | Self::UnconfirmedRead(_)
+                | Self::Term
+                | Self::AlterCluster(_)
+                | Self::Cut(_) => 0,
             }
     }
 }
@@ -135,10 +143,27 @@ impl Job {
 
     /// Asks for the term of this node's replica.
     pub fn term(map: &ClusterMap, partition: PartitionId) -> Result<Self, Invalid> {
+        Self::for_replica(map, partition, JobBody::Term)
+    }
+
+    /// Asks this node's replica for one step of a backup.
+    pub fn cut(
+        map: &ClusterMap,
+        partition: PartitionId,
+        step: CutRequest,
+    ) -> Result<Self, Invalid> {
+        Self::for_replica(map, partition, JobBody::Cut(step))
+    }
+
+    fn for_replica(
+        map: &ClusterMap,
+        partition: PartitionId,
+        body: JobBody,
+    ) -> Result<Self, Invalid> {
         if partition.0 >= map.settings.partitions {
             return Err(Invalid::Malformed(format!("there is no partition {}", partition.0)));
         }
-        Ok(Self { group: partition.into(), body: JobBody::Term, is_from_coordinator: false })
+        Ok(Self { group: partition.into(), body, is_from_coordinator: false })
     }
 
     /// Proposes a change of cluster metadata to the control group.
@@ -159,7 +184,7 @@ impl Job {
             JobBody::Read(ReadQuery::EndOffset(..)) => JobKind::EndOffset,
             JobBody::Read(ReadQuery::Outcome(_)) => JobKind::Inspect,
             JobBody::Read(ReadQuery::Scan(..)) => JobKind::Scan,
-            JobBody::AlterCluster(_) => JobKind::Admin,
+            JobBody::AlterCluster(_) | JobBody::Cut(_) => JobKind::Admin,
         }
     }
 

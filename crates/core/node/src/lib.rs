@@ -24,6 +24,7 @@ mod job;
 mod local_message;
 mod rare;
 mod replica;
+mod restore;
 mod shard;
 mod status;
 mod system;
@@ -40,6 +41,7 @@ pub use io::{
 pub use job::{Job, JobKind};
 pub use local_message::LocalEnvelope;
 pub use rare::RARE_PATHS;
+pub use restore::restored_log;
 pub use shard::Migration;
 pub use status::{LocalReplicaStatus, TransferStats, WorkerStatus};
 pub use urgency::Urgency;

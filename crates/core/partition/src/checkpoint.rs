@@ -77,6 +77,16 @@ pub struct CheckpointLoader {
     is_complete: bool,
 }
 
+impl<'a> Item<'a> {
+    fn of_table(id: TableId, change: TableDelta<'a>) -> Self {
+        match change {
+            TableDelta::Expired(last) => Self::Expired(id, last),
+            TableDelta::Tombstone(key) => Self::Tombstone(id, key),
+            TableDelta::Row(row) => Self::Row(id, row),
+        }
+    }
+}
+
 impl CheckpointSlice {
     /// Appends the item, and returns its size in bytes.
     fn push(&mut self, item: &Item) -> usize {
@@ -113,11 +123,7 @@ impl Partition {
         for (&id, table) in &mut self.tables {
             if has_room {
                 table.save(|change| {
-                    has_room = push(match change {
-                        TableDelta::Expired(last) => Item::Expired(id, last),
-                        TableDelta::Tombstone(key) => Item::Tombstone(id, key),
-                        TableDelta::Row(row) => Item::Row(id, row),
-                    });
+                    has_room = push(Item::of_table(id, change));
                     has_room
                 });
             }
@@ -132,6 +138,18 @@ impl Partition {
             self.push_end(&mut slice);
         }
         slice
+    }
+
+    /// The blocks that would complete a checkpoint now. Nothing is marked as saved, so the
+    /// partition's own checkpoints go on as if this had not been called.
+    pub fn unsaved_blocks(&self) -> Vec<Vec<u8>> {
+        let mut slice = CheckpointSlice::default();
+        for (&id, table) in &self.tables {
+            table.unsaved().for_each(|change| _ = slice.push(&Item::of_table(id, change)));
+        }
+        self.request_ids.unsaved().for_each(|change| _ = slice.push(&Item::RequestId(change)));
+        self.push_end(&mut slice);
+        slice.blocks
     }
 
     fn push_end(&self, slice: &mut CheckpointSlice) {

@@ -5,7 +5,7 @@
 use std::fmt;
 
 use derive_more::Display;
-use kore_model::{AbortReason, PartitionId, Receipt, Term, Timestamp};
+use kore_model::{AbortReason, CutId, PartitionId, Receipt, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Collection, PartResults, Participants, SubBatch};
@@ -124,6 +124,8 @@ pub enum PartitionCommand<S = SubBatch> {
     Expire,
     /// Refuse new batches on a table or stream, and free it unless an intent still needs it.
     Drop(Collection),
+    /// Change nothing, and mark the state that a backup will copy. It has an entry to itself.
+    Cut(CutId),
 }
 
 /// The command that decides a batch at its home.

@@ -110,6 +110,7 @@ impl Partition {
             }
             PartitionCommand::Expire => self.expire(),
             PartitionCommand::Drop(collection) => self.drop_collection(collection, out),
+            PartitionCommand::Cut(id) => out.push(ApplyOutput::Cut(id)),
         }
         self.wake_queued(out);
         self.publish_changes(out);

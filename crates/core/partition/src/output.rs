@@ -1,7 +1,7 @@
 //! The outputs of applying a command. Every replica publishes the events, and only the leader acts
 //! on the rest.
 
-use kore_model::{AbortReason, Event, FinalOutcome, Offset, StreamId, Timestamp};
+use kore_model::{AbortReason, CutId, Event, FinalOutcome, Offset, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -24,6 +24,8 @@ pub enum ApplyOutput {
     Published { stream: StreamId, offset: Offset, time: Timestamp, event: Event },
     /// A dropped stream was freed, and its events are to be deleted.
     Unpublished { stream: StreamId },
+    /// A Cut was applied. Every replica keeps the state as it is now.
+    Cut(CutId),
 }
 
 /// A participant's answer to a Prepare.

@@ -229,6 +229,18 @@ impl RequestIds {
         }
     }
 
+    /// The changes that [`Self::save`] would pass on, without marking any as saved.
+    pub fn unsaved(&self) -> impl Iterator<Item = RequestIdDelta> {
+        let outcomes = self.dirty.iter().flat_map(move |&key| {
+            let TimeBucket { until, ref outcomes, saved, .. } = self.buckets[&key];
+            outcomes[saved..].iter().cloned().map(move |stored| {
+                let is_chosen = self.chosen.contains_key(&stored.digest);
+                RequestIdDelta::Outcome { key, until, is_chosen, stored }
+            })
+        });
+        self.tombstones.iter().copied().map(RequestIdDelta::Tombstone).chain(outcomes)
+    }
+
     pub fn load(&mut self, change: RequestIdDelta) {
         match change {
             RequestIdDelta::Tombstone(key) => drop(self.remove(key)),

@@ -22,6 +22,7 @@
 
 mod admin;
 mod advertised;
+mod backup;
 mod builder;
 mod client;
 mod commit;
@@ -40,6 +41,7 @@ mod update;
 mod users;
 
 pub use admin::{ClusterStatus, MemberStatus};
+pub use backup::BackupConnection;
 pub use builder::ClientBuilder;
 pub use bytes::Bytes;
 pub use client::Client;

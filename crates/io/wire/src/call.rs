@@ -218,6 +218,7 @@ impl From<CallResponse> for pb::CallResponse {
                 call_response::Response::Unconfirmed(Box::new((*read).into()))
             }
             Response::Term(report) => call_response::Response::Term((*report).into()),
+            Response::Cut(_) => unreachable!("only the `Backup` RPC makes such a job"),
         };
         Self {
             correlation_id,

@@ -39,6 +39,7 @@ pub fn answer(response: &Response) -> Answer {
         Response::Changed { .. } => Answer::Aborted(record::AbortReason::Other("changed".into())),
         Response::Unconfirmed(_)
         | Response::Term(_)
+        | Response::Cut(_)
         | Response::NoOutcome
         | Response::Scanned(_) => Answer::Aborted(record::AbortReason::Other("unconfirmed".into())),
     }

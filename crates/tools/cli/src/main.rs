@@ -3,6 +3,7 @@
 //! - Results go to stdout, through [`output`], and all else goes to stderr.
 //! - The exit code tells the four outcomes apart. [`failure`] has the list.
 
+mod backup;
 mod batch;
 mod bench;
 mod certs;
@@ -17,6 +18,7 @@ mod input;
 mod kernel;
 mod names;
 mod output;
+mod restore;
 mod scan;
 mod serve;
 mod stream;
@@ -88,6 +90,10 @@ Examples:
     /// Show and change the nodes of a cluster
     #[command(after_help = "Example:\n  kore cluster status --servers 10.0.0.1:7420")]
     Cluster(Noun<cluster::Verb>),
+    /// Take, list and verify backups
+    #[command(after_help = "Example:\n  kore backup create s3://backups/kore --incremental")]
+    Backup(Noun<backup::Verb>),
+    Restore(restore::Args),
     /// Manage users, their tokens and their rights
     #[command(
         after_help = "Example:\n  kore user create gateway --grant 'read,write:table:orders*'"
@@ -139,6 +145,8 @@ impl Command {
             Self::Batch(args) => block_on(args.run(output)),
             Self::Group(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Cluster(noun) => block_on(noun.verb.run(&noun.connection, output)),
+            Self::Backup(noun) => noun.verb.run(&noun.connection, output),
+            Self::Restore(args) => args.run(output),
             Self::User(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Certs(verb) => verb.run(output),
             Self::Bench(job) => block_on(job.run(output)),

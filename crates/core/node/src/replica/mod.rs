@@ -41,7 +41,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{LogIndex, NodeId, Term};
+use kore_model::{LogEnd, LogIndex, NodeId, Term};
 use kore_partition::rare;
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
@@ -222,6 +222,12 @@ impl RaftGroup {
 
     pub fn term(&self) -> Term {
         Term(self.raft.term)
+    }
+
+    /// The last entry of the log, committed or not.
+    pub fn log_end(&self) -> LogEnd {
+        let LogId { term, index } = self.last_log_id();
+        LogEnd { term: Term(term), index: LogIndex(index) }
     }
 
     pub fn applied_index(&self) -> LogIndex {

@@ -10,12 +10,14 @@
 
 use std::collections::VecDeque;
 
-use kore_model::LogIndex;
+use bytes::Bytes;
+use kore_model::{LogIndex, NodeId};
 use kore_partition::rare;
 use raft::eraftpb::HardState;
 use serde::{Deserialize, Serialize};
 
-use super::{LogEntry, LogId, RaftGroup, SnapshotMeta};
+use super::term_history::TermHistory;
+use super::{LogEntry, LogId, Membership, RaftGroup, SnapshotMeta};
 use crate::WalPosition;
 use crate::context::Context;
 use crate::wal::{ChunkId, REWRITE_AGE, WalLocation, WalRecord};
@@ -32,6 +34,16 @@ pub(crate) struct TruncationPoint {
     /// about to be written again.
     pub(super) discards_suffix: bool,
     pub(super) meta: SnapshotMeta,
+}
+
+impl TruncationPoint {
+    /// Starts the log of a group that was restored from a backup.
+    pub fn of_new_log(base: LogId, voters: &[NodeId], state: Bytes) -> Self {
+        let (mut term_history, membership) = (TermHistory::default(), Membership::of(voters));
+        term_history.note(base);
+        let meta = SnapshotMeta { applied: base, term_history, membership, state };
+        Self { base, discards_suffix: true, meta }
+    }
 }
 
 impl RaftGroup {

@@ -9,10 +9,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Instant, LogIndex};
+use kore_model::{CutId, Instant, LogIndex};
 use kore_partition::{Partition, rare};
 use rand::Rng;
 
+use super::cut::HeldCut;
 use crate::Effect;
 use crate::context::Context;
 use crate::replica::RaftGroup;
@@ -39,6 +40,9 @@ pub(super) struct CheckpointScheduler {
     due_age: f64,
     due_at: Instant,
     pinned_until: Instant,
+    /// The state at a backup's cut. It begins with the file, so it pins the file, and is dropped
+    /// with it.
+    pub cut: Option<Box<HeldCut>>,
 }
 
 /// A checkpoint that is under way. One of its slices is being written.
@@ -65,6 +69,7 @@ impl CheckpointScheduler {
             due_age: cx.state.rng.random_range(DUE_AGE),
             due_at: cx.now.instant + cx.state.rng.random_range(DUE_AFTER),
             pinned_until: Instant::default(),
+            cut: None,
         }
     }
 
@@ -73,7 +78,14 @@ impl CheckpointScheduler {
     }
 
     pub fn invalidate_file(&mut self) {
-        self.needs_new_file = true;
+        (self.needs_new_file, self.cut) = (true, None);
+    }
+
+    /// Keeps the partition's present state for a backup, in place of any earlier one. A replica
+    /// that has no whole file yet keeps nothing, because it would have to copy its tables.
+    pub fn hold_cut(&mut self, id: CutId, partition: &Partition, now: Instant) {
+        let has_file = self.pin_file(now);
+        self.cut = has_file.then(|| HeldCut::new(id, partition, self.file_bytes, now).into());
     }
 
     pub fn make_due(&mut self) {
@@ -97,7 +109,8 @@ impl CheckpointScheduler {
     pub fn begin(&mut self, partition: &mut Partition, cx: &mut Context) {
         let slice = cx.state.config.slice_bytes;
         let bytes_max = (self.growth_max * partition.stats().bytes as f64) as usize + slice;
-        self.needs_new_file |= self.file_bytes > bytes_max && cx.now.instant >= self.pinned_until;
+        let is_pinned = cx.now.instant < self.pinned_until || self.cut.is_some();
+        self.needs_new_file |= self.file_bytes > bytes_max && !is_pinned;
         self.write(
             InProgress { is_fresh: false, budget: slice, unsaved: usize::MAX, end_index: None },
             partition,
@@ -114,7 +127,7 @@ impl CheckpointScheduler {
         };
         let next = Self::new(Some(self.file_bytes), cx);
         let growth_max = if progress.is_fresh { next.growth_max } else { self.growth_max };
-        *self = Self { pinned_until: self.pinned_until, growth_max, ..next };
+        *self = Self { pinned_until: self.pinned_until, growth_max, cut: self.cut.take(), ..next };
         raft.set_checkpoint_index(index);
         raft.truncate_to_checkpoint(cx);
     }

@@ -42,6 +42,8 @@ pub(super) struct LeaderState {
     expiry_timer: Interval,
     drop_report_timer: Interval,
     hot_detector: HotPartitionDetector,
+    /// No entry is proposed until then, because a backup is taking its cut.
+    pub paused_until: Instant,
 }
 
 /// The client that waits for a batch. A get that needs a lock runs as a batch too, but is answered
@@ -68,6 +70,7 @@ impl LeaderState {
             expiry_timer,
             drop_report_timer: Interval::default(),
             hot_detector: HotPartitionDetector::default(),
+            paused_until: Instant::default(),
         }
     }
 
@@ -105,7 +108,7 @@ impl LeaderState {
             JobBody::UnconfirmedRead(query) => {
                 self.reads.push(PendingRead { caller, query, deadline, is_unconfirmed: true })
             }
-            JobBody::Term => unreachable!("the shard answers it, whoever leads"),
+            JobBody::Term | JobBody::Cut(_) => unreachable!("the shard answers it, whoever leads"),
             JobBody::AlterCluster(_) => unreachable!("metadata changes are for the control group"),
         }
     }
@@ -161,6 +164,7 @@ impl LeaderState {
         });
         self.run_actions(partition.id(), routes, cx);
         self.entries.stop_lingering(now);
+        self.paused_until = now;
     }
 
     pub fn serve_reads(&mut self, partition: &Partition, raft: &RaftGroup, cx: &mut Context) {
@@ -202,6 +206,7 @@ impl LeaderState {
     /// or a batch may be waiting for it.
     pub fn next_entry(&mut self, partition: &Partition, cx: &Context) -> Option<Vec<u8>> {
         let is_wanted = !self.entries.is_empty()
+            && cx.now.instant >= self.paused_until
             && (self.entries.is_due(cx.now.instant)
                 || self.reads.is_waiting()
                 || partition.has_queue());

@@ -19,6 +19,7 @@ mod admission;
 mod applier;
 mod checkpoint_scheduler;
 mod checkpoints;
+mod cut;
 mod entry;
 mod hot_partition;
 mod in_flight;
@@ -36,7 +37,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{LogIndex, NodeId, NotAttempted, PartitionId, Response, Term};
+use kore_model::{CutResponse, LogIndex, NodeId, NotAttempted, PartitionId, Response, Term};
 use kore_partition::{CheckpointLoader, Partition, rare};
 use rand::Rng;
 
@@ -202,6 +203,13 @@ impl Shard {
                             cx.refuse(caller, NotAttempted::Unavailable { partition: Some(id) })
                         }
                     };
+                }
+                // This skips the queue too, because writes are paused until it is answered.
+                if let JobBody::Cut(request) = job.body {
+                    let replica = self.replicas.mark_ready(id);
+                    let response = replica.map(|it| it.answer_cut_request(request, cx));
+                    let response = response.unwrap_or(CutResponse::Refused);
+                    return cx.reply(caller, Response::Cut(response.into()));
                 }
                 let request = QueuedRequest { caller, body: job.body, deadline };
                 // A follower's job skips the queue, so that the client is redirected at once.

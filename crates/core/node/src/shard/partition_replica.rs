@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kore_model::{Instant, LogIndex, NodeId, NotAttempted, PartitionId};
-use kore_partition::Partition;
+use kore_partition::{ApplyOutput, Partition};
 
 use super::RecoveredPartition;
 use super::applier::Applier;
@@ -113,6 +113,13 @@ impl PartitionReplica {
         self.leader_state.as_ref().map(|leader_state| leader_state.bytes_in_flight())
     }
 
+    /// Holds back this leader's proposals until `end`, if we lead.
+    pub fn set_pause(&mut self, end: Instant) {
+        if let Some(leader_state) = &mut self.leader_state {
+            leader_state.paused_until = end;
+        }
+    }
+
     /// Handles the input if we lead. Otherwise redirects it to the leader, or holds it until there
     /// is one.
     pub fn admit(&mut self, input: LeaderInput, cx: &mut Context) {
@@ -216,7 +223,9 @@ impl PartitionReplica {
             for entry in ready.indexes().map(|index| self.raft.entry(index)) {
                 self.load += entry.payload.len();
                 let observe = |output, partition: &Partition| {
-                    if let Some(leader_state) = &mut self.leader_state {
+                    if let ApplyOutput::Cut(id) = output {
+                        self.checkpoints.hold_cut(id, partition, now);
+                    } else if let Some(leader_state) = &mut self.leader_state {
                         leader_state.observe(output, partition, now);
                     }
                 };

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal, RebuildOrder};
 use kore_model::{
     Collection, Instant, LogIndex, Name, NotAttempted, PartitionId, Response, Term, UnknownOutcome,
@@ -291,9 +292,8 @@ impl ControlReplica {
     /// Gives the Raft group the current map. It is small, so snapshots and truncation points carry
     /// it whole, and it needs no checkpoint.
     fn update_snapshot_state(&mut self) {
-        let state = postcard::to_stdvec(&(self.index, &self.map)).expect("memory has no limit");
         if let Some(replica) = &mut self.replica {
-            replica.set_state(state.into());
+            replica.set_state(encode_control_state(self.index, &self.map));
         }
     }
 
@@ -305,6 +305,11 @@ impl ControlReplica {
         }
         Ok(())
     }
+}
+
+/// The control group's state at `index`, as snapshots and truncation points carry it.
+pub(crate) fn encode_control_state(index: LogIndex, map: &ClusterMap) -> Bytes {
+    postcard::to_stdvec(&(index, map)).expect("memory has no limit").into()
 }
 
 /// Removes the `chosen` changes from `waiting`, and adds a reply for each.

@@ -40,6 +40,7 @@ pub(crate) use self::clock::NodeClocks;
 use self::cluster_time::ClusterTime;
 pub(crate) use self::cluster_time::SavedTime;
 use self::control::ControlReplica;
+pub(crate) use self::control::encode_control_state;
 use self::failure_detector::FailureDetector;
 pub(crate) use self::map_log::MapChanges;
 use self::map_log::MapLog;
@@ -178,7 +179,8 @@ impl SystemWorker {
                 JobBody::Batch(_)
                 | JobBody::Read(_)
                 | JobBody::UnconfirmedRead(_)
-                | JobBody::Term => {
+                | JobBody::Term
+                | JobBody::Cut(_) => {
                     unreachable!("these are for a shard")
                 }
             },

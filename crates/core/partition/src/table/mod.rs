@@ -228,6 +228,16 @@ impl Table {
         }
     }
 
+    /// The changes that [`Self::save`] would pass on, without marking any as saved.
+    pub fn unsaved(&self) -> impl Iterator<Item = TableDelta<'_>> {
+        let Tombstones { keys, starts, expired } = &self.tombstones;
+        let ends = starts.iter().copied().skip(1).chain([keys.len()]);
+        let deleted = starts.iter().zip(ends).map(|(&start, end)| &keys[start..end]);
+        (expired.map(TableDelta::Expired).into_iter())
+            .chain(deleted.map(TableDelta::Tombstone))
+            .chain(self.store.dirty_rows().map(TableDelta::Row))
+    }
+
     fn find(&self, key: &[u8]) -> Option<IndexEntry> {
         let hash = KeyHash::of(key, &self.hasher);
         self.index.find(hash.wide(), |it| it.0 == hash && self.store.key(it.1) == key).copied()

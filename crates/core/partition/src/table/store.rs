@@ -219,6 +219,12 @@ impl RowStore {
         self.dirty = self.classes.values().map(|class| class.rows).sum();
     }
 
+    /// The rows that have changed since they were last saved.
+    pub fn dirty_rows(&self) -> impl Iterator<Item = RowRef<'_>> {
+        let pages = self.pages.iter().map(|(_, page)| page);
+        pages.flat_map(|page| set_bits(page.dirty).map(|slot| RowRef::unpack(page.slot(slot))))
+    }
+
     /// A row that has changed since it was last saved.
     pub fn next_dirty(&mut self) -> Option<SlotId> {
         while self.dirty > 0 {

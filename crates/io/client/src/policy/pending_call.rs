@@ -226,7 +226,9 @@ impl PendingCall {
                 (false, Duration::ZERO)
             }
             // No node sends these unless asked, and a caller must never mistake one for a row.
-            Response::Unconfirmed(_) | Response::Term(_) => (false, Duration::ZERO),
+            Response::Unconfirmed(_) | Response::Term(_) | Response::Cut(_) => {
+                (false, Duration::ZERO)
+            }
             _ => return Some(response),
         };
         match response {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use hyper_util::rt::TokioIo;
 use kore_control::User;
@@ -156,6 +157,11 @@ impl GrpcClient {
     pub async fn accept_clocks(mut self) -> Result<(), Error> {
         let done = self.grpc.accept_clocks(pb::Unit {}).await;
         self.received(done).map(|pb::Unit {}| ())
+    }
+
+    pub async fn backup(mut self, body: Bytes) -> Result<Bytes, Error> {
+        let response = self.grpc.backup(pb::BackupMessage { body }).await;
+        self.received(response).map(|response| response.body)
     }
 
     /// Connects, makes one request and disconnects.

@@ -207,7 +207,7 @@ impl Api {
         response.await.unwrap_or_else(Response::NotAttempted)
     }
 
-    async fn propose(&self, request: AlterCluster, cost: RequestCost) -> Response {
+    pub(super) async fn propose(&self, request: AlterCluster, cost: RequestCost) -> Response {
         let AlterCluster { mut proposal, options: CallOptions { timeout, direct, .. } } = request;
         let deadline = clock::instant() + timeout;
         if proposal.token == 0 {

@@ -236,6 +236,17 @@ impl Kore for GrpcService {
         })
         .await
     }
+
+    async fn backup(&self, request: Request<pb::BackupMessage>) -> Reply<pb::BackupMessage> {
+        let from = request.extensions().get::<GrpcConnection>().map(|connection| connection.from);
+        if self.0.backups.is_new_caller(from) {
+            self.audited_action(&request, "read for a backup", || {}).await?;
+        }
+        let malformed = || Invalid::Malformed("this node runs another version of Kore".into());
+        let request = kore_backup::protocol::decode(&request.get_ref().body);
+        let response = self.0.backup(request.ok_or_else(|| to_status(malformed().into()))?).await;
+        reply(pb::BackupMessage { body: kore_backup::protocol::encode(&response) })
+    }
 }
 
 fn reply<T>(value: impl Into<T>) -> Reply<T> {

@@ -15,6 +15,7 @@
 
 mod acceptor;
 mod activity;
+mod backup;
 mod calls;
 mod framed;
 mod groups;
@@ -46,6 +47,7 @@ use tonic_health::pb::health_server::HealthServer;
 use tower::layer::layer_fn;
 
 use self::acceptor::AcceptedSocket;
+use self::backup::BackupService;
 pub use self::framed::FramedServer;
 pub use self::groups::GroupService;
 use self::grpc_health::HealthService;
@@ -87,6 +89,7 @@ pub struct Api {
     pub fanout: Arc<Fanout>,
     pub gauges: Arc<ResourceGauges>,
     lags: LagCache,
+    backups: BackupService,
 }
 
 /// A request's share of [`TASK_BYTES_MAX`], which is released when this is dropped.
@@ -128,6 +131,7 @@ impl Api {
             fanout,
             gauges,
             lags,
+            backups: BackupService::default(),
         })
     }
 

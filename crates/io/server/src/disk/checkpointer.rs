@@ -114,7 +114,8 @@ fn run_task(partition: PartitionId, task: CheckpointTask, node: &Node, space: &D
     node.inbox(node.worker_of(partition.into())).post([input]);
 }
 
-fn read(
+/// Reads blocks of complete checkpoints. Damage is reported to the partition's worker.
+pub fn read(
     partition: PartitionId,
     from: Option<CheckpointCursor>,
     max_bytes: usize,

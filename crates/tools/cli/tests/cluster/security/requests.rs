@@ -46,6 +46,7 @@ enum Rpc {
     AcceptClocks,
     Rebuild,
     ListUnsettled,
+    Backup,
 }
 
 fn subscription() -> TailRequest {
@@ -128,6 +129,7 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         (Rpc::Rebuild, admin),
         (Rpc::ListUnsettled, admin),
         (Rpc::AlterCluster(MetadataChange::DeclareLost(Vec::new())), admin),
+        (Rpc::Backup, admin),
     ]
 }
 
@@ -186,6 +188,10 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
             Rpc::Rebuild => grpc.rebuild(pb::RebuildRequest::default()).await.map(|_| None)?,
             Rpc::ListUnsettled => {
                 grpc.list_unsettled(pb::ListUnsettledRequest::default()).await.map(|_| None)?
+            }
+            Rpc::Backup => {
+                let body = kore_backup::protocol::encode(&kore_backup::protocol::NodeRequest::Map);
+                grpc.backup(pb::BackupMessage { body }).await.map(|_| None)?
             }
             Rpc::AcceptClocks => grpc.accept_clocks(unit).await.map(|_| None)?,
         })

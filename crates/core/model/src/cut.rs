@@ -1,0 +1,72 @@
+//! The steps by which a backup takes a *cut*, and reads each partition's state as of that cut.
+//!
+//! A cut is one position in each partition's log. It is taken in two rounds. The first asks every
+//! leader where its log ends. The second, which begins only when all have answered, has each leader
+//! append a Cut command, and a leader refuses if its log no longer ends there. So at some instant
+//! between the rounds, every log held exactly the entries before its Cut. See `docs/backup.md`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{LogIndex, Offset, StreamId, Term};
+
+/// Identifies one try at taking a cut. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CutId(pub u64);
+
+/// The last entry of a leader's log, committed or not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogEnd {
+    pub term: Term,
+    pub index: LogIndex,
+}
+
+/// A backup's request to one replica of a partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutRequest {
+    /// Write a checkpoint that reaches this index, or else the last one applied, so that little is
+    /// left to copy from memory at the cut.
+    Checkpoint(Option<LogIndex>),
+    /// The first round: say where the log ends, and propose nothing for this long.
+    Pause(Duration),
+    /// The second round: append the Cut if the log still ends at `after`, and end the pause.
+    Cut { id: CutId, after: LogEnd },
+    /// End the pause without a Cut.
+    Resume,
+    /// Describe the state at the cut, and keep it for a while longer.
+    Describe { id: CutId, after: LogEnd },
+    /// Read the blocks that follow the checkpoint file's, from number `first` on.
+    ReadDelta { id: CutId, incarnation: u64, first: u32 },
+    /// Stop keeping the state at the cut.
+    Release(CutId),
+}
+
+/// A replica's answer to a [`CutRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutResponse {
+    Done,
+    /// The checkpoint has yet to reach this index.
+    Checkpointing(LogIndex),
+    Paused(LogEnd),
+    /// The replica does not lead, its log has grown, or it will never have the state at that cut.
+    Refused,
+    /// The replica has yet to apply its log as far as the cut.
+    Behind,
+    State(CutState),
+    /// Some blocks, or none if `first` is past the last.
+    Delta(Vec<Bytes>),
+}
+
+/// Where one replica keeps the state at a cut: in the start of its checkpoint file, and in a
+/// *delta* of further blocks in memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutState {
+    /// The replica's process. Another may have another file.
+    pub incarnation: u64,
+    /// The size of the blocks that count, from the start of the file.
+    pub file_bytes: u64,
+    pub delta_bytes: u64,
+    pub next_offsets: Vec<(StreamId, Offset)>,
+}

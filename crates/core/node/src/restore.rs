@@ -1,0 +1,40 @@
+//! The first write-ahead log of a node in a cluster that is restored from a backup.
+//!
+//! Every group starts as if all its replicas had installed the same snapshot, at index 1. So no
+//! log reaches back to index 0, and a replica that is added later gets the restored state through a
+//! snapshot like any other.
+
+use bytes::Bytes;
+use kore_control::{ClusterMap, GroupId};
+use kore_model::{Instant, LogIndex, NodeId, PartitionId, Term};
+use kore_partition::RESTORED_INDEX;
+
+use crate::Effect;
+use crate::replica::{LogId, TruncationPoint};
+use crate::system::encode_control_state;
+use crate::wal::{WalRecord, WorkerWal};
+
+/// The only chunk in the node's log. `term_of` gives the term of each partition's checkpoint, which
+/// must be of a state from [`kore_partition::Partition::into_restored`].
+pub fn restored_log(
+    map: &ClusterMap,
+    node: NodeId,
+    term_of: impl Fn(PartitionId) -> Term,
+) -> Option<Bytes> {
+    let (mut wal, LogIndex(commit)) = (WorkerWal::default(), RESTORED_INDEX);
+    for (group, placement) in map.groups().filter(|(_, placement)| placement.is_held_by(node)) {
+        let (term, state) = match group {
+            GroupId::Control => (Term(1), encode_control_state(RESTORED_INDEX, map)),
+            GroupId::Partition(partition) => (term_of(partition), Bytes::new()),
+        };
+        let base = LogId::new(term, RESTORED_INDEX);
+        let truncation = TruncationPoint::of_new_log(base, &placement.founders, state);
+        wal.append(group, &WalRecord::TruncationPoint(truncation.into()));
+        wal.append(group, &WalRecord::HardState { term: term.0, vote: 0, commit });
+    }
+    let mut effects = Vec::new();
+    wal.close_chunk(Instant::default(), &mut effects);
+    effects
+        .into_iter()
+        .find_map(|it| if let Effect::Write(chunk) = it { Some(chunk) } else { None })
+}

@@ -1,0 +1,126 @@
+//! A replica's part in a backup: taking the cut, and keeping the state at the cut until it has been
+//! copied. [`kore_model::CutRequest`] has the steps, and `journal/backup.md` has the reasons.
+//!
+//! - A leader appends a Cut only directly after the entry that it reported in the first round. That
+//!   alone makes the cut consistent. The pause only makes it likely that the log has not grown.
+//! - Every replica that applies the Cut keeps the state, so a backup outlives the loss of a node.
+//! - The state is the checkpoint file as it then was, and the changes that the file lacked. So no
+//!   table is copied in memory, and the shard does nothing while the file is read.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_model::{CutId, CutRequest, CutResponse, CutState, Instant, LogEnd, Offset, StreamId};
+use kore_partition::{EntryBuilder, Partition, PartitionCommand};
+
+use super::partition_replica::PartitionReplica;
+use crate::context::Context;
+
+/// The longest that a backup may hold up a partition's writes.
+const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// The state at a cut is dropped if nobody asks about it for this long, because the backup has
+/// probably died.
+const LEASE: Duration = Duration::from_secs(60);
+/// One answer takes no further block of a delta once it is this large.
+const ANSWER_BYTES: usize = 2 << 20;
+
+/// The state at a cut, less what is in the checkpoint file.
+pub(super) struct HeldCut {
+    id: CutId,
+    file_bytes: usize,
+    delta: Vec<Bytes>,
+    next_offsets: Vec<(StreamId, Offset)>,
+    pub expires: Instant,
+}
+
+impl HeldCut {
+    /// `file_bytes` counts every block that the partition has given out for its present file.
+    pub fn new(id: CutId, partition: &Partition, file_bytes: usize, now: Instant) -> Self {
+        Self {
+            id,
+            file_bytes,
+            delta: partition.unsaved_blocks().into_iter().map(Bytes::from).collect(),
+            next_offsets: partition.next_offsets().iter().map(|(&id, &next)| (id, next)).collect(),
+            expires: now + LEASE,
+        }
+    }
+}
+
+impl PartitionReplica {
+    pub fn answer_cut_request(&mut self, request: CutRequest, cx: &mut Context) -> CutResponse {
+        let (now, our_incarnation) = (cx.now.instant, cx.state.config.incarnation.0);
+        match request {
+            CutRequest::Checkpoint(index) => {
+                let index = index.unwrap_or(self.applier.partition.index());
+                // The file is pinned only afterwards. Otherwise frequent backups would keep it from
+                // ever being compacted.
+                if self.raft.checkpoint_index() >= index && self.checkpoints.pin_file(now) {
+                    return CutResponse::Done;
+                }
+                self.checkpoints.make_due();
+                CutResponse::Checkpointing(index)
+            }
+            CutRequest::Pause(span) if self.can_cut() => {
+                self.set_pause(now + span.min(PAUSE_MAX));
+                CutResponse::Paused(self.raft.log_end())
+            }
+            CutRequest::Cut { id, after } if self.can_cut() => {
+                self.set_pause(now);
+                if self.raft.log_end() != after {
+                    return CutResponse::Refused;
+                }
+                let time = cx.cluster_time().expect("a leader knows the time");
+                self.raft.propose(EntryBuilder::new(&PartitionCommand::Cut(id)).finish(time), cx);
+                CutResponse::Done
+            }
+            CutRequest::Pause(_) | CutRequest::Cut { .. } => CutResponse::Refused,
+            CutRequest::Resume => {
+                self.set_pause(now);
+                CutResponse::Done
+            }
+            CutRequest::Describe { id, after } => {
+                let partition = &self.applier.partition;
+                let applied = LogEnd { term: partition.term(), index: partition.index() };
+                match self.renew_cut(id, now) {
+                    Some(cut) => CutResponse::State(CutState {
+                        incarnation: our_incarnation,
+                        file_bytes: cut.file_bytes as u64,
+                        delta_bytes: cut.delta.iter().map(|block| block.len() as u64).sum(),
+                        next_offsets: cut.next_offsets.clone(),
+                    }),
+                    None if applied <= after => CutResponse::Behind,
+                    None => CutResponse::Refused,
+                }
+            }
+            CutRequest::ReadDelta { id, incarnation, first } => {
+                match self.renew_cut(id, now).filter(|_| incarnation == our_incarnation) {
+                    Some(cut) => {
+                        let mut bytes = 0;
+                        let blocks = cut.delta.iter().skip(first as usize).take_while(|block| {
+                            bytes += block.len();
+                            bytes - block.len() < ANSWER_BYTES
+                        });
+                        CutResponse::Delta(blocks.cloned().collect())
+                    }
+                    None => CutResponse::Refused,
+                }
+            }
+            CutRequest::Release(id) => {
+                self.checkpoints.cut.take_if(|cut| cut.id == id);
+                CutResponse::Done
+            }
+        }
+    }
+
+    fn can_cut(&self) -> bool {
+        self.bytes_in_flight().is_some()
+            && self.raft.can_propose()
+            && self.raft.transferee().is_none()
+    }
+
+    fn renew_cut(&mut self, id: CutId, now: Instant) -> Option<&HeldCut> {
+        let cut = self.checkpoints.cut.as_mut().filter(|cut| cut.id == id)?;
+        cut.expires = now + LEASE;
+        Some(cut)
+    }
+}

@@ -1,0 +1,84 @@
+//! Checks that the states in a backup belong to one cut, and makes each the start of a new log.
+//!
+//! A restored cluster is in the position of one that lost power everywhere at the cut. Its intents
+//! and transaction records are kept, and the usual recovery commits or aborts each batch.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use kore_model::{LogIndex, PartitionId};
+
+use crate::intent::IntentState;
+use crate::{ApplyPosition, Attempt, Partition};
+
+/// The index at which a restored state stands in its new log.
+pub const RESTORED_INDEX: LogIndex = LogIndex(1);
+/// The old cluster gave out more versions after the cut, and clients may still hold them. This many
+/// last for months on the hottest partition.
+const SKIPPED_POSITIONS: u64 = 1 << 40;
+
+/// What one partition's state says about the others.
+#[derive(Debug)]
+pub struct CutSummary {
+    position: ApplyPosition,
+    recorded: BTreeSet<Attempt>,
+    /// The intents that voted for the attempts in `recorded`.
+    voters: Vec<(Attempt, PartitionId, ApplyPosition)>,
+    /// The attempts that have been applied here, and whose home must still have a record.
+    applied: Vec<Attempt>,
+}
+
+/// A batch that committed according to one partition's state, and is missing from another's.
+#[derive(Debug, PartialEq, Eq)]
+pub struct TornBatch {
+    pub attempt: Attempt,
+    pub missing_from: PartitionId,
+}
+
+impl Partition {
+    /// Turns the state at a cut into the first state of a new Raft group. The term is kept, so the
+    /// group's first leader has a later term than every attempt in the cut, and may abort those that
+    /// have no record.
+    pub fn into_restored(mut self) -> Self {
+        self.index = RESTORED_INDEX;
+        self.position.0 += SKIPPED_POSITIONS;
+        self.membership.clear();
+        self.start_full_checkpoint();
+        self
+    }
+
+    pub fn cut_summary(&self) -> CutSummary {
+        let voters = self.records.sorted().flat_map(|(attempt, record)| {
+            record.participants.iter().map(move |it| (attempt, it.partition, it.position))
+        });
+        let intents = self.intents.all.sorted();
+        let applied = intents.filter(|(_, it)| matches!(it.state, IntentState::Applied(_)));
+        CutSummary {
+            position: self.position,
+            recorded: self.recorded().collect(),
+            voters: voters.collect(),
+            applied: applied.map(|(attempt, _)| attempt).collect(),
+        }
+    }
+}
+
+impl CutSummary {
+    /// Looks for proof that these states, one for each partition in order, are not of one cut. A
+    /// batch leaves such proof only until it is resolved, so finding none proves nothing.
+    pub fn find_torn_batch(all: &[Self]) -> Option<TornBatch> {
+        let of = |partition: PartitionId| all.get(partition.0 as usize);
+        let unprepared = (all.iter().flat_map(|it| &it.voters))
+            .filter(|&&(_, voter, position)| of(voter).is_none_or(|it| it.position < position))
+            .map(|&(attempt, voter, _)| TornBatch { attempt, missing_from: voter });
+        let undecided = (all.iter().flat_map(|it| &it.applied))
+            .filter(|attempt| of(attempt.home).is_none_or(|it| !it.recorded.contains(attempt)))
+            .map(|&attempt| TornBatch { attempt, missing_from: attempt.home });
+        unprepared.chain(undecided).next()
+    }
+}
+
+impl fmt::Display for TornBatch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "batch {} committed, and partition {} lacks it", self.attempt, self.missing_from)
+    }
+}

@@ -1,0 +1,238 @@
+//! Copies one partition's state, or one stream partition's events, from its replicas to objects.
+//!
+//! Replicas write their checkpoint files independently, so a state comes from one replica, and
+//! starts again if that fails. Events are the same on all replicas, and go on from any.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_model::{CutRequest, CutResponse, CutState, NodeId, Offset, PartitionId, StreamId};
+
+use crate::cut::Cut;
+use crate::manifest::{FileBackup, StreamBackup};
+use crate::protocol::{NodeRequest, NodeResponse, ReadEvents, ReadFile, join_blocks};
+use crate::session::{READ_TIMEOUT, RETRY_PAUSE, STEP_TIMEOUT, Session};
+use crate::{Error, Object, Repository, Source};
+
+/// The state at the cut counts as lost if no replica has offered it for this long. A replica that
+/// restarts no longer has it, so waiting only helps with one that is slow.
+const STATE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Writes one backup's objects.
+pub struct Copier<'a, S> {
+    pub session: &'a Session<'a, S>,
+    pub repository: &'a Repository,
+    pub written: RefCell<BTreeSet<Object>>,
+    /// The bytes of the states and of the events so far, and the number of events.
+    pub state_bytes: Cell<u64>,
+    pub event_bytes: Cell<u64>,
+    pub events: Cell<u64>,
+}
+
+/// One partition's state at the cut, as objects.
+pub struct StateCopy {
+    pub file: FileBackup,
+    pub delta: Vec<Object>,
+    pub next_offsets: Vec<(StreamId, Offset)>,
+}
+
+impl<S: Source> Copier<'_, S> {
+    /// Returns `None` if no replica has the state any longer. Objects of `base` are reused where
+    /// the file still begins with them.
+    pub async fn copy_state(
+        &self,
+        cut: &Cut,
+        partition: PartitionId,
+        base: Option<&FileBackup>,
+    ) -> Result<Option<StateCopy>, Error> {
+        let Session { source, .. } = self.session;
+        let deadline = source.now() + STATE_TIMEOUT;
+        loop {
+            let mut nodes = self.session.replicas(partition);
+            nodes.sort_by_key(|&node| base.is_some_and(|base| base.node != node));
+            for node in nodes {
+                if let Some(CutResponse::State(state)) =
+                    self.step(node, partition, cut.describe(partition)).await?
+                    && let Some(file) = self.copy_file(node, partition, &state, base).await?
+                    && let Some(delta) = self.copy_delta(cut, node, partition, &state).await?
+                {
+                    return Ok(Some(StateCopy { file, delta, next_offsets: state.next_offsets }));
+                }
+            }
+            if source.now() > deadline {
+                return Ok(None);
+            }
+            source.sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Extends `copy` to its `end`, and drops from it what retention has deleted.
+    pub async fn copy_events(
+        &self,
+        partition: PartitionId,
+        epoch: u64,
+        mut copy: StreamBackup,
+    ) -> Result<StreamBackup, Error> {
+        let (stream, end) = (copy.stream, copy.end);
+        let mut from = copy.objects.last().map_or(copy.start, |&(_, end)| end);
+        add(&self.events, from.0);
+        loop {
+            let bytes = self.session.options.object_bytes;
+            let read = ReadEvents { stream, partition, epoch, from, end, bytes };
+            let (contents, start, next) = self.read_events(read).await?;
+            if next > from {
+                add(&self.event_bytes, contents.len() as u64);
+                self.session.pace(contents.len() as u64).await;
+                copy.objects.push((self.put(partition, contents).await?, next));
+            }
+            let start = start.min(end);
+            let expired = copy.objects.partition_point(|&(_, end)| end <= start);
+            copy.start = copy.objects.drain(..expired).next_back().map_or(copy.start, |it| it.1);
+            if copy.objects.is_empty() {
+                copy.start = copy.start.max(start);
+            }
+            add(&self.events, next.max(start).0 - from.0);
+            from = next.max(start);
+            if from == end {
+                return Ok(copy);
+            }
+        }
+    }
+
+    async fn read_events(&self, read: ReadEvents) -> Result<(Bytes, Offset, Offset), Error> {
+        let ReadEvents { stream, partition, from, .. } = read;
+        let deadline = self.session.deadline();
+        loop {
+            for node in self.session.replicas(partition) {
+                if let NodeResponse::Events { contents, start, next } =
+                    self.session.ask(node, NodeRequest::ReadEvents(read), READ_TIMEOUT).await?
+                    && are_whole_batches(&contents, from, next)
+                {
+                    return Ok((contents, start, next));
+                }
+            }
+            let map = self.session.map();
+            let Some((name, _)) = map.catalog.streams.iter().find(|(_, it)| it.id == stream) else {
+                return Err(Error::Stalled("a stream was dropped before it was copied".into()));
+            };
+            let why = format!("no replica of partition {partition} has offset {from} of {name}");
+            self.session.pause(deadline, why).await?;
+        }
+    }
+
+    async fn copy_file(
+        &self,
+        node: NodeId,
+        partition: PartitionId,
+        state: &CutState,
+        base: Option<&FileBackup>,
+    ) -> Result<Option<FileBackup>, Error> {
+        let Session { source, options, .. } = self.session;
+        let mut reusable = base.filter(|base| base.node == node).map_or(&[][..], |it| &it.objects);
+        let (mut objects, mut from, mut left) = (Vec::new(), None, state.file_bytes);
+        let mut deadline = source.now() + STATE_TIMEOUT;
+        while left > 0 {
+            let old = reusable.first().filter(|&&(_, block_bytes)| block_bytes <= left);
+            let known =
+                old.and_then(|(it, _)| Some(blake3::Hash::from_hex(&it.blake3).ok()?.into()));
+            let block_bytes = old.map_or(options.object_bytes.min(left), |it| it.1);
+            let read = NodeRequest::ReadFile(ReadFile { partition, from, block_bytes, known });
+            match self.session.ask(node, read, READ_TIMEOUT).await? {
+                NodeResponse::File { contents, hash, block_bytes, next } if block_bytes <= left => {
+                    self.session.pace(block_bytes).await;
+                    if let Some(old) = old.filter(|_| known == Some(hash)) {
+                        objects.push(old.clone());
+                        reusable = &reusable[1..];
+                    } else if blake3::hash(&contents) == hash {
+                        objects
+                            .push((self.put_hashed(partition, contents, hash).await?, block_bytes));
+                        reusable = &[];
+                    } else {
+                        return Ok(None);
+                    }
+                    add(&self.state_bytes, block_bytes);
+                    (from, left) = (Some(next), left - block_bytes);
+                    deadline = source.now() + STATE_TIMEOUT;
+                }
+                NodeResponse::FileIncomplete if source.now() < deadline => {
+                    source.sleep(RETRY_PAUSE).await;
+                }
+                _ => return Ok(None),
+            }
+        }
+        Ok(Some(FileBackup { node, objects }))
+    }
+
+    /// This must come after the file. A replica drops the delta before it replaces its file, so
+    /// getting the delta proves that the file which was read is the one that it belongs to.
+    async fn copy_delta(
+        &self,
+        cut: &Cut,
+        node: NodeId,
+        partition: PartitionId,
+        state: &CutState,
+    ) -> Result<Option<Vec<Object>>, Error> {
+        let (mut objects, mut first, mut copied) = (Vec::new(), 0, 0);
+        while copied < state.delta_bytes {
+            let read = CutRequest::ReadDelta { id: cut.id, incarnation: state.incarnation, first };
+            let blocks = match self.step(node, partition, read).await? {
+                Some(CutResponse::Delta(blocks)) if !blocks.is_empty() => blocks,
+                _ => return Ok(None),
+            };
+            let bytes = blocks.iter().map(|block| block.len() as u64).sum();
+            (first, copied) = (first + blocks.len() as u32, copied + bytes);
+            add(&self.state_bytes, bytes);
+            self.session.pace(bytes).await;
+            objects.push(self.put(partition, join_blocks(&blocks)).await?);
+        }
+        Ok(Some(objects))
+    }
+
+    async fn step(
+        &self,
+        node: NodeId,
+        partition: PartitionId,
+        request: CutRequest,
+    ) -> Result<Option<CutResponse>, Error> {
+        let mut answers =
+            self.session.run_steps([(node, partition, request)], STEP_TIMEOUT).await?;
+        Ok(answers.pop().map(|(.., response)| response))
+    }
+
+    async fn put(&self, partition: PartitionId, contents: Bytes) -> Result<Object, Error> {
+        let hash = blake3::hash(&contents).into();
+        self.put_hashed(partition, contents, hash).await
+    }
+
+    async fn put_hashed(
+        &self,
+        partition: PartitionId,
+        contents: Bytes,
+        hash: [u8; 32],
+    ) -> Result<Object, Error> {
+        let (backup, bytes) = (self.session.options.name.clone(), contents.len() as u64);
+        let object =
+            Object { backup, partition, bytes, blake3: blake3::Hash::from(hash).to_string() };
+        if !self.written.borrow().contains(&object) {
+            self.repository.put(&object, contents).await?;
+            self.written.borrow_mut().insert(object.clone());
+        }
+        Ok(object)
+    }
+}
+
+/// Whether `contents` is valid record batches for exactly the offsets from `from` to `end`.
+pub fn are_whole_batches(mut contents: &[u8], mut from: Offset, end: Offset) -> bool {
+    while let Ok(batch) = kore_records::RecordBatch::verify(contents)
+        && batch.first == from
+    {
+        (contents, from) = (&contents[batch.len..], batch.end());
+    }
+    contents.is_empty() && from == end
+}
+
+fn add(counter: &Cell<u64>, amount: u64) {
+    counter.set(counter.get() + amount);
+}

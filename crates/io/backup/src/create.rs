@@ -1,0 +1,241 @@
+//! Takes a backup: a cut, then every partition's state, then the events, and last the manifest.
+//!
+//! States come first, because replicas keep them only in their running processes. Events up to the
+//! cut never change, so they can wait.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use futures::{StreamExt, TryStreamExt, stream};
+use kore_control::ClusterMap;
+use kore_model::{Name, Offset, PartitionId, StreamId};
+use kore_partition::epoch;
+
+use crate::copy::{Copier, StateCopy};
+use crate::cut::Cut;
+use crate::manifest::{FileBackup, PartitionBackup, StreamBackup};
+use crate::protocol::OBJECT_BYTES_MAX;
+use crate::session::{STEP_TIMEOUT, Session};
+use crate::{Error, Manifest, Progress, Repository, Source};
+
+/// How often progress is reported.
+const REPORT_PERIOD: Duration = Duration::from_millis(100);
+/// How often the map is refreshed, and replicas are told which states to keep. It is well within
+/// their lease.
+const RENEW_PERIOD: Duration = Duration::from_secs(3);
+/// The backup fails once this many cuts have been lost before they were copied.
+const CUTS_MAX: usize = 10;
+
+/// How to take one backup.
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub name: Name,
+    /// The backup whose objects an incremental backup reuses.
+    pub base: Option<Manifest>,
+    /// Limits the reads of all nodes together.
+    pub bytes_per_second: Option<NonZero<u64>>,
+    /// The backup fails if one step gets nowhere for this long.
+    pub patience: Duration,
+    /// How many partitions are copied at once.
+    pub concurrency: usize,
+    /// About how large an object is.
+    pub object_bytes: u64,
+}
+
+impl Options {
+    /// A full backup, as fast as it goes.
+    pub fn new(name: impl Into<Name>) -> Self {
+        Self {
+            name: name.into(),
+            base: None,
+            bytes_per_second: None,
+            patience: Duration::from_secs(60),
+            concurrency: 16,
+            object_bytes: OBJECT_BYTES_MAX,
+        }
+    }
+}
+
+/// Backs up the cluster of which `map` is any map. The backup holds every batch that was
+/// acknowledged before this call.
+pub async fn create(
+    source: &impl Source,
+    map: Arc<ClusterMap>,
+    repository: &Repository,
+    options: &Options,
+) -> Result<Manifest, Error> {
+    let session = &Session::new(source, map, options);
+    let cluster = session.latest_map().await?.cluster;
+    if let Some(base) = &options.base {
+        if base.cluster != cluster {
+            return Err(Error::OtherCluster(base.name.to_string()));
+        }
+        repository.check_listing(base).await?;
+    }
+    repository.begin(&options.name).await?;
+    let copier = Copier {
+        session,
+        repository,
+        written: RefCell::default(),
+        state_bytes: 0.into(),
+        event_bytes: 0.into(),
+        events: 0.into(),
+    };
+    let (cut, states) = copier.copy_states().await?;
+    let partitions = copier.copy_all_events(&cut, states).await?;
+    let manifest = Manifest {
+        name: options.name.clone(),
+        cluster,
+        taken: cut.taken,
+        settings: cut.map.settings,
+        catalog: cut.map.catalog.clone(),
+        last_name_id: cut.map.last_name_id,
+        users: cut.map.users.clone(),
+        partitions,
+    };
+    let used: BTreeSet<_> = manifest.objects().collect();
+    for abandoned in copier.written.take().iter().filter(|object| !used.contains(object)) {
+        repository.delete(abandoned).await?;
+    }
+    repository.finish(&manifest).await?;
+    Ok(manifest)
+}
+
+impl<S: Source> Copier<'_, S> {
+    /// Takes cuts until one has been copied whole. Each reuses the objects of those before it.
+    async fn copy_states(&self) -> Result<(Cut, Vec<StateCopy>), Error> {
+        let Session { source, options, .. } = self.session;
+        let base = options.base.iter().flat_map(|base| &base.partitions);
+        let mut files: BTreeMap<_, _> =
+            self.session.partitions().zip(base.map(|it| it.file.clone())).collect();
+        for _ in 0..CUTS_MAX {
+            let (cut, states) = (self.session.take_cut().await?, RefCell::default());
+            self.state_bytes.set(0);
+            let progress = || {
+                let (done, of) = (self.state_bytes.get(), cut.state_bytes);
+                Progress::State { done: done.min(of), of }
+            };
+            let renew = async || self.renew(&cut, &states).await;
+            let lost = self.supervise(self.copy_cut(&cut, &files, &states), progress, renew).await;
+            self.session.release(cut.id, self.session.partitions()).await?;
+            let states = states.into_inner();
+            let Some(partition) = lost? else { return Ok((cut, states.into_values().collect())) };
+            files.extend(states.into_iter().map(|(partition, state)| (partition, state.file)));
+            let why = &format!("every replica of partition {partition} has lost the cut");
+            source.report(Progress::Retrying { why });
+        }
+        Err(Error::Stalled(format!(
+            "{CUTS_MAX} cuts were lost before they could be copied. Nodes keep restarting, or \
+             another backup is running"
+        )))
+    }
+
+    /// Fills `states`, or returns a partition whose state is lost.
+    async fn copy_cut(
+        &self,
+        cut: &Cut,
+        files: &BTreeMap<PartitionId, FileBackup>,
+        states: &RefCell<BTreeMap<PartitionId, StateCopy>>,
+    ) -> Result<Option<PartitionId>, Error> {
+        let copy = async |id| (id, self.copy_state(cut, id, files.get(&id)).await);
+        let copies = stream::iter(self.session.partitions()).map(copy);
+        let mut copies = pin!(copies.buffer_unordered(self.session.options.concurrency));
+        while let Some((partition, state)) = copies.next().await {
+            let Some(state) = state? else { return Ok(Some(partition)) };
+            states.borrow_mut().insert(partition, state);
+        }
+        Ok(None)
+    }
+
+    /// Releases the states that have been copied, and renews the lease on the others.
+    async fn renew(&self, cut: &Cut, states: &RefCell<BTreeMap<PartitionId, StateCopy>>) {
+        let steps = self.session.at_every_replica(self.session.partitions(), |partition| {
+            if states.borrow().contains_key(&partition) {
+                kore_model::CutRequest::Release(cut.id)
+            } else {
+                cut.describe(partition)
+            }
+        });
+        _ = self.session.run_steps(steps, STEP_TIMEOUT).await;
+    }
+
+    async fn copy_all_events(
+        &self,
+        cut: &Cut,
+        states: Vec<StateCopy>,
+    ) -> Result<Vec<PartitionBackup>, Error> {
+        let named: BTreeSet<_> = cut.map.catalog.streams.values().map(|it| it.id).collect();
+        let (mut partitions, mut wanted) = (Vec::new(), Vec::new());
+        for ((id, state), &after) in self.session.partitions().zip(states).zip(&cut.ends) {
+            let StateCopy { file, delta, next_offsets } = state;
+            let streams = next_offsets.into_iter().filter(|(stream, _)| named.contains(stream));
+            wanted.extend(streams.map(|(stream, end)| (id, epoch(after.term), stream, end)));
+            partitions.push(PartitionBackup { after, file, delta, streams: Vec::new() });
+        }
+        let of = wanted.iter().map(|&(.., Offset(end))| end).sum();
+        let copy = async |(id, epoch, stream, end)| {
+            let start = self.reusable_events(id, epoch, stream, end);
+            self.copy_events(id, epoch, start).await.map(|copy| (id, copy))
+        };
+        let copies =
+            stream::iter(wanted).map(copy).buffer_unordered(self.session.options.concurrency);
+        let progress =
+            || Progress::Events { done: self.events.get(), of, bytes: self.event_bytes.get() };
+        let mut copies: Vec<_> =
+            self.supervise(copies.try_collect(), progress, async || {}).await?;
+        copies.sort_by_key(|(_, copy): &(_, StreamBackup)| copy.stream);
+        for (partition, copy) in copies {
+            partitions[partition.0 as usize].streams.push(copy);
+        }
+        Ok(partitions)
+    }
+
+    /// What the base has of a stream partition, unless an operator has since let the partition
+    /// continue without committed entries, in which case the same offsets may hold other events.
+    fn reusable_events(
+        &self,
+        partition: PartitionId,
+        current_epoch: u64,
+        stream: StreamId,
+        end: Offset,
+    ) -> StreamBackup {
+        let base = self.session.options.base.as_ref();
+        let base = base.map(|base| &base.partitions[partition.0 as usize]);
+        let base = base.filter(|base| epoch(base.after.term) == current_epoch);
+        let old = base.and_then(|base| base.streams.iter().find(|it| it.stream == stream));
+        match old.filter(|old| old.end <= end) {
+            Some(old) => StreamBackup { end, ..old.clone() },
+            None => StreamBackup { stream, start: Offset(0), end, objects: Vec::new() },
+        }
+    }
+
+    /// Runs `work`, and meanwhile reports progress, follows the map and calls `renew`.
+    async fn supervise<T>(
+        &self,
+        work: impl Future<Output = T>,
+        progress: impl Fn() -> Progress<'static>,
+        renew: impl AsyncFn(),
+    ) -> T {
+        let source = self.session.source;
+        let report = every(source, REPORT_PERIOD, async || source.report(progress()));
+        let renew = every(source, RENEW_PERIOD, renew);
+        // The copy needs no control group, so it goes on with the last map while there is none.
+        let follow = every(source, RENEW_PERIOD, async || _ = self.session.latest_map().await);
+        match select(pin!(work), pin!(futures::future::join3(report, renew, follow))).await {
+            Either::Left((result, _)) => result,
+            Either::Right(_) => unreachable!("those never end"),
+        }
+    }
+}
+
+async fn every(source: &impl Source, period: Duration, task: impl AsyncFn()) {
+    loop {
+        source.sleep(period).await;
+        task().await;
+    }
+}

@@ -1,0 +1,227 @@
+//! Takes a cut: one position in every partition's log, all as of one instant.
+//!
+//! No leader is asked to append its Cut until every leader has said where its log ends. A leader
+//! whose log has grown since refuses, and the cut is tried again. Timeouts and pauses affect only
+//! how likely that is. See [`kore_model::CutRequest`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_control::ClusterMap;
+use kore_model::{CutId, CutRequest, CutResponse, LogEnd, NodeId, PartitionId, Timestamp};
+
+use crate::session::{RETRY_PAUSE, STEP_TIMEOUT, Session};
+use crate::{Error, Progress, Source};
+
+/// How long leaders wait for the second round at the first try. It comes within two round trips
+/// unless a node is slow, and then this doubles with each try.
+const PAUSE_MIN: Duration = Duration::from_millis(100);
+const PAUSE_MAX: Duration = Duration::from_millis(1600);
+/// After this long, one checkpoint of each partition is enough. Other replicas may be stuck.
+const CHECKPOINTS_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long some replica of each partition has to apply its Cut.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Checkpoints are written again if the cut has not been taken this long after them.
+const CHECKPOINTS_STALE_AFTER: Duration = Duration::from_secs(5);
+
+/// A cut that every partition has committed.
+pub struct Cut {
+    pub id: CutId,
+    pub taken: Timestamp,
+    /// For each partition, the entry before its Cut.
+    pub ends: Vec<LogEnd>,
+    /// A map with the tables and streams that existed at the cut.
+    pub map: Arc<ClusterMap>,
+    /// The size of all the partitions' states.
+    pub state_bytes: u64,
+}
+
+/// The result of one try: why it failed, if the next may succeed.
+type Try<T> = Result<Result<T, String>, Error>;
+
+impl Cut {
+    pub fn describe(&self, partition: PartitionId) -> CutRequest {
+        CutRequest::Describe { id: self.id, after: self.ends[partition.0 as usize] }
+    }
+}
+
+impl<S: Source> Session<'_, S> {
+    pub async fn take_cut(&self) -> Result<Cut, Error> {
+        let (mut pause, mut deadline, mut checkpointed) = (PAUSE_MIN, None, None);
+        loop {
+            let now = self.source.now();
+            if checkpointed.is_none_or(|at| now - at > CHECKPOINTS_STALE_AFTER) {
+                self.write_checkpoints().await?;
+                checkpointed = Some(self.source.now());
+            }
+            let deadline = *deadline.get_or_insert_with(|| self.deadline());
+            let why = match self.try_cut(&mut pause).await? {
+                Ok(cut) => return Ok(cut),
+                Err(why) => why,
+            };
+            self.source.report(Progress::Retrying { why: &why });
+            self.pause(deadline, why).await?;
+            // Writes get more time between pauses than the pauses take.
+            self.source.sleep(pause).await;
+        }
+    }
+
+    /// Tells every replica of these partitions that it need not keep their state any longer. One
+    /// that misses this drops it when its lease ends.
+    pub async fn release(
+        &self,
+        id: CutId,
+        partitions: impl IntoIterator<Item = PartitionId>,
+    ) -> Result<(), Error> {
+        let steps = self.at_every_replica(partitions, |_| CutRequest::Release(id));
+        self.run_steps(steps, STEP_TIMEOUT).await.map(drop)
+    }
+
+    /// Has every replica checkpoint, so that each has a file and few changes to keep in memory.
+    async fn write_checkpoints(&self) -> Result<(), Error> {
+        let (began, mut deadline) = (self.source.now(), self.deadline());
+        let mut unwritten: BTreeSet<_> = self.partitions().collect();
+        let (mut awaited, mut done) = (BTreeMap::new(), BTreeSet::new());
+        loop {
+            self.latest_map().await?;
+            let mut steps = self.at_every_replica(self.partitions(), |_| CutRequest::Resume);
+            steps.retain(|&(node, id, _)| !done.contains(&(node, id)));
+            for (node, id, request) in &mut steps {
+                *request = CutRequest::Checkpoint(awaited.get(&(*node, *id)).copied());
+            }
+            let mut pending = 0;
+            for (node, id, response) in self.run_steps(steps, STEP_TIMEOUT).await? {
+                if let CutResponse::Checkpointing(index) = response {
+                    awaited.insert((node, id), index);
+                    pending += 1;
+                } else if response == CutResponse::Done {
+                    done.insert((node, id));
+                    unwritten.remove(&id);
+                    deadline = self.deadline();
+                }
+            }
+            let done = done.len() as u64;
+            self.source.report(Progress::Checkpointing { done, of: done + pending });
+            let is_late = self.source.now() - began > CHECKPOINTS_TIMEOUT;
+            if unwritten.is_empty() && (pending == 0 || is_late) {
+                return Ok(());
+            }
+            let first =
+                unwritten.first().map_or("a partition".into(), |it| format!("partition {it}"));
+            self.pause(deadline, format!("no replica of {first} has written a checkpoint")).await?;
+        }
+    }
+
+    async fn try_cut(&self, pause: &mut Duration) -> Try<Cut> {
+        let before = self.latest_map().await?;
+        // Find the leaders without pausing any, so that an outage does not stall healthy partitions.
+        let probes =
+            self.at_every_replica(self.partitions(), |_| CutRequest::Pause(Duration::ZERO));
+        let leaders = match self.log_ends(self.run_steps(probes, STEP_TIMEOUT).await?) {
+            Ok(leaders) => leaders,
+            Err(partition) => return Ok(Err(format!("partition {partition} has no leader"))),
+        };
+        let id = CutId(self.source.random());
+        let (began, taken) = (self.source.now(), self.source.wall_clock());
+        let ends = match self.run_both_rounds(id, &leaders, *pause).await? {
+            Ok(ends) => ends,
+            Err(partition) => {
+                *pause = PAUSE_MAX.min(*pause * 2);
+                self.release(id, self.partitions()).await?;
+                return Ok(Err(format!(
+                    "the leader of partition {partition} was slow, or changed"
+                )));
+            }
+        };
+        let paused = self.source.now() - began;
+        let mut cut = Cut { id, taken, ends, map: self.latest_map().await?, state_bytes: 0 };
+        let checked = if has_dropped_any(&before, &cut.map) {
+            Err("a table or stream was dropped at the same time".into())
+        } else {
+            self.await_commit(&cut).await?
+        };
+        match checked {
+            Ok(state_bytes) => cut.state_bytes = state_bytes,
+            Err(why) => return self.release(id, self.partitions()).await.and(Ok(Err(why))),
+        }
+        self.source.report(Progress::Cut { pause: paused });
+        Ok(Ok(cut))
+    }
+
+    /// Returns the entry before each Cut, or a partition whose leader has not appended one.
+    async fn run_both_rounds(
+        &self,
+        id: CutId,
+        leaders: &[(NodeId, LogEnd)],
+        pause: Duration,
+    ) -> Result<Result<Vec<LogEnd>, PartitionId>, Error> {
+        let at_leaders = |request| {
+            self.partitions().zip(leaders).map(move |(id, &(node, _))| (node, id, request))
+        };
+        let paused = self.run_steps(at_leaders(CutRequest::Pause(pause)), pause / 2).await?;
+        let ends = match self.log_ends(paused) {
+            Ok(ends) => ends,
+            Err(partition) => {
+                self.run_steps(at_leaders(CutRequest::Resume), pause / 2).await?;
+                return Ok(Err(partition));
+            }
+        };
+        let steps = (self.partitions().zip(&ends))
+            .map(|(partition, &(node, after))| (node, partition, CutRequest::Cut { id, after }));
+        // A leader that does not answer may still have appended its Cut, which will show later.
+        let answers = self.run_steps(steps, STEP_TIMEOUT).await?;
+        Ok(match answers.into_iter().find(|(.., response)| *response != CutResponse::Done) {
+            Some((_, partition, _)) => Err(partition),
+            None => Ok(ends.into_iter().map(|(_, end)| end).collect()),
+        })
+    }
+
+    /// Each partition's leader of the latest term and the end of its log, or a partition with none.
+    fn log_ends(
+        &self,
+        answers: Vec<(NodeId, PartitionId, CutResponse)>,
+    ) -> Result<Vec<(NodeId, LogEnd)>, PartitionId> {
+        let mut latest = BTreeMap::new();
+        for (node, partition, response) in answers {
+            if let CutResponse::Paused(end) = response {
+                let known = latest.entry(partition).or_insert((node, end));
+                *known = if end > known.1 { (node, end) } else { *known };
+            }
+        }
+        self.partitions().map(|id| latest.get(&id).copied().ok_or(id)).collect()
+    }
+
+    /// Waits until some replica of each partition has the state at the cut, and returns their size.
+    async fn await_commit(&self, cut: &Cut) -> Try<u64> {
+        let (deadline, mut bytes) = (self.source.now() + COMMIT_TIMEOUT, 0);
+        let mut awaited: BTreeSet<_> = self.partitions().collect();
+        while let Some(&first) = awaited.first() {
+            if self.source.now() > deadline {
+                return Ok(Err(format!(
+                    "no replica of partition {first} has the state at the cut"
+                )));
+            }
+            let steps = self.at_every_replica(awaited.iter().copied(), |it| cut.describe(it));
+            for (_, partition, response) in self.run_steps(steps, STEP_TIMEOUT).await? {
+                if let CutResponse::State(state) = response
+                    && awaited.remove(&partition)
+                {
+                    bytes += state.file_bytes + state.delta_bytes;
+                }
+            }
+            if !awaited.is_empty() {
+                self.source.sleep(RETRY_PAUSE).await;
+            }
+        }
+        Ok(Ok(bytes))
+    }
+}
+
+/// The map is not part of the cut. But if nothing was dropped between a map from before the cut and
+/// one from after, the later map has every table and stream that the cut has.
+fn has_dropped_any(before: &ClusterMap, after: &ClusterMap) -> bool {
+    let (before, after) = (&before.catalog, &after.catalog);
+    before.tables.iter().any(|(name, id)| after.tables.get(name) != Some(id))
+        || before.streams.iter().any(|(name, it)| after.stream(name).map(|it| it.id) != Ok(it.id))
+}

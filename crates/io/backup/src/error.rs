@@ -1,0 +1,34 @@
+//! Why a backup cannot be taken, verified or restored.
+
+use thiserror::Error;
+
+/// A failure of a backup or a restore. None of them harms the running cluster.
+#[derive(Debug, Error)]
+pub enum Error {
+    #[error("there is no backup named {0}")]
+    NotFound(String),
+    #[error("a backup named {0} exists already")]
+    Exists(String),
+    #[error("backup {0} is incomplete: it has no manifest, so it failed or is still being taken")]
+    Incomplete(String),
+    #[error("backup {backup} is damaged: {why}")]
+    Damaged { backup: String, why: String },
+    #[error("backup {backup} has format {found}, and this build reads only format {known}")]
+    UnknownFormat { backup: String, found: u32, known: u32 },
+    #[error("backup {0} is of another cluster, so it cannot be the base of an incremental backup")]
+    OtherCluster(String),
+    #[error("the cluster refused: {0}")]
+    Refused(String),
+    #[error("gave up waiting for the cluster: {0}")]
+    Stalled(String),
+    #[error("the object store failed: {0}")]
+    Store(#[from] object_store::Error),
+    #[error("cannot write the data directory: {0}")]
+    Disk(#[from] kore_storage::Error),
+}
+
+impl Error {
+    pub(crate) fn damaged(backup: &str, why: impl ToString) -> Self {
+        Self::Damaged { backup: backup.into(), why: why.to_string() }
+    }
+}

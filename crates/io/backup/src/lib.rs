@@ -1,0 +1,28 @@
+//! Backups of a running cluster, and their restore to a new one. `docs/backup.md` is the guide, and
+//! `journal/backup.md` explains the design.
+//!
+//! - [`create()`] takes a cut (`cut`), and copies each partition's state and events as of that cut
+//!   (`copy`) into a [`Repository`]. The nodes' side of that is in [`protocol`].
+//! - [`verify`] and [`Restore`] read a backup back through the same checks (`load`).
+//!
+//! Nothing here needs a particular runtime. The network and the clock come from a [`Source`], so
+//! the simulator runs this same code.
+
+mod copy;
+mod create;
+mod cut;
+mod error;
+mod load;
+mod manifest;
+pub mod protocol;
+mod repository;
+mod restore;
+mod session;
+
+pub use create::{Options, create};
+pub use error::Error;
+pub use load::{Verified, verify};
+pub use manifest::{Manifest, Object};
+pub use repository::Repository;
+pub use restore::{NodeDisks, Restore, restored_map};
+pub use session::{Progress, Source, SourceError};

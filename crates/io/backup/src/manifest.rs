@@ -1,0 +1,145 @@
+//! A backup's manifest: the cluster's metadata, and every object that a restore needs.
+//!
+//! It is written last, so a backup is complete exactly if it has one. An incremental backup's
+//! manifest lists its base's objects too, so no restore follows a chain of manifests.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use kore_control::{ClusterId, ClusterSettings, Users};
+use kore_model::{Catalog, LogEnd, Name, NodeId, Offset, PartitionId, StreamId, Timestamp};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+const MAGIC: &str = "kore-backup";
+/// Covers the manifest, and the encoding of checkpoint blocks and record batches in the objects.
+const FORMAT: u32 = 1;
+
+/// Everything about one backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub name: Name,
+    pub cluster: ClusterId,
+    /// When the cut was taken, by the clock of the machine that took it.
+    pub taken: Timestamp,
+    pub settings: ClusterSettings,
+    pub catalog: Catalog,
+    pub(crate) last_name_id: u32,
+    pub(crate) users: Users,
+    pub(crate) partitions: Vec<PartitionBackup>,
+}
+
+/// One partition's state and events at the cut.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PartitionBackup {
+    /// The entry before the Cut.
+    pub after: LogEnd,
+    pub file: FileBackup,
+    /// The checkpoint blocks that follow the file's.
+    pub delta: Vec<Object>,
+    pub streams: Vec<StreamBackup>,
+}
+
+/// The start of one replica's checkpoint file. The file only grows until it is compacted, so the
+/// next backup can reuse these objects if it asks the same node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FileBackup {
+    pub node: NodeId,
+    /// Each object, with the size of its blocks.
+    pub objects: Vec<(Object, u64)>,
+}
+
+/// The retained events of one stream partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StreamBackup {
+    pub stream: StreamId,
+    pub start: Offset,
+    pub end: Offset,
+    /// Consecutive record batches, each object with the offset at which it ends.
+    pub objects: Vec<(Object, Offset)>,
+}
+
+/// One immutable object of a few megabytes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Object {
+    /// The backup that wrote it.
+    pub backup: Name,
+    pub partition: PartitionId,
+    pub bytes: u64,
+    /// Its BLAKE3 hash, in hexadecimal.
+    pub blake3: String,
+}
+
+impl Object {
+    pub fn path(&self) -> Path {
+        Path::from_iter([&*self.backup, &format!("{:05}-{}", self.partition.0, self.blake3)])
+    }
+}
+
+impl Manifest {
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        self.partitions.iter().flat_map(PartitionBackup::objects)
+    }
+
+    /// The size of all that a restore reads.
+    pub fn bytes(&self) -> u64 {
+        self.objects().map(|object| object.bytes).sum()
+    }
+
+    /// The size of the objects that this backup wrote itself.
+    pub fn new_bytes(&self) -> u64 {
+        self.objects().filter(|it| it.backup == self.name).map(|object| object.bytes).sum()
+    }
+
+    /// The earlier backups whose objects this one uses. A full backup has none.
+    pub fn needs(&self) -> BTreeSet<&Name> {
+        self.objects().map(|object| &object.backup).filter(|it| **it != self.name).collect()
+    }
+
+    /// A line with the format and the checksum, and then JSON.
+    pub(crate) fn encode(&self) -> Bytes {
+        let json = serde_json::to_string(self).expect("every map in it has names for keys");
+        format!("{MAGIC} {FORMAT} {}\n{json}", blake3::hash(json.as_bytes())).into()
+    }
+
+    pub(crate) fn decode(name: &str, bytes: &[u8]) -> Result<Self, Error> {
+        let damaged = |why: &str| Error::damaged(name, format!("its manifest {why}"));
+        let parse = || {
+            let (header, json) = str::from_utf8(bytes).ok()?.split_once('\n')?;
+            let (format, hash) = header.strip_prefix(MAGIC)?.strip_prefix(' ')?.split_once(' ')?;
+            let is_intact = *blake3::hash(json.as_bytes()).to_hex() == *hash;
+            Some((format.parse::<u32>().ok().filter(|_| is_intact)?, json))
+        };
+        let (found, json) = parse().ok_or_else(|| damaged("does not match its checksum"))?;
+        if found != FORMAT {
+            return Err(Error::UnknownFormat { backup: name.into(), found, known: FORMAT });
+        }
+        let manifest: Self =
+            serde_json::from_str(json).map_err(|why| damaged(&format!("is malformed: {why}")))?;
+        if manifest.name != name {
+            return Err(damaged(&format!("is that of {}. Do not rename a backup", manifest.name)));
+        }
+        let partitions = manifest.partitions.len() as u32;
+        let is_whole =
+            [manifest.settings.partitions, manifest.catalog.partitions] == [partitions; 2];
+        if is_whole && manifest.settings.check().is_ok() {
+            Ok(manifest)
+        } else {
+            Err(damaged("does not fit the cluster's settings"))
+        }
+    }
+}
+
+impl PartitionBackup {
+    /// The objects that hold the state, in the order in which they must be loaded.
+    pub fn state_objects(&self) -> impl Iterator<Item = &Object> {
+        self.file.objects.iter().map(|(object, _)| object).chain(&self.delta)
+    }
+
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        let events = self.streams.iter().flat_map(|stream| &stream.objects);
+        self.state_objects().chain(events.map(|(object, _)| object))
+    }
+}

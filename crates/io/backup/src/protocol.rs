@@ -1,0 +1,165 @@
+//! What a backup asks of a node, and how the node reads its files to answer.
+//!
+//! The node keeps nothing between requests, and its shards take no part in the reads.
+
+use bytes::{Buf, BufMut, Bytes};
+use kore_control::ClusterMap;
+use kore_model::{CutRequest, CutResponse, Offset, PartitionId, StreamId};
+use kore_node::{CheckpointCursor, SnapshotChunk};
+use kore_storage::{EventStore, ReadMiss};
+use serde::{Deserialize, Serialize};
+
+/// The most that one read asks for. It may get one block or one record batch more.
+pub const OBJECT_BYTES_MAX: u64 = 4 << 20;
+
+/// A backup's request to one node. Variants are encoded by position, so new ones go last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum NodeRequest {
+    /// Asks for a cluster map, with its users, that has every change acknowledged so far.
+    Map,
+    /// One step for each of these replicas. They run concurrently.
+    Steps(Vec<(PartitionId, CutRequest)>),
+    ReadFile(ReadFile),
+    ReadEvents(ReadEvents),
+}
+
+/// A node's answer to a [`NodeRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum NodeResponse {
+    /// The node cannot answer now. Another may, or this one later.
+    Unavailable,
+    Map(Box<ClusterMap>),
+    /// An answer for each step, in order.
+    Steps(Vec<CutResponse>),
+    /// `contents` is empty if `hash` is the one that the request already knew.
+    File {
+        contents: Bytes,
+        hash: [u8; 32],
+        block_bytes: u64,
+        next: CheckpointCursor,
+    },
+    /// The file's next blocks belong to a checkpoint that is still being written.
+    FileIncomplete,
+    /// Record batches up to `next`. There are none if the request began before `start`, which is
+    /// the log start offset.
+    Events {
+        contents: Bytes,
+        start: Offset,
+        next: Offset,
+    },
+}
+
+/// Asks for blocks of a checkpoint file, until they add up to at least `block_bytes`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadFile {
+    pub partition: PartitionId,
+    pub from: Option<CheckpointCursor>,
+    pub block_bytes: u64,
+    /// The hash that an earlier backup has for this part of the file.
+    pub known: Option<[u8; 32]>,
+}
+
+/// Asks for about `bytes` of record batches, from `from` and not past `end`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadEvents {
+    pub stream: StreamId,
+    pub partition: PartitionId,
+    /// The partition's epoch at the cut. Another epoch may have other events at the same offsets.
+    pub epoch: u64,
+    pub from: Offset,
+    pub end: Offset,
+    pub bytes: u64,
+}
+
+impl ReadFile {
+    /// `read` returns at least one block from the cursor on, if a complete checkpoint has one.
+    pub fn answer(
+        self,
+        mut read: impl FnMut(Option<CheckpointCursor>) -> Option<SnapshotChunk>,
+    ) -> NodeResponse {
+        let wanted = self.block_bytes.min(2 * OBJECT_BYTES_MAX);
+        let (mut blocks, mut block_bytes, mut from) = (Vec::new(), 0, self.from);
+        loop {
+            let Some(chunk) = read(from) else { return NodeResponse::Unavailable };
+            if chunk.blocks.is_empty() {
+                return NodeResponse::FileIncomplete;
+            }
+            block_bytes += chunk.blocks.iter().map(|block| block.len() as u64).sum::<u64>();
+            blocks.extend(chunk.blocks);
+            from = Some(chunk.next);
+            if block_bytes >= wanted {
+                let contents = join_blocks(&blocks);
+                let hash = blake3::hash(&contents).into();
+                let contents = if self.known == Some(hash) { Bytes::new() } else { contents };
+                return NodeResponse::File { contents, hash, block_bytes, next: chunk.next };
+            }
+        }
+    }
+}
+
+impl ReadEvents {
+    pub fn answer(self, store: &EventStore) -> kore_storage::Result<NodeResponse> {
+        let Self { stream, partition, epoch, from, end, bytes } = self;
+        let wanted = bytes.min(OBJECT_BYTES_MAX) as usize;
+        let retained = store.retained_offsets(stream, partition);
+        if retained.end < end {
+            return Ok(NodeResponse::Unavailable);
+        }
+        let (mut contents, mut start, mut next) = (Vec::new(), retained.start, from);
+        while start <= next && next < end && contents.len() < wanted {
+            let before = next;
+            match store.read(stream, partition, next, wanted - contents.len())? {
+                Ok(fetched) => {
+                    for mut page in fetched.record_batches.iter().map(|page| &page[..]) {
+                        while let Ok(batch) = kore_records::RecordBatch::peek(page)
+                            && batch.first == next
+                            && batch.end() <= end
+                        {
+                            contents.extend_from_slice(&page[..batch.len]);
+                            (page, next) = (&page[batch.len..], batch.end());
+                        }
+                    }
+                }
+                Err(ReadMiss::Dropped { first }) => start = first,
+                Err(ReadMiss::Missing) => {}
+            }
+            if next == before {
+                break;
+            }
+        }
+        let is_useful = next > from || start > from || from >= end;
+        Ok(if is_useful && store.epoch(partition) == epoch {
+            NodeResponse::Events { contents: contents.into(), start, next }
+        } else {
+            NodeResponse::Unavailable
+        })
+    }
+}
+
+/// Encodes a request or a response.
+pub fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("memory has no limit").into()
+}
+
+pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes).ok()
+}
+
+/// Makes an object of checkpoint blocks: each block's length in four bytes, and then the block.
+pub(crate) fn join_blocks(blocks: &[Bytes]) -> Bytes {
+    let mut contents = Vec::with_capacity(blocks.iter().map(|block| 4 + block.len()).sum());
+    for block in blocks {
+        contents.put_u32_le(block.len() as u32);
+        contents.put_slice(block);
+    }
+    contents.into()
+}
+
+pub(crate) fn split_blocks(mut contents: &[u8]) -> Option<Vec<&[u8]>> {
+    let mut blocks = Vec::new();
+    while !contents.is_empty() {
+        let len = contents.try_get_u32_le().ok()?;
+        blocks.push(contents.split_off(..len as usize)?);
+    }
+    Some(blocks)
+}

@@ -1,0 +1,118 @@
+//! The backups at one location. Each has a directory of its own, with its objects and its manifest.
+//! Nothing is ever overwritten.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use kore_model::Name;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+
+use crate::{Error, Manifest, Object};
+
+const MANIFEST: &str = "manifest";
+/// An empty object that is written first, so that a backup which fails at once is still listed.
+const STARTED: &str = "started";
+
+/// An object store that holds backups.
+#[derive(Clone, Debug)]
+pub struct Repository(Arc<dyn ObjectStore>);
+
+impl Repository {
+    pub fn new(store: Arc<dyn ObjectStore>) -> Self {
+        Self(store)
+    }
+
+    /// The names of all backups, complete or not, in order.
+    pub async fn names(&self) -> Result<Vec<Name>, Error> {
+        let mut names = Vec::new();
+        for directory in self.0.list_with_delimiter(None).await?.common_prefixes {
+            let name = directory.filename().unwrap_or_default();
+            if self.has(name, STARTED).await? || self.has(name, MANIFEST).await? {
+                names.push(name.into());
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    pub async fn manifest(&self, name: &str) -> Result<Manifest, Error> {
+        match self.read(&Path::from_iter([name, MANIFEST])).await? {
+            Some(bytes) => Manifest::decode(name, &bytes),
+            None if self.has(name, STARTED).await? => Err(Error::Incomplete(name.into())),
+            None => Err(Error::NotFound(name.into())),
+        }
+    }
+
+    /// Checks that each of the backup's objects exists and has its size, without reading any.
+    pub async fn check_listing(&self, manifest: &Manifest) -> Result<(), Error> {
+        let mut sizes = BTreeMap::new();
+        for name in manifest.needs().into_iter().chain([&manifest.name]) {
+            let listed: Vec<_> = self.0.list(Some(&name.as_str().into())).try_collect().await?;
+            sizes.extend(listed.into_iter().map(|meta| (meta.location, meta.size)));
+        }
+        manifest
+            .objects()
+            .try_for_each(|object| check_size(manifest, object, sizes.get(&object.path()).copied()))
+    }
+
+    pub(crate) async fn begin(&self, name: &str) -> Result<(), Error> {
+        if self.has(name, STARTED).await? || self.has(name, MANIFEST).await? {
+            return Err(Error::Exists(name.into()));
+        }
+        self.write(&Path::from_iter([name, STARTED]), Bytes::new()).await
+    }
+
+    /// Completes the backup. All its objects must have been written.
+    pub(crate) async fn finish(&self, manifest: &Manifest) -> Result<(), Error> {
+        self.write(&Path::from_iter([&*manifest.name, MANIFEST]), manifest.encode()).await
+    }
+
+    pub(crate) async fn put(&self, object: &Object, bytes: Bytes) -> Result<(), Error> {
+        self.write(&object.path(), bytes).await
+    }
+
+    pub(crate) async fn delete(&self, object: &Object) -> Result<(), Error> {
+        Ok(self.0.delete(&object.path()).await?)
+    }
+
+    /// Reads one of the manifest's objects, and checks it.
+    pub(crate) async fn get(&self, manifest: &Manifest, object: &Object) -> Result<Bytes, Error> {
+        let bytes = self.read(&object.path()).await?;
+        check_size(manifest, object, bytes.as_ref().map(|bytes| bytes.len() as u64))?;
+        bytes.filter(|bytes| *blake3::hash(bytes).to_hex() == *object.blake3).ok_or_else(|| {
+            Error::damaged(&manifest.name, format!("{} does not match its checksum", object.path()))
+        })
+    }
+
+    async fn write(&self, path: &Path, bytes: Bytes) -> Result<(), Error> {
+        Ok(self.0.put(path, bytes.into()).await.map(drop)?)
+    }
+
+    async fn read(&self, path: &Path) -> Result<Option<Bytes>, Error> {
+        match self.0.get(path).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => Ok(Some(found?.bytes().await?)),
+        }
+    }
+
+    async fn has(&self, name: &str, file: &str) -> Result<bool, Error> {
+        match self.0.head(&Path::from_iter([name, file])).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            found => Ok(found.map(|_| true)?),
+        }
+    }
+}
+
+fn check_size(manifest: &Manifest, object: &Object, size: Option<u64>) -> Result<(), Error> {
+    let (path, expected) = (object.path(), object.bytes);
+    let why = match size {
+        Some(size) if size == expected => return Ok(()),
+        Some(size) => format!("{path} has {size} bytes, and should have {expected}"),
+        None if object.backup == manifest.name => format!("{path} is missing"),
+        None => format!("it is incremental, and {path} of an earlier backup is missing"),
+    };
+    Err(Error::damaged(&manifest.name, why))
+}

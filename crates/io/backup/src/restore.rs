@@ -1,0 +1,154 @@
+//! Writes the data directories of a new cluster from a backup.
+//!
+//! The new cluster's map is a function of the backup and of the list of nodes. So each node's
+//! directory can be written on its own machine, and the machines need not reach each other. A
+//! directory gets its identity last, and a node refuses to start in one that has data but none.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId};
+use kore_model::{NodeId, Offset, PartitionId, Timestamp};
+use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, Hole, Wal, WalConfig};
+
+use crate::load::{load_events, load_state};
+use crate::{Error, Manifest, Repository, Verified};
+
+const SLICE_BYTES: usize = 4 << 20;
+
+/// Where one node's files go. They must be empty.
+#[derive(Debug)]
+pub struct NodeDisks {
+    pub node: NodeId,
+    pub disk: Arc<dyn Disk>,
+    /// The same as `disk`, except in the simulator.
+    pub events_disk: Arc<dyn Disk>,
+    pub wal: WalConfig,
+    pub events: EventStoreConfig,
+}
+
+/// A restore that is under way, of some of the new cluster's nodes. Threads may share it.
+#[derive(Debug)]
+pub struct Restore<'a> {
+    repository: &'a Repository,
+    manifest: &'a Manifest,
+    map: &'a ClusterMap,
+    nodes: Vec<(NodeDisks, Checkpoints, EventStore)>,
+}
+
+/// The first map of the new cluster. `nodes` has the address and the rack of each, and they become
+/// nodes 1, 2 and so on. Every argument goes into the cluster's ID, so nodes that were restored with
+/// different ones refuse each other.
+pub fn restored_map(
+    manifest: &Manifest,
+    nodes: &[(String, String)],
+    replicas: u32,
+    label: &str,
+) -> ClusterMap {
+    let seed = (manifest.cluster, &manifest.name, manifest.taken, nodes, replicas, label);
+    let mut ids = blake3::Hasher::new().update(&crate::protocol::encode(&seed)).finalize_xof();
+    let mut next_id = || {
+        let mut bytes = [0; 8];
+        ids.fill(&mut bytes);
+        u64::from_le_bytes(bytes)
+    };
+    let cluster = ClusterId(next_id());
+    let member = |(address, rack): &(_, _)| ClusterMember::new(DiskId(next_id()), address, rack);
+    let settings = ClusterSettings { nodes: nodes.len() as u32, replicas, ..manifest.settings };
+    let first = ClusterMap::bootstrap(cluster, settings, nodes.iter().map(member).collect());
+    ClusterMap {
+        version: first.version + 1,
+        catalog: manifest.catalog.clone(),
+        last_name_id: manifest.last_name_id,
+        users: manifest.users.clone(),
+        ..first
+    }
+}
+
+impl<'a> Restore<'a> {
+    pub fn begin(
+        repository: &'a Repository,
+        manifest: &'a Manifest,
+        map: &'a ClusterMap,
+        disks: Vec<NodeDisks>,
+    ) -> Result<Self, Error> {
+        let mut nodes = Vec::new();
+        for disks in disks {
+            let events = EventStore::open(disks.events_disk.clone(), disks.events)?;
+            let held = (0..).map(PartitionId).zip(&manifest.partitions).zip(&map.partitions);
+            for ((partition, backup), _) in held.filter(|(_, it)| it.is_held_by(disks.node)) {
+                for copy in &backup.streams {
+                    events.extend_to(copy.stream, partition, copy.end);
+                    let offsets = Offset(0)..copy.end;
+                    events.skip_dropped(
+                        &mut Hole { stream: copy.stream, partition, offsets },
+                        copy.start,
+                    );
+                }
+            }
+            // This deletes nothing. It saves each log start offset, and sets the size of segments.
+            let streams = || manifest.catalog.streams.values();
+            let retention = |id| streams().find(|it| it.id == id).map(|it| it.retention);
+            events.apply_retention(Timestamp(0), retention)?;
+            let checkpoints = Checkpoints::open(disks.disk.clone())?;
+            nodes.push((disks, checkpoints, events));
+        }
+        Ok(Self { repository, manifest, map, nodes })
+    }
+
+    /// The partitions of which these nodes hold a replica.
+    pub fn partitions(&self) -> Vec<PartitionId> {
+        let all = (0..self.map.settings.partitions).map(PartitionId);
+        all.filter(|&partition| self.holders(partition).next().is_some()).collect()
+    }
+
+    /// Verifies one partition, and writes it for each node that holds it. This computes and blocks
+    /// at length, so give each concurrent call a thread.
+    pub async fn write_partition(&self, partition: PartitionId) -> Result<Verified, Error> {
+        let (state, verified) = load_state(self.repository, self.manifest, partition).await?;
+        let (mut state, mut is_first, mut is_complete) = (state.into_restored(), true, false);
+        while !is_complete {
+            let slice = state.checkpoint_slice(SLICE_BYTES);
+            let blocks: Vec<_> = slice.blocks.into_iter().map(Bytes::from).collect();
+            for (_, checkpoints, _) in self.holders(partition) {
+                checkpoints.save(partition, is_first, &blocks, slice.is_complete)?;
+            }
+            (is_first, is_complete) = (false, slice.is_complete);
+        }
+        drop(state);
+        load_events(self.repository, self.manifest, partition, |stream, offsets, contents| {
+            for (.., events) in self.holders(partition) {
+                let mut hole = Hole { stream, partition, offsets: offsets.clone() };
+                events.fill(&mut hole, contents.clone())?;
+                assert!(hole.offsets.is_empty(), "the record batches have been verified");
+            }
+            Ok(())
+        })
+        .await?;
+        for (.., events) in self.holders(partition) {
+            let streams = &self.manifest.partitions[partition.0 as usize].streams;
+            streams.iter().try_for_each(|copy| events.sync(copy.stream, partition))?;
+        }
+        Ok(verified)
+    }
+
+    /// Writes each node's log, once all of [`Self::partitions`] have been written. It remains for
+    /// the caller to give each directory its identity.
+    pub fn finish(self) -> Result<(), Error> {
+        let term_of = |id: PartitionId| self.manifest.partitions[id.0 as usize].after.term;
+        for (disks, _, events) in &self.nodes {
+            assert!(events.holes().is_empty(), "every partition has been written");
+            let chunk = kore_node::restored_log(self.map, disks.node, term_of);
+            Wal::open(disks.disk.clone(), disks.wal)?.flush(chunk.as_slice())?;
+        }
+        Ok(())
+    }
+
+    fn holders(
+        &self,
+        partition: PartitionId,
+    ) -> impl Iterator<Item = &(NodeDisks, Checkpoints, EventStore)> {
+        let placement = &self.map.partitions[partition.0 as usize];
+        self.nodes.iter().filter(|(disks, ..)| placement.is_held_by(disks.node))
+    }
+}

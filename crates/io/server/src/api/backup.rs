@@ -1,0 +1,107 @@
+//! Answers the requests of `kore backup create`. Steps go to the shards, and files are read on the
+//! runtime's blocking threads. See [`kore_backup::protocol`].
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kore_backup::protocol::{NodeRequest, NodeResponse};
+use kore_control::{ClusterMap, MetadataChange, MetadataProposal};
+use kore_model::{CutRequest, CutResponse, PartitionId, Response};
+use kore_node::Job;
+use kore_wire::{AlterCluster, CallOptions};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tracing::warn;
+
+use super::Api;
+use crate::disk::checkpointer;
+use crate::os::clock;
+use crate::shared::inbox::RequestCost;
+use crate::shared::node::Node;
+
+/// Each read holds a few megabytes, and one of the threads that consumers' reads need too.
+const READS_MAX: usize = 4;
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a node keeps between a backup's requests.
+pub struct BackupService {
+    reads: Semaphore,
+    /// The connection on which the last request came.
+    last_caller: Mutex<Option<SocketAddr>>,
+}
+
+impl Default for BackupService {
+    fn default() -> Self {
+        Self { reads: Semaphore::new(READS_MAX), last_caller: Mutex::default() }
+    }
+}
+
+impl BackupService {
+    /// Whether the request must be audited. A backup makes thousands, so only the first of each run
+    /// from one connection is.
+    pub fn is_new_caller(&self, from: Option<SocketAddr>) -> bool {
+        std::mem::replace(&mut *self.last_caller.lock(), from) != from || from.is_none()
+    }
+}
+
+impl Api {
+    /// The caller must have checked that the user is an admin of the cluster.
+    pub(super) async fn backup(&self, request: NodeRequest) -> NodeResponse {
+        match request {
+            NodeRequest::Map => match self.latest_map().await {
+                Some(map) => NodeResponse::Map(map.into()),
+                None => NodeResponse::Unavailable,
+            },
+            NodeRequest::Steps(steps) if steps.len() > self.node.view.map().partitions.len() => {
+                NodeResponse::Unavailable
+            }
+            NodeRequest::Steps(steps) => {
+                let run = |(partition, step)| self.run_step(partition, step);
+                NodeResponse::Steps(join_all(steps.into_iter().map(run)).await)
+            }
+            NodeRequest::ReadFile(read) => {
+                let one_block =
+                    move |node: &Node, from| checkpointer::read(read.partition, from, 1, node);
+                self.read_files(move |node| read.answer(|from| one_block(node, from))).await
+            }
+            NodeRequest::ReadEvents(read) => {
+                self.read_files(move |node| {
+                    read.answer(&node.events).unwrap_or_else(|error| {
+                        warn!(%error, "cannot read events for a backup");
+                        NodeResponse::Unavailable
+                    })
+                })
+                .await
+            }
+        }
+    }
+
+    async fn latest_map(&self) -> Option<ClusterMap> {
+        let proposal = MetadataProposal { token: 0, change: MetadataChange::Barrier };
+        let options = CallOptions { timeout: TIMEOUT, ..None.into() };
+        let barrier = self.propose(AlterCluster { proposal, options }, RequestCost::of(0)).await;
+        let (Response::Changed { map_version }, map) = (barrier, self.node.view.map()) else {
+            return None;
+        };
+        (map.version >= map_version).then(|| ClusterMap::clone(&map))
+    }
+
+    async fn run_step(&self, partition: PartitionId, step: CutRequest) -> CutResponse {
+        let Ok(job) = Job::cut(&self.node.view.map(), partition, step) else {
+            return CutResponse::Refused;
+        };
+        match self.node.run(job, RequestCost::of(0), clock::instant() + TIMEOUT).await {
+            Response::Cut(response) => *response,
+            _ => CutResponse::Refused,
+        }
+    }
+
+    async fn read_files(
+        &self,
+        read: impl FnOnce(&Node) -> NodeResponse + Send + 'static,
+    ) -> NodeResponse {
+        let (_permit, node) = (self.backups.reads.acquire().await, self.node.clone());
+        self.runtime.spawn_blocking(move || read(&node)).await.expect("a panic ends the process")
+    }
+}

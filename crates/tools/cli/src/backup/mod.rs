@@ -1,0 +1,364 @@
+//! `kore backup`: takes, lists and verifies backups. See `docs/backup.md`.
+
+mod source;
+
+use std::fmt;
+use std::num::NonZero;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant, SystemTime};
+
+use bytesize::ByteSize;
+use kore_backup::{Error, Manifest, Options, Repository, Verified};
+use kore_control::ClusterId;
+use kore_model::{Name, PartitionId};
+use kore_objects::IfMissing;
+use kore_progress::Progress;
+use serde::Serialize;
+
+use self::source::ClientSource;
+use crate::connection::Connection;
+use crate::failure::{CHECK_NODES, Failure, Kind};
+use crate::output::{Output, Time, columns, count, note, or_dash};
+
+/// Each thread holds one partition in memory.
+const THREADS_MAX: usize = 16;
+
+#[derive(clap::Subcommand)]
+pub enum Verb {
+    /// Back up a running cluster, as of one instant
+    #[command(after_help = "\
+Examples:
+  kore backup create /var/backups/kore
+  kore backup create s3://backups/kore --incremental --rate 500MB")]
+    Create(Create),
+    /// List the backups at a location
+    #[command(after_help = "Example:\n  kore backup list s3://backups/kore")]
+    List(Location),
+    /// Read a backup through, and check that it can be restored
+    #[command(after_help = "\
+Examples:
+  kore backup verify /var/backups/kore
+  kore backup verify s3://backups/kore 20270101T120000Z-5c1e")]
+    Verify {
+        #[command(flatten)]
+        location: Location,
+        /// The backup [default: the newest, complete or not]
+        name: Option<String>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Location {
+    /// A directory, or s3://BUCKET/PREFIX with credentials in AWS_* variables
+    location: String,
+}
+
+#[derive(clap::Args)]
+pub struct Create {
+    #[command(flatten)]
+    location: Location,
+    /// Store only what this cluster's newest backup there does not have
+    #[arg(long)]
+    incremental: bool,
+    /// Read at most this much a second, from all nodes together. 0 means no limit
+    #[arg(long, value_name = "SIZE", default_value = "200MB")]
+    rate: ByteSize,
+    /// Give up if an outage stops the backup for this long
+    #[arg(long, value_name = "TIME", default_value = "2m", value_parser = humantime::parse_duration)]
+    patience: Duration,
+}
+
+/// One backup at a location.
+#[derive(Serialize)]
+struct Listed {
+    name: Name,
+    /// `complete`, `incomplete` or `damaged`. Only `verify` finds damage inside an object.
+    state: &'static str,
+    taken: Option<Time>,
+    bytes: Option<u64>,
+    new_bytes: Option<u64>,
+    /// The earlier backups that must be kept for as long as this one.
+    needs: Vec<Name>,
+}
+
+#[derive(Serialize)]
+struct List {
+    backups: Vec<Listed>,
+}
+
+#[derive(Serialize)]
+struct Created {
+    #[serde(flatten)]
+    backup: Listed,
+    seconds: f64,
+    /// No partition's writes were paused for longer than this by the cut that was kept.
+    pause_ms: f64,
+    failed_cuts: u32,
+}
+
+/// What was read from a backup, and checked.
+#[derive(Serialize)]
+pub struct Contents {
+    name: Name,
+    taken: Time,
+    partitions: usize,
+    bytes: u64,
+    keys: u64,
+    request_ids: u64,
+    events: u64,
+    seconds: f64,
+}
+
+/// The result of `verify`.
+#[derive(Serialize)]
+struct Sound(Contents);
+
+impl Verb {
+    pub fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
+        let runtime = tokio::runtime::Runtime::new()?;
+        match self {
+            Self::Create(create) => output.print(&runtime.block_on(create.run(connection))?)?,
+            Self::List(location) => {
+                output.print(&runtime.block_on(list(&location.open(IfMissing::Fail)?))?)?
+            }
+            Self::Verify { location, name } => {
+                let (repository, began) = (&location.open(IfMissing::Fail)?, Instant::now());
+                let manifest = &runtime.block_on(find(repository, name))?;
+                let all: Vec<_> = (0..manifest.settings.partitions).map(PartitionId).collect();
+                let verify = |id| runtime.block_on(kore_backup::verify(repository, manifest, id));
+                let verified = read_partitions("verifying", &all, verify)?;
+                output.print(&Sound(Contents::new(manifest, verified, began)?))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Location {
+    pub fn open(&self, if_missing: IfMissing) -> Result<Repository, Failure> {
+        let store = kore_objects::open(&self.location, if_missing);
+        Ok(Repository::new(store.map_err(|error| Failure::new(Kind::Failed, error))?))
+    }
+}
+
+impl Create {
+    async fn run(self, connection: &Connection) -> Result<Created, Failure> {
+        let (client, began) = (connection.open().await?, Instant::now());
+        let (map, repository) = (client.map(), self.location.open(IfMissing::Create)?);
+        let base = if self.incremental { newest_of(map.cluster, &repository).await? } else { None };
+        if self.incremental && base.is_none() {
+            note("This cluster has no backup there yet, so this one is full.");
+        }
+        let (bytes_per_second, patience) = (NonZero::new(self.rate.0), self.patience);
+        let options = Options { base, bytes_per_second, patience, ..Options::new(new_name()) };
+        let source = ClientSource::new(client);
+        let manifest = kore_backup::create(&source, map, &repository, &options).await;
+        let manifest = manifest.map_err(|error| {
+            let is_base = matches!(error, Error::Damaged { .. });
+            let failure = Failure::from(error).advise("No backup was made.");
+            if is_base {
+                failure.advise("Take a full one, without --incremental.")
+            } else {
+                failure
+            }
+        })?;
+        Ok(Created {
+            backup: Listed::of(&manifest),
+            seconds: began.elapsed().as_secs_f64(),
+            pause_ms: source.pause.get().as_secs_f64() * 1000.0,
+            failed_cuts: source.retries.get(),
+        })
+    }
+}
+
+/// Names sort by time. The random end keeps two backups of one second apart.
+fn new_name() -> String {
+    let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+    format!("{}-{:04x}", time.replace(['-', ':'], ""), rand::random::<u16>())
+}
+
+async fn newest_of(cluster: ClusterId, repository: &Repository) -> Result<Option<Manifest>, Error> {
+    for name in repository.names().await?.iter().rev() {
+        match repository.manifest(name).await {
+            Ok(manifest) if manifest.cluster == cluster => return Ok(Some(manifest)),
+            Ok(_) | Err(Error::Incomplete(_)) => {}
+            Err(error @ Error::Store(_)) => return Err(error),
+            Err(error) => note(format!("warning: {error}")),
+        }
+    }
+    Ok(None)
+}
+
+async fn find(repository: &Repository, name: Option<String>) -> Result<Manifest, Failure> {
+    let name = match name {
+        Some(name) => Some(name.into()),
+        None => repository.names().await?.pop(),
+    };
+    let name: Name =
+        name.ok_or(Failure::new(Kind::Failed, "there is no backup at that location"))?;
+    let manifest = repository.manifest(&name).await?;
+    repository.check_listing(&manifest).await?;
+    Ok(manifest)
+}
+
+async fn list(repository: &Repository) -> Result<List, Error> {
+    let mut backups = Vec::new();
+    for name in repository.names().await? {
+        let unusable = |state| Listed {
+            name: name.clone(),
+            state,
+            taken: None,
+            bytes: None,
+            new_bytes: None,
+            needs: Vec::new(),
+        };
+        backups.push(match repository.manifest(&name).await {
+            Ok(manifest) => match repository.check_listing(&manifest).await {
+                Ok(()) => Listed::of(&manifest),
+                Err(error @ Error::Store(_)) => return Err(error),
+                Err(_) => Listed { state: "damaged", ..Listed::of(&manifest) },
+            },
+            Err(Error::Incomplete(_)) => unusable("incomplete"),
+            Err(Error::UnknownFormat { .. }) => unusable("unknown format"),
+            Err(error @ Error::Store(_)) => return Err(error),
+            Err(_) => unusable("damaged"),
+        });
+    }
+    Ok(List { backups })
+}
+
+/// Calls `read` for each partition on several threads, and returns the results in order. It stops
+/// at the first error.
+pub fn read_partitions(
+    doing: &str,
+    partitions: &[PartitionId],
+    read: impl Fn(PartitionId) -> Result<Verified, Error> + Sync,
+) -> Result<Vec<Verified>, Error> {
+    let (next, done, bytes) = (AtomicUsize::new(0), AtomicU64::new(0), AtomicU64::new(0));
+    let (progress, began, of) = (Progress::new(), Instant::now(), partitions.len() as u64);
+    let work = || {
+        let mut results = Vec::new();
+        while let Some(&partition) = partitions.get(next.fetch_add(1, Relaxed)) {
+            let verified =
+                read(partition).inspect_err(|_| next.store(partitions.len(), Relaxed))?;
+            let done = done.fetch_add(1, Relaxed) + 1;
+            let bytes = bytes.fetch_add(verified.bytes, Relaxed) + verified.bytes;
+            progress.show(done, of, || {
+                let seconds = began.elapsed().as_secs_f64();
+                let rate = size((bytes as f64 / seconds) as u64);
+                let left = seconds * (of - done) as f64 / done as f64;
+                format!("{doing}: {done} of {of} partitions, {rate}/s, {left:.0} s left")
+            });
+            results.push((partition, verified));
+        }
+        Ok::<_, Error>(results)
+    };
+    // Threads spend much of their time waiting for the store, or for a sync.
+    let threads = std::thread::available_parallelism().map_or(2, |cores| 2 * cores.get());
+    let mut all = Vec::new();
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..threads.min(THREADS_MAX)).map(|_| scope.spawn(work)).collect();
+        let mut results = threads.into_iter().map(|it| it.join().expect("it does not panic"));
+        results.try_for_each(|results| results.map(|it| all.extend(it)))
+    })?;
+    all.sort_by_key(|(partition, _)| *partition);
+    Ok(all.into_iter().map(|(_, verified)| verified).collect())
+}
+
+impl Contents {
+    /// Sums up the partitions that were read. If that is all of them, it also checks the cut.
+    pub fn new(manifest: &Manifest, all: Vec<Verified>, began: Instant) -> Result<Self, Error> {
+        let sum = |figure: fn(&Verified) -> u64| all.iter().map(figure).sum();
+        let contents = Self {
+            name: manifest.name.clone(),
+            taken: Time(manifest.taken),
+            partitions: all.len(),
+            bytes: sum(|it| it.bytes),
+            keys: sum(|it| it.keys),
+            request_ids: sum(|it| it.request_ids),
+            events: sum(|it| it.events),
+            seconds: began.elapsed().as_secs_f64(),
+        };
+        if all.len() == manifest.settings.partitions as usize {
+            Verified::check_cut(manifest, all)?;
+        }
+        Ok(contents)
+    }
+}
+
+impl Listed {
+    fn of(manifest: &Manifest) -> Self {
+        Self {
+            name: manifest.name.clone(),
+            state: "complete",
+            taken: Some(Time(manifest.taken)),
+            bytes: Some(manifest.bytes()),
+            new_bytes: Some(manifest.new_bytes()),
+            needs: manifest.needs().into_iter().cloned().collect(),
+        }
+    }
+}
+
+fn size(bytes: u64) -> String {
+    ByteSize(bytes).display().si().to_string()
+}
+
+impl fmt::Display for List {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let row = |it: &Listed| {
+            let needs = match &it.needs[..] {
+                [] => "-".into(),
+                [only] => only.to_string(),
+                [oldest, rest @ ..] => format!("{oldest} and {} later", rest.len()),
+            };
+            let [bytes, new_bytes] = [it.bytes, it.new_bytes].map(|it| or_dash(it.map(size)));
+            [it.name.to_string(), it.state.into(), or_dash(it.taken), bytes, new_bytes, needs]
+        };
+        columns(f, ["NAME", "STATE", "TAKEN", "SIZE", "NEW", "NEEDS"], self.backups.iter().map(row))
+    }
+}
+
+impl fmt::Display for Created {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { backup: Listed { name, bytes, new_bytes, .. }, seconds, pause_ms, .. } = self;
+        let [bytes, new_bytes] = [bytes, new_bytes].map(|it| or_dash(it.map(size)));
+        writeln!(
+            f,
+            "created backup {name}: {bytes}, of which {new_bytes} is new, in {seconds:.1} s"
+        )?;
+        writeln!(f, "its cut paused writes for at most {pause_ms:.0} ms")
+    }
+}
+
+impl fmt::Display for Contents {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { name, taken, partitions, bytes, keys, request_ids, events, seconds } = self;
+        let (partitions, bytes) = (count(*partitions, "partition"), size(*bytes));
+        write!(
+            f,
+            "backup {name} of {taken}: {partitions}, {keys} keys, {request_ids} request IDs, "
+        )?;
+        write!(f, "{events} events, {bytes} in {seconds:.1} s")
+    }
+}
+
+impl fmt::Display for Sound {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "verified {}", self.0)
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let (kind, advice) = match error {
+            Error::NotFound(_) | Error::Incomplete(_) | Error::Damaged { .. } => {
+                (Kind::Failed, "`kore backup list` shows the other backups at that location.")
+            }
+            Error::Refused(_) => (Kind::NotAttempted, "A backup needs the right admin:cluster."),
+            Error::Stalled(_) => (Kind::Failed, CHECK_NODES),
+            _ => return Self::new(Kind::Failed, error),
+        };
+        Self::new(kind, error).advise(advice)
+    }
+}

@@ -1,0 +1,124 @@
+//! A real cluster as the source of a backup: one connection to each node, and a progress line.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::{Duration, SystemTime};
+
+use bytesize::ByteSize;
+use kore_backup::protocol::{NodeRequest, NodeResponse, decode, encode};
+use kore_backup::{Progress, Source, SourceError};
+use kore_client::{BackupConnection, Client, Error};
+use kore_control::ClusterMap;
+use kore_model::{Instant, NodeId, Timestamp};
+use tokio::sync::OnceCell;
+
+/// Sends a backup's requests through a client's credentials.
+pub struct ClientSource {
+    client: Client,
+    connections: RefCell<BTreeMap<NodeId, Rc<OnceCell<BackupConnection>>>>,
+    began: std::time::Instant,
+    line: kore_progress::Progress,
+    /// When the present stage of copying began, and whether it is that of the events.
+    stage: Cell<Option<(std::time::Instant, bool)>>,
+    /// How long the last cut paused writes at most, and how many tries failed.
+    pub pause: Cell<Duration>,
+    pub retries: Cell<u32>,
+}
+
+impl ClientSource {
+    pub fn new(client: Client) -> Self {
+        Self {
+            client,
+            connections: RefCell::default(),
+            began: std::time::Instant::now(),
+            line: kore_progress::Progress::new(),
+            stage: Cell::default(),
+            pause: Cell::default(),
+            retries: Cell::default(),
+        }
+    }
+
+    /// The rate of the present stage, and the time that it has left.
+    fn outlook(&self, is_events: bool, done: u64, of: u64, bytes: u64) -> String {
+        let since = self.stage.get().filter(|stage| stage.1 == is_events).map(|stage| stage.0);
+        let since = since.unwrap_or_else(std::time::Instant::now);
+        self.stage.set(Some((since, is_events)));
+        let seconds = since.elapsed().as_secs_f64().max(0.1);
+        let left = seconds * of.saturating_sub(done) as f64 / done.max(1) as f64;
+        let rate = ByteSize((bytes as f64 / seconds) as u64).display().si();
+        if done == 0 { "starting".into() } else { format!("{rate}/s, {left:.0} s left") }
+    }
+}
+
+impl Source for ClientSource {
+    async fn ask(
+        &self,
+        map: &ClusterMap,
+        node: NodeId,
+        request: NodeRequest,
+        timeout: Duration,
+    ) -> Result<NodeResponse, SourceError> {
+        let connection = self.connections.borrow_mut().entry(node).or_default().clone();
+        let call = async {
+            let open = || self.client.backup_connection(map, node);
+            connection.get_or_try_init(open).await?.call(encode(&request)).await
+        };
+        match tokio::time::timeout(timeout, call).await {
+            Ok(Ok(response)) => decode(&response).ok_or_else(|| {
+                SourceError::Refused(format!("node {node} runs another version of Kore"))
+            }),
+            Ok(Err(Error::NotAttempted(why))) if !why.is_retryable() => {
+                Err(SourceError::Refused(why.to_string()))
+            }
+            // The node may come back at another address.
+            Ok(Err(_)) => {
+                self.connections.borrow_mut().remove(&node);
+                Err(SourceError::Unreachable)
+            }
+            Err(_) => Err(SourceError::Unreachable),
+        }
+    }
+
+    async fn sleep(&self, span: Duration) {
+        tokio::time::sleep(span).await;
+    }
+
+    fn now(&self) -> Instant {
+        Instant::default() + self.began.elapsed()
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn report(&self, progress: Progress<'_>) {
+        let size = |bytes| ByteSize(bytes).display().si();
+        match progress {
+            Progress::Checkpointing { done, of } => {
+                self.line.show(done, of, || format!("checkpointing: {done} of {of} replicas"));
+            }
+            Progress::Retrying { why } => {
+                self.retries.set(self.retries.get() + 1);
+                self.line.say(format!("taking another cut: {why}"));
+            }
+            Progress::Cut { pause } => {
+                self.pause.set(pause);
+                self.stage.set(None);
+            }
+            Progress::State { done, of } => {
+                let outlook = self.outlook(false, done, of, done);
+                let line = || format!("copying tables: {} of {}, {outlook}", size(done), size(of));
+                self.line.show(done, of, line);
+            }
+            Progress::Events { done, of, bytes } => {
+                let outlook = self.outlook(true, done, of, bytes);
+                self.line.show(done, of, || format!("copying events: {done} of {of}, {outlook}"));
+            }
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! `kore restore`: writes the data directories of a new cluster from a backup.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use kore_backup::{Manifest, NodeDisks, Repository, Restore, restored_map};
+use kore_control::ClusterMap;
+use kore_model::NodeId;
+use kore_objects::IfMissing;
+use kore_server::formats::{ClusterMembership, Identity};
+use kore_storage::{Disk, EventStoreConfig, RealDisk, WalConfig};
+use serde::Serialize;
+
+use crate::backup::{Contents, Location, read_partitions};
+use crate::failure::{Failure, Kind};
+use crate::output::{Output, note};
+
+/// The first segment of the log is small, because the node's own `--log-size` is not known yet.
+const WAL: WalConfig = WalConfig { segment_bytes: 1 << 20 };
+
+/// Write the data directories of a new cluster, of any size, from a backup
+#[derive(clap::Args)]
+#[command(after_help = "\
+Run it on each machine with the same --nodes, and then start `kore serve` there.
+
+Examples:
+  kore restore s3://backups/kore 20270101T120000Z-5c1e \\
+    --nodes 10.0.0.1:7420,10.0.0.2:7420,10.0.0.3:7420 --into 10.0.0.2:7420=/var/lib/kore
+  kore restore backups 20270101T120000Z-5c1e --nodes 127.0.0.1:7420 --into 127.0.0.1:7420=data")]
+pub struct Args {
+    #[command(flatten)]
+    location: Location,
+    /// The backup, as `kore backup list` names it
+    name: String,
+    /// Every node of the new cluster, in the same order on each machine
+    #[arg(long, required = true, value_name = "HOST:PORT[@RACK],...", value_delimiter = ',')]
+    nodes: Vec<String>,
+    /// A node on this machine and its data directory, which must be empty. May be repeated
+    #[arg(long, required = true, value_name = "HOST:PORT=DIR", value_parser = destination)]
+    into: Vec<(String, PathBuf)>,
+    /// How many copies of each partition to keep: 1, 3 or 5 [default: as in the backup]
+    #[arg(long)]
+    replicas: Option<u32>,
+    /// Any text. Give a new one each time that you restore the same backup to the same addresses, so
+    /// that a directory from one restore cannot join the cluster of another
+    #[arg(long, value_name = "TEXT", default_value = "")]
+    label: String,
+}
+
+/// What was restored on this machine.
+#[derive(Serialize)]
+struct Restored {
+    cluster: String,
+    directories: Vec<PathBuf>,
+    #[serde(flatten)]
+    contents: Contents,
+}
+
+impl Args {
+    pub fn run(self, output: Output) -> Result<(), Failure> {
+        let runtime = tokio::runtime::Runtime::new()?;
+        let repository = self.location.open(IfMissing::Fail)?;
+        let manifest = runtime.block_on(repository.manifest(&self.name))?;
+        runtime.block_on(repository.check_listing(&manifest))?;
+        let map = self.map(&manifest)?;
+        let mut disks = Vec::new();
+        for (address, dir) in &self.into {
+            let node = map.node_at(address);
+            let node =
+                node.ok_or_else(|| Failure::usage(format!("{address} is not in --nodes")))?;
+            if disks.iter().any(|(other, _)| *other == node) {
+                return Err(Failure::usage(format!("--into names {address} twice")));
+            }
+            require_empty(dir)?;
+            let disk: Arc<dyn Disk> =
+                Arc::new(RealDisk::open(dir).map_err(kore_backup::Error::Disk)?);
+            disks.push((node, disk));
+        }
+        let contents =
+            write(&runtime, &repository, &manifest, &map, &disks).map_err(|failure| {
+                failure.advise(
+                    "No node will start from what was written. Empty it before trying again.",
+                )
+            })?;
+        let directories = self.into.into_iter().map(|(_, dir)| dir).collect();
+        output.print(&Restored { cluster: map.cluster.to_string(), directories, contents })?;
+        let seeds: Vec<_> = map.nodes().map(|(_, member)| member.address.as_str()).collect();
+        note(format!(
+            "\nEvery machine must print the same cluster. Then start each node:\n\n  \
+             kore serve --listen HOST:PORT --data-dir DIR --seeds {}",
+            seeds.join(",")
+        ));
+        Ok(())
+    }
+
+    fn map(&self, manifest: &Manifest) -> Result<ClusterMap, Failure> {
+        let mut nodes: Vec<(String, String)> = Vec::new();
+        for node in &self.nodes {
+            let (address, rack) = node.split_once('@').unwrap_or((node, ""));
+            let has_port = address.rsplit_once(':').is_some_and(|it| it.1.parse::<u16>().is_ok());
+            if !has_port || nodes.iter().any(|(other, _)| other == address) {
+                let why =
+                    format!("--nodes must be distinct HOST:PORT pairs, and `{address}` is not");
+                return Err(Failure::usage(why));
+            }
+            nodes.push((address.into(), rack.into()));
+        }
+        let replicas = self.replicas.unwrap_or(manifest.settings.replicas);
+        kore_control::ClusterSettings { replicas, ..manifest.settings }
+            .check()
+            .map_err(Failure::usage)?;
+        Ok(restored_map(manifest, &nodes, replicas, &self.label))
+    }
+}
+
+fn write(
+    runtime: &tokio::runtime::Runtime,
+    repository: &Repository,
+    manifest: &Manifest,
+    map: &ClusterMap,
+    disks: &[(NodeId, Arc<dyn Disk>)],
+) -> Result<Contents, Failure> {
+    let began = Instant::now();
+    let of_node = |(node, disk): &(_, Arc<dyn Disk>)| NodeDisks {
+        node: *node,
+        disk: disk.clone(),
+        events_disk: disk.clone(),
+        wal: WAL,
+        events: EventStoreConfig::default(),
+    };
+    let restore = Restore::begin(repository, manifest, map, disks.iter().map(of_node).collect())?;
+    let write = |partition| runtime.block_on(restore.write_partition(partition));
+    let verified = read_partitions("restoring", &restore.partitions(), write)?;
+    restore.finish()?;
+    let contents = Contents::new(manifest, verified, began)?;
+    for (node, disk) in disks {
+        let membership = Some(ClusterMembership { node: *node, map: map.clone() });
+        let identity = Identity { disk: map.members[node].disk, membership };
+        identity.save(&**disk).map_err(|error| Failure::new(Kind::Failed, error))?;
+    }
+    Ok(contents)
+}
+
+/// A new file system has `lost+found`, and a refused restore leaves `lock`.
+fn require_empty(dir: &Path) -> Result<(), Failure> {
+    let mut names = std::fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.file_name());
+    match names.find(|name| name != "lost+found" && name != "lock") {
+        Some(name) => {
+            let why = format!("{} is not empty: it has {}", dir.display(), name.display());
+            Err(Failure::new(Kind::Failed, why)
+                .advise("Nothing was written. Name a new directory."))
+        }
+        None => Ok(()),
+    }
+}
+
+fn destination(text: &str) -> Result<(String, PathBuf), String> {
+    let (address, dir) = text.split_once('=').ok_or("write it as HOST:PORT=DIR")?;
+    Ok((address.into(), dir.into()))
+}
+
+impl fmt::Display for Restored {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "restored {}", self.contents)?;
+        let cluster = &self.cluster;
+        self.directories
+            .iter()
+            .try_for_each(|it| writeln!(f, "wrote {} for cluster {cluster}", it.display()))
+    }
+}
