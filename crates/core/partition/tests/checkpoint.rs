@@ -102,6 +102,15 @@ proptest! {
                     continue;
                 }
                 Step::Save { budget } => {
+                    // A backup takes the blocks so far, even in the middle of a checkpoint.
+                    let mut loader = CheckpointLoader::new(ID, WINDOW);
+                    let unsaved = partition.unsaved_blocks();
+                    blocks.iter().chain(&unsaved).for_each(|block: &Vec<u8>| loader.load(block).unwrap());
+                    let copy = loader.finish().unwrap();
+                    prop_assert_eq!(copy.stats(), partition.stats());
+                    prop_assert!((0..KEYS).all(|key| value(&copy, key) == value(&partition, key)));
+                    prop_assert!(ids.iter().all(|id| copy.duplicate(id) == partition.duplicate(id)));
+
                     let slice = partition.checkpoint_slice(budget);
                     blocks.extend(slice.blocks);
                     let mut loader = CheckpointLoader::new(ID, WINDOW);

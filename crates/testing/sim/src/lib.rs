@@ -10,7 +10,9 @@
 //! - `workload`, `traffic`, `consumers` and `timers` make the requests, and `nemesis` injects the
 //!   faults.
 //! - `oracle` checks the recorded history against Kore's guarantees.
+//! - `backup` is a second kind of run, which takes backups and restores them.
 
+mod backup;
 mod cluster;
 mod consumers;
 pub mod lost_majority;
@@ -34,7 +36,7 @@ pub use cluster::{
 pub use nemesis::Fault;
 pub use oracle::{CopyId, History, Judgement, OperationId, Violation};
 pub use rng::SimRng;
-pub use run::{Report, run, run_with_timers};
+pub use run::{Report, run, run_with_backups, run_with_timers};
 pub use schedule::{Time, wall_clock};
 pub use shape::Shape;
 pub use traffic::Traffic;

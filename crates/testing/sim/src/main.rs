@@ -35,6 +35,9 @@ struct Args {
     /// Print faults and elections (info), requests too (debug), or envelopes too (trace)
     #[arg(long, requires = "seed", num_args = 0..=1, default_missing_value = "debug")]
     trace: Option<Level>,
+    /// Take backups under the faults, and restore and check some of them
+    #[arg(long, conflicts_with = "timers")]
+    backups: bool,
 }
 
 fn main() -> ExitCode {
@@ -47,6 +50,7 @@ fn main() -> ExitCode {
     };
     let (began, failures) = (Instant::now(), AtomicU64::new(0));
     let (simulate, flag): (fn(_, _) -> _, _) = match args.timers {
+        _ if args.backups => (kore_sim::run_with_backups, " --backups"),
         true => (kore_sim::run_with_timers, " --timers"),
         false => (kore_sim::run, ""),
     };
@@ -80,6 +84,9 @@ fn summarise(report: &Report, with_paths: bool) {
         }
     }
     let mean = |sum: f64| sum / report.runs as f64;
+    if report.backups > 0 {
+        println!("Backups that completed under faults: {}", report.backups);
+    }
     if report.timers_fired > 0 {
         println!("Timers: {} fired, {} cancelled.", report.timers_fired, report.timers_cancelled);
     }

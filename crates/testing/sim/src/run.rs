@@ -43,6 +43,8 @@ pub struct Report {
     pub rare_paths: BTreeMap<String, u64>,
     /// The trace hash: a hash of everything that the nodes sent and wrote, and when.
     pub hash: u64,
+    /// How many backups completed while there were faults.
+    pub backups: u64,
 }
 
 impl Report {
@@ -52,6 +54,7 @@ impl Report {
         self.commits += other.commits;
         self.timers_fired += other.timers_fired;
         self.timers_cancelled += other.timers_cancelled;
+        self.backups += other.backups;
         self.hash ^= other.hash;
         for (fault, count) in other.faults {
             *self.faults.entry(fault).or_default() += count;
@@ -65,21 +68,26 @@ impl Report {
 
 /// Runs the seed, and prints what happens down to the level `trace`. A panic counts as a violation.
 pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_seed(seed, trace, false)
+    run_traced(trace, |subscriber| simulate(seed, false, subscriber))
 }
 
 /// Like [`run`], and with clients of a table that has a change stream as well.
 pub fn run_with_timers(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_seed(seed, trace, true)
+    run_traced(trace, |subscriber| simulate(seed, true, subscriber))
 }
 
-fn run_seed(seed: u64, trace: Option<Level>, has_timers: bool) -> Judgement<Report> {
+/// Like [`run`], for a run that takes backups and restores them.
+pub fn run_with_backups(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_traced(trace, |_| crate::backup::simulate(seed))
+}
+
+fn run_traced(
+    trace: Option<Level>,
+    simulate: impl FnOnce(&TraceSubscriber) -> Judgement<Report>,
+) -> Judgement<Report> {
     let subscriber = Arc::new(TraceSubscriber::new(trace));
-    let simulate = || {
-        tracing::subscriber::with_default(subscriber.clone(), || {
-            simulate(seed, has_timers, &subscriber)
-        })
-    };
+    let simulate =
+        || tracing::subscriber::with_default(subscriber.clone(), || simulate(&subscriber));
     let report = catch_unwind(AssertUnwindSafe(simulate)).map_err(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str);
         Violation(format!("panic: {}", message.or(panic.downcast_ref().copied()).unwrap_or("?")))
@@ -201,5 +209,6 @@ fn simulate(seed: u64, has_timers: bool, subscriber: &TraceSubscriber) -> Judgem
         faults: nemesis.inflicted,
         rare_paths: BTreeMap::new(),
         hash: world.cluster.hash(),
+        backups: 0,
     })
 }

@@ -19,7 +19,7 @@ pub(super) enum Task {
 }
 
 pub(super) struct Checkpointer {
-    files: Checkpoints,
+    pub files: Checkpoints,
     /// The first is under way.
     tasks: VecDeque<(PartitionId, Task)>,
 }

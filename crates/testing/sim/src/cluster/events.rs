@@ -14,7 +14,7 @@ use kore_storage::{EventStore, EventStoreConfig, MemoryDisk};
 use super::{Cluster, HostId, Process};
 
 /// The sizes are small, so that a short run flushes events and closes segments.
-const CONFIG: EventStoreConfig =
+pub(super) const CONFIG: EventStoreConfig =
     EventStoreConfig { memory_bytes: 16 << 10, segment_bytes: 4 << 10, extent_bytes: 512 };
 const SOUND: &str = "damage makes a hole, and the disk of events fails in no other way";
 

@@ -4,6 +4,7 @@
 //! This is a driver in the sense of [`kore_node::Input`] and [`kore_node::Effect`]. It delays,
 //! reorders and drops whatever their contracts allow, and nothing else.
 
+mod backup;
 mod checkpoints;
 mod disk;
 mod disk_faults;
@@ -128,7 +129,19 @@ impl Cluster {
         for (host, (node, _)) in initial_nodes.iter_mut().zip(map.nodes()) {
             host.identity = Some((node, map.clone()));
         }
-        let mut cluster = Self {
+        let mut cluster = Self::of_hosts(shape, rng, hosts, map);
+        for host in cluster.hosts() {
+            cluster[host].clock_error_ms = cluster.rng.within(-5..=5);
+            match cluster[host].identity {
+                Some(_) => cluster.boot(host, DiskState::New),
+                None => cluster.begin_joining_after(host, shape.start_gap * host.0 as u32),
+            }
+        }
+        cluster
+    }
+
+    fn of_hosts(shape: Shape, rng: SimRng, hosts: Vec<Host>, map: ClusterMap) -> Self {
+        Self {
             has_lost_writes: false,
             last_reboot: Time::ZERO,
             network: Network::default(),
@@ -140,15 +153,7 @@ impl Cluster {
             map: Arc::new(map),
             last_caller: Caller(0),
             hash: 0,
-        };
-        for host in cluster.hosts() {
-            cluster[host].clock_error_ms = cluster.rng.within(-5..=5);
-            match cluster[host].identity {
-                Some(_) => cluster.boot(host, DiskState::New),
-                None => cluster.begin_joining_after(host, shape.start_gap * host.0 as u32),
-            }
         }
-        cluster
     }
 
     pub fn now(&self) -> Time {

@@ -10,6 +10,7 @@
 //! it carries.
 
 mod answers;
+mod backup;
 mod events;
 mod expiry;
 mod groups;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use thiserror::Error;
 
+pub use backup::RestoredState;
 pub use history::{CopyId, History, OperationId};
 
 /// How much sooner than it should a key or a request ID may expire: twice what sound clocks differ

@@ -2,6 +2,7 @@
 //!
 //! A seeded run and a scripted test drive the same world, and the same oracle checks both.
 
+mod backup;
 mod changes;
 mod clients;
 mod groups;
@@ -15,7 +16,9 @@ use kore_client::policy::ClientTask;
 use kore_control::{MetadataChange, MetadataProposal};
 use kore_groups::{GroupBatchTag, GroupCoordinator};
 use kore_model::group::GroupResult;
-use kore_model::{NotAttempted, Offset, PartitionId, Request, Response, StreamId, StreamPartition};
+use kore_model::{
+    CutResponse, NotAttempted, Offset, PartitionId, Request, Response, StreamId, StreamPartition,
+};
 use kore_node::{Caller, Job};
 use tracing::debug;
 
@@ -73,6 +76,8 @@ pub(crate) enum WorldEvent {
     Finished(CallId, Response),
     /// A coordinator's reply has reached its member.
     Replied(kore_groups::GroupCaller, GroupResult),
+    /// A replica has answered a backup's step.
+    CutAnswered(Caller, CutResponse),
 }
 
 impl OpenJob {
@@ -99,23 +104,27 @@ impl World {
         set_trace_context(Time::ZERO, None);
         let (mut rng, settings) = (SimRng::new(seed), shape.settings);
         let cluster = Cluster::bootstrap(shape, rng.fork());
-        let mut world = Self {
-            history: History::new(&shape),
+        let mut world = Self::around(cluster, rng);
+        for change in Workload::names(settings.partitions) {
+            let response = world.alter_cluster(change, CALL_TIMEOUT)?;
+            require!(matches!(response, Response::Changed { .. }), "no names: {response:?}");
+        }
+        Ok(world)
+    }
+
+    fn around(cluster: Cluster, mut rng: SimRng) -> Self {
+        Self {
+            history: History::new(cluster.shape()),
             step_events: Vec::new(),
             changes: Changes::default(),
-            clients: Clients::new(&shape, cluster.map(), &mut rng),
+            clients: Clients::new(cluster.shape(), cluster.map(), &mut rng),
             coordinators: BTreeMap::new(),
             jobs: BTreeMap::new(),
             unconfirmed: UnconfirmedReads::default(),
             published: vec![BTreeMap::new(); cluster.clone_host().0 + 1],
             cluster,
             rng,
-        };
-        for change in Workload::names(settings.partitions) {
-            let response = world.alter_cluster(change, CALL_TIMEOUT)?;
-            require!(matches!(response, Response::Changed { .. }), "no names: {response:?}");
         }
-        Ok(world)
     }
 
     pub fn now(&self) -> Time {
@@ -319,6 +328,10 @@ impl World {
                 let job = self.jobs.remove(&caller).ok_or_else(unasked)?;
                 self.changes.answers.extend(job.timer_call.map(|call| (call, response.clone())));
                 let response = response.ignoring_replay();
+                if let Response::Cut(response) = response {
+                    self.step_events.push(WorldEvent::CutAnswered(caller, *response));
+                    return Ok(());
+                }
                 self.collect_evidence(&job, &response)?;
                 let is_final = !matches!(response, Response::Unconfirmed(_));
                 if let Some(copy) = job.copy.filter(|_| is_final && !self.cluster.has_lost_writes) {

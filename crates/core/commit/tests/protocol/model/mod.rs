@@ -4,6 +4,7 @@
 //! log commits at any pace while the others keep up. A scenario allows so many faults beyond that,
 //! of any kind. `KORE_EXTRA_FAULTS=1` allows each one more, and takes far longer.
 
+mod backup;
 mod promises;
 mod scenarios;
 mod world;

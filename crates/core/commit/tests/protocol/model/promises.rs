@@ -94,7 +94,7 @@ fn run_one_more(scenario: &Scenario, world: &World) -> impl Iterator<Item = Worl
 }
 
 /// Delivers, commits and ticks until all is done. Returns when the last caller was answered.
-fn run_to_completion(scenario: &Scenario, world: &mut World) -> Duration {
+pub fn run_to_completion(scenario: &Scenario, world: &mut World) -> Duration {
     let leaders: Vec<_> = partitions().map(LeaderId::Leader).collect();
     let (mut elapsed, mut answered) = (Duration::ZERO, None);
     while elapsed < HEALING_MAX {
@@ -129,7 +129,7 @@ fn outcome(scenario: &Scenario, world: &World) -> Option<Outcome> {
 }
 
 /// Whether a consumer or a get could see some part of the batch. No two put the same value.
-fn shows(world: &World, batch: &Batch) -> bool {
+pub fn shows(world: &World, batch: &Batch) -> bool {
     let is_put = |key, change: &Mutation| match (change, get(world, key)) {
         (Mutation::Put { value, .. }, Some(Some(row))) => row.value == value,
         _ => false,

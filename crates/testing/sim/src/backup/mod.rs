@@ -1,0 +1,228 @@
+//! A run in which backups are taken one after another, under the usual traffic and faults. Some
+//! are then restored, each to a cluster of another size, and checked against the history.
+
+mod source;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::executor::block_on;
+use kore_backup::{Manifest, Options, Repository, Restore, Verified, restored_map};
+use kore_model::{Append, Batch, Event, Key, PartitionId, Request, RequestId, Response};
+use object_store::memory::InMemory;
+use tracing::info;
+
+use self::source::BackupRun;
+use crate::nemesis::{Fault, Nemesis};
+use crate::oracle::{Judgement, OperationId, Violation, require};
+use crate::rng::SimRng;
+use crate::traffic::Traffic;
+use crate::{
+    CALL_TIMEOUT, Cluster, FOR_EVER, HostId, Report, STREAM, Shape, TABLE, Time, World,
+    misplaced_trust,
+};
+
+const FAULT_PHASE: Duration = Duration::from_secs(15);
+/// How many of a run's backups are restored, besides the one that is taken after the faults.
+const RESTORES_MAX: usize = 3;
+/// The batches that are sent around each cut, and in all.
+const BATCHES_PER_CUT: u32 = 16;
+const BATCHES_MAX: usize = 150;
+
+/// Takes a run's backups, and sends batches while each takes its cut.
+struct Backups {
+    rng: SimRng,
+    repository: Repository,
+    running: Option<BackupRun>,
+    started: u32,
+    /// The backups that completed, each with the time at which it began.
+    complete: Vec<(Time, Manifest)>,
+    next_batch: Time,
+    left_in_burst: u32,
+    /// Each has keys of its own, so no later batch can hide a tear.
+    batches: Vec<OperationId>,
+}
+
+pub fn simulate(seed: u64) -> Judgement<Report> {
+    let mut rng = SimRng::new(seed);
+    let mut shape = Shape::draw(&mut rng);
+    if rng.percent(25) {
+        shape = shape.with_churn(&mut rng);
+    }
+    let mut world = World::new(shape, rng.bits())?;
+    info!("{shape:?}");
+    let mut traffic = Traffic::new(rng.fork(), shape.settings.id_window);
+    let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
+    let mut backups = Backups::new(rng.fork());
+    let end = world.now() + FAULT_PHASE;
+    while world.now() < end {
+        world.step()?;
+        traffic.act(&mut world)?;
+        backups.act(&mut world, &mut traffic)?;
+        nemesis.act(&mut world, &mut traffic);
+    }
+    // The backup that is under way is killed.
+    backups.running = None;
+    nemesis.finish(&mut world.cluster);
+    world.recover_and_judge()?;
+
+    let (mut chosen, mut hash) = (backups.complete.clone(), world.cluster.hash());
+    while chosen.len() > RESTORES_MAX {
+        chosen.remove(rng.within(0..chosen.len()));
+    }
+    chosen.push(backups.take_one(&mut world)?);
+    for (began, manifest) in &chosen {
+        let mut restored = backups.restore(manifest, &world)?;
+        world.history.judge_restore(*began, &restored.read_state(&world.history)?)?;
+        backups.check_request_ids(&mut restored)?;
+        hash ^= restored.cluster.hash();
+    }
+    let commits = world.history.commits() as u64;
+    // A partition that has lost committed entries has other events at offsets that were backed up.
+    if world.cluster.map().nodes().count() > 1 && rng.percent(25) {
+        *nemesis.inflicted.entry(Fault::MisplacedTrust).or_default() += 1;
+        misplaced_trust::play(&mut world, &mut traffic, &mut rng)?;
+        let (_, manifest) = backups.take_one(&mut world)?;
+        let restored = backups.restore(&manifest, &world)?.stored_events();
+        let stream = world.cluster.map().catalog.streams[STREAM].id;
+        for (place, events) in world.stored_events().iter().filter(|(it, _)| it.0 == stream) {
+            require!(restored[place].starts_with(events), "{place:?} differs after a trusted disk");
+        }
+    }
+    let (faults, backups) = (nemesis.inflicted, backups.complete.len() as u64);
+    Ok(Report {
+        runs: 1,
+        simulated: world.now(),
+        commits,
+        faults,
+        hash,
+        backups,
+        ..Report::default()
+    })
+}
+
+impl Backups {
+    fn new(rng: SimRng) -> Self {
+        Self {
+            rng,
+            repository: Repository::new(Arc::new(InMemory::new())),
+            running: None,
+            started: 0,
+            complete: Vec::new(),
+            next_batch: Time::ZERO,
+            left_in_burst: 0,
+            batches: Vec::new(),
+        }
+    }
+
+    /// Follows every step of the world. A backup may give up under faults, and fail in no other way.
+    fn act(&mut self, world: &mut World, traffic: &mut Traffic) -> Judgement {
+        let mut run =
+            self.running.take().unwrap_or_else(|| self.start(world, Duration::from_secs(4)));
+        let result = run.act(world);
+        if run.has_begun_cut() && self.batches.len() < BATCHES_MAX {
+            (self.next_batch, self.left_in_burst) = (world.now(), BATCHES_PER_CUT);
+            traffic.start_burst(world);
+        }
+        if self.left_in_burst > 0 && world.now() >= self.next_batch {
+            self.send_batch(world);
+        }
+        match result {
+            None => self.running = Some(run),
+            Some(Ok(manifest)) => self.complete.push((run.began, manifest)),
+            Some(Err(kore_backup::Error::Stalled(why))) => info!("a backup gave up: {why}"),
+            Some(Err(error)) => return Err(Violation(format!("a backup failed: {error}"))),
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, world: &mut World, patience: Duration) -> BackupRun {
+        self.started += 1;
+        let rng = &mut self.rng;
+        let options = Options {
+            base: self.complete.last().filter(|_| rng.percent(75)).map(|it| it.1.clone()),
+            // A slow backup meets more faults between its cut and its end.
+            bytes_per_second: rng.pick(&[0, 0, 5_000, 50_000]).try_into().ok(),
+            patience,
+            concurrency: rng.pick(&[1, 2, 16]),
+            object_bytes: rng.pick(&[200, 2000, 1 << 20]),
+            ..Options::new(format!("backup-{:03}", self.started))
+        };
+        info!("{} begins", options.name);
+        BackupRun::start(world, self.repository.clone(), options, rng.fork())
+    }
+
+    /// Takes a backup of a cluster that is well, which must succeed.
+    fn take_one(&mut self, world: &mut World) -> Judgement<(Time, Manifest)> {
+        let mut run = self.start(world, Duration::from_secs(60));
+        loop {
+            world.step()?;
+            if let Some(result) = run.act(world) {
+                let failed = |error| Violation(format!("a backup failed with no fault: {error}"));
+                return Ok((run.began, result.map_err(failed)?));
+            }
+        }
+    }
+
+    fn send_batch(&mut self, world: &mut World) {
+        let (id, rng) = (world.history.next_id(), &mut self.rng);
+        let mut batch = Batch::new().with_id(RequestId::chosen(id.label(0), FOR_EVER));
+        for part in 0..rng.pick(&[0, 1, 2]) {
+            batch = batch.put(Key::new(TABLE, id.label(part)), id.label(part));
+        }
+        for part in 0..rng.pick(&[1, 1, 2]) {
+            let event = Event::new(rng.bits().to_string(), id.label(part));
+            batch.events.push(Append { stream: STREAM.into(), partition: None, event });
+        }
+        self.batches.push(world.history.begin(Request::Batch(batch)));
+        world.begin_call(0, id, Duration::from_secs(1));
+        (self.next_batch, self.left_in_burst) =
+            (world.now() + rng.micros(100..6000), self.left_in_burst - 1);
+        world.set_timer(self.next_batch);
+    }
+
+    /// Verifies the backup, restores it, and runs the new cluster until it is at rest. Sometimes a
+    /// node then loses its disk, so that it must get the restored state from its peers.
+    fn restore(&mut self, manifest: &Manifest, source: &World) -> Judgement<World> {
+        let (nodes, replicas) = (self.rng.within(1..=6), self.rng.pick(&[1, 3, 3, 5]));
+        info!("{} is restored to {nodes} nodes, with {replicas} replicas", manifest.name);
+        let addresses = (0..nodes).map(|host| (HostId(host).to_string(), "0".into()));
+        let map = restored_map(manifest, &addresses.collect::<Vec<_>>(), replicas, "");
+        let shape = Shape { settings: map.settings, ..Shape::plain(nodes as u32, 0) };
+        let shape = Shape { tick: source.cluster.shape().tick, ..shape };
+        let (cluster, disks) = Cluster::for_restore(shape, &map, source.now(), self.rng.fork());
+        let written = block_on(async {
+            let (restore, mut all) =
+                (Restore::begin(&self.repository, manifest, &map, disks)?, vec![]);
+            for partition in (0..map.settings.partitions).map(PartitionId) {
+                all.push(restore.write_partition(partition).await?);
+            }
+            restore.finish().and(Verified::check_cut(manifest, all))
+        });
+        written.map_err(|error| Violation(format!("a restore failed: {error}")))?;
+        let mut world = World::restored(cluster, &source.history, self.rng.fork());
+        world.recover()?;
+        if shape.forgetful_max() > 0 && self.rng.percent(30) {
+            world.cluster.wipe_disk(HostId(self.rng.within(0..nodes)));
+            world.recover()?;
+        }
+        Ok(world)
+    }
+
+    /// Sends the last batches again. Each must then have its events exactly once, whether or not
+    /// the backup had it.
+    fn check_request_ids(&self, restored: &mut World) -> Judgement {
+        for &id in &self.batches {
+            let call = restored.begin_call(0, id, CALL_TIMEOUT);
+            let response = restored.finish(call)?;
+            require!(matches!(response, Response::Final(Ok(_))), "{id} again: {response:?}");
+        }
+        restored.recover()?;
+        let events: Vec<_> = restored.stored_events().into_values().flatten().collect();
+        for id in &self.batches {
+            let copies = events.iter().filter(|it| it.value == Some(id.label(0))).count();
+            require!(copies == 1, "after a retry, {id} has its event {copies} times");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! The hosts' side of backups: reading a running process's files, and starting a cluster from
+//! restored disks.
+
+use std::sync::Arc;
+
+use kore_backup::NodeDisks;
+use kore_backup::protocol::{NodeResponse, ReadEvents, ReadFile};
+use kore_control::ClusterMap;
+use kore_node::{CheckpointCursor, Input, SnapshotChunk};
+use kore_storage::{CheckpointPosition, WalConfig};
+
+use super::host::HostState;
+use super::{Cluster, Host, HostId, events};
+use crate::rng::SimRng;
+use crate::{Shape, Time};
+
+impl Cluster {
+    /// A cluster that has `map` and empty disks, and has not been started. Returns the disks too,
+    /// for a restore to write.
+    pub(crate) fn for_restore(
+        shape: Shape,
+        map: &ClusterMap,
+        now: Time,
+        rng: SimRng,
+    ) -> (Self, Vec<NodeDisks>) {
+        let (mut hosts, mut disks) = (Vec::new(), Vec::new());
+        for (node, member) in map.nodes() {
+            let host = Host { identity: Some((node, map.clone())), ..Host::new(member.disk) };
+            disks.push(NodeDisks {
+                node,
+                disk: Arc::new(host.disk.clone()),
+                events_disk: Arc::new(host.events_disk.clone()),
+                wal: WalConfig { segment_bytes: shape.segment_bytes },
+                events: events::CONFIG,
+            });
+            hosts.push(host);
+        }
+        // For clones.
+        hosts.push(Host { state: HostState::OutOfService, ..Host::new(kore_control::DiskId(0)) });
+        let mut cluster = Self::of_hosts(shape, rng, hosts, map.clone());
+        cluster.schedule.skip_to(now);
+        (cluster, disks)
+    }
+
+    pub(crate) fn read_file(&mut self, host: HostId, read: ReadFile) -> NodeResponse {
+        let (process, partition, mut is_lost) = (self.running(host), read.partition, false);
+        let response = read.answer(|from| {
+            let from = from.map(|it| CheckpointPosition { file: it.file, offset: it.offset });
+            let read = process.checkpointer.files.read(partition, from, 1);
+            let (blocks, at) = read.inspect_err(|error| is_lost = error.is_damage()).ok()??;
+            let next = CheckpointCursor { file: at.file, offset: at.offset };
+            Some(SnapshotChunk { blocks, next })
+        });
+        if is_lost {
+            let worker = process.worker_of(partition.into());
+            self.post(host, worker, Input::CheckpointLost { partition });
+        }
+        response
+    }
+
+    pub(crate) fn read_events(&mut self, host: HostId, read: ReadEvents) -> NodeResponse {
+        self.fill_holes(host);
+        read.answer(&self.running(host).events).unwrap_or(NodeResponse::Unavailable)
+    }
+}
