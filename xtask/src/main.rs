@@ -3,6 +3,7 @@
 //! A chore is one file with an `Args` and its `run`. Chores call `cargo` instead of linking
 //! the server's crates, so that this one builds in seconds, and even when they do not.
 
+mod backups;
 mod compare;
 mod conformance;
 mod deny;
@@ -32,6 +33,8 @@ use xshell::Shell;
 #[command(bin_name = "cargo xtask", about = "Chores for Kore's developers")]
 enum Chore {
     Alerts(monitoring::Alerts),
+    BackupSpeed(backups::Speed),
+    Backups(backups::Args),
     Compare(compare::Args),
     Conformance(conformance::Args),
     Console(monitoring::Console),
@@ -60,6 +63,8 @@ fn run() -> Result<()> {
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
     match Chore::parse() {
         Chore::Alerts(args) => args.run(&sh),
+        Chore::BackupSpeed(args) => args.run(&sh),
+        Chore::Backups(args) => args.run(&sh),
         Chore::Compare(args) => args.run(&sh),
         Chore::Conformance(args) => args.run(&sh),
         Chore::Console(args) => args.run(&sh),

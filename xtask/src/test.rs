@@ -3,7 +3,9 @@
 use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
-use crate::{compare, conformance, deny, drivers, faults, ledger, monitoring, sdk, tidy, tools};
+use crate::{
+    backups, compare, conformance, deny, drivers, faults, ledger, monitoring, sdk, tidy, tools,
+};
 
 /// Check format, tidiness, dependencies, lints, docs, tests, the console, alerts, Kafka clients and faults, as CI does
 #[derive(clap::Args)]
@@ -31,6 +33,7 @@ impl Args {
         conformance::run(sh, &[])?;
         sdk::test(sh)?;
         ledger::briefly(sh)?;
+        backups::briefly(sh)?;
         faults::briefly(sh)?;
         eprintln!("All checks passed.");
         Ok(())

@@ -29,6 +29,8 @@ pub enum Judge {
     Seeds(u64),
     /// The same, with timers and a change stream in the workload.
     Timers(u64),
+    /// The same, with runs that take backups and restore them.
+    Backups(u64),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,6 +82,10 @@ impl Judge {
                 let target = "--release -p kore-sim";
                 (format!("build {target}"), format!("run {target} -- --seeds {seeds} --failures 1"))
             }
+            Self::Backups(seeds) => {
+                let (build, run) = Self::Seeds(*seeds).commands();
+                (build, run + " --backups")
+            }
         }
     }
 }
@@ -99,6 +105,7 @@ impl fmt::Display for Judge {
             }
             Self::Seeds(seeds) => write!(f, "the simulator, within {seeds} seeds"),
             Self::Timers(seeds) => write!(f, "the simulator with timers, within {seeds} seeds"),
+            Self::Backups(seeds) => write!(f, "the simulator's backups, within {seeds} seeds"),
         }
     }
 }

@@ -5,11 +5,13 @@
 //! right. A run also fails if a node ends by itself, or if the cluster does not recover without
 //! help.
 //!
-//! The [`ledger`] is a test of its own, of an application as a user would write it.
+//! The [`ledger`] is a test of its own, of an application as a user would write it. So is
+//! [`backup`], of backups and their restores.
 //!
 //! See `journal/fault-suite.md`.
 
 mod audit;
+mod backup;
 mod clients;
 mod lab;
 mod ledger;
@@ -35,6 +37,8 @@ enum Command {
     Record(record::Args),
     Check(verdict::Args),
     Ledger(ledger::Args),
+    Backups(backup::Args),
+    BackupSpeed(backup::speed::Args),
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -45,6 +49,8 @@ async fn main() -> Result<()> {
         Command::Record(args) => args.run().await,
         Command::Check(args) => args.run(),
         Command::Ledger(args) => args.run().await,
+        Command::Backups(args) => args.run().await,
+        Command::BackupSpeed(args) => args.run().await,
     }
 }
 

@@ -46,6 +46,13 @@ impl Cluster {
 
     /// Starts every node, and does not wait.
     pub fn launch(options: Options) -> Result<Self, Error> {
+        let mut cluster = Self::prepare(options)?;
+        (0..cluster.nodes()).try_for_each(|node| cluster.restart(node))?;
+        Ok(cluster)
+    }
+
+    /// Chooses the nodes' addresses and directories, and starts none.
+    pub fn prepare(options: Options) -> Result<Self, Error> {
         let (dir, temporary) = match &options.dir {
             Some(dir) => (dir.clone(), None),
             None => {
@@ -56,7 +63,7 @@ impl Cluster {
         };
         fs::create_dir_all(&dir).map_err(Error::io("create", &dir))?;
         let (hosts, reservations) = choose_hosts(&options, &dir)?;
-        let mut cluster = Self {
+        Ok(Self {
             processes: hosts.iter().map(|_| None).collect(),
             hosts,
             options,
@@ -64,9 +71,7 @@ impl Cluster {
             reservations,
             http_ports: Vec::new(),
             _temporary: temporary,
-        };
-        (0..cluster.nodes()).try_for_each(|node| cluster.restart(node))?;
-        Ok(cluster)
+        })
     }
 
     /// Starts one more node, on a free port, and does not wait until it has joined.
