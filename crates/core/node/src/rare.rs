@@ -30,6 +30,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a new leader took over a record",
     "a node did not answer pings",
     "a node recorded a clean stop",
+    "a participant had lost the intent of a committed batch",
     "a partition was restored from a peer",
     "a partition migrated to another shard",
     "a peer's checkpoint was of another history",

@@ -80,6 +80,7 @@ pub struct LocalReplicaStatus {
     /// The sub-batches that hold locks here, or wait for them.
     pub intents: u64,
     pub oldest_intent: Option<Duration>,
+    pub torn_batches: u64,
     /// The transaction records of committed batches that some other partition has yet to apply.
     pub records: u64,
     /// How many times the group has been moved, according to the replica's map.

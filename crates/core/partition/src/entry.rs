@@ -44,6 +44,9 @@ impl EntryBuilder {
 impl Partition {
     /// Applies an entry with no commands, such as the one that a new leader appends.
     pub fn apply_empty(&mut self, term: Term) {
+        if term > self.term {
+            self.tears.on_new_term(self.position);
+        }
         if epoch(term) > epoch(self.term) {
             // Entries may have been lost before a new epoch. Clients may still hold the versions
             // that they gave out, so skip past any such version.

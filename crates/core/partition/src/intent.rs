@@ -117,6 +117,7 @@ impl Partition {
     ) -> Intent {
         sub_batch.locks().for_each(|lock| self.locks.enqueue(attempt, lock));
         let (position, since) = (self.next_position(), self.time_bounds.earliest);
+        self.tears.on_intent(attempt, position);
         Intent {
             position,
             since,

@@ -30,6 +30,7 @@ mod results;
 mod scan;
 mod sub_batch;
 mod table;
+mod tears;
 mod txn_record;
 mod unordered;
 mod unsettled;

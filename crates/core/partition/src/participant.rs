@@ -98,6 +98,16 @@ impl Partition {
         let ours = |at: &ApplyPosition| position.is_none_or(|position| position == *at);
         if self.intents.get(attempt).map(|intent| intent.position).filter(ours).is_none() {
             rare!("a resolve found its intent gone");
+            let is_commit = matches!(decision, Decision::Commit(_) | Decision::AssignOffsets);
+            let is_lost = |named| self.tears.was_never_made(attempt, named, self.position);
+            if is_commit && position.is_some_and(is_lost) {
+                rare!("a participant had lost the intent of a committed batch");
+                self.report_tear(
+                    attempt,
+                    "it committed at its home, and our log has lost its part",
+                );
+            }
+            // Even a torn batch is acknowledged. Otherwise home would hold its record for ever.
             return match decision {
                 Decision::Commit(_) | Decision::RecordAbort(_) => Some(Ack::Resolved),
                 // Usually this is a late duplicate, and home has logged the offsets and ignores the
@@ -115,10 +125,9 @@ impl Partition {
                     // This happens only if home continued from a trusted disk that had lost
                     // entries. A participant cannot check whether it did.
                     rare!("a home had lost the record of a committed batch");
-                    tracing::error!(
-                        "batch {attempt} is torn: partition {} applied its part, and its home has \
-                         since lost the record. Only a disk that forgot can do that",
-                        self.id
+                    self.report_tear(
+                        attempt,
+                        "we applied our part, and its home has lost the record",
                     );
                 }
                 self.unlock(attempt, sub_batch.locks());
@@ -126,6 +135,10 @@ impl Partition {
             }
             // A trusted disk lost the entry that gave the intent its locks, and our vote with it.
             _ if matches!(intent.state, IntentState::Queued) && epoch(self.term) > 0 => {
+                self.report_tear(
+                    attempt,
+                    "it committed at its home, and our log has lost its vote",
+                );
                 self.unlock(attempt, sub_batch.locks());
                 self.resolve(attempt, position, decision, out)
             }
@@ -144,6 +157,12 @@ impl Partition {
                 Some(Ack::Resolved)
             }
         }
+    }
+
+    fn report_tear(&mut self, attempt: Attempt, why: &str) {
+        self.tears.count += 1;
+        let partition = self.id;
+        tracing::error!(%partition, "batch {attempt} is torn: {why}. Only old disks can do that");
     }
 
     /// Applies an intent's sub-batch unless that has been done, and returns its events' offsets.

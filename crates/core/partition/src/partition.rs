@@ -12,6 +12,7 @@ use crate::locks::Locks;
 use crate::output::Outputs;
 use crate::request_ids::RequestIds;
 use crate::table::{RowRef, Table};
+use crate::tears::TearDetector;
 use crate::{
     ApplyOutput, ApplyPosition, Attempt, Collection, Duplicate, KeyRef, RequestIdPart, TimeBounds,
     TxnRecord, Unordered, rare,
@@ -40,6 +41,7 @@ pub struct Partition {
     /// See [`Self::membership`].
     pub(crate) membership: Vec<u8>,
     pub(crate) changes: PendingChanges,
+    pub(crate) tears: TearDetector,
 }
 
 /// Counts of what a partition holds.
@@ -53,6 +55,8 @@ pub struct PartitionStats {
     /// When the oldest intent was made.
     pub oldest_intent: Option<Timestamp>,
     pub records: usize,
+    /// The batches that this replica has found to be torn by an old disk, since it was loaded.
+    pub torn_batches: usize,
 }
 
 impl Partition {
@@ -74,6 +78,7 @@ impl Partition {
             records: Unordered::default(),
             membership: Vec::new(),
             changes: PendingChanges::default(),
+            tears: TearDetector::default(),
         }
     }
 
@@ -149,6 +154,7 @@ impl Partition {
             intents: self.intents.all.len(),
             oldest_intent: self.intents.all.values().map(|intent| intent.since).min(),
             records: self.records.len(),
+            torn_batches: self.tears.count,
         }
     }
 

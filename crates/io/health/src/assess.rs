@@ -278,6 +278,8 @@ impl<'a> StatusIndex<'a> {
             missing.extend((!takes_part && voters.contains(&node)).then_some(node));
             causes.extend(cause);
         }
+        let mut replicas = placement.replicas.iter().filter_map(replica);
+        causes.extend(replicas.any(|it| it.torn_batches > 0).then_some(ProblemCause::TornBatches));
         match leader {
             _ if lacks_majority(&missing, voters) => {
                 causes.push(ProblemCause::NoMajority { missing })

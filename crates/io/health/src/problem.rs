@@ -35,6 +35,8 @@ pub enum ProblemCause {
         missing: Vec<NodeId>,
     },
     NoLeader,
+    /// Old disks have lost part of some batches. The cluster works, but its data may be wrong.
+    TornBatches,
     /// The node's replicas are on probation after a restart, and wait to hear from these peers.
     Waiting {
         node: NodeId,
@@ -123,7 +125,8 @@ impl Problem {
         use ProblemCause::{Draining, Moving, NoRedundancy, Slow, Unreachable, WrongClock};
         !matches!(
             self.cause,
-            Draining { .. }
+            ProblemCause::TornBatches
+                | Draining { .. }
                 | Moving
                 | NoRedundancy
                 | WrongClock { .. }
@@ -216,6 +219,13 @@ impl Display for Problem {
             ProblemCause::Slow { node, slowness } => {
                 write!(f, "Node {node} is slow: {slowness}.\n  ")?;
                 write!(f, "Other nodes lead its partitions until it has been well for a while.")
+            }
+            ProblemCause::TornBatches => {
+                write!(f, "Batches are torn in {groups}, because disks went back in time.\n  ")?;
+                write!(
+                    f,
+                    "The nodes' logs name those that were found. Restore a backup if you can."
+                )
             }
             ProblemCause::Undecided => {
                 write!(f, "Undecided batches hold keys in {groups}.\n  ")?;

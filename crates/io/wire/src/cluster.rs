@@ -121,6 +121,7 @@ pub struct ReplicaStatus {
     /// Sub-batches that hold locks on this partition, or wait for them.
     pub intents: u64,
     pub oldest_intent: Option<Duration>,
+    pub torn_batches: u64,
     /// Transaction records: committed batches that another partition has yet to apply.
     pub records: u64,
     /// The group's `Placement::moves` in the replica's copy of the map.
@@ -413,6 +414,7 @@ impl From<ReplicaStatus> for pb::ReplicaStatus {
             missing_events: replica.missing_events,
             bytes: replica.bytes,
             oldest_intent_ms: replica.oldest_intent.map(millis),
+            torn_batches: replica.torn_batches,
             txn_records: replica.records,
             moves: replica.moves,
             requests: replica.requests,
@@ -443,6 +445,7 @@ impl From<pb::ReplicaStatus> for ReplicaStatus {
             missing_events: replica.missing_events,
             bytes: replica.bytes,
             oldest_intent: replica.oldest_intent_ms.map(Duration::from_millis),
+            torn_batches: replica.torn_batches,
             records: replica.txn_records,
             recovery: replica.recovery.unwrap_or_default().into(),
             moves: replica.moves,

@@ -170,6 +170,9 @@ fn simulate(seed: u64, has_timers: bool, subscriber: &TraceSubscriber) -> Judgem
     let is_torn =
         subscriber.rare_paths().contains("a home had lost the record of a committed batch");
     require!(!is_torn, "a batch was aborted after its events were given offsets");
+    let is_reported =
+        subscriber.rare_paths().contains("a participant had lost the intent of a committed batch");
+    require!(!is_reported, "a batch was reported as torn, though no majority lost anything");
     // A lone node has nobody to show it that its disk is old, so no operator would be asked.
     if world.cluster.map().nodes().count() > 1
         && !has_timers

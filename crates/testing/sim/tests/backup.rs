@@ -1,5 +1,8 @@
-//! Backups under faults, each restored and checked against the history.
+//! Backups under faults, each restored and checked against the history. And disk snapshots, which
+//! are not a backup.
 
+use kore_model::{Append, Batch, Event, Key, Request, RequestId, StreamPartition};
+use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World};
 use rayon::prelude::*;
 
 #[test]
@@ -13,4 +16,29 @@ fn a_fixed_set_of_runs_with_backups_passes() {
     let reports = reports.unwrap_or_else(|failure| panic!("{failure}"));
     assert!(reports.iter().map(|report| report.backups).sum::<u64>() > 100);
     assert_eq!(run(0).unwrap(), reports[0]);
+}
+
+/// Partition 0 is on A, B and C, whose snapshots are from before the batch. Its home, partition 3,
+/// is on D, E and A.
+#[test]
+fn disk_snapshots_from_different_moments_tear_a_batch_and_a_replica_says_so() -> Judgement {
+    let mut world = World::new(Shape::plain(5, 5), 1)?;
+    world.recover()?;
+    let mut copies: Vec<_> = (0..3).map(|host| world.cluster.copy_disk(HostId(host))).collect();
+
+    let (id, catalog) = (world.history.next_id(), &world.cluster.map().catalog);
+    let mut keys = (0..).map(|number: u32| Key::new(TABLE, number.to_string()));
+    let key = keys.find(|key| catalog.partition_of_row(key).0 == 0).unwrap();
+    let mut batch = Batch::new().with_id(RequestId::chosen(id.label(0), FOR_EVER)).put(key, "paid");
+    let (partition, event) = (Some(StreamPartition(3)), Event::new("merchant", id.label(0)));
+    batch.events.push(Append { stream: STREAM.into(), partition, event });
+    world.call(Request::Batch(batch), CALL_TIMEOUT)?;
+    copies.extend((3..5).map(|host| world.cluster.copy_disk(HostId(host))));
+
+    world.accept_loss();
+    (0..).map(HostId).zip(&copies).for_each(|(host, copy)| world.cluster.put_back(host, copy));
+    world.converge()?;
+    let replicas = world.cluster.status(HostId(1));
+    assert!(replicas.iter().any(|replica| replica.torn_batches > 0), "{replicas:?}");
+    Ok(())
 }

@@ -365,6 +365,7 @@ impl RaftGroup {
             request_ids: 0,
             intents: 0,
             oldest_intent: None,
+            torn_batches: 0,
             records: 0,
             moves: cx.state.map.placement(self.group).map_or(0, |placement| placement.moves),
             requests: 0,

@@ -248,6 +248,7 @@ impl PartitionReplica {
             request_ids: stats.request_ids as u64,
             intents: stats.intents as u64,
             oldest_intent: now.zip(stats.oldest_intent).map(|(now, since)| now - since),
+            torn_batches: stats.torn_batches as u64,
             records: stats.records as u64,
             requests: self.requests,
             serving: self.leader_state.is_some(),

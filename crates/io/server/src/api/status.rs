@@ -77,6 +77,7 @@ fn replica_status(
         missing_events: missing.copied().unwrap_or(0),
         bytes: replica.bytes,
         oldest_intent: replica.oldest_intent,
+        torn_batches: replica.torn_batches,
         records: replica.records,
         moves: replica.moves,
         requests: replica.requests,

@@ -178,7 +178,7 @@ async fn a_restored_stream_starts_where_retention_left_it() {
     let retention = Retention { bytes: Some(200_000), ..Retention::default() };
     kore.client.create_stream("short", Some(1), retention).await.unwrap();
     let oldest = async |client: &Client| {
-        let page = client.fetch(Fetch::new("short", first, Start::Earliest)).await.ok()?;
+        let page = client.fetch(Fetch::new("short", first, Start::Oldest)).await.ok()?;
         Some(page.records().next()?.ok()?.offset)
     };
     let mut created = Value::Null;

@@ -195,6 +195,8 @@ fn replicas(out: &mut Exposition, status: &NodeStatus) {
     let oldest = status.replicas.iter().filter_map(|it| it.oldest_intent).max();
     out.gauge("kore_oldest_intent_age_seconds", "The age of the oldest intent here, or 0.")
         .value(oldest.unwrap_or_default().as_secs_f64());
+    out.gauge("kore_torn_batches", "Batches that replicas here have found torn by old disks.")
+        .value(sum(|it| it.torn_batches));
     out.gauge("kore_unapplied_entries", "Entries that are in the Raft logs and not yet applied.")
         .value(sum(|it| it.last_index.ahead_of(it.applied_index)));
     out.gauge("kore_replicas_recovering", "Replicas that do not yet count as a full copy.")
