@@ -1,7 +1,7 @@
 //! The backups at one location. Each has a directory of its own, with its objects and its manifest.
 //! Nothing is ever overwritten.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -27,14 +27,17 @@ impl Repository {
 
     /// The names of all backups, complete or not, in order.
     pub async fn names(&self) -> Result<Vec<Name>, Error> {
+        let listed = self.0.list_with_delimiter(None).await?;
+        // Some S3-compatible servers ignore the delimiter, and list every object.
+        let paths = listed.objects.iter().map(|object| &object.location);
+        let firsts = paths.filter_map(|path| Some(Name::from(path.as_ref().split_once('/')?.0)));
+        let directories = listed.common_prefixes.iter().map(|path| Name::from(path.as_ref()));
         let mut names = Vec::new();
-        for directory in self.0.list_with_delimiter(None).await?.common_prefixes {
-            let name = directory.filename().unwrap_or_default();
-            if self.has(name, STARTED).await? || self.has(name, MANIFEST).await? {
-                names.push(name.into());
+        for name in firsts.chain(directories).collect::<BTreeSet<_>>() {
+            if self.has(&name, STARTED).await? || self.has(&name, MANIFEST).await? {
+                names.push(name);
             }
         }
-        names.sort_unstable();
         Ok(names)
     }
 

@@ -182,9 +182,11 @@ impl Args {
             let rate = format!("--rate={}", (bytes / BACKUP_SECONDS) as u64);
             let mut words = vec!["backup", "create", &location, "--servers", servers, &rate];
             words.push("--timeout=60s");
-            words.extend((number / 2 % 5 > 0).then_some("--incremental"));
+            let is_incremental = number / 2 % 5 > 0;
+            words.extend(is_incremental.then_some("--incremental"));
             let began = Instant::now();
             let result = kore.run(&words).await?;
+            ensure!(result["needs"][0].is_string() == is_incremental, "the wrong kind: {result}");
             eprintln!("took backup {} in {:.1?}", number + 1, began.elapsed());
             taken.push(Taken { location, result, began, main_ends });
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kore_client::{Client, Fetch, Start};
 use kore_local::{Cluster, Options};
-use kore_model::{Batch, Event, Offset, RequestId, Retention, StreamPartition};
+use kore_model::{Batch, Event, Offset, RequestId, Retention, StreamPartition, Timestamp};
 use kore_s3::S3Server;
 use serde_json::Value;
 
@@ -178,7 +178,8 @@ async fn a_restored_stream_starts_where_retention_left_it() {
     let retention = Retention { bytes: Some(200_000), ..Retention::default() };
     kore.client.create_stream("short", Some(1), retention).await.unwrap();
     let oldest = async |client: &Client| {
-        let page = client.fetch(Fetch::new("short", first, Start::Oldest)).await.ok()?;
+        let page =
+            client.fetch(Fetch::new("short", first, Start::Time(Timestamp(0)))).await.ok()?;
         Some(page.records().next()?.ok()?.offset)
     };
     let mut created = Value::Null;
