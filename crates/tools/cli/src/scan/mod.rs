@@ -41,7 +41,7 @@ Examples:
     #[command(after_help = "Example:\n  kore table count orders --prefix order/")]
     Count(Selection),
     /// Print every row as a line of JSON. It is not a snapshot of a table that is being written
-    #[command(after_help = "Example:\n  kore table export orders > orders.jsonl")]
+    #[command(after_help = "Example:\n  kore table export orders")]
     Export(Selection),
     /// Put the rows of an export into a table, replacing any with the same keys
     #[command(after_help = "Example:\n  kore table import orders-copy orders.jsonl")]
