@@ -1790,6 +1790,9 @@ type ReplicaStatus struct {
 	SilentVoters []uint32 `protobuf:"varint,21,rep,packed,name=silent_voters,json=silentVoters,proto3" json:"silent_voters,omitempty"`
 	// On a leader: the voters that are over a second behind.
 	LaggingVoters []uint32 `protobuf:"varint,22,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
+	// Batches that the replica has found to be torn since it was loaded. Only disks that went back in
+	// time can tear one, and not every tear is found.
+	TornBatches   uint64 `protobuf:"varint,23,opt,name=torn_batches,json=tornBatches,proto3" json:"torn_batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1976,6 +1979,13 @@ func (x *ReplicaStatus) GetLaggingVoters() []uint32 {
 		return x.LaggingVoters
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetTornBatches() uint64 {
+	if x != nil {
+		return x.TornBatches
+	}
+	return 0
 }
 
 type AlterClusterRequest_SetNodeState struct {
@@ -2378,7 +2388,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\rResourceUsage\x12\x12\n" +
 	"\x04used\x18\x01 \x01(\x04R\x04used\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x17\n" +
-	"\ais_near\x18\x03 \x01(\bR\x06isNear\"\xdf\x05\n" +
+	"\ais_near\x18\x03 \x01(\bR\x06isNear\"\x82\x06\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x01R\x06leader\x88\x01\x01\x12\x12\n" +
@@ -2406,7 +2416,8 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\fon_probation\x18\x13 \x01(\bR\vonProbation\x12\x18\n" +
 	"\aserving\x18\x14 \x01(\bR\aserving\x12#\n" +
 	"\rsilent_voters\x18\x15 \x03(\rR\fsilentVoters\x12%\n" +
-	"\x0elagging_voters\x18\x16 \x03(\rR\rlaggingVotersB\f\n" +
+	"\x0elagging_voters\x18\x16 \x03(\rR\rlaggingVoters\x12!\n" +
+	"\ftorn_batches\x18\x17 \x01(\x04R\vtornBatchesB\f\n" +
 	"\n" +
 	"_partitionB\t\n" +
 	"\a_leaderB\x13\n" +

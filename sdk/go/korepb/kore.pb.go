@@ -46,6 +46,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -56,11 +57,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A request or a response of the `Backup` RPC.
+type BackupMessage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In Kore's internal encoding, which may change between versions.
+	Body          []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupMessage) Reset() {
+	*x = BackupMessage{}
+	mi := &file_kore_v1_kore_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupMessage) ProtoMessage() {}
+
+func (x *BackupMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_kore_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupMessage.ProtoReflect.Descriptor instead.
+func (*BackupMessage) Descriptor() ([]byte, []int) {
+	return file_kore_v1_kore_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *BackupMessage) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
 var File_kore_v1_kore_proto protoreflect.FileDescriptor
 
 const file_kore_v1_kore_proto_rawDesc = "" +
 	"\n" +
-	"\x12kore/v1/kore.proto\x12\akore.v1\x1a\x16kore/v1/activity.proto\x1a\x13kore/v1/batch.proto\x1a\x12kore/v1/call.proto\x1a\x15kore/v1/cluster.proto\x1a\x13kore/v1/group.proto\x1a\x14kore/v1/stream.proto\x1a\x12kore/v1/user.proto2\xe3\a\n" +
+	"\x12kore/v1/kore.proto\x12\akore.v1\x1a\x16kore/v1/activity.proto\x1a\x13kore/v1/batch.proto\x1a\x12kore/v1/call.proto\x1a\x15kore/v1/cluster.proto\x1a\x13kore/v1/group.proto\x1a\x14kore/v1/stream.proto\x1a\x12kore/v1/user.proto\"#\n" +
+	"\rBackupMessage\x12\x12\n" +
+	"\x04body\x18\x01 \x01(\fR\x04body2\x9d\b\n" +
 	"\x04Kore\x125\n" +
 	"\x05Batch\x12\x15.kore.v1.BatchRequest\x1a\x15.kore.v1.CallResponse\x121\n" +
 	"\x03Get\x12\x13.kore.v1.GetRequest\x1a\x15.kore.v1.CallResponse\x12=\n" +
@@ -81,73 +130,90 @@ const file_kore_v1_kore_proto_rawDesc = "" +
 	"NodeStatus\x12\r.kore.v1.Unit\x1a\x13.kore.v1.NodeStatus\x124\n" +
 	"\fNodeActivity\x12\r.kore.v1.Unit\x1a\x15.kore.v1.NodeActivity\x12)\n" +
 	"\tTrustDisk\x12\r.kore.v1.Unit\x1a\r.kore.v1.Unit\x12,\n" +
-	"\fAcceptClocks\x12\r.kore.v1.Unit\x1a\r.kore.v1.UnitB@\n" +
+	"\fAcceptClocks\x12\r.kore.v1.Unit\x1a\r.kore.v1.Unit\x128\n" +
+	"\x06Backup\x12\x16.kore.v1.BackupMessage\x1a\x16.kore.v1.BackupMessageB@\n" +
 	"\x11dev.kore.proto.v1B\tKoreProtoP\x01Z\x1eexample.com/kore/sdk/go/korepbb\x06proto3"
 
+var (
+	file_kore_v1_kore_proto_rawDescOnce sync.Once
+	file_kore_v1_kore_proto_rawDescData []byte
+)
+
+func file_kore_v1_kore_proto_rawDescGZIP() []byte {
+	file_kore_v1_kore_proto_rawDescOnce.Do(func() {
+		file_kore_v1_kore_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_kore_v1_kore_proto_rawDesc), len(file_kore_v1_kore_proto_rawDesc)))
+	})
+	return file_kore_v1_kore_proto_rawDescData
+}
+
+var file_kore_v1_kore_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_kore_v1_kore_proto_goTypes = []any{
-	(*BatchRequest)(nil),        // 0: kore.v1.BatchRequest
-	(*GetRequest)(nil),          // 1: kore.v1.GetRequest
-	(*EndOffsetRequest)(nil),    // 2: kore.v1.EndOffsetRequest
-	(*InspectRequest)(nil),      // 3: kore.v1.InspectRequest
-	(*CancelRequest)(nil),       // 4: kore.v1.CancelRequest
-	(*ScanRequest)(nil),         // 5: kore.v1.ScanRequest
-	(*Call)(nil),                // 6: kore.v1.Call
-	(*FetchRequest)(nil),        // 7: kore.v1.FetchRequest
-	(*TailRequest)(nil),         // 8: kore.v1.TailRequest
-	(*GroupRequest)(nil),        // 9: kore.v1.GroupRequest
-	(*ListGroupsRequest)(nil),   // 10: kore.v1.ListGroupsRequest
-	(*AlterClusterRequest)(nil), // 11: kore.v1.AlterClusterRequest
-	(*Unit)(nil),                // 12: kore.v1.Unit
-	(*DescribeRequest)(nil),     // 13: kore.v1.DescribeRequest
-	(*CallResponse)(nil),        // 14: kore.v1.CallResponse
-	(*FetchResponse)(nil),       // 15: kore.v1.FetchResponse
-	(*Push)(nil),                // 16: kore.v1.Push
-	(*GroupResponse)(nil),       // 17: kore.v1.GroupResponse
-	(*GroupList)(nil),           // 18: kore.v1.GroupList
-	(*UserList)(nil),            // 19: kore.v1.UserList
-	(*ClusterDescription)(nil),  // 20: kore.v1.ClusterDescription
-	(*NodeStatus)(nil),          // 21: kore.v1.NodeStatus
-	(*NodeActivity)(nil),        // 22: kore.v1.NodeActivity
+	(*BackupMessage)(nil),       // 0: kore.v1.BackupMessage
+	(*BatchRequest)(nil),        // 1: kore.v1.BatchRequest
+	(*GetRequest)(nil),          // 2: kore.v1.GetRequest
+	(*EndOffsetRequest)(nil),    // 3: kore.v1.EndOffsetRequest
+	(*InspectRequest)(nil),      // 4: kore.v1.InspectRequest
+	(*CancelRequest)(nil),       // 5: kore.v1.CancelRequest
+	(*ScanRequest)(nil),         // 6: kore.v1.ScanRequest
+	(*Call)(nil),                // 7: kore.v1.Call
+	(*FetchRequest)(nil),        // 8: kore.v1.FetchRequest
+	(*TailRequest)(nil),         // 9: kore.v1.TailRequest
+	(*GroupRequest)(nil),        // 10: kore.v1.GroupRequest
+	(*ListGroupsRequest)(nil),   // 11: kore.v1.ListGroupsRequest
+	(*AlterClusterRequest)(nil), // 12: kore.v1.AlterClusterRequest
+	(*Unit)(nil),                // 13: kore.v1.Unit
+	(*DescribeRequest)(nil),     // 14: kore.v1.DescribeRequest
+	(*CallResponse)(nil),        // 15: kore.v1.CallResponse
+	(*FetchResponse)(nil),       // 16: kore.v1.FetchResponse
+	(*Push)(nil),                // 17: kore.v1.Push
+	(*GroupResponse)(nil),       // 18: kore.v1.GroupResponse
+	(*GroupList)(nil),           // 19: kore.v1.GroupList
+	(*UserList)(nil),            // 20: kore.v1.UserList
+	(*ClusterDescription)(nil),  // 21: kore.v1.ClusterDescription
+	(*NodeStatus)(nil),          // 22: kore.v1.NodeStatus
+	(*NodeActivity)(nil),        // 23: kore.v1.NodeActivity
 }
 var file_kore_v1_kore_proto_depIdxs = []int32{
-	0,  // 0: kore.v1.Kore.Batch:input_type -> kore.v1.BatchRequest
-	1,  // 1: kore.v1.Kore.Get:input_type -> kore.v1.GetRequest
-	2,  // 2: kore.v1.Kore.EndOffset:input_type -> kore.v1.EndOffsetRequest
-	3,  // 3: kore.v1.Kore.Inspect:input_type -> kore.v1.InspectRequest
-	4,  // 4: kore.v1.Kore.Cancel:input_type -> kore.v1.CancelRequest
-	5,  // 5: kore.v1.Kore.Scan:input_type -> kore.v1.ScanRequest
-	6,  // 6: kore.v1.Kore.Pipeline:input_type -> kore.v1.Call
-	7,  // 7: kore.v1.Kore.Fetch:input_type -> kore.v1.FetchRequest
-	8,  // 8: kore.v1.Kore.Tail:input_type -> kore.v1.TailRequest
-	9,  // 9: kore.v1.Kore.Group:input_type -> kore.v1.GroupRequest
-	10, // 10: kore.v1.Kore.ListGroups:input_type -> kore.v1.ListGroupsRequest
-	11, // 11: kore.v1.Kore.AlterCluster:input_type -> kore.v1.AlterClusterRequest
-	12, // 12: kore.v1.Kore.ListUsers:input_type -> kore.v1.Unit
-	13, // 13: kore.v1.Kore.Describe:input_type -> kore.v1.DescribeRequest
-	12, // 14: kore.v1.Kore.NodeStatus:input_type -> kore.v1.Unit
-	12, // 15: kore.v1.Kore.NodeActivity:input_type -> kore.v1.Unit
-	12, // 16: kore.v1.Kore.TrustDisk:input_type -> kore.v1.Unit
-	12, // 17: kore.v1.Kore.AcceptClocks:input_type -> kore.v1.Unit
-	14, // 18: kore.v1.Kore.Batch:output_type -> kore.v1.CallResponse
-	14, // 19: kore.v1.Kore.Get:output_type -> kore.v1.CallResponse
-	14, // 20: kore.v1.Kore.EndOffset:output_type -> kore.v1.CallResponse
-	14, // 21: kore.v1.Kore.Inspect:output_type -> kore.v1.CallResponse
-	14, // 22: kore.v1.Kore.Cancel:output_type -> kore.v1.CallResponse
-	14, // 23: kore.v1.Kore.Scan:output_type -> kore.v1.CallResponse
-	14, // 24: kore.v1.Kore.Pipeline:output_type -> kore.v1.CallResponse
-	15, // 25: kore.v1.Kore.Fetch:output_type -> kore.v1.FetchResponse
-	16, // 26: kore.v1.Kore.Tail:output_type -> kore.v1.Push
-	17, // 27: kore.v1.Kore.Group:output_type -> kore.v1.GroupResponse
-	18, // 28: kore.v1.Kore.ListGroups:output_type -> kore.v1.GroupList
-	14, // 29: kore.v1.Kore.AlterCluster:output_type -> kore.v1.CallResponse
-	19, // 30: kore.v1.Kore.ListUsers:output_type -> kore.v1.UserList
-	20, // 31: kore.v1.Kore.Describe:output_type -> kore.v1.ClusterDescription
-	21, // 32: kore.v1.Kore.NodeStatus:output_type -> kore.v1.NodeStatus
-	22, // 33: kore.v1.Kore.NodeActivity:output_type -> kore.v1.NodeActivity
-	12, // 34: kore.v1.Kore.TrustDisk:output_type -> kore.v1.Unit
-	12, // 35: kore.v1.Kore.AcceptClocks:output_type -> kore.v1.Unit
-	18, // [18:36] is the sub-list for method output_type
-	0,  // [0:18] is the sub-list for method input_type
+	1,  // 0: kore.v1.Kore.Batch:input_type -> kore.v1.BatchRequest
+	2,  // 1: kore.v1.Kore.Get:input_type -> kore.v1.GetRequest
+	3,  // 2: kore.v1.Kore.EndOffset:input_type -> kore.v1.EndOffsetRequest
+	4,  // 3: kore.v1.Kore.Inspect:input_type -> kore.v1.InspectRequest
+	5,  // 4: kore.v1.Kore.Cancel:input_type -> kore.v1.CancelRequest
+	6,  // 5: kore.v1.Kore.Scan:input_type -> kore.v1.ScanRequest
+	7,  // 6: kore.v1.Kore.Pipeline:input_type -> kore.v1.Call
+	8,  // 7: kore.v1.Kore.Fetch:input_type -> kore.v1.FetchRequest
+	9,  // 8: kore.v1.Kore.Tail:input_type -> kore.v1.TailRequest
+	10, // 9: kore.v1.Kore.Group:input_type -> kore.v1.GroupRequest
+	11, // 10: kore.v1.Kore.ListGroups:input_type -> kore.v1.ListGroupsRequest
+	12, // 11: kore.v1.Kore.AlterCluster:input_type -> kore.v1.AlterClusterRequest
+	13, // 12: kore.v1.Kore.ListUsers:input_type -> kore.v1.Unit
+	14, // 13: kore.v1.Kore.Describe:input_type -> kore.v1.DescribeRequest
+	13, // 14: kore.v1.Kore.NodeStatus:input_type -> kore.v1.Unit
+	13, // 15: kore.v1.Kore.NodeActivity:input_type -> kore.v1.Unit
+	13, // 16: kore.v1.Kore.TrustDisk:input_type -> kore.v1.Unit
+	13, // 17: kore.v1.Kore.AcceptClocks:input_type -> kore.v1.Unit
+	0,  // 18: kore.v1.Kore.Backup:input_type -> kore.v1.BackupMessage
+	15, // 19: kore.v1.Kore.Batch:output_type -> kore.v1.CallResponse
+	15, // 20: kore.v1.Kore.Get:output_type -> kore.v1.CallResponse
+	15, // 21: kore.v1.Kore.EndOffset:output_type -> kore.v1.CallResponse
+	15, // 22: kore.v1.Kore.Inspect:output_type -> kore.v1.CallResponse
+	15, // 23: kore.v1.Kore.Cancel:output_type -> kore.v1.CallResponse
+	15, // 24: kore.v1.Kore.Scan:output_type -> kore.v1.CallResponse
+	15, // 25: kore.v1.Kore.Pipeline:output_type -> kore.v1.CallResponse
+	16, // 26: kore.v1.Kore.Fetch:output_type -> kore.v1.FetchResponse
+	17, // 27: kore.v1.Kore.Tail:output_type -> kore.v1.Push
+	18, // 28: kore.v1.Kore.Group:output_type -> kore.v1.GroupResponse
+	19, // 29: kore.v1.Kore.ListGroups:output_type -> kore.v1.GroupList
+	15, // 30: kore.v1.Kore.AlterCluster:output_type -> kore.v1.CallResponse
+	20, // 31: kore.v1.Kore.ListUsers:output_type -> kore.v1.UserList
+	21, // 32: kore.v1.Kore.Describe:output_type -> kore.v1.ClusterDescription
+	22, // 33: kore.v1.Kore.NodeStatus:output_type -> kore.v1.NodeStatus
+	23, // 34: kore.v1.Kore.NodeActivity:output_type -> kore.v1.NodeActivity
+	13, // 35: kore.v1.Kore.TrustDisk:output_type -> kore.v1.Unit
+	13, // 36: kore.v1.Kore.AcceptClocks:output_type -> kore.v1.Unit
+	0,  // 37: kore.v1.Kore.Backup:output_type -> kore.v1.BackupMessage
+	19, // [19:38] is the sub-list for method output_type
+	0,  // [0:19] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -171,12 +237,13 @@ func file_kore_v1_kore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_kore_proto_rawDesc), len(file_kore_v1_kore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   0,
+			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_kore_v1_kore_proto_goTypes,
 		DependencyIndexes: file_kore_v1_kore_proto_depIdxs,
+		MessageInfos:      file_kore_v1_kore_proto_msgTypes,
 	}.Build()
 	File_kore_v1_kore_proto = out.File
 	file_kore_v1_kore_proto_goTypes = nil
