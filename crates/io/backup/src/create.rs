@@ -40,7 +40,7 @@ pub struct Options {
     /// Limits the reads of all nodes together.
     pub bytes_per_second: Option<NonZero<u64>>,
     /// The backup fails if one step gets nowhere for this long.
-    pub patience: Duration,
+    pub stall_timeout: Duration,
     /// How many partitions are copied at once.
     pub concurrency: usize,
     /// About how large an object is.
@@ -54,7 +54,7 @@ impl Options {
             name: name.into(),
             base: None,
             bytes_per_second: None,
-            patience: Duration::from_secs(60),
+            stall_timeout: Duration::from_secs(60),
             concurrency: 16,
             object_bytes: OBJECT_BYTES_MAX,
         }

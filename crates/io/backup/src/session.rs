@@ -91,7 +91,7 @@ impl<'a, S: Source> Session<'a, S> {
 
     /// The time at which a step that begins now must give up.
     pub fn deadline(&self) -> Instant {
-        self.source.now() + self.options.patience
+        self.source.now() + self.options.stall_timeout
     }
 
     /// Waits before another try, or fails if the deadline has passed.

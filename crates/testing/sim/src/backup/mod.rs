@@ -136,14 +136,14 @@ impl Backups {
         Ok(())
     }
 
-    fn start(&mut self, world: &mut World, patience: Duration) -> BackupRun {
+    fn start(&mut self, world: &mut World, stall_timeout: Duration) -> BackupRun {
         self.started += 1;
         let rng = &mut self.rng;
         let options = Options {
             base: self.complete.last().filter(|_| rng.percent(75)).map(|it| it.1.clone()),
             // A slow backup meets more faults between its cut and its end.
             bytes_per_second: rng.pick(&[0, 0, 5_000, 50_000]).try_into().ok(),
-            patience,
+            stall_timeout,
             concurrency: rng.pick(&[1, 2, 16]),
             object_bytes: rng.pick(&[200, 2000, 1 << 20]),
             ..Options::new(format!("backup-{:03}", self.started))

@@ -66,7 +66,7 @@ pub struct Create {
     rate: ByteSize,
     /// Give up if an outage stops the backup for this long
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = humantime::parse_duration)]
-    patience: Duration,
+    stall_timeout: Duration,
 }
 
 /// One backup at a location.
@@ -150,8 +150,8 @@ impl Create {
         if self.incremental && base.is_none() {
             note("This cluster has no backup there yet, so this one is full.");
         }
-        let (bytes_per_second, patience) = (NonZero::new(self.rate.0), self.patience);
-        let options = Options { base, bytes_per_second, patience, ..Options::new(new_name()) };
+        let (bytes_per_second, stall_timeout) = (NonZero::new(self.rate.0), self.stall_timeout);
+        let options = Options { base, bytes_per_second, stall_timeout, ..Options::new(new_name()) };
         let source = ClientSource::new(client);
         let manifest = kore_backup::create(&source, map, &repository, &options).await;
         let manifest = manifest.map_err(|error| {

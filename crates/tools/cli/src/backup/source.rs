@@ -40,7 +40,7 @@ impl ClientSource {
     }
 
     /// The rate of the present stage, and the time that it has left.
-    fn outlook(&self, is_events: bool, done: u64, of: u64, bytes: u64) -> String {
+    fn estimate(&self, is_events: bool, done: u64, of: u64, bytes: u64) -> String {
         let since = self.stage.get().filter(|stage| stage.1 == is_events).map(|stage| stage.0);
         let since = since.unwrap_or_else(std::time::Instant::now);
         self.stage.set(Some((since, is_events)));
@@ -111,13 +111,13 @@ impl Source for ClientSource {
                 self.stage.set(None);
             }
             Progress::State { done, of } => {
-                let outlook = self.outlook(false, done, of, done);
-                let line = || format!("copying tables: {} of {}, {outlook}", size(done), size(of));
+                let estimate = self.estimate(false, done, of, done);
+                let line = || format!("copying tables: {} of {}, {estimate}", size(done), size(of));
                 self.line.show(done, of, line);
             }
             Progress::Events { done, of, bytes } => {
-                let outlook = self.outlook(true, done, of, bytes);
-                self.line.show(done, of, || format!("copying events: {done} of {of}, {outlook}"));
+                let estimate = self.estimate(true, done, of, bytes);
+                self.line.show(done, of, || format!("copying events: {done} of {of}, {estimate}"));
             }
         }
     }
