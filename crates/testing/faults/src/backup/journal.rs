@@ -140,7 +140,7 @@ fn batch(writer: usize, number: usize) -> Batch {
 
 async fn commit(client: &Client, writer: usize, number: usize) -> Result<Receipt> {
     loop {
-        match client.commit(batch(writer, number)).await {
+        match client.commit_outcome(batch(writer, number)).await {
             Outcome::Committed(receipt) => return Ok(receipt),
             Outcome::Aborted(why) => bail!("{writer}/{number} was aborted: {why}"),
             Outcome::NotAttempted(why) if !why.is_retryable() => bail!("{writer}/{number}: {why}"),

@@ -22,7 +22,7 @@ fn payment(number: usize) -> Batch {
 
 async fn pay(kore: &Kore, numbers: std::ops::Range<usize>) {
     for number in numbers {
-        committed(kore.client.commit(payment(number)).await);
+        committed(kore.client.commit_outcome(payment(number)).await);
     }
 }
 
@@ -61,10 +61,10 @@ async fn an_incremental_backup_in_s3_restores_to_a_larger_cluster() {
     let url = s3.url("kore");
     let run = |line: &str| finish(kore.command(line).envs(s3.variables()));
     pay(&kore, 0..200).await;
-    let receipt = committed(kore.client.commit(payment(0)).await);
+    let receipt = committed(kore.client.commit_outcome(payment(0)).await);
     let full = run(&format!("backup create {url} --json")).json();
     pay(&kore, 200..210).await;
-    committed(kore.client.commit(Batch::new().delete(key("order/7"))).await);
+    committed(kore.client.commit_outcome(Batch::new().delete(key("order/7"))).await);
     let later = run(&format!("backup create {url} --incremental --json")).json();
     pay(&kore, 210..211).await;
     assert_eq!(later["needs"][0], full["name"]);
@@ -81,8 +81,8 @@ async fn an_incremental_backup_in_s3_restores_to_a_larger_cluster() {
     for (number, exists) in [(0, true), (7, false), (209, true), (210, false)] {
         assert_eq!(client.get(key(format!("order/{number}"))).await.unwrap().is_some(), exists);
     }
-    assert_eq!(committed(client.commit(payment(0)).await), receipt);
-    committed(client.commit(payment(210)).await);
+    assert_eq!(committed(client.commit_outcome(payment(0)).await), receipt);
+    committed(client.commit_outcome(payment(210)).await);
     client.create_table("later").await.unwrap();
 
     // A node that loses its disk gets the restored rows and events from its peers.
@@ -186,7 +186,7 @@ async fn a_restored_stream_starts_where_retention_left_it() {
     for round in 1..=2 {
         for _ in 0..100 {
             let event = Event::new("key", vec![b'x'; 10_000]);
-            committed(kore.client.commit(Batch::new().append("short", event)).await);
+            committed(kore.client.commit_outcome(Batch::new().append("short", event)).await);
         }
         let trimmed = Some(Offset(round * 100 - 50));
         until("retention has run", async || oldest(&kore.client).await > trimmed).await;

@@ -5,12 +5,13 @@
 //! partition is cut, the states are restored with no message in flight, and run to the end.
 
 use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use kore_model::{Event, FinalOutcome, PartitionId, Term};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::world::{Step, World};
+use super::world::{Step, World, fingerprint};
 use super::{Scenario, promises};
 use crate::cluster::{ClusterOutput, LeaderId, Replica, partitions};
 
@@ -24,7 +25,7 @@ struct BackupModel {
     checks_log_end: bool,
 }
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Hash, PartialEq)]
 struct State {
     world: World,
     /// How many of the batches have been sent. Each may be sent at any point of the backup.
@@ -33,9 +34,24 @@ struct State {
     acknowledged: Vec<Option<FinalOutcome>>,
     log_ends: BTreeMap<PartitionId, (Term, u64)>,
     /// Each partition as it will be restored, with its events.
-    cuts: BTreeMap<PartitionId, (Arc<Replica>, Vec<Event>)>,
+    cuts: BTreeMap<PartitionId, PartitionCut>,
     /// `None` until every partition has been cut.
     is_sound: Option<bool>,
+}
+
+#[derive(Clone, Debug)]
+struct PartitionCut(Arc<Replica>, Vec<Event>);
+
+impl Hash for PartitionCut {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.0, &self.1).hash(state);
+    }
+}
+
+impl PartialEq for PartitionCut {
+    fn eq(&self, other: &Self) -> bool {
+        fingerprint(self) == fingerprint(other)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -44,13 +60,6 @@ enum Action {
     Send,
     AskLogEnd(PartitionId),
     Cut(PartitionId),
-}
-
-impl PartialEq for State {
-    fn eq(&self, other: &Self) -> bool {
-        (&self.world, &self.log_ends, self.is_sound)
-            == (&other.world, &other.log_ends, other.is_sound)
-    }
 }
 
 impl State {
@@ -69,7 +78,7 @@ impl State {
                 events.push(event);
             }
         }
-        self.cuts.insert(id, (cluster.leaders[&LeaderId::Leader(id)].clone(), events));
+        self.cuts.insert(id, PartitionCut(cluster.leaders[&LeaderId::Leader(id)].clone(), events));
     }
 }
 
@@ -99,7 +108,7 @@ impl BackupModel {
     fn is_restore_sound(&self, state: &State) -> bool {
         let (scenario, mut world) = (&self.scenario, World::new(&self.scenario));
         (world.cluster.now, world.faults) = (state.world.cluster.now, 1);
-        for (&id, (replica, events)) in &state.cuts {
+        for (&id, PartitionCut(replica, events)) in &state.cuts {
             world.cluster.leaders.insert(LeaderId::Leader(id), replica.clone());
             world.streams.extend((!events.is_empty()).then(|| (id, events.clone())));
         }

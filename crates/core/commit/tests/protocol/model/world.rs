@@ -230,6 +230,6 @@ impl PartialEq for World {
     }
 }
 
-fn fingerprint(value: &impl Hash) -> u64 {
+pub fn fingerprint(value: &impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
 }
