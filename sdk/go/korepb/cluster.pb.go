@@ -214,6 +214,7 @@ type AlterClusterRequest struct {
 	//	*AlterClusterRequest_CreateTableWithChanges_
 	//	*AlterClusterRequest_AlterUser
 	//	*AlterClusterRequest_TrustDisks
+	//	*AlterClusterRequest_DeclareLost_
 	Change        isAlterClusterRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -360,6 +361,15 @@ func (x *AlterClusterRequest) GetTrustDisks() bool {
 	return false
 }
 
+func (x *AlterClusterRequest) GetDeclareLost() *AlterClusterRequest_DeclareLost {
+	if x != nil {
+		if x, ok := x.Change.(*AlterClusterRequest_DeclareLost_); ok {
+			return x.DeclareLost
+		}
+	}
+	return nil
+}
+
 type isAlterClusterRequest_Change interface {
 	isAlterClusterRequest_Change()
 }
@@ -413,6 +423,12 @@ type AlterClusterRequest_TrustDisks struct {
 	TrustDisks bool `protobuf:"varint,30,opt,name=trust_disks,json=trustDisks,proto3,oneof"`
 }
 
+type AlterClusterRequest_DeclareLost_ struct {
+	// Retires nodes for good, even if that leaves partitions without a majority. Acknowledged writes
+	// can be lost. Use `kore cluster recover`, which also rebuilds those partitions.
+	DeclareLost *AlterClusterRequest_DeclareLost `protobuf:"bytes,31,opt,name=declare_lost,json=declareLost,proto3,oneof"`
+}
+
 func (*AlterClusterRequest_CreateTable) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_DropTable) isAlterClusterRequest_Change() {}
@@ -432,6 +448,8 @@ func (*AlterClusterRequest_CreateTableWithChanges_) isAlterClusterRequest_Change
 func (*AlterClusterRequest_AlterUser) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_TrustDisks) isAlterClusterRequest_Change() {}
+
+func (*AlterClusterRequest_DeclareLost_) isAlterClusterRequest_Change() {}
 
 // How much of a stream is retained. Events are removed, oldest first, once either limit is passed.
 type Retention struct {
@@ -1789,7 +1807,8 @@ type ReplicaStatus struct {
 	// On a leader: the voters that have not responded for a second.
 	SilentVoters []uint32 `protobuf:"varint,21,rep,packed,name=silent_voters,json=silentVoters,proto3" json:"silent_voters,omitempty"`
 	// On a leader: the voters that are over a second behind.
-	LaggingVoters []uint32 `protobuf:"varint,22,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
+	LaggingVoters []uint32        `protobuf:"varint,22,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
+	Recovery      *RecoveryStatus `protobuf:"bytes,30,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// Batches that the replica has found to be torn since it was loaded. Only disks that went back in
 	// time can tear one, and not every tear is found.
 	TornBatches   uint64 `protobuf:"varint,23,opt,name=torn_batches,json=tornBatches,proto3" json:"torn_batches,omitempty"`
@@ -1981,6 +2000,13 @@ func (x *ReplicaStatus) GetLaggingVoters() []uint32 {
 	return nil
 }
 
+func (x *ReplicaStatus) GetRecovery() *RecoveryStatus {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 func (x *ReplicaStatus) GetTornBatches() uint64 {
 	if x != nil {
 		return x.TornBatches
@@ -2086,6 +2112,50 @@ func (x *AlterClusterRequest_ChooseVoters) GetNodes() []uint32 {
 	return nil
 }
 
+type AlterClusterRequest_DeclareLost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlterClusterRequest_DeclareLost) Reset() {
+	*x = AlterClusterRequest_DeclareLost{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlterClusterRequest_DeclareLost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlterClusterRequest_DeclareLost) ProtoMessage() {}
+
+func (x *AlterClusterRequest_DeclareLost) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlterClusterRequest_DeclareLost.ProtoReflect.Descriptor instead.
+func (*AlterClusterRequest_DeclareLost) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 2}
+}
+
+func (x *AlterClusterRequest_DeclareLost) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type AlterClusterRequest_CreateStream struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2099,7 +2169,7 @@ type AlterClusterRequest_CreateStream struct {
 
 func (x *AlterClusterRequest_CreateStream) Reset() {
 	*x = AlterClusterRequest_CreateStream{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[20]
+	mi := &file_kore_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2181,7 @@ func (x *AlterClusterRequest_CreateStream) String() string {
 func (*AlterClusterRequest_CreateStream) ProtoMessage() {}
 
 func (x *AlterClusterRequest_CreateStream) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[20]
+	mi := &file_kore_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2194,7 @@ func (x *AlterClusterRequest_CreateStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterClusterRequest_CreateStream.ProtoReflect.Descriptor instead.
 func (*AlterClusterRequest_CreateStream) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 2}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 3}
 }
 
 func (x *AlterClusterRequest_CreateStream) GetName() string {
@@ -2163,7 +2233,7 @@ type AlterClusterRequest_CreateTableWithChanges struct {
 
 func (x *AlterClusterRequest_CreateTableWithChanges) Reset() {
 	*x = AlterClusterRequest_CreateTableWithChanges{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[21]
+	mi := &file_kore_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2245,7 @@ func (x *AlterClusterRequest_CreateTableWithChanges) String() string {
 func (*AlterClusterRequest_CreateTableWithChanges) ProtoMessage() {}
 
 func (x *AlterClusterRequest_CreateTableWithChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[21]
+	mi := &file_kore_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2258,7 @@ func (x *AlterClusterRequest_CreateTableWithChanges) ProtoReflect() protoreflect
 
 // Deprecated: Use AlterClusterRequest_CreateTableWithChanges.ProtoReflect.Descriptor instead.
 func (*AlterClusterRequest_CreateTableWithChanges) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 3}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 4}
 }
 
 func (x *AlterClusterRequest_CreateTableWithChanges) GetTable() string {
@@ -2216,7 +2286,7 @@ var File_kore_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x12kore/v1/user.proto\"\xba\b\n" +
+	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/user.proto\"\xae\t\n" +
 	"\x13AlterClusterRequest\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x06R\bchangeId\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x12#\n" +
@@ -2234,11 +2304,14 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"alter_user\x18\x14 \x01(\v2\x12.kore.v1.AlterUserH\x00R\talterUser\x12!\n" +
 	"\vtrust_disks\x18\x1e \x01(\bH\x00R\n" +
-	"trustDisks\x1aL\n" +
+	"trustDisks\x12M\n" +
+	"\fdeclare_lost\x18\x1f \x01(\v2(.kore.v1.AlterClusterRequest.DeclareLostH\x00R\vdeclareLost\x1aL\n" +
 	"\fSetNodeState\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.kore.v1.NodeStateR\x05state\x1a$\n" +
 	"\fChooseVoters\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x1a#\n" +
+	"\vDeclareLost\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x1a\x88\x01\n" +
 	"\fCreateStream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
@@ -2388,7 +2461,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\rResourceUsage\x12\x12\n" +
 	"\x04used\x18\x01 \x01(\x04R\x04used\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x17\n" +
-	"\ais_near\x18\x03 \x01(\bR\x06isNear\"\x82\x06\n" +
+	"\ais_near\x18\x03 \x01(\bR\x06isNear\"\xb7\x06\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x01R\x06leader\x88\x01\x01\x12\x12\n" +
@@ -2416,7 +2489,8 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\fon_probation\x18\x13 \x01(\bR\vonProbation\x12\x18\n" +
 	"\aserving\x18\x14 \x01(\bR\aserving\x12#\n" +
 	"\rsilent_voters\x18\x15 \x03(\rR\fsilentVoters\x12%\n" +
-	"\x0elagging_voters\x18\x16 \x03(\rR\rlaggingVoters\x12!\n" +
+	"\x0elagging_voters\x18\x16 \x03(\rR\rlaggingVoters\x123\n" +
+	"\brecovery\x18\x1e \x01(\v2\x17.kore.v1.RecoveryStatusR\brecovery\x12!\n" +
 	"\ftorn_batches\x18\x17 \x01(\x04R\vtornBatchesB\f\n" +
 	"\n" +
 	"_partitionB\t\n" +
@@ -2442,7 +2516,7 @@ func file_kore_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_kore_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_kore_v1_cluster_proto_goTypes = []any{
 	(NodeState)(0),                                     // 0: kore.v1.NodeState
 	(Slowness_Bottleneck)(0),                           // 1: kore.v1.Slowness.Bottleneck
@@ -2467,47 +2541,51 @@ var file_kore_v1_cluster_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),                              // 20: kore.v1.ReplicaStatus
 	(*AlterClusterRequest_SetNodeState)(nil),           // 21: kore.v1.AlterClusterRequest.SetNodeState
 	(*AlterClusterRequest_ChooseVoters)(nil),           // 22: kore.v1.AlterClusterRequest.ChooseVoters
-	(*AlterClusterRequest_CreateStream)(nil),           // 23: kore.v1.AlterClusterRequest.CreateStream
-	(*AlterClusterRequest_CreateTableWithChanges)(nil), // 24: kore.v1.AlterClusterRequest.CreateTableWithChanges
-	(*CallOptions)(nil),                                // 25: kore.v1.CallOptions
-	(*Unit)(nil),                                       // 26: kore.v1.Unit
-	(*AlterUser)(nil),                                  // 27: kore.v1.AlterUser
+	(*AlterClusterRequest_DeclareLost)(nil),            // 23: kore.v1.AlterClusterRequest.DeclareLost
+	(*AlterClusterRequest_CreateStream)(nil),           // 24: kore.v1.AlterClusterRequest.CreateStream
+	(*AlterClusterRequest_CreateTableWithChanges)(nil), // 25: kore.v1.AlterClusterRequest.CreateTableWithChanges
+	(*CallOptions)(nil),                                // 26: kore.v1.CallOptions
+	(*Unit)(nil),                                       // 27: kore.v1.Unit
+	(*AlterUser)(nil),                                  // 28: kore.v1.AlterUser
+	(*RecoveryStatus)(nil),                             // 29: kore.v1.RecoveryStatus
 }
 var file_kore_v1_cluster_proto_depIdxs = []int32{
-	25, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
-	23, // 1: kore.v1.AlterClusterRequest.create_stream:type_name -> kore.v1.AlterClusterRequest.CreateStream
+	26, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
+	24, // 1: kore.v1.AlterClusterRequest.create_stream:type_name -> kore.v1.AlterClusterRequest.CreateStream
 	21, // 2: kore.v1.AlterClusterRequest.set_node_state:type_name -> kore.v1.AlterClusterRequest.SetNodeState
 	22, // 3: kore.v1.AlterClusterRequest.choose_voters:type_name -> kore.v1.AlterClusterRequest.ChooseVoters
-	26, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
-	24, // 5: kore.v1.AlterClusterRequest.create_table_with_changes:type_name -> kore.v1.AlterClusterRequest.CreateTableWithChanges
-	27, // 6: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
-	9,  // 7: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
-	8,  // 8: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
-	8,  // 9: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
-	10, // 10: kore.v1.ClusterMap.settings:type_name -> kore.v1.ClusterSettings
-	11, // 11: kore.v1.ClusterMap.members:type_name -> kore.v1.Member
-	12, // 12: kore.v1.ClusterMap.control:type_name -> kore.v1.Placement
-	12, // 13: kore.v1.ClusterMap.partitions:type_name -> kore.v1.Placement
-	13, // 14: kore.v1.ClusterMap.tables:type_name -> kore.v1.TableInfo
-	15, // 15: kore.v1.ClusterMap.streams:type_name -> kore.v1.StreamInfo
-	14, // 16: kore.v1.ClusterMap.dropping:type_name -> kore.v1.PendingDrop
-	0,  // 17: kore.v1.Member.state:type_name -> kore.v1.NodeState
-	4,  // 18: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
-	20, // 19: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
-	19, // 20: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
-	19, // 21: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
-	17, // 22: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
-	18, // 23: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
-	1,  // 24: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
-	2,  // 25: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
-	0,  // 26: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
-	4,  // 27: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
-	4,  // 28: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	27, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
+	25, // 5: kore.v1.AlterClusterRequest.create_table_with_changes:type_name -> kore.v1.AlterClusterRequest.CreateTableWithChanges
+	28, // 6: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
+	23, // 7: kore.v1.AlterClusterRequest.declare_lost:type_name -> kore.v1.AlterClusterRequest.DeclareLost
+	9,  // 8: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
+	8,  // 9: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
+	8,  // 10: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
+	10, // 11: kore.v1.ClusterMap.settings:type_name -> kore.v1.ClusterSettings
+	11, // 12: kore.v1.ClusterMap.members:type_name -> kore.v1.Member
+	12, // 13: kore.v1.ClusterMap.control:type_name -> kore.v1.Placement
+	12, // 14: kore.v1.ClusterMap.partitions:type_name -> kore.v1.Placement
+	13, // 15: kore.v1.ClusterMap.tables:type_name -> kore.v1.TableInfo
+	15, // 16: kore.v1.ClusterMap.streams:type_name -> kore.v1.StreamInfo
+	14, // 17: kore.v1.ClusterMap.dropping:type_name -> kore.v1.PendingDrop
+	0,  // 18: kore.v1.Member.state:type_name -> kore.v1.NodeState
+	4,  // 19: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
+	20, // 20: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
+	19, // 21: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
+	19, // 22: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
+	17, // 23: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
+	18, // 24: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
+	1,  // 25: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
+	2,  // 26: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
+	29, // 27: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
+	0,  // 28: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
+	4,  // 29: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
+	4,  // 30: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_cluster_proto_init() }
@@ -2517,6 +2595,7 @@ func file_kore_v1_cluster_proto_init() {
 	}
 	file_kore_v1_batch_proto_init()
 	file_kore_v1_options_proto_init()
+	file_kore_v1_recovery_proto_init()
 	file_kore_v1_user_proto_init()
 	file_kore_v1_cluster_proto_msgTypes[0].OneofWrappers = []any{
 		(*AlterClusterRequest_CreateTable)(nil),
@@ -2529,6 +2608,7 @@ func file_kore_v1_cluster_proto_init() {
 		(*AlterClusterRequest_CreateTableWithChanges_)(nil),
 		(*AlterClusterRequest_AlterUser)(nil),
 		(*AlterClusterRequest_TrustDisks)(nil),
+		(*AlterClusterRequest_DeclareLost_)(nil),
 	}
 	file_kore_v1_cluster_proto_msgTypes[1].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[3].OneofWrappers = []any{}
@@ -2539,14 +2619,14 @@ func file_kore_v1_cluster_proto_init() {
 		(*PendingDrop_Stream)(nil),
 	}
 	file_kore_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[20].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_cluster_proto_rawDesc), len(file_kore_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -68,7 +68,7 @@ pub fn start(cluster: &mut Cluster) -> Result<()> {
     Ok(tokio::task::block_in_place(|| cluster.wait_ready())?)
 }
 
-/// A figure of a command's result, or NaN.
+/// A figure of a command's result, or NaN. JSON has no infinity, so the benchmark writes 1e308.
 pub fn figure(result: &Value, name: &str) -> f64 {
-    result[name].as_f64().unwrap_or(f64::NAN)
+    result[name].as_f64().map_or(f64::NAN, |it| if it < 1e308 { it } else { f64::INFINITY })
 }
