@@ -19,6 +19,9 @@ use crate::{Error, Object, Repository, Source};
 /// The state at the cut counts as lost if no replica has offered it for this long. A replica that
 /// restarts no longer has it, so waiting only helps with one that is slow.
 const STATE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A follower hears that the Cut has committed only with the next heartbeat. It gets this long, so
+/// that the leader is spared, and an incremental backup reads the same file as its base.
+const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Writes one backup's objects.
 pub struct Copier<'a, S> {
@@ -48,20 +51,23 @@ impl<S: Source> Copier<'_, S> {
         base: Option<&FileBackup>,
     ) -> Result<Option<StateCopy>, Error> {
         let Session { source, .. } = self.session;
-        let deadline = source.now() + STATE_TIMEOUT;
+        let began = source.now();
         loop {
             let mut nodes = self.session.replicas(partition);
             nodes.sort_by_key(|&node| base.is_some_and(|base| base.node != node));
             for node in nodes {
-                if let Some(CutResponse::State(state)) =
-                    self.step(node, partition, cut.describe(partition)).await?
+                let answer = self.step(node, partition, cut.describe(partition)).await?;
+                if answer == Some(CutResponse::Behind) && source.now() - began < FOLLOWER_TIMEOUT {
+                    break;
+                }
+                if let Some(CutResponse::State(state)) = answer
                     && let Some(file) = self.copy_file(node, partition, &state, base).await?
                     && let Some(delta) = self.copy_delta(cut, node, partition, &state).await?
                 {
                     return Ok(Some(StateCopy { file, delta, next_offsets: state.next_offsets }));
                 }
             }
-            if source.now() > deadline {
+            if source.now() - began > STATE_TIMEOUT {
                 return Ok(None);
             }
             source.sleep(RETRY_PAUSE).await;

@@ -71,7 +71,9 @@ async fn an_incremental_backup_in_s3_restores_to_a_larger_cluster() {
     assert!(later["new_bytes"].as_u64().unwrap() * 4 < full["bytes"].as_u64().unwrap(), "{later}");
     let verified = run(&format!("backup verify {url} {} --json", name(&later))).json();
     assert_eq!((&verified["keys"], &verified["events"]), (&209.into(), &210.into()));
-    kore.run(&format!("backup list {url}")).failed(1, &["the object store failed"]);
+    let wrong = s3.variables().map(|(name, value)| (name, value + "x"));
+    let list = finish(kore.command(&format!("backup list {url}")).envs(wrong));
+    list.failed(1, &["the object store failed"]);
 
     let mut cluster = Cluster::prepare(Kore::options(4)).unwrap();
     finish(command(&restore(&url, name(&later), &cluster)).envs(s3.variables())).text();
