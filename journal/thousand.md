@@ -82,3 +82,50 @@ None of these was measured on its own.
 - **Kafka's metadata** for a wide topic asked a third of the nodes. A large cluster answers that from its map.
 - **`kore cluster status`** asks 256 nodes at a time, and shows racks. The console needed only that bound.
 
+One more was found by counting wake-ups. An idle node's log grows by its marks, and each report of that growth
+counted as activity, which kept the node on its quick timers for two seconds. With a small log that was most of the
+time.
+
+## After the changes
+
+![Costs against the cluster's size](../docs/performance/fleet.svg)
+
+| nodes | | formed in, s | median node: kB/s sent | connections | CPU | MB | control leader: kB/s sent | connections | CPU |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 10 | processes | 0.5 | 8.8 | 14 | 2.4% | 33 | 11 | 20 | 2.9% |
+| 100 | processes | 1.2 | 7.3 | 14 | 1.5% | 33 | 13 | 18 | 5.2% |
+| 200 | processes | 2.7 | 7.5 | 14 | 1.6% | 35 | 16 | 20 | 7.5% |
+| 300 | simulated | 0.3 | 7.1 | 12 | | | 10 | 16 | |
+| 1,000 | simulated | 0.4 | 7.0 | 12 | | | 10 | 16 | |
+
+The machine was busy with other work, so trust the counts more than the times. Forming took longer than before at
+200 nodes, 2.7 s against 1.2; the longer pauses between attempts to join may be why. Simulated nodes have no CPU to
+run short of, and their time is counted from the last join, so it says little. The leader's CPU grows until it polls
+200 nodes a second. Its traffic leaves out most of those polls, whose connections are too brief to be seen.
+
+## Faults
+
+**In the simulator,** `large_cluster.rs` tells one story under traffic, on 70 nodes in every test run and on 1,000
+by hand. Three racks of ten are cut off for twice `--replace-after`, and then the control leader's rack loses power.
+SIMRESULT
+
+**On real processes,** with `kore bench orders --uniform --expect-faults`. The machine had a load average of 150 to
+270 on its 32 cores, and the nodes had a low priority, so the latencies mean nothing.
+
+- 100 nodes took 1,000 updates a second. Three racks of ten were frozen for 30 s, with `--replace-after 20s`, and no
+  replica was copied. Then the control leader's rack was killed, and was replaced. 120,546 updates were verified.
+  Writes paused for up to 1.7 s at the first fault and 3.5 s at the second. 495 updates failed, in a later spell when
+  the median took seconds and live nodes missed their status. We take that for the machine, but did not show it. The
+  other racks and the lost one were then all started at once from their disks, and were healthy in 4 s.
+- 200 nodes with 4,096 partitions swamped the machine at 2,000 updates a second. Three adjacent racks were frozen for
+  22 s, so some partitions had no majority. No answer was wrong, but **769 checks could not be made in time, and the
+  run was not verified.** The lost rack was replaced, in waves of at most 256 partitions.
+- 500 idle nodes formed, but **never became healthy** on what little CPU they were left. The one problem that we saw
+  was a lost majority on the ring's last copyset, which has two of the seeds. We did not find out more.
+
+## What is left
+
+- Under load every node talks to every other, as two-phase commit does. [Fewer packets](packets.md) cannot help
+  when a pair has one message in several seconds.
+- A client is still sent the whole map when it refreshes, and each node writes the whole map to its log.
+- `accept-clocks` still goes from neighbour to neighbour.

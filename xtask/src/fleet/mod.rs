@@ -15,7 +15,7 @@ use crate::figures;
 /// Measure idle clusters of 10 to 1,000 nodes, and plot their costs
 #[derive(clap::Args)]
 pub struct Args {
-    /// The sizes to run as processes on this machine. Each takes about 3% of a core
+    /// The sizes to run as processes on this machine. Each node takes about 2% of a core
     #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "10,30,100,200")]
     processes: Vec<u32>,
     /// The sizes to simulate
