@@ -57,7 +57,7 @@ any two maps of one version, so every seed checks the replay.
 
 ## Found by reading, and changed before they could break
 
-None of these was measured on its own.
+None of these was measured on its own, and the simulator corrected two of them.
 
 - **Joining.** Each attempt fetched ten whole maps, and so did advertising a Kafka address. Attempts were 10 to
   500 ms apart, with no jitter. Only the leader's answer to an admission now has a map, and the pauses grow with the
@@ -72,7 +72,9 @@ None of these was measured on its own.
   if some report named its leader, and the 1,000-node simulation passed the bound. We take that for leads that passed
   between two polls.
 - **A network partition** already replaced nobody while a quarter of the nodes were silent. But once it had half
-  healed, the rest were overdue, and were replaced at once. Their wait now starts again.
+  healed, the rest were overdue, and were replaced at once. Their wait now starts again. The 1,000-node simulation
+  then found the same at the other end. The cut came in the middle of a round of polls, so the map had under a quarter
+  as silent when the first were due. Nodes that have just missed a poll now count too.
 - **Pressure reports** went to every node four times a second, each over a system worker's connection. Even nodes
   fill their disks together, so that was four million messages a second. They now use the shards' connections, and
   are limited to 250 a second for a node. They are still quadratic, at that bounded rate.
@@ -107,7 +109,7 @@ run short of, and their time is counted from the last join, so it says little. T
 
 **In the simulator,** `large_cluster.rs` tells one story under traffic, on 70 nodes in every test run and on 1,000
 by hand. Three racks of ten are cut off for twice `--replace-after`, and then the control leader's rack loses power.
-SIMRESULT
+On 1,000 nodes it failed twice, on the two mistakes in repair that are described above.
 
 **On real processes,** with `kore bench orders --uniform --expect-faults`. The machine had a load average of 150 to
 270 on its 32 cores, and the nodes had a low priority, so the latencies mean nothing.

@@ -218,8 +218,13 @@ impl ClusterMap {
     /// Whether so many nodes with replicas are silent that a network fault is the likelier cause.
     /// None is then replaced, because copying all that they hold would overload the rest.
     pub fn is_mass_silence(&self) -> bool {
+        self.is_mass_silence_with(|_| false)
+    }
+
+    /// The same, counting also the nodes that are absent but not yet recorded as silent.
+    pub(crate) fn is_mass_silence_with(&self, is_absent: impl Fn(NodeId) -> bool) -> bool {
         let holders = self.holders();
-        let silent = holders.iter().filter(|node| self.members[node].silent_since.is_some());
+        let silent = holders.iter().filter(|&&node| self.is_silent(node) || is_absent(node));
         silent.count() > (self.nodes().count() / 4).max(1)
     }
 

@@ -406,3 +406,13 @@ fn the_last_nodes_back_from_a_long_network_partition_are_not_replaced() {
     fleet.run(30);
     assert!((36..=40).all(|node| fleet.held(node) == 0));
 }
+
+#[test]
+fn nobody_is_replaced_in_a_network_partition_that_the_map_shows_only_part_of() {
+    let mut fleet = Fleet::new(40, 8);
+    fleet.down.extend((36..=40).map(NodeId));
+    fleet.run(59);
+    fleet.down.extend((21..=25).chain(6..=10).map(NodeId));
+    fleet.run(30);
+    assert_eq!(fleet.copied, 0);
+}

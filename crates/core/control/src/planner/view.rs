@@ -27,7 +27,9 @@ impl<'a> PlannerView<'a> {
     ) -> Self {
         let mut available = map.ring.clone();
         available.retain(|node| map.members[node].is_available() && reports.contains_key(node));
-        let replaces = !map.is_mass_silence();
+        // A network that fails during a round of polls reaches the map in two steps, and the first
+        // alone may look like a few deaths.
+        let replaces = !map.is_mass_silence_with(|node| !reports.contains_key(&node));
         let to_vacate = map.nodes().filter(|(node, member)| {
             member.state != NodeState::Active || (is_dead(*node) && replaces)
         });
