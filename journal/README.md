@@ -97,6 +97,7 @@ Read these five first:
 | [kafka](kafka.md) | How does Kore speak Kafka's protocol? | Its requests become ordinary batches and reads. An idempotent producer's sequence is a row that its batch compares and sets. | Stands. `kafka-producers` closes two gaps. |
 | [kafka-producers](kafka-producers.md) | What of retries that differ, and of forgotten producers? | A retry is known by a digest of its records, and no producer is told that it is unknown. | Stands. |
 | [client](client.md) | How do 2,500 clients find new leaders? | Calls wait while the client refreshes its metadata, and are sent again only when the connection or the leader changes. | Stands. Since `failover`, nodes also push leader changes. |
+| [client-libraries](client-libraries.md) | How do other languages get the Rust client's behaviour? | They speak the framed transport alone, to one written protocol, and one suite tests them through thin drivers. | Stands. Its rates are from a busy machine. |
 | [client-cost](client-cost.md) | What does a client cost? | A caller now writes to the socket itself, and the load generator batches its work. That took an update from 107 µs to 43. | Stands. |
 
 ## Security and monitoring

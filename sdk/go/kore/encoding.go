@@ -13,7 +13,7 @@ import (
 
 // This file encodes gets and batches directly, without the generated messages, which would take a
 // score of allocations for each. The numbers are those of the fields in batch.proto and call.proto.
-// The test vectors check the bytes. See journal/go-client.md.
+// The test vectors check the bytes. See journal/client-libraries.md.
 
 var errNotUTF8 = errors.New("the name of a table, a stream or a header is not UTF-8")
 
