@@ -219,3 +219,11 @@ And a subscription to an unknown stream had the name, however long, repeated for
 Tables and request IDs have since been bounded by [a limit on memory](limits.md). What is still
 open: a request that is half sent is held whole, on any number of streams. And a client that
 keeps the 512 MiB full denies large answers to all others.
+
+## By a reader of the event store
+
+**A quarantined segment could be put back over its replacement.** A sync listed the finished segments, synced
+them, and then closed each one whose first offset was still in an intact segment. If one had been quarantined
+meanwhile and a backfill had begun to replace it, that check found the replacement. The damaged segment then
+counted as intact again, overlapped the new one, and hid the rest of its hole from the backfill. The backfill
+runs on another thread, so no test with one thread could meet it. A test now runs it in the middle of the sync.

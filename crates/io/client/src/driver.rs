@@ -207,7 +207,8 @@ impl Driver {
     fn report(&self, node: NodeId, link: LinkId, report: LinkReport) {
         let mut state = self.state.lock();
         if state.links.get(&node).is_some_and(|current| current.id == link) {
-            let has_time = matches!(&report, LinkReport::Described(it) if it.time.is_some());
+            let has_time = matches!(&report, LinkReport::Described(it) if it.time.is_some())
+                && state.dispatcher.is_refresh_prompt(self.now(), node);
             let input = state.input(node, report);
             let has_failed = matches!(input, Input::Broken(_) | Input::Unreachable(_));
             self.step(&mut state, input);

@@ -212,6 +212,12 @@ impl<W> Dispatcher<W> {
         self.router.learn(description);
     }
 
+    /// Whether a description that comes from the node now was asked for only a moment ago. A late one
+    /// has a stale time, which would make a correct wall clock look fast.
+    pub fn is_refresh_prompt(&self, now: Instant, node: NodeId) -> bool {
+        self.refreshes.in_flight_since(node).is_some_and(|asked| now - asked < OVERDUE_AFTER)
+    }
+
     /// Compares the wall clock with the cluster time that a node has just reported.
     pub fn compare_clocks(&mut self, now: Instant, wall_time: Timestamp) {
         self.id_clock.compare(now, wall_time);
