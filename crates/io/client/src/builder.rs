@@ -12,7 +12,7 @@ use kore_wire::{ClusterDescription, DEFAULT_TIMEOUT};
 use rand::seq::SliceRandom;
 use tonic::transport::Endpoint;
 
-use crate::driver::{Driver, wall_time};
+use crate::driver::Driver;
 use crate::transport::{ClientCredentials, ConnectTarget, Grpc, GrpcClient};
 use crate::{Client, Error, advertised};
 
@@ -62,10 +62,7 @@ impl ClientBuilder {
         let client = self.clone().with_map(description.map.clone().ok_or_else(no_map)?);
         client.driver.set_seeds(self, seeds);
         let node = description.node;
-        client.driver.with(|dispatcher| {
-            dispatcher.learn(client.driver.now(), description);
-            dispatcher.compare_clocks(client.driver.now(), wall_time());
-        });
+        client.driver.with(|dispatcher| dispatcher.learn(client.driver.now(), description));
         advertised::check(&seed, node, &client.map(), client.timeout).await?;
         Ok(client)
     }

@@ -148,10 +148,7 @@ impl Client {
     }
 
     pub(crate) async fn commit_for_receipt(&self, batch: Batch) -> Result<Receipt, Error> {
-        match self.call(Request::Batch(batch), self.timeout).await {
-            Response::Final(Ok(receipt)) => Ok(receipt),
-            other => Err(Error::from_unexpected(other)),
-        }
+        Ok(self.commit(batch).await?.receipt)
     }
 
     async fn version(&self, batch: Batch) -> Result<Version, Error> {

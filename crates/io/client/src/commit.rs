@@ -5,8 +5,8 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use kore_model::{
-    AbortReason, Batch, FoundState, Key, NotAttempted, Outcome, Receipt, Request, RequestId,
-    UnknownOutcome,
+    AbortReason, Batch, FoundState, Invalid, Key, NotAttempted, Outcome, Receipt, Request,
+    RequestId, UnknownOutcome,
 };
 
 use crate::outcomes::outcome;
@@ -46,10 +46,24 @@ pub enum CommitFailure {
 impl Client {
     /// Commits the batch atomically. `Ok` means that it was applied exactly once. A batch that
     /// writes is given a generated ID if it has none.
-    pub async fn commit(&self, mut batch: Batch) -> Result<Committed, CommitError> {
-        if batch.id.is_none() && !batch.is_read_only() {
-            batch.id = Some(self.generate_id(&batch));
+    pub async fn commit(&self, batch: Batch) -> Result<Committed, CommitError> {
+        if batch.id.is_some() || batch.is_read_only() {
+            return self.commit_as_is(batch).await;
         }
+        let with_new_id = |batch: Batch| Batch { id: Some(self.generate_id(&batch)), ..batch };
+        match self.commit_as_is(with_new_id(batch)).await {
+            // No copy was run, so a new ID is safe. The refresh shows how fast our clock is.
+            Err(error)
+                if error.failure == CommitFailure::NotAttempted(Invalid::IdFromFuture.into()) =>
+            {
+                _ = self.describe().await;
+                self.commit_as_is(with_new_id(error.batch().clone())).await
+            }
+            result => result,
+        }
+    }
+
+    async fn commit_as_is(&self, batch: Batch) -> Result<Committed, CommitError> {
         let (id, request) = (batch.id.clone(), Arc::new(Request::Batch(batch)));
         let response = self.driver.run(ClientTask::Request(request.clone()), self.timeout).await;
         let is_replay = response.is_replayed();

@@ -271,6 +271,9 @@ impl<W> Dispatcher<W> {
         {
             // Our estimate of cluster time may be wrong.
             self.refreshes.request([node]);
+            if matches!(response, Response::NotAttempted(_)) {
+                self.id_clock.suspect_wall_clock();
+            }
         }
         let confirmation =
             self.calls.get_mut(&correlation_id).and_then(|it| it.pending.confirmation.as_mut());

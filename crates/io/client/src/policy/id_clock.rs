@@ -2,8 +2,8 @@
 //!
 //! The cluster measures an ID's age by cluster time, which is ahead of the true time if the nodes'
 //! clocks were ahead at bootstrap. An ID from a correct wall clock would then be too old from the
-//! start, and an ID from a client whose clock is fast would be refused as from the future. So IDs
-//! are dated by the client's estimate of cluster time. The creation time only sets how long the ID
+//! start, and an ID from a client whose clock is fast would be refused as from the future. So both
+//! are corrected by the client's estimate of cluster time. The creation time only sets how long the ID
 //! is remembered, so no choice of it can make a batch run twice.
 
 use std::time::Duration;
@@ -17,6 +17,9 @@ pub struct IdClock {
     reading: Option<(Timestamp, Instant)>,
     /// How far the wall clock was ahead of cluster time when they were last compared.
     wall_lead: Duration,
+    /// Set once an ID has been refused as from the future. Until then the wall clock is believed,
+    /// because it may be the cluster that is behind, and an operator can move that forward.
+    is_wall_suspect: bool,
 }
 
 impl IdClock {
@@ -26,9 +29,13 @@ impl IdClock {
         self.reading = cluster_time.map(|time| (time, now)).or(self.reading);
     }
 
-    /// Notes how far the wall clock is ahead. Call it only just after a report of cluster time.
+    pub fn suspect_wall_clock(&mut self) {
+        self.is_wall_suspect = true;
+    }
+
+    /// Notes how far a suspect wall clock is ahead. Call it only just after a report of cluster time.
     pub fn compare(&mut self, now: Instant, wall_time: Timestamp) {
-        if let Some((time, at)) = self.reading {
+        if let Some((time, at)) = self.reading.filter(|_| self.is_wall_suspect) {
             self.wall_lead =
                 Duration::from_millis(wall_time.0.saturating_sub((time + (now - at)).0));
         }

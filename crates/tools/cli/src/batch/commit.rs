@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use humantime::format_duration;
 use kore_client::Client;
-use kore_model::{Batch, NotAttempted, Outcome, PartitionId, RequestId, UnknownOutcome};
+use kore_model::{Batch, Invalid, NotAttempted, Outcome, PartitionId, RequestId, UnknownOutcome};
 use tokio::signal::ctrl_c;
 
 use super::abort;
@@ -42,10 +42,22 @@ impl Retry {
     ) -> Result<(), Failure> {
         let given = self.id()?;
         let client = connection.open().await?;
-        batch.id = given.or_else(|| (!batch.is_read_only()).then(|| client.generate_id(&batch)));
-        let (outcome, is_replay) = tokio::select! {
-            report = client.commit_with_report(batch.clone()) => (report.outcome, report.is_replay),
-            Ok(()) = ctrl_c() => (Outcome::Unknown(UnknownOutcome::Interrupted), false),
+        let mut may_redate = given.is_none();
+        let (outcome, is_replay) = loop {
+            batch.id = given
+                .clone()
+                .or_else(|| (!batch.is_read_only()).then(|| client.generate_id(&batch)));
+            let (outcome, is_replay) = tokio::select! {
+                report = client.commit_with_report(batch.clone()) => (report.outcome, report.is_replay),
+                Ok(()) = ctrl_c() => (Outcome::Unknown(UnknownOutcome::Interrupted), false),
+            };
+            if outcome != Outcome::NotAttempted(Invalid::IdFromFuture.into())
+                || !std::mem::take(&mut may_redate)
+            {
+                break (outcome, is_replay);
+            }
+            // This machine's clock is fast. After a refresh, the client dates its IDs by cluster time.
+            client.describe().await?;
         };
         let failure = match outcome {
             Outcome::Committed(receipt) => {

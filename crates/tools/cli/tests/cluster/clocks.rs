@@ -70,6 +70,12 @@ async fn a_cluster_that_was_founded_ahead_serves_once_its_clocks_are_put_right()
 }
 
 #[tokio::test]
+async fn a_client_that_is_ahead_of_the_cluster_corrects_its_ids() {
+    let Some((_clock, kore)) = WallClock::found(-HOUR).await else { return };
+    kore.client.put(key("order"), "paid").await.unwrap();
+}
+
+#[tokio::test]
 async fn clocks_that_have_jumped_count_only_once_an_operator_accepts_them() {
     let Some((clock, kore)) = WallClock::found(-2 * HOUR).await else { return };
     // The client's clock is too far ahead for the IDs that it would make.
