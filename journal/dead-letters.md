@@ -58,3 +58,7 @@ reading. So the format on disk did not change.
 freezes each node, and kills members and replays, with a client timeout of 150 ms. In one run 32,190 events had
 their effects once and in order, and 2,610 were dead letters that were replayed once. In the simulator, the second
 native member is now static.
+
+Failing events are slow to get past. Each costs several commits, one after another, and each retry restarts the
+member's tail. Of that test's events 7.5% fail, and its load does not wait for the members. It passes on one
+core. With a fifth of a core, the members did not clear their backlog in the test's 60 seconds, in five runs of five.
