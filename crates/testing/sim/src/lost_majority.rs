@@ -45,7 +45,8 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
     }
     traffic.start_burst(world);
     traffic.run_for(rng.micros(100..20_000), world)?;
-    let (mut lost, mut dead) = (BTreeSet::from_iter(down), Vec::new());
+    let mut dead: Vec<_> = down.iter().map(|&node| world.cluster.host_of(node)).collect();
+    let mut lost = BTreeSet::from_iter(down);
     for &node in victims {
         let host = world.cluster.host_of(node);
         world.cluster.cut_power(host);
