@@ -57,6 +57,15 @@ to 216 MiB within four seconds of dropping the table, with no traffic (32 partit
 had started at 34 MiB). Scattered deletes should do as well, because shelves close their holes. The
 test in `crates/tools/cli/tests/cluster/limits.rs` deletes every key, and sees writes resume.
 
+## Does freed disk go back?
+
+It did not. An independent review deleted 40% of the rows and waited 150 s. A checkpoint file is rewritten only at
+1.5 to 2.5 times its state, and the log shrinks only as more is written, which a node at its limit does not do.
+So a node that is near its limit now rewrites any file that is a tenth waste, and one that is at its limit keeps an
+eighth of the usual log. Two tests in `limits.rs` waited in vain for a minute before that change.
+
+A node whose live rows alone fill 90% of its limit stays behind, even if its peers have since deleted them.
+
 ## A wrong guess: how long to rest
 
 The gauges first rested for a hundred times as long as a reading had taken by the clock. The first

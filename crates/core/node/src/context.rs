@@ -229,7 +229,12 @@ impl Context<'_> {
 
     /// The fraction of the log's budget that the node has written since the record.
     pub fn wal_age(&self, location: WalLocation) -> f64 {
-        self.state.wal.age(location) as f64 / self.state.config.log_bytes as f64
+        self.state.wal.age(location) as f64 / self.log_budget()
+    }
+
+    /// How many bytes of log to keep. A node at its disk limit keeps less, to make room to catch up.
+    pub fn log_budget(&self) -> f64 {
+        self.state.config.log_bytes as f64 / if self.state.is_at_disk_limit { 8.0 } else { 1.0 }
     }
 
     /// Sends a message to a peer, unless the peer has been retired from the cluster.

@@ -108,8 +108,7 @@ impl RaftGroup {
         bytes: usize,
         cx: &mut Context,
     ) {
-        let (first, size) =
-            (self.truncation_index() + 1, bytes as f64 / cx.state.config.log_bytes as f64);
+        let (first, size) = (self.truncation_index() + 1, bytes as f64 / cx.log_budget());
         let ends = backlog.front().zip(backlog.back());
         let is_whole_backlog = ends.is_some_and(|(oldest, newest)| {
             (oldest.index, newest.index) == (first, self.applied())

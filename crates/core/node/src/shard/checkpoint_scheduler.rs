@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{CutId, Instant, LogIndex};
+use kore_model::{CutId, Instant, LogIndex, Resource};
 use kore_partition::{Partition, rare};
 use rand::Rng;
 
@@ -26,12 +26,17 @@ const DUE_AFTER: Range<Duration> = Duration::from_secs(60)..Duration::from_secs(
 /// A file is rewritten once it is this many times the size of the state. The factor is drawn for
 /// each file, because partitions grow alike and would otherwise all be rewritten at once.
 const GROWTH_MAX: Range<f64> = 1.5..2.5;
+/// A node that is short of disk rewrites a file at once if that would free a tenth of the state's
+/// size, and this much more.
+const WASTE_BYTES_MIN: usize = 16 << 10;
 /// How long a file is kept from being rewritten after a peer has asked for a chunk of it.
 const PIN_DURATION: Duration = Duration::from_secs(5);
 
 /// The schedule of one partition's checkpoints, and the progress of the current one.
 pub(super) struct CheckpointScheduler {
     file_bytes: usize,
+    /// By how much the file exceeded the state when it was new. No rewrite would free that.
+    overhead: usize,
     growth_max: f64,
     /// The file is not a prefix of the state in memory, or is too large, so the next slice starts a
     /// new file.
@@ -49,6 +54,8 @@ pub(super) struct CheckpointScheduler {
 struct InProgress {
     /// Whether the checkpoint started a new file.
     is_fresh: bool,
+    /// The size of the state when it began.
+    state_bytes: usize,
     /// The bytes that a slice may take. It doubles whenever the partition changes faster than it is
     /// written.
     budget: usize,
@@ -63,6 +70,7 @@ impl CheckpointScheduler {
     pub fn new(file_bytes: Option<usize>, cx: &mut Context) -> Self {
         Self {
             file_bytes: file_bytes.unwrap_or(0),
+            overhead: 0,
             growth_max: cx.state.rng.random_range(GROWTH_MAX),
             needs_new_file: file_bytes.is_none(),
             progress: None,
@@ -101,18 +109,41 @@ impl CheckpointScheduler {
 
     pub fn is_due(&self, partition: &Partition, raft: &RaftGroup, cx: &Context) -> bool {
         let is_urgent = raft.is_restoring() || cx.now.instant >= self.due_at;
-        !self.is_busy()
-            && partition.index() > raft.checkpoint_index()
-            && (is_urgent || raft.uncheckpointed_age(cx) > self.due_age)
+        let is_stale = || {
+            partition.index() > raft.checkpoint_index()
+                && (is_urgent || raft.uncheckpointed_age(cx) > self.due_age)
+        };
+        !self.is_busy() && (is_stale() || self.wastes_scarce_disk(partition, cx))
+    }
+
+    fn is_pinned(&self, cx: &Context) -> bool {
+        cx.now.instant < self.pinned_until || self.cut.is_some()
+    }
+
+    /// Whether the node is short of disk, and a rewrite would give some back. On a full file system
+    /// there is no room for one.
+    fn wastes_scarce_disk(&self, partition: &Partition, cx: &Context) -> bool {
+        let is_short = cx.state.is_at_disk_limit || cx.is_short_of(cx.id(), Resource::Disk);
+        is_short && !cx.state.is_disk_full && !self.is_pinned(cx) && {
+            let bytes = partition.stats().bytes;
+            self.file_bytes > self.overhead + bytes + bytes / 10 + WASTE_BYTES_MIN
+        }
     }
 
     pub fn begin(&mut self, partition: &mut Partition, cx: &mut Context) {
         let slice = cx.state.config.slice_bytes;
-        let bytes_max = (self.growth_max * partition.stats().bytes as f64) as usize + slice;
-        let is_pinned = cx.now.instant < self.pinned_until || self.cut.is_some();
-        self.needs_new_file |= self.file_bytes > bytes_max && !is_pinned;
+        let state_bytes = partition.stats().bytes;
+        let bytes_max = (self.growth_max * state_bytes as f64) as usize + slice;
+        self.needs_new_file |= self.wastes_scarce_disk(partition, cx);
+        self.needs_new_file |= self.file_bytes > bytes_max && !self.is_pinned(cx);
         self.write(
-            InProgress { is_fresh: false, budget: slice, unsaved: usize::MAX, end_index: None },
+            InProgress {
+                is_fresh: false,
+                state_bytes,
+                budget: slice,
+                unsaved: usize::MAX,
+                end_index: None,
+            },
             partition,
             cx,
         );
@@ -126,8 +157,18 @@ impl CheckpointScheduler {
             return self.write(progress, partition, cx);
         };
         let next = Self::new(Some(self.file_bytes), cx);
-        let growth_max = if progress.is_fresh { next.growth_max } else { self.growth_max };
-        *self = Self { pinned_until: self.pinned_until, growth_max, cut: self.cut.take(), ..next };
+        let state_bytes = progress.state_bytes.max(partition.stats().bytes);
+        let (growth_max, overhead) = match progress.is_fresh {
+            true => (next.growth_max, self.file_bytes.saturating_sub(state_bytes)),
+            false => (self.growth_max, self.overhead),
+        };
+        *self = Self {
+            pinned_until: self.pinned_until,
+            growth_max,
+            overhead,
+            cut: self.cut.take(),
+            ..next
+        };
         raft.set_checkpoint_index(index);
         raft.truncate_to_checkpoint(cx);
     }

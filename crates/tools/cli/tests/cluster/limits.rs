@@ -60,6 +60,19 @@ async fn deleting_keys_gives_memory_back() {
 }
 
 #[tokio::test]
+async fn deleting_two_keys_in_five_gives_disk_back() {
+    let kore = start("--disk-limit=128MiB").await;
+    let keys = |number| (0..KEYS_PER_BATCH).map(move |n| key(format!("{number}/{n}")));
+    let puts = |number| keys(number).fold(Batch::new(), |batch, key| batch.put(key, &VALUE[..]));
+    let batches = fill(&kore, Resource::Disk, puts).await;
+
+    for number in (0..batches).filter(|number| number % 5 < 2) {
+        committed(kore.client.commit_outcome(keys(number).fold(Batch::new(), Batch::delete)).await);
+    }
+    until_there_is_room(&kore).await;
+}
+
+#[tokio::test]
 async fn dropping_a_stream_gives_disk_back() {
     let kore = start("--disk-limit=64MiB").await;
     let append =
@@ -134,4 +147,29 @@ async fn a_follower_stops_at_its_disk_limit_and_catches_up_when_it_has_room() {
 
     std::fs::remove_file(ballast(&kore, 2)).unwrap();
     until("it has every key", async || keys().await == 30 * KEYS_PER_BATCH).await;
+}
+
+/// Its log and its checkpoints are mostly values that have since been overwritten.
+#[tokio::test]
+async fn a_follower_at_its_disk_limit_frees_what_it_can_and_catches_up() {
+    let mut kore = start("--disk-limit=64MiB").await;
+    kore.settle().await;
+    let status = async || kore.client.node_status(kore.nodes.address(2)).await.unwrap();
+    let keys = async || status().await.replicas.iter().map(|it| it.keys as usize).sum::<usize>();
+    for number in 0..80 {
+        let keys = (0..KEYS_PER_BATCH).map(|n| key(format!("{}/{n}", number % 10)));
+        let puts = keys.fold(Batch::new(), |batch, key| batch.put(key, &VALUE[..]));
+        committed(kore.client.commit_outcome(puts).await);
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let room = (62 << 20) - status().await.disk.used;
+    std::fs::write(ballast(&kore, 2), vec![1; room as usize]).unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+
+    for partition in 0..Kore::PARTITIONS {
+        let put = Batch::new().put(kore.key_on(partition, "more"), "data");
+        committed(kore.client.commit_outcome(put).await);
+    }
+    let all = 10 * KEYS_PER_BATCH + Kore::PARTITIONS as usize;
+    until("it has every key", async || keys().await == all).await;
 }
