@@ -61,6 +61,7 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Clu
     }
     let index = StatusIndex::new(map, statuses);
     findings.add(index.broken_links());
+    findings.add(small_racks(map));
     for (group, placement) in map.groups() {
         let is_draining = |node: &NodeId| map.members[node].state != NodeState::Active;
         let draining =
@@ -130,6 +131,28 @@ fn node_causes(status: &NodeStatus) -> impl Iterator<Item = ProblemCause> {
         status.disk.is_near.then_some(ProblemCause::NearLimit { node, resource: Resource::Disk }),
     ];
     causes.into_iter().flatten()
+}
+
+/// The racks whose nodes hold over a quarter more replicas than those of the largest rack.
+fn small_racks(map: &ClusterMap) -> Vec<ProblemCause> {
+    let mut held = BTreeMap::<_, usize>::new();
+    for node in map.partitions.iter().flat_map(|placement| &placement.replicas) {
+        *held.entry(*node).or_default() += 1;
+    }
+    // A node that holds nothing has only just joined.
+    let mut racks = BTreeMap::<_, Vec<_>>::new();
+    for (node, count) in held {
+        racks.entry(&map.members[&node].rack).or_default().push(count);
+    }
+    let mean = |counts: &[usize]| counts.iter().sum::<usize>() / counts.len();
+    let Some(largest) = racks.values().max_by_key(|it| it.len()) else { return Vec::new() };
+    let others_each = mean(largest);
+    let cause = |(rack, counts): (&&String, &Vec<usize>)| {
+        let (rack, replicas_each) = (rack.to_string(), mean(counts));
+        (counts.len() < largest.len() && replicas_each > others_each + others_each / 4 + 1)
+            .then_some(ProblemCause::SmallRack { rack, replicas_each, others_each })
+    };
+    racks.iter().filter_map(cause).collect()
 }
 
 /// What is wrong with a replica, by its own account.

@@ -109,6 +109,12 @@ pub enum ProblemCause {
     Moving,
     /// The cluster is set up with too few replicas to survive the loss of a node.
     NoRedundancy,
+    /// A rack has so few nodes that each holds many more replicas than those of other racks.
+    SmallRack {
+        rack: String,
+        replicas_each: usize,
+        others_each: usize,
+    },
 }
 
 /// A set of Raft groups. It is empty for a problem of a whole node.
@@ -122,13 +128,16 @@ impl Problem {
     /// Whether it makes the cluster unhealthy. The others are planned operations, or conditions
     /// that the cluster tolerates.
     pub fn is_fault(&self) -> bool {
-        use ProblemCause::{Draining, Moving, NoRedundancy, Slow, Unreachable, WrongClock};
+        use ProblemCause::{
+            Draining, Moving, NoRedundancy, Slow, SmallRack, Unreachable, WrongClock,
+        };
         !matches!(
             self.cause,
             ProblemCause::TornBatches
                 | Draining { .. }
                 | Moving
                 | NoRedundancy
+                | SmallRack { .. }
                 | WrongClock { .. }
                 | Slow { .. }
                 | Unreachable { fate: ReplacementStatus::Replaced, .. }
@@ -199,6 +208,10 @@ impl Display for Problem {
             ProblemCause::NoRedundancy => {
                 write!(f, "Fewer than three replicas in {groups}.\n  ")?;
                 write!(f, "They are unavailable while a node that holds them is stopped.")
+            }
+            ProblemCause::SmallRack { rack, replicas_each, others_each } => {
+                write!(f, "Rack {rack} is small: its nodes hold {replicas_each} replicas each, ")?;
+                write!(f, "and others {others_each}.\n  They will fill up first. Add nodes to it.")
             }
             ProblemCause::NearLimit { node, resource } => {
                 write!(

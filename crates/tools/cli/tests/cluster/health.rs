@@ -38,6 +38,17 @@ async fn a_lone_node_is_healthy_and_says_that_it_cannot_be_stopped() {
 }
 
 #[tokio::test]
+async fn a_small_rack_is_named_but_is_no_fault() {
+    let own_flags = ["a", "b", "c", "c"].map(|rack| vec![format!("--rack={rack}")]).into();
+    let kore = Kore::start_with(Options { own_flags, ..Kore::options(4) }).await;
+    until("the status names the rack", async || {
+        let status = kore.run("cluster status --wait 60s").text().to_owned();
+        status.contains("Rack a is small") && !status.contains("Rack c")
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_node_that_answers_from_a_hung_disk_is_not_healthy() {
     let mut kore = Kore::start(3).await;
     kore.settle().await;
