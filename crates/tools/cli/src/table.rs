@@ -8,6 +8,7 @@ use kore_model::{Add, Batch, Expect, Mutation, Name, Retention, Version};
 use serde::Serialize;
 
 use crate::batch::{Lookup, Retry};
+use crate::confirm::confirm;
 use crate::connection::Connection;
 use crate::data::JsonBytes;
 use crate::document::table_key;
@@ -35,7 +36,12 @@ Examples:
     },
     /// Drop a table, and all its keys for good
     #[command(after_help = "Example:\n  kore table drop orders")]
-    Drop { table: Name },
+    Drop {
+        table: Name,
+        /// Do not ask
+        #[arg(long)]
+        yes: bool,
+    },
     /// List the tables
     #[command(after_help = "Example:\n  kore table list --json")]
     List,
@@ -131,7 +137,11 @@ impl Verb {
                 };
                 names::Change { outcome: "created", kind: "table", name }.report(result, output)
             }
-            Self::Drop { table: name } => {
+            Self::Drop { table: name, yes } => {
+                if !yes {
+                    let warning = format!("All the keys of {name} will be deleted for good.");
+                    confirm("dropping a table", &warning, name.as_ref())?;
+                }
                 let result = connection.open().await?.drop_table(name.clone()).await;
                 names::Change { outcome: "dropped", kind: "table", name }.report(result, output)
             }

@@ -16,6 +16,7 @@ use self::read::Reading;
 pub use self::read::{Line, Selection, parse_time};
 use self::replay::Replay;
 use crate::batch::Retry;
+use crate::confirm::confirm;
 use crate::connection::Connection;
 use crate::data::JsonBytes;
 use crate::failure::Failure;
@@ -42,7 +43,12 @@ pub enum Verb {
     },
     /// Drop a stream, and all its events for good
     #[command(after_help = "Example:\n  kore stream drop payments")]
-    Drop { stream: Name },
+    Drop {
+        stream: Name,
+        /// Do not ask
+        #[arg(long)]
+        yes: bool,
+    },
     /// List the streams
     #[command(after_help = "Example:\n  kore stream list --json")]
     List,
@@ -106,7 +112,11 @@ impl Verb {
                 let result = client.create_stream(name.clone(), partitions, retention).await;
                 names::Change { outcome: "created", kind: "stream", name }.report(result, output)
             }
-            Self::Drop { stream: name } => {
+            Self::Drop { stream: name, yes } => {
+                if !yes {
+                    let warning = format!("All the events of {name} will be deleted for good.");
+                    confirm("dropping a stream", &warning, name.as_ref())?;
+                }
                 let result = connection.open().await?.drop_stream(name.clone()).await;
                 names::Change { outcome: "dropped", kind: "stream", name }.report(result, output)
             }

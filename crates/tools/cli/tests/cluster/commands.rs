@@ -36,7 +36,8 @@ async fn tables_are_made_written_read_and_dropped() {
 
     kore.run("table delete stock pears --if-present").text();
     assert!(kore.run("table get stock pears").text().contains("absent"));
-    kore.run("table drop stock").text();
+    kore.run("table drop stock").failed(2, &["needs --yes", "Nothing was changed."]);
+    kore.run("table drop stock --yes").text();
     assert_eq!(kore.run("--json table list").json(), json!({"tables": ["orders"]}));
 }
 
@@ -64,7 +65,8 @@ async fn streams_are_made_written_read_and_dropped() {
     let text = kore.run("stream fetch audit --from 1 --limit 1");
     assert_eq!(text.text(), format!("1\t1\t{time}\t-\tb\th=1\n"));
 
-    kore.run("stream drop audit").text();
+    kore.run("stream drop audit").failed(2, &["needs --yes", "Nothing was changed."]);
+    kore.run("stream drop audit --yes").text();
     kore.run("stream fetch audit").failed(4, &["no stream named `audit`", "kore stream list"]);
 }
 
