@@ -68,9 +68,10 @@ None of these was measured on its own, and the simulator corrected two of them.
 - **The first placement** put the last 96 of 4,096 partitions on the first 98 nodes, which the planner would then
   have had to even out. They are now spread round the ring.
 - **Repair** was bounded only for each node. At most 256 partitions now move at once, those with the fewest copies
-  first. A move that silent nodes hold up does not count, so it cannot stop the rest. At first a move counted only
-  if some report named its leader, and the 1,000-node simulation passed the bound. We take that for leads that passed
-  between two polls.
+  first. A move that silent nodes hold up does not count, so it cannot stop the rest. At first only the planner kept
+  count, and the 1,000-node simulation passed the bound twice, the second time with 272. We first blamed reports
+  that named no leader. The likelier cause is a plan made from a map that lacked the last plan's moves. The map
+  itself now enforces the bound.
 - **A network partition** already replaced nobody while a quarter of the nodes were silent. But once it had half
   healed, the rest were overdue, and were replaced at once. Their wait now starts again. The 1,000-node simulation
   then found the same at the other end. The cut came in the middle of a round of polls, so the map had under a quarter
@@ -109,7 +110,9 @@ run short of, and their time is counted from the last join, so it says little. T
 
 **In the simulator,** `large_cluster.rs` tells one story under traffic, on 70 nodes in every test run and on 1,000
 by hand. Three racks of ten are cut off for twice `--replace-after`, and then the control leader's rack loses power.
-On 1,000 nodes it failed twice, on the two mistakes in repair that are described above.
+On 1,000 nodes a change reached every node within 0.1 s, no replica moved during the cut, and every group had a leader
+0.3 s after the rack was lost. **The story has not yet run to its end at that size.** It failed three times on the
+mistakes in repair that are described above, so the rack's whole repair and the check of the history are shown only on 70.
 
 **On real processes,** with `kore bench orders --uniform --expect-faults`. The machine had a load average of 150 to
 270 on its 32 cores, and the nodes had a low priority, so the latencies mean nothing.

@@ -187,11 +187,7 @@ impl ClusterMap {
                     self.members.entry(node).and_modify(|member| member.silent_since = since);
                 }
             }
-            MetadataChange::StartMoves(moves) => {
-                for change in moves {
-                    self.start_move(change);
-                }
-            }
+            MetadataChange::StartMoves(moves) => self.start_moves(moves),
             MetadataChange::FinishMoves(groups) => {
                 for (group, moves) in groups {
                     self.finish_move(group, moves);

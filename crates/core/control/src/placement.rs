@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, ClusterMember, GroupId};
 
+/// The most partitions that may be moving at once in the whole cluster. After the loss of a rack,
+/// the rest wait their turn, so that repair takes a bounded share of the network.
+pub(crate) const MOVING_MAX: usize = 256;
+
 /// The nodes that hold one Raft group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
@@ -68,7 +72,35 @@ impl Placement {
 }
 
 impl ClusterMap {
-    pub(crate) fn start_move(&mut self, PlacementChange { group, after, to }: PlacementChange) {
+    /// Starts the moves in order, and passes over any that would exceed [`MOVING_MAX`]. The planner
+    /// keeps to that too, but it may have planned from a map that lacked its own last moves.
+    pub(crate) fn start_moves(&mut self, changes: Vec<PlacementChange>) {
+        let mut moving = self.partitions.iter().filter(|it| self.is_moving_freely(it)).count();
+        for change in changes {
+            let group = change.group;
+            let is_counted = |map: &Self| {
+                group != GroupId::Control
+                    && map.placement(group).is_some_and(|it| map.is_moving_freely(it))
+            };
+            let copies = self.placement(group).is_some_and(|it| !it.is_on(&change.to));
+            let was_counted = is_counted(self);
+            if moving < MOVING_MAX || !copies || was_counted || group == GroupId::Control {
+                self.start_move(change);
+                moving = moving + usize::from(is_counted(self)) - usize::from(was_counted);
+            }
+        }
+    }
+
+    /// Whether the group is moving, and silent nodes do not hold that up. A move that is stuck must
+    /// not count against [`MOVING_MAX`], or it could stop all repair.
+    pub(crate) fn is_moving_freely(&self, placement: &Placement) -> bool {
+        let silent = |nodes: &[NodeId]| nodes.iter().filter(|&&node| self.is_silent(node)).count();
+        !placement.leaving.is_empty()
+            && silent(&placement.replicas) == 0
+            && 2 * silent(&placement.leaving) < placement.replicas.len()
+    }
+
+    fn start_move(&mut self, PlacementChange { group, after, to }: PlacementChange) {
         let is_eligible = |node: &NodeId| {
             self.members.get(node).is_some_and(ClusterMember::is_available)
                 || self.placement(group).is_some_and(|it| it.replicas.contains(node))

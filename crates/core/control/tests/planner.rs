@@ -416,3 +416,19 @@ fn nobody_is_replaced_in_a_network_partition_that_the_map_shows_only_part_of() {
     fleet.run(30);
     assert_eq!(fleet.copied, 0);
 }
+
+#[test]
+fn the_map_bounds_the_moves_of_a_planner_that_has_not_seen_the_last_ones() {
+    let mut fleet = Fleet::new(4, 1);
+    for partitions in [0..200, 200..400] {
+        let to_spare = |partition: u32| {
+            let from = &fleet.map.partitions[partition as usize].replicas;
+            let spare = (1..=4).map(NodeId).find(|node| !from.contains(node)).unwrap();
+            let to = vec![from[0], from[1], spare];
+            PlacementChange { group: PartitionId(partition).into(), after: 0, to }
+        };
+        let moves = partitions.map(to_spare).collect();
+        fleet.apply(MetadataChange::StartMoves(moves)).unwrap();
+    }
+    assert_eq!(moving(&fleet).len(), 256);
+}

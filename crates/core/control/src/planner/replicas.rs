@@ -10,13 +10,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use kore_model::NodeId;
 
 use super::view::PlannerView;
+use crate::placement::MOVING_MAX;
 use crate::{GroupId, Placement, PlacementChange};
 
 /// The most replicas that may be moving to one node at once. The node throttles their bytes itself.
 const INCOMING_MAX: usize = 32;
-/// The most partitions that may be moving at once in the whole cluster. After the loss of a rack,
-/// the rest wait their turn, so that repair takes a bounded share of the network.
-const MOVING_MAX: usize = 256;
 /// Nodes count as balanced when they differ by no more than this many replicas, or by the mean
 /// divided by [`TOLERANCE_DIVISOR`].
 const TOLERANCE_MIN: usize = 2;

@@ -101,15 +101,9 @@ impl<'a> PlannerView<'a> {
             && replica_reports().flatten().any(|it| it.leads)
     }
 
-    /// Whether the group's move is unfinished, and is not held up by silent nodes. That no report
-    /// names a leader proves little, as the lead often passes between the polls of two replicas.
+    /// Whether the group's move is unfinished, and is not held up by silent nodes.
     pub fn is_move_advancing(&self, group: GroupId) -> bool {
-        let placement = self.placement(group);
-        let silent = |nodes: &[NodeId]| nodes.iter().filter(|&&node| self.is_silent(node)).count();
-        !placement.leaving.is_empty()
-            && !self.is_move_complete(group)
-            && silent(&placement.replicas) == 0
-            && (self.has_leader(group) || 2 * silent(&placement.leaving) < placement.replicas.len())
+        self.map.is_moving_freely(self.placement(group)) && !self.is_move_complete(group)
     }
 
     /// Whether the group has no move in progress.
