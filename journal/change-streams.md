@@ -41,9 +41,15 @@ A delete of an absent key publishes nothing. Otherwise a timer that had fired an
 both fired and cancelled. An expiry carries the row's value, since that is a timer's payload, but only up to
 4 KiB: one command expires 8,192 rows, and with values of 1 MiB it would publish 8 GiB.
 
+## What other tables pay
+
+With scans and change streams both added (`6ec0c22`) and not used, the simulator's trace hash over 200 seeds is
+that of the commit before. The commit protocol's cost example gave 45 µs of CPU for an update, against 46 before. Each
+is the mean of 15 readings that ranged from 33 to 59 on a busy machine, so that rules out only a large cost.
+
 ## What the tests found
 
-In 3,000 seeds of the simulator, 233,119 timers fired and 26,084 were cancelled, and every stream folded to its
+In 3,000 seeds of the simulator, 247,579 timers fired and 27,503 were cancelled, and every stream folded to its
 table. So did the fault suite's, through each of its scenarios. Seven mutants of these rules are each caught within
 200 seeds (`cargo xtask mutants tables-`).
 
