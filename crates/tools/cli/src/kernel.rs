@@ -63,3 +63,11 @@ fn interrupted_core(disk: &Path) -> Option<usize> {
     }
     busiest.filter(|&(count, _)| count > 0).map(|(_, core)| core)
 }
+
+/// Ends the process with success, and runs no exit handlers. A node's threads are never joined, and
+/// a library's handler may free what they are using: libfaketime's unmaps a semaphore.
+#[expect(unsafe_code, reason = "the standard library has no exit without handlers")]
+pub fn exit_now() -> ! {
+    // SAFETY: `_exit` takes no pointer, and may be called at any time from any thread.
+    unsafe { libc::_exit(0) }
+}

@@ -8,7 +8,8 @@ use tracing_subscriber::EnvFilter;
 use crate::failure::{Failure, Kind};
 use crate::kernel;
 
-/// Returns after a planned stop, or if the node cannot start. `KORE_LOG` sets how much it logs.
+/// Exits after a planned stop, and returns only if the node cannot start. `KORE_LOG` sets how much
+/// it logs.
 pub fn run(args: ServeArgs) -> Result<(), Failure> {
     let filter = EnvFilter::try_from_env("KORE_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
@@ -17,5 +18,6 @@ pub fn run(args: ServeArgs) -> Result<(), Failure> {
         LogFormat::Json => log.with_writer(stderr).json().flatten_event(true).init(),
     }
     kernel::raise_open_files_limit();
-    kore_server::run(args).map_err(|error| Failure::new(Kind::Failed, error))
+    kore_server::run(args).map_err(|error| Failure::new(Kind::Failed, error))?;
+    kernel::exit_now()
 }
