@@ -13,6 +13,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::time::{Duration, Instant};
 
+use super::neighbours::Neighbours;
 use crate::os::machine::{self, IdleClock};
 
 /// How often claims are reviewed. The kernel counts idle time in hundredths of a second, so a
@@ -52,6 +53,8 @@ pub struct CoreClaims {
     reviewed: Instant,
     spare: usize,
     is_short: bool,
+    neighbours: Neighbours,
+    share: Option<usize>,
 }
 
 #[derive(Default)]
@@ -90,6 +93,12 @@ impl CoreClaims {
             reviewed: Instant::now(),
             spare: cores.len().div_ceil(ASSUMED_SPARE_RATIO),
             is_short: false,
+            neighbours: Neighbours::new(&format!(
+                "{}+{}",
+                cores.first().unwrap_or(&0),
+                cores.len()
+            )),
+            share: None,
             cores,
         }
     }
@@ -108,6 +117,11 @@ impl CoreClaims {
         self.is_short
     }
 
+    /// How many of the cores are this node's, if other busy nodes use the same ones.
+    pub fn share(&self) -> Option<usize> {
+        self.share
+    }
+
     /// Deducts the cores of threads that were just added, and will soon be busy.
     pub fn use_spare(&mut self, threads: usize) {
         self.spare = self.spare.saturating_sub(threads);
@@ -121,6 +135,13 @@ impl CoreClaims {
         }
         self.reviewed = Instant::now();
         let is_quiet = usage.iter().all(|it| it.running + it.waiting < QUIET);
+        self.share = if is_quiet {
+            self.neighbours.withdraw();
+            None
+        } else {
+            let nodes = self.neighbours.count_busy();
+            (nodes > 1).then(|| (self.claimable / nodes).max(1))
+        };
         if let Some(idle) = if is_quiet { None } else { self.clock.lap() } {
             return self.assign(usage, &idle);
         }

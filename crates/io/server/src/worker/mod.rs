@@ -10,6 +10,7 @@ pub mod balancer;
 pub mod cores;
 pub mod driver;
 pub mod event_loop;
+mod neighbours;
 pub mod outgoing;
 pub mod pool;
 pub mod replay;

@@ -141,6 +141,7 @@ impl ThreadPool {
             shards: shares(|slot| &slot.spent),
             spare_cores: claims.as_ref().map_or(slots.len(), CoreClaims::spare),
             is_short_of_cores: claims.as_ref().is_some_and(CoreClaims::is_short),
+            share: claims.as_ref().and_then(CoreClaims::share),
         };
         let before = scaler.threads();
         let assignment = scaler.step(&sample);

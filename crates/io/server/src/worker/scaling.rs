@@ -57,6 +57,9 @@ pub struct LoadSample {
     pub spare_cores: usize,
     /// Some of the threads have cores of their own, and there are none for the rest.
     pub is_short_of_cores: bool,
+    /// The node's share of the cores, if it has busy neighbours. It may have that many threads
+    /// whatever is spare, and no more.
+    pub share: Option<usize>,
 }
 
 /// The assignment of shards to threads, both numbered from 0. There are as many of each.
@@ -72,6 +75,7 @@ pub struct Scaler {
     uncounted: [Vec<f64>; 3],
     spare_cores: usize,
     is_short_of_cores: bool,
+    share: Option<usize>,
     /// The periods in a row in which one thread fewer would have sufficed. A thread is removed at
     /// `shrink_after`.
     surplus_periods: u32,
@@ -92,6 +96,7 @@ impl Scaler {
             uncounted: [(); 3].map(|()| zeroes.clone()),
             spare_cores: shards,
             is_short_of_cores: false,
+            share: None,
             loads: zeroes,
             surplus_periods: 0,
             shrink_after: SHRINK_AFTER_PERIODS,
@@ -104,6 +109,10 @@ impl Scaler {
     pub fn step(&mut self, sample: &LoadSample) -> &[usize] {
         let LoadSample { threads, behind, shards, .. } = sample;
         (self.spare_cores, self.is_short_of_cores) = (sample.spare_cores, sample.is_short_of_cores);
+        self.share = sample.share;
+        if let Some(share) = self.share {
+            (self.spare_cores, self.is_short_of_cores) = (share, false);
+        }
         let [of_shards, of_threads, of_behind] = &mut self.uncounted;
         smooth(&mut self.weights, of_shards, shards, SMOOTHING);
         smooth(&mut self.loads, of_threads, threads, SMOOTHING);
@@ -112,6 +121,12 @@ impl Scaler {
         self.since_shrinking = self.since_shrinking.saturating_add(1);
         if self.since_shrinking.is_multiple_of(SHRINK_AFTER_PERIODS_MAX) {
             self.shrink_after = (self.shrink_after / 2).max(SHRINK_AFTER_PERIODS);
+        }
+        if self.is_over_share()
+            && let Some(fewer) = self.with_one_fewer()
+        {
+            (self.assignment, self.loads) = fewer;
+            return &self.assignment;
         }
         let is_behind = |thread: usize| self.behind[thread] > BEHIND;
         let fewer = self
@@ -135,6 +150,10 @@ impl Scaler {
         self.active_threads().count()
     }
 
+    fn is_over_share(&self) -> bool {
+        self.share.is_some_and(|share| self.threads() > share)
+    }
+
     /// Moves shards off the busiest threads, to new ones if need be. Returns whether it moved any.
     fn offload_busiest(&mut self) -> bool {
         let Some(busiest) = self.busiest_shared() else { return false };
@@ -147,7 +166,8 @@ impl Scaler {
         let is_behind =
             |thread| self.behind[thread] > BEHIND && self.shards_on(thread).nth(1).is_some();
         let needs_help = !self.is_short_of_cores && self.active_threads().any(is_behind);
-        let added = wanted.min(self.spare_cores).max(needs_help.into());
+        let room = self.share.map_or(usize::MAX, |share| share.saturating_sub(self.threads()));
+        let added = wanted.min(self.spare_cores).max(needs_help.into()).min(room);
         if added == 0 {
             return false;
         }
@@ -205,7 +225,8 @@ impl Scaler {
         for shard in self.shards_on(retired) {
             let to = min_by_key(others.iter().copied(), |thread| loads[thread])?;
             (assignment[shard], loads[to]) = (to, loads[to] + MERGED_COST * self.load_of(shard));
-            if loads[to] > if self.spare_cores == 0 { PEAK_LOAD_WITHOUT_SPARE } else { LOW_LOAD } {
+            let peak = if self.spare_cores == 0 { PEAK_LOAD_WITHOUT_SPARE } else { LOW_LOAD };
+            if loads[to] > peak && !self.is_over_share() {
                 return None;
             }
         }
@@ -300,6 +321,7 @@ mod tests {
                 shards,
                 spare_cores: spare,
                 is_short_of_cores: false,
+                share: None,
             });
             moves += now.iter().zip(&assignment).filter(|(now, before)| now != before).count();
         }
@@ -383,6 +405,7 @@ mod tests {
                     shards,
                     spare_cores,
                     is_short_of_cores,
+                    share: None,
                 });
             }
             assert!(scaler.threads() > 1, "with {spare_cores} spare cores");
@@ -401,9 +424,28 @@ mod tests {
                 shards,
                 spare_cores: 0,
                 is_short_of_cores: true,
+                share: None,
             });
         }
         assert!((5..=6).contains(&scaler.threads()), "{}", scaler.threads());
+    }
+
+    #[test]
+    fn a_node_with_busy_neighbours_gets_its_share_of_threads_and_no_more() {
+        for mut scaler in [idle(20), Scaler::new(20, 1)] {
+            for _ in 0..SECOND / 2 {
+                let threads = wanted(&scaler, &[0.4; 20]).iter().map(|it| it.min(1.0)).collect();
+                scaler.step(&LoadSample {
+                    threads,
+                    behind: vec![1.0; 20],
+                    shards: vec![0.4; 20],
+                    spare_cores: 0,
+                    is_short_of_cores: true,
+                    share: Some(6),
+                });
+            }
+            assert_eq!(scaler.threads(), 6);
+        }
     }
 
     #[test]
