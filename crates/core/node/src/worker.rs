@@ -119,14 +119,6 @@ impl Worker {
         }
     }
 
-    /// Does the part of [`Self::finish`] that clients are waiting for, which is everything but the
-    /// followers' applying. A driver may call it to get that part out first, but need not.
-    pub fn finish_leaders(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        if let Role::Shard(shard) = &mut self.role {
-            shard.finish_leaders(&mut Context { now, state: &mut self.state, effects });
-        }
-    }
-
     /// Ends an iteration: proposes, replicates, applies, and asks for at most one write to the log.
     /// The more steps an iteration has, the more of them share each entry, message and flush. See
     /// `journal/rounds.md`.

@@ -30,8 +30,8 @@ pub struct Shape {
     pub hot_batches_per_second: u32,
     /// Whether clients confirm their gets themselves.
     pub fast_gets: bool,
-    /// Whether workers call `finish_leaders` before `finish`, as the server's do.
-    pub finishes_leaders_first: bool,
+    /// Whether workers get their ticks after their other inputs, as the server's do.
+    pub ticks_last: bool,
     /// Whether partitions keep migrating between shards.
     pub migrates_partitions: bool,
     /// Whether one node's wall clock may go wrong.
@@ -71,7 +71,7 @@ impl Shape {
             queued_bytes: 128 << 20,
             hot_batches_per_second: u32::MAX,
             fast_gets: false,
-            finishes_leaders_first: false,
+            ticks_last: false,
             migrates_partitions: false,
             wrong_clock: false,
             clock_jumps: false,
@@ -123,7 +123,7 @@ impl Shape {
             jobs_per_iteration: rng.pick(&[1, 2, 128, 128]),
             hot_batches_per_second: rng.pick(&[1, 1, 20, u32::MAX]),
             migrates_partitions: rng.percent(40),
-            finishes_leaders_first: rng.percent(75),
+            ticks_last: rng.percent(75),
             fast_gets: rng.percent(70),
             ..Self::plain(nodes, settings.partitions)
         }

@@ -277,14 +277,6 @@ impl Shard {
         }
     }
 
-    pub fn finish_leaders(&mut self, cx: &mut Context) {
-        self.replicas.process_ready(
-            |replica| replica.raft.is_leader(),
-            |it| it.process_ready(&mut self.routes, cx),
-        );
-        cx.state.wal.close_chunk(cx.now.instant, cx.effects);
-    }
-
     pub fn finish(&mut self, cx: &mut Context) {
         if self.is_halted {
             return;
@@ -297,8 +289,7 @@ impl Shard {
             self.replicas
                 .visit_all(|replica| replica.on_leaders_changed(&new_leaders, cx.now.instant));
         }
-        self.replicas
-            .process_ready(|_| true, |replica| replica.process_ready(&mut self.routes, cx));
+        self.replicas.process_ready(|replica| replica.process_ready(&mut self.routes, cx));
         cx.state.wal.close_chunk(cx.now.instant, cx.effects);
         // This comes after the write, so that the system worker's next mark covers that write.
         let all_proven = |_: &mut u64| self.replicas.iter().all(|replica| replica.raft.is_proven());

@@ -102,19 +102,13 @@ impl ReplicaTable {
         }
     }
 
-    /// Processes each ready replica that `is_selected`. The others stay ready.
-    pub fn process_ready(
-        &mut self,
-        is_selected: fn(&PartitionReplica) -> bool,
-        mut process_ready: impl FnMut(&mut PartitionReplica),
-    ) {
+    /// Processes each replica that is ready.
+    pub fn process_ready(&mut self, mut process_ready: impl FnMut(&mut PartitionReplica)) {
         self.ready.retain(|id| {
             let PartitionSlot::Present(at) = self.slots[id.0 as usize] else { return false };
             let replica = &mut self.replicas[at as usize];
-            if is_selected(replica) {
-                replica.is_ready = false;
-                process_ready(replica);
-            }
+            replica.is_ready = false;
+            process_ready(replica);
             replica.is_ready
         });
     }

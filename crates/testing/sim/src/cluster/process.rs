@@ -328,7 +328,7 @@ impl Cluster {
 
     pub(super) fn wake(&mut self, host: HostId, worker: WorkerId) {
         let (now, mut effects) = (self.clocks(host), Vec::new());
-        let (time, finishes_leaders_first) = (self.now(), self.shape.finishes_leaders_first);
+        let (time, ticks_last) = (self.now(), self.shape.ticks_last);
         let process = self.running(host);
         let thread = &mut process.threads[worker.0];
         if time < thread.stalled_until {
@@ -337,13 +337,12 @@ impl Cluster {
         }
         thread.is_waking = false;
         if !process.is_paused {
-            if finishes_leaders_first {
+            if ticks_last {
                 let is_urgent =
                     |it: &mut Input| !matches!(it, Input::Tick | Input::MigrateOut { .. });
                 for input in thread.inbox.extract_if(.., is_urgent) {
                     thread.worker.step(now, input, &mut effects);
                 }
-                thread.worker.finish_leaders(now, &mut effects);
             }
             for input in thread.inbox.drain(..) {
                 thread.worker.step(now, input, &mut effects);
