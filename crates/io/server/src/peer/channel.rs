@@ -45,6 +45,9 @@ const PROBE_PERIOD: Duration = Duration::from_millis(20);
 /// In a large cluster, a socket is closed after a whole period of this length with no traffic. Load
 /// connects every node to every other, and idle ones would go on probing each other.
 const IDLE_PERIOD: Duration = Duration::from_secs(60);
+/// About how long a probe and its echo wait for the event loops of two busy nodes. It is left out of
+/// the round trip, or those waits would make a fast network look slow, and so lengthen themselves.
+const EVENT_LOOP_DELAY: Duration = Duration::from_micros(500);
 
 /// All of a node's channels.
 #[derive(Default)]
@@ -196,6 +199,7 @@ impl Channel {
         state.to_echo = Some((probe.sent, now));
         if let Some(echo) = probe.echo {
             let round_trip = now - echo + peers.node.network_delay.round_trip;
+            let round_trip = round_trip.saturating_sub(EVENT_LOOP_DELAY);
             state.coalescer.measure(round_trip);
             crate::shared::batching_delay::record_round_trip(round_trip);
         }

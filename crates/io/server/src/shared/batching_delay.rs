@@ -15,12 +15,12 @@ use std::time::{Duration, Instant};
 
 use crate::os::clock;
 
-/// The period at full load. It must be short, because an update passes through a dozen iterations
-/// in sequence.
-const PERIOD_MAX: Duration = Duration::from_micros(300);
+/// The period at full load. It must be short, because an update waits for about seventeen periods
+/// in all. See `journal/one-machine.md`.
+const PERIOD_MAX: Duration = Duration::from_micros(150);
 /// The period grows by this factor when threads wait for cores, because those waits cost more than
 /// longer sleeps.
-const STRETCH_WHEN_SHORT_OF_CPU: f64 = 1.7;
+const STRETCH_WHEN_SHORT_OF_CPU: f64 = 2.5;
 /// On a slow network the period is this fraction of the round trip, if that is longer. The mean
 /// wait is half a period, so a dozen cost an update one and a half round trips. Flushes are spaced
 /// as far apart.
