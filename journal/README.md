@@ -80,6 +80,7 @@ Read these five first:
 | [cores](cores.md) | Why was latency high with idle cores? | Threads were waiting for a core. So each shard serves its own sockets, on one thread with a core of its own. | Shards still serve their sockets. `elastic-threads` replaced fixed threads. |
 | [ceding](ceding.md) | How does a hot partition get a thread to itself? | A busy shard migrates its other partitions to the node's other shards. | Stands. |
 | [elastic-threads](elastic-threads.md) | How many threads should a node run? | As few as keep up. Shards are tasks, dealt to threads by load. | Stands. |
+| [one-machine](one-machine.md) | What did the work for a fleet cost on one machine? | Latency, and shedding under overload. Part of each was won back. | Capacity is still below that of `aa64b0d`. |
 | [packets](packets.md) | How can nodes send fewer packets? | Shards share connections, and a busy node holds messages for up to one round trip. | Stands. |
 | [pipeline-transport](pipeline-transport.md) | gRPC streams, or framed TCP? | The Rust client uses framed TCP, which costs about 60 µs less for each update. Nodes serve both. | Stands. |
 | [overload](overload.md) | How does a node survive twice its capacity? | Each pass of a shard starts at most 128 client requests. The rest wait in a fair queue, which sheds load, as clients do too. | Stands. |
