@@ -96,7 +96,9 @@ Read these five first:
 | [groups](groups.md) | Where do consumer groups live? | In rows, which their coordinator writes by ordinary batches. Each partition's owner fences its committed offset. | Stands. |
 | [dead-letters](dead-letters.md) | What does a consumer do with an event that always fails? | It finds the event by bisection, retries it in place, and commits it to a dead-letter stream with its offset. | Stands. |
 | [kafka](kafka.md) | How does Kore speak Kafka's protocol? | Its requests become ordinary batches and reads. An idempotent producer's sequence is a row that its batch compares and sets. | Stands. `kafka-producers` closes two gaps. |
-| [kafka-producers](kafka-producers.md) | What of retries that differ, and of forgotten producers? | A retry is known by a digest of its records, and no producer is told that it is unknown. | Stands. |
+| [kafka-producers](kafka-producers.md) | What of retries that differ, and of forgotten producers? | A retry is known by a digest of its records, and no producer is told that it is unknown. | Stands. Its record batches are now pipelined. |
+| [kafka-topics](kafka-topics.md) | How do topics change while they are in use? | Settings change in the map by compare-and-set. A start offset is a row on its own partition. | Stands. |
+| [compaction](compaction.md) | How do replicas that compact on their own stay in agreement? | Record batches keep their ranges of offsets, and say how clean they are. Stale ones are backfilled. | Stands. |
 | [client](client.md) | How do 2,500 clients find new leaders? | Calls wait while the client refreshes its metadata, and are sent again only when the connection or the leader changes. | Stands. Since `failover`, nodes also push leader changes. |
 | [client-libraries](client-libraries.md) | How do other languages get the Rust client's behaviour? | They speak the framed transport alone, to one written protocol, and one suite tests them through thin drivers. | Stands. Its rates are from a busy machine. |
 | [client-cost](client-cost.md) | What does a client cost? | A caller now writes to the socket itself, and the load generator batches its work. That took an update from 107 µs to 43. | Stands. |

@@ -4,6 +4,7 @@
 //! the server's crates, so that this one builds in seconds, and even when they do not.
 
 mod backups;
+mod compaction;
 mod compare;
 mod conformance;
 mod deny;
@@ -35,6 +36,7 @@ enum Chore {
     Alerts(monitoring::Alerts),
     BackupSpeed(backups::Speed),
     Backups(backups::Args),
+    Compaction(compaction::Args),
     Compare(compare::Args),
     Conformance(conformance::Args),
     Console(monitoring::Console),
@@ -65,6 +67,7 @@ fn run() -> Result<()> {
         Chore::Alerts(args) => args.run(&sh),
         Chore::BackupSpeed(args) => args.run(&sh),
         Chore::Backups(args) => args.run(&sh),
+        Chore::Compaction(args) => args.run(&sh),
         Chore::Compare(args) => args.run(&sh),
         Chore::Conformance(args) => args.run(&sh),
         Chore::Console(args) => args.run(&sh),

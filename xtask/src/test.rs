@@ -4,7 +4,8 @@ use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
 use crate::{
-    backups, compare, conformance, deny, drivers, faults, ledger, monitoring, sdk, tidy, tools,
+    backups, compaction, compare, conformance, deny, drivers, faults, ledger, monitoring, sdk,
+    tidy, tools,
 };
 
 /// Check format, tidiness, dependencies, lints, docs, tests, the console, alerts, Kafka clients and faults, as CI does
@@ -34,6 +35,7 @@ impl Args {
         sdk::test(sh)?;
         ledger::briefly(sh)?;
         backups::briefly(sh)?;
+        compaction::briefly(sh)?;
         faults::briefly(sh)?;
         eprintln!("All checks passed.");
         Ok(())

@@ -99,7 +99,7 @@ func (c *call) run() (result, error) {
 		}
 		r, refusal := c.send(p, g, now, options)
 		if refusal == nil && r.lost == "" {
-			if r.lost, refusal = c.interpret(r.response, node, options); refusal == nil && r.lost == "" {
+			if r.lost, refusal = c.interpret(r.response, node, g, options); refusal == nil && r.lost == "" {
 				return r, nil
 			}
 		}
@@ -150,7 +150,7 @@ func (c *call) send(p *pipeline, g group, now time.Duration, options callOptions
 
 // interpret returns why the response leaves the outcome unknown, or why the copy was not attempted.
 // It returns neither for any other response, which is final.
-func (c *call) interpret(response *korepb.CallResponse, from uint32, options callOptions) (Reason, *NotAttemptedError) {
+func (c *call) interpret(response *korepb.CallResponse, from uint32, sentTo group, options callOptions) (Reason, *NotAttemptedError) {
 	refusal, groupError := response.GetNotAttempted(), response.GetGroup().GetError()
 	if unknown, ok := response.GetResponse().(*korepb.CallResponse_Unknown); ok {
 		return unknownReason(unknown.Unknown), nil
@@ -174,6 +174,10 @@ func (c *call) interpret(response *korepb.CallResponse, from uint32, options cal
 			c.batch = nil
 		} else {
 			c.client.router.redirect(from, g, hint.GetLeader())
+			if g != sentTo {
+				// A stream has more partitions in the node's map than in ours.
+				c.client.router.refreshClock()
+			}
 		}
 	}
 	return "", refusalFrom(refusal)

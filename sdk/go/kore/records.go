@@ -24,7 +24,7 @@ type Record struct {
 }
 
 // appendRecords decodes a page of Kafka record batches. It fails unless the page has exactly its
-// offsets, and then appends nothing.
+// offsets, less any that compaction has removed, and then appends nothing.
 func appendRecords(records []Record, page *korepb.Page) ([]Record, error) {
 	before, next, rest := len(records), page.FirstOffset, page.Batches
 	damaged := func(what string) ([]Record, error) {
@@ -47,9 +47,14 @@ func appendRecords(records []Record, page *korepb.Page) ([]Record, error) {
 			return damaged("a record batch does not match its checksum")
 		}
 		first, committedMs := binary.BigEndian.Uint64(batch), int64(binary.BigEndian.Uint64(batch[27:]))
+		end, count := first+uint64(binary.BigEndian.Uint32(batch[23:]))+1, binary.BigEndian.Uint32(batch[57:])
+		isCompacted := int64(binary.BigEndian.Uint64(batch[43:])) < -1 && first <= next
 		reader := recordReader{rest: batch[recordBatchHeaderBytes:]}
-		for range binary.BigEndian.Uint32(batch[57:]) {
+		for range count {
 			record, ok := reader.record(first, committedMs)
+			if isCompacted && record.Offset < end {
+				next = max(next, record.Offset)
+			}
 			if !ok || record.Offset > next && next < page.NextOffset {
 				return damaged("a record is malformed or missing")
 			}
@@ -58,6 +63,9 @@ func appendRecords(records []Record, page *korepb.Page) ([]Record, error) {
 				records = append(records, record)
 				next++
 			}
+		}
+		if isCompacted {
+			next = max(next, end)
 		}
 	}
 	return records, nil

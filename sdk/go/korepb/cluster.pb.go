@@ -131,7 +131,7 @@ func (x Slowness_Bottleneck) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slowness_Bottleneck.Descriptor instead.
 func (Slowness_Bottleneck) EnumDescriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{14, 0}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type ClockStatus_State int32
@@ -192,7 +192,7 @@ func (x ClockStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ClockStatus_State.Descriptor instead.
 func (ClockStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{15, 0}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // One change to the cluster's metadata. The control group's leader applies it.
@@ -212,6 +212,7 @@ type AlterClusterRequest struct {
 	//	*AlterClusterRequest_ChooseVoters_
 	//	*AlterClusterRequest_Barrier
 	//	*AlterClusterRequest_CreateTableWithChanges_
+	//	*AlterClusterRequest_AlterStream_
 	//	*AlterClusterRequest_AlterUser
 	//	*AlterClusterRequest_TrustDisks
 	//	*AlterClusterRequest_DeclareLost_
@@ -343,6 +344,15 @@ func (x *AlterClusterRequest) GetCreateTableWithChanges() *AlterClusterRequest_C
 	return nil
 }
 
+func (x *AlterClusterRequest) GetAlterStream() *AlterClusterRequest_AlterStream {
+	if x != nil {
+		if x, ok := x.Change.(*AlterClusterRequest_AlterStream_); ok {
+			return x.AlterStream
+		}
+	}
+	return nil
+}
+
 func (x *AlterClusterRequest) GetAlterUser() *AlterUser {
 	if x != nil {
 		if x, ok := x.Change.(*AlterClusterRequest_AlterUser); ok {
@@ -413,6 +423,10 @@ type AlterClusterRequest_CreateTableWithChanges_ struct {
 	CreateTableWithChanges *AlterClusterRequest_CreateTableWithChanges `protobuf:"bytes,11,opt,name=create_table_with_changes,json=createTableWithChanges,proto3,oneof"`
 }
 
+type AlterClusterRequest_AlterStream_ struct {
+	AlterStream *AlterClusterRequest_AlterStream `protobuf:"bytes,15,opt,name=alter_stream,json=alterStream,proto3,oneof"`
+}
+
 type AlterClusterRequest_AlterUser struct {
 	AlterUser *AlterUser `protobuf:"bytes,20,opt,name=alter_user,json=alterUser,proto3,oneof"`
 }
@@ -445,6 +459,8 @@ func (*AlterClusterRequest_Barrier) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_CreateTableWithChanges_) isAlterClusterRequest_Change() {}
 
+func (*AlterClusterRequest_AlterStream_) isAlterClusterRequest_Change() {}
+
 func (*AlterClusterRequest_AlterUser) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_TrustDisks) isAlterClusterRequest_Change() {}
@@ -456,7 +472,10 @@ type Retention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AgeMs uint64                 `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// The limit for each stream partition. If unset, there is no limit on size.
-	Bytes         *uint64 `protobuf:"varint,2,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`
+	Bytes *uint64 `protobuf:"varint,2,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`
+	// If set, an event is also removed once a later one on its partition has the same key. Those
+	// that remain keep their offsets, so this is the only kind of stream whose offsets have gaps.
+	Compaction    *Compaction `protobuf:"bytes,3,opt,name=compaction,proto3" json:"compaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +524,123 @@ func (x *Retention) GetBytes() uint64 {
 	return 0
 }
 
+func (x *Retention) GetCompaction() *Compaction {
+	if x != nil {
+		return x.Compaction
+	}
+	return nil
+}
+
+// When a compacted stream removes events.
+type Compaction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long an event with a key and no value outlasts the events that it replaced. A reader that
+	// gets from the start to the end within this time misses no deletion.
+	TombstoneAgeMs uint64 `protobuf:"varint,1,opt,name=tombstone_age_ms,json=tombstoneAgeMs,proto3" json:"tombstone_age_ms,omitempty"`
+	// A younger event is not compacted.
+	MinLagMs uint64 `protobuf:"varint,2,opt,name=min_lag_ms,json=minLagMs,proto3" json:"min_lag_ms,omitempty"`
+	// An older event is compacted, however little that frees.
+	MaxLagMs      uint64 `protobuf:"varint,3,opt,name=max_lag_ms,json=maxLagMs,proto3" json:"max_lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Compaction) Reset() {
+	*x = Compaction{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Compaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Compaction) ProtoMessage() {}
+
+func (x *Compaction) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Compaction.ProtoReflect.Descriptor instead.
+func (*Compaction) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Compaction) GetTombstoneAgeMs() uint64 {
+	if x != nil {
+		return x.TombstoneAgeMs
+	}
+	return 0
+}
+
+func (x *Compaction) GetMinLagMs() uint64 {
+	if x != nil {
+		return x.MinLagMs
+	}
+	return 0
+}
+
+func (x *Compaction) GetMaxLagMs() uint64 {
+	if x != nil {
+		return x.MaxLagMs
+	}
+	return 0
+}
+
+// The settings that Kafka's clients have given a stream, as they wrote them.
+type TopicConfigs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*TopicConfigs_Entry  `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopicConfigs) Reset() {
+	*x = TopicConfigs{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopicConfigs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopicConfigs) ProtoMessage() {}
+
+func (x *TopicConfigs) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopicConfigs.ProtoReflect.Descriptor instead.
+func (*TopicConfigs) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TopicConfigs) GetEntries() []*TopicConfigs_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type DescribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the map that the client has, or 0. The response includes the map only if the
@@ -516,7 +652,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[2]
+	mi := &file_kore_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +664,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[2]
+	mi := &file_kore_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +677,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DescribeRequest) GetKnownVersion() uint64 {
@@ -572,7 +708,7 @@ type ClusterDescription struct {
 
 func (x *ClusterDescription) Reset() {
 	*x = ClusterDescription{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[3]
+	mi := &file_kore_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +720,7 @@ func (x *ClusterDescription) String() string {
 func (*ClusterDescription) ProtoMessage() {}
 
 func (x *ClusterDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[3]
+	mi := &file_kore_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +733,7 @@ func (x *ClusterDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterDescription.ProtoReflect.Descriptor instead.
 func (*ClusterDescription) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClusterDescription) GetCluster() uint64 {
@@ -650,7 +786,7 @@ type LeaderUpdates struct {
 
 func (x *LeaderUpdates) Reset() {
 	*x = LeaderUpdates{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[4]
+	mi := &file_kore_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +798,7 @@ func (x *LeaderUpdates) String() string {
 func (*LeaderUpdates) ProtoMessage() {}
 
 func (x *LeaderUpdates) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[4]
+	mi := &file_kore_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +811,7 @@ func (x *LeaderUpdates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderUpdates.ProtoReflect.Descriptor instead.
 func (*LeaderUpdates) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaderUpdates) GetLeaders() []*Leadership {
@@ -706,7 +842,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[5]
+	mi := &file_kore_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +854,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[5]
+	mi := &file_kore_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +867,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Leadership) GetPartition() uint32 {
@@ -794,7 +930,7 @@ type ClusterMap struct {
 
 func (x *ClusterMap) Reset() {
 	*x = ClusterMap{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[6]
+	mi := &file_kore_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +942,7 @@ func (x *ClusterMap) String() string {
 func (*ClusterMap) ProtoMessage() {}
 
 func (x *ClusterMap) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[6]
+	mi := &file_kore_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +955,7 @@ func (x *ClusterMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterMap.ProtoReflect.Descriptor instead.
 func (*ClusterMap) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClusterMap) GetCluster() uint64 {
@@ -953,7 +1089,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[7]
+	mi := &file_kore_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1101,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[7]
+	mi := &file_kore_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1114,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClusterSettings) GetPartitions() uint32 {
@@ -1039,7 +1175,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[8]
+	mi := &file_kore_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1187,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[8]
+	mi := &file_kore_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1200,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -1133,7 +1269,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[9]
+	mi := &file_kore_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1281,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[9]
+	mi := &file_kore_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1294,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Placement) GetReplicas() []uint32 {
@@ -1201,7 +1337,7 @@ type TableInfo struct {
 
 func (x *TableInfo) Reset() {
 	*x = TableInfo{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[10]
+	mi := &file_kore_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1349,7 @@ func (x *TableInfo) String() string {
 func (*TableInfo) ProtoMessage() {}
 
 func (x *TableInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[10]
+	mi := &file_kore_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1362,7 @@ func (x *TableInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableInfo.ProtoReflect.Descriptor instead.
 func (*TableInfo) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TableInfo) GetName() string {
@@ -1258,7 +1394,7 @@ type PendingDrop struct {
 
 func (x *PendingDrop) Reset() {
 	*x = PendingDrop{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[11]
+	mi := &file_kore_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1406,7 @@ func (x *PendingDrop) String() string {
 func (*PendingDrop) ProtoMessage() {}
 
 func (x *PendingDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[11]
+	mi := &file_kore_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1419,7 @@ func (x *PendingDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDrop.ProtoReflect.Descriptor instead.
 func (*PendingDrop) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PendingDrop) GetName() string {
@@ -1343,15 +1479,18 @@ type StreamInfo struct {
 	Id    uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	First uint32                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
 	// The stream's number of partitions.
-	Partitions    uint32     `protobuf:"varint,4,opt,name=partitions,proto3" json:"partitions,omitempty"`
-	Retention     *Retention `protobuf:"bytes,5,opt,name=retention,proto3" json:"retention,omitempty"`
+	Partitions uint32     `protobuf:"varint,4,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	Retention  *Retention `protobuf:"bytes,5,opt,name=retention,proto3" json:"retention,omitempty"`
+	// The version of the map in which the stream was created, or last altered.
+	Revision      uint64        `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	Configs       *TopicConfigs `protobuf:"bytes,7,opt,name=configs,proto3" json:"configs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[12]
+	mi := &file_kore_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1502,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[12]
+	mi := &file_kore_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1515,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StreamInfo) GetName() string {
@@ -1410,6 +1549,20 @@ func (x *StreamInfo) GetPartitions() uint32 {
 func (x *StreamInfo) GetRetention() *Retention {
 	if x != nil {
 		return x.Retention
+	}
+	return nil
+}
+
+func (x *StreamInfo) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *StreamInfo) GetConfigs() *TopicConfigs {
+	if x != nil {
+		return x.Configs
 	}
 	return nil
 }
@@ -1448,7 +1601,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[13]
+	mi := &file_kore_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1613,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[13]
+	mi := &file_kore_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1626,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeStatus) GetNode() uint32 {
@@ -1595,7 +1748,7 @@ type Slowness struct {
 
 func (x *Slowness) Reset() {
 	*x = Slowness{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[14]
+	mi := &file_kore_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1760,7 @@ func (x *Slowness) String() string {
 func (*Slowness) ProtoMessage() {}
 
 func (x *Slowness) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[14]
+	mi := &file_kore_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1773,7 @@ func (x *Slowness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowness.ProtoReflect.Descriptor instead.
 func (*Slowness) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Slowness) GetBottleneck() Slowness_Bottleneck {
@@ -1658,7 +1811,7 @@ type ClockStatus struct {
 
 func (x *ClockStatus) Reset() {
 	*x = ClockStatus{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[15]
+	mi := &file_kore_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1823,7 @@ func (x *ClockStatus) String() string {
 func (*ClockStatus) ProtoMessage() {}
 
 func (x *ClockStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[15]
+	mi := &file_kore_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1836,7 @@ func (x *ClockStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStatus.ProtoReflect.Descriptor instead.
 func (*ClockStatus) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClockStatus) GetState() ClockStatus_State {
@@ -1720,7 +1873,7 @@ type ResourceUsage struct {
 
 func (x *ResourceUsage) Reset() {
 	*x = ResourceUsage{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[16]
+	mi := &file_kore_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1885,7 @@ func (x *ResourceUsage) String() string {
 func (*ResourceUsage) ProtoMessage() {}
 
 func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[16]
+	mi := &file_kore_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1898,7 @@ func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceUsage.ProtoReflect.Descriptor instead.
 func (*ResourceUsage) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResourceUsage) GetUsed() uint64 {
@@ -1818,7 +1971,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[17]
+	mi := &file_kore_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1983,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[17]
+	mi := &file_kore_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1996,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaStatus) GetPartition() uint32 {
@@ -2025,7 +2178,7 @@ type AlterClusterRequest_SetNodeState struct {
 
 func (x *AlterClusterRequest_SetNodeState) Reset() {
 	*x = AlterClusterRequest_SetNodeState{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[18]
+	mi := &file_kore_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2190,7 @@ func (x *AlterClusterRequest_SetNodeState) String() string {
 func (*AlterClusterRequest_SetNodeState) ProtoMessage() {}
 
 func (x *AlterClusterRequest_SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[18]
+	mi := &file_kore_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2230,7 @@ type AlterClusterRequest_ChooseVoters struct {
 
 func (x *AlterClusterRequest_ChooseVoters) Reset() {
 	*x = AlterClusterRequest_ChooseVoters{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[19]
+	mi := &file_kore_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2242,7 @@ func (x *AlterClusterRequest_ChooseVoters) String() string {
 func (*AlterClusterRequest_ChooseVoters) ProtoMessage() {}
 
 func (x *AlterClusterRequest_ChooseVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[19]
+	mi := &file_kore_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2274,7 @@ type AlterClusterRequest_DeclareLost struct {
 
 func (x *AlterClusterRequest_DeclareLost) Reset() {
 	*x = AlterClusterRequest_DeclareLost{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[20]
+	mi := &file_kore_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2286,7 @@ func (x *AlterClusterRequest_DeclareLost) String() string {
 func (*AlterClusterRequest_DeclareLost) ProtoMessage() {}
 
 func (x *AlterClusterRequest_DeclareLost) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[20]
+	mi := &file_kore_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,14 +2315,16 @@ type AlterClusterRequest_CreateStream struct {
 	// If unset, the stream spans all the cluster's partitions.
 	Partitions *uint32 `protobuf:"varint,2,opt,name=partitions,proto3,oneof" json:"partitions,omitempty"`
 	// If unset, events are retained for 7 days.
-	Retention     *Retention `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
+	Retention *Retention `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
+	// Only for Kafka's clients.
+	Configs       *TopicConfigs `protobuf:"bytes,4,opt,name=configs,proto3" json:"configs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AlterClusterRequest_CreateStream) Reset() {
 	*x = AlterClusterRequest_CreateStream{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[21]
+	mi := &file_kore_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2336,7 @@ func (x *AlterClusterRequest_CreateStream) String() string {
 func (*AlterClusterRequest_CreateStream) ProtoMessage() {}
 
 func (x *AlterClusterRequest_CreateStream) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[21]
+	mi := &file_kore_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,6 +2373,95 @@ func (x *AlterClusterRequest_CreateStream) GetRetention() *Retention {
 	return nil
 }
 
+func (x *AlterClusterRequest_CreateStream) GetConfigs() *TopicConfigs {
+	if x != nil {
+		return x.Configs
+	}
+	return nil
+}
+
+// Changes a live stream. What is unset stays as it is.
+type AlterClusterRequest_AlterStream struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The number can only rise. Events stay where they are, so a key's later events may go to
+	// another partition than its earlier ones.
+	Partitions *uint32 `protobuf:"varint,2,opt,name=partitions,proto3,oneof" json:"partitions,omitempty"`
+	// Replaces the whole retention. It applies to the events that are already stored, too.
+	Retention *Retention `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
+	// Only for Kafka's clients.
+	Configs *TopicConfigs `protobuf:"bytes,4,opt,name=configs,proto3" json:"configs,omitempty"`
+	// The change fails as `malformed` unless this is the stream's `StreamInfo.revision`.
+	IfRevision    *uint64 `protobuf:"varint,5,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlterClusterRequest_AlterStream) Reset() {
+	*x = AlterClusterRequest_AlterStream{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlterClusterRequest_AlterStream) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlterClusterRequest_AlterStream) ProtoMessage() {}
+
+func (x *AlterClusterRequest_AlterStream) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlterClusterRequest_AlterStream.ProtoReflect.Descriptor instead.
+func (*AlterClusterRequest_AlterStream) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 4}
+}
+
+func (x *AlterClusterRequest_AlterStream) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AlterClusterRequest_AlterStream) GetPartitions() uint32 {
+	if x != nil && x.Partitions != nil {
+		return *x.Partitions
+	}
+	return 0
+}
+
+func (x *AlterClusterRequest_AlterStream) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *AlterClusterRequest_AlterStream) GetConfigs() *TopicConfigs {
+	if x != nil {
+		return x.Configs
+	}
+	return nil
+}
+
+func (x *AlterClusterRequest_AlterStream) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 // Creates a table together with its change stream, which gets one event for each put, add, delete
 // and expiry of a row, in the same commit. `docs/tables.md` describes the events.
 type AlterClusterRequest_CreateTableWithChanges struct {
@@ -2233,7 +2477,7 @@ type AlterClusterRequest_CreateTableWithChanges struct {
 
 func (x *AlterClusterRequest_CreateTableWithChanges) Reset() {
 	*x = AlterClusterRequest_CreateTableWithChanges{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[22]
+	mi := &file_kore_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2489,7 @@ func (x *AlterClusterRequest_CreateTableWithChanges) String() string {
 func (*AlterClusterRequest_CreateTableWithChanges) ProtoMessage() {}
 
 func (x *AlterClusterRequest_CreateTableWithChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[22]
+	mi := &file_kore_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2502,7 @@ func (x *AlterClusterRequest_CreateTableWithChanges) ProtoReflect() protoreflect
 
 // Deprecated: Use AlterClusterRequest_CreateTableWithChanges.ProtoReflect.Descriptor instead.
 func (*AlterClusterRequest_CreateTableWithChanges) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 4}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 5}
 }
 
 func (x *AlterClusterRequest_CreateTableWithChanges) GetTable() string {
@@ -2282,11 +2526,63 @@ func (x *AlterClusterRequest_CreateTableWithChanges) GetRetention() *Retention {
 	return nil
 }
 
+type TopicConfigs_Entry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopicConfigs_Entry) Reset() {
+	*x = TopicConfigs_Entry{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopicConfigs_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopicConfigs_Entry) ProtoMessage() {}
+
+func (x *TopicConfigs_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopicConfigs_Entry.ProtoReflect.Descriptor instead.
+func (*TopicConfigs_Entry) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *TopicConfigs_Entry) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TopicConfigs_Entry) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
 var File_kore_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/user.proto\"\xae\t\n" +
+	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/user.proto\"\x9f\f\n" +
 	"\x13AlterClusterRequest\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x06R\bchangeId\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x12#\n" +
@@ -2300,7 +2596,8 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\rchoose_voters\x18\t \x01(\v2).kore.v1.AlterClusterRequest.ChooseVotersH\x00R\fchooseVoters\x12)\n" +
 	"\abarrier\x18\n" +
 	" \x01(\v2\r.kore.v1.UnitH\x00R\abarrier\x12p\n" +
-	"\x19create_table_with_changes\x18\v \x01(\v23.kore.v1.AlterClusterRequest.CreateTableWithChangesH\x00R\x16createTableWithChanges\x123\n" +
+	"\x19create_table_with_changes\x18\v \x01(\v23.kore.v1.AlterClusterRequest.CreateTableWithChangesH\x00R\x16createTableWithChanges\x12M\n" +
+	"\falter_stream\x18\x0f \x01(\v2(.kore.v1.AlterClusterRequest.AlterStreamH\x00R\valterStream\x123\n" +
 	"\n" +
 	"alter_user\x18\x14 \x01(\v2\x12.kore.v1.AlterUserH\x00R\talterUser\x12!\n" +
 	"\vtrust_disks\x18\x1e \x01(\bH\x00R\n" +
@@ -2312,23 +2609,50 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\fChooseVoters\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x1a#\n" +
 	"\vDeclareLost\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x1a\x88\x01\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x1a\xb9\x01\n" +
 	"\fCreateStream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\n" +
 	"partitions\x18\x02 \x01(\rH\x00R\n" +
 	"partitions\x88\x01\x01\x120\n" +
-	"\tretention\x18\x03 \x01(\v2\x12.kore.v1.RetentionR\tretentionB\r\n" +
-	"\v_partitions\x1ax\n" +
+	"\tretention\x18\x03 \x01(\v2\x12.kore.v1.RetentionR\tretention\x12/\n" +
+	"\aconfigs\x18\x04 \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigsB\r\n" +
+	"\v_partitions\x1a\xee\x01\n" +
+	"\vAlterStream\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\n" +
+	"partitions\x18\x02 \x01(\rH\x00R\n" +
+	"partitions\x88\x01\x01\x120\n" +
+	"\tretention\x18\x03 \x01(\v2\x12.kore.v1.RetentionR\tretention\x12/\n" +
+	"\aconfigs\x18\x04 \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigs\x12$\n" +
+	"\vif_revision\x18\x05 \x01(\x04H\x01R\n" +
+	"ifRevision\x88\x01\x01B\r\n" +
+	"\v_partitionsB\x0e\n" +
+	"\f_if_revision\x1ax\n" +
 	"\x16CreateTableWithChanges\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x120\n" +
 	"\tretention\x18\x03 \x01(\v2\x12.kore.v1.RetentionR\tretentionB\b\n" +
-	"\x06change\"G\n" +
+	"\x06change\"|\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x19\n" +
-	"\x05bytes\x18\x02 \x01(\x04H\x00R\x05bytes\x88\x01\x01B\b\n" +
-	"\x06_bytes\"6\n" +
+	"\x05bytes\x18\x02 \x01(\x04H\x00R\x05bytes\x88\x01\x01\x123\n" +
+	"\n" +
+	"compaction\x18\x03 \x01(\v2\x13.kore.v1.CompactionR\n" +
+	"compactionB\b\n" +
+	"\x06_bytes\"r\n" +
+	"\n" +
+	"Compaction\x12(\n" +
+	"\x10tombstone_age_ms\x18\x01 \x01(\x04R\x0etombstoneAgeMs\x12\x1c\n" +
+	"\n" +
+	"min_lag_ms\x18\x02 \x01(\x04R\bminLagMs\x12\x1c\n" +
+	"\n" +
+	"max_lag_ms\x18\x03 \x01(\x04R\bmaxLagMs\"x\n" +
+	"\fTopicConfigs\x125\n" +
+	"\aentries\x18\x01 \x03(\v2\x1b.kore.v1.TopicConfigs.EntryR\aentries\x1a1\n" +
+	"\x05Entry\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"6\n" +
 	"\x0fDescribeRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xc2\x01\n" +
 	"\x12ClusterDescription\x12\x18\n" +
@@ -2403,7 +2727,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x05table\x18\x02 \x01(\rH\x00R\x05table\x12\x18\n" +
 	"\x06stream\x18\x03 \x01(\rH\x00R\x06streamB\x04\n" +
-	"\x02id\"\x98\x01\n" +
+	"\x02id\"\xe5\x01\n" +
 	"\n" +
 	"StreamInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
@@ -2412,7 +2736,9 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x04 \x01(\rR\n" +
 	"partitions\x120\n" +
-	"\tretention\x18\x05 \x01(\v2\x12.kore.v1.RetentionR\tretention\"\xdf\x04\n" +
+	"\tretention\x18\x05 \x01(\v2\x12.kore.v1.RetentionR\tretention\x12\x1a\n" +
+	"\brevision\x18\x06 \x01(\x04R\brevision\x12/\n" +
+	"\aconfigs\x18\a \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigs\"\xdf\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x122\n" +
@@ -2516,76 +2842,87 @@ func file_kore_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_kore_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_kore_v1_cluster_proto_goTypes = []any{
 	(NodeState)(0),                                     // 0: kore.v1.NodeState
 	(Slowness_Bottleneck)(0),                           // 1: kore.v1.Slowness.Bottleneck
 	(ClockStatus_State)(0),                             // 2: kore.v1.ClockStatus.State
 	(*AlterClusterRequest)(nil),                        // 3: kore.v1.AlterClusterRequest
 	(*Retention)(nil),                                  // 4: kore.v1.Retention
-	(*DescribeRequest)(nil),                            // 5: kore.v1.DescribeRequest
-	(*ClusterDescription)(nil),                         // 6: kore.v1.ClusterDescription
-	(*LeaderUpdates)(nil),                              // 7: kore.v1.LeaderUpdates
-	(*Leadership)(nil),                                 // 8: kore.v1.Leadership
-	(*ClusterMap)(nil),                                 // 9: kore.v1.ClusterMap
-	(*ClusterSettings)(nil),                            // 10: kore.v1.ClusterSettings
-	(*Member)(nil),                                     // 11: kore.v1.Member
-	(*Placement)(nil),                                  // 12: kore.v1.Placement
-	(*TableInfo)(nil),                                  // 13: kore.v1.TableInfo
-	(*PendingDrop)(nil),                                // 14: kore.v1.PendingDrop
-	(*StreamInfo)(nil),                                 // 15: kore.v1.StreamInfo
-	(*NodeStatus)(nil),                                 // 16: kore.v1.NodeStatus
-	(*Slowness)(nil),                                   // 17: kore.v1.Slowness
-	(*ClockStatus)(nil),                                // 18: kore.v1.ClockStatus
-	(*ResourceUsage)(nil),                              // 19: kore.v1.ResourceUsage
-	(*ReplicaStatus)(nil),                              // 20: kore.v1.ReplicaStatus
-	(*AlterClusterRequest_SetNodeState)(nil),           // 21: kore.v1.AlterClusterRequest.SetNodeState
-	(*AlterClusterRequest_ChooseVoters)(nil),           // 22: kore.v1.AlterClusterRequest.ChooseVoters
-	(*AlterClusterRequest_DeclareLost)(nil),            // 23: kore.v1.AlterClusterRequest.DeclareLost
-	(*AlterClusterRequest_CreateStream)(nil),           // 24: kore.v1.AlterClusterRequest.CreateStream
-	(*AlterClusterRequest_CreateTableWithChanges)(nil), // 25: kore.v1.AlterClusterRequest.CreateTableWithChanges
-	(*CallOptions)(nil),                                // 26: kore.v1.CallOptions
-	(*Unit)(nil),                                       // 27: kore.v1.Unit
-	(*AlterUser)(nil),                                  // 28: kore.v1.AlterUser
-	(*RecoveryStatus)(nil),                             // 29: kore.v1.RecoveryStatus
+	(*Compaction)(nil),                                 // 5: kore.v1.Compaction
+	(*TopicConfigs)(nil),                               // 6: kore.v1.TopicConfigs
+	(*DescribeRequest)(nil),                            // 7: kore.v1.DescribeRequest
+	(*ClusterDescription)(nil),                         // 8: kore.v1.ClusterDescription
+	(*LeaderUpdates)(nil),                              // 9: kore.v1.LeaderUpdates
+	(*Leadership)(nil),                                 // 10: kore.v1.Leadership
+	(*ClusterMap)(nil),                                 // 11: kore.v1.ClusterMap
+	(*ClusterSettings)(nil),                            // 12: kore.v1.ClusterSettings
+	(*Member)(nil),                                     // 13: kore.v1.Member
+	(*Placement)(nil),                                  // 14: kore.v1.Placement
+	(*TableInfo)(nil),                                  // 15: kore.v1.TableInfo
+	(*PendingDrop)(nil),                                // 16: kore.v1.PendingDrop
+	(*StreamInfo)(nil),                                 // 17: kore.v1.StreamInfo
+	(*NodeStatus)(nil),                                 // 18: kore.v1.NodeStatus
+	(*Slowness)(nil),                                   // 19: kore.v1.Slowness
+	(*ClockStatus)(nil),                                // 20: kore.v1.ClockStatus
+	(*ResourceUsage)(nil),                              // 21: kore.v1.ResourceUsage
+	(*ReplicaStatus)(nil),                              // 22: kore.v1.ReplicaStatus
+	(*AlterClusterRequest_SetNodeState)(nil),           // 23: kore.v1.AlterClusterRequest.SetNodeState
+	(*AlterClusterRequest_ChooseVoters)(nil),           // 24: kore.v1.AlterClusterRequest.ChooseVoters
+	(*AlterClusterRequest_DeclareLost)(nil),            // 25: kore.v1.AlterClusterRequest.DeclareLost
+	(*AlterClusterRequest_CreateStream)(nil),           // 26: kore.v1.AlterClusterRequest.CreateStream
+	(*AlterClusterRequest_AlterStream)(nil),            // 27: kore.v1.AlterClusterRequest.AlterStream
+	(*AlterClusterRequest_CreateTableWithChanges)(nil), // 28: kore.v1.AlterClusterRequest.CreateTableWithChanges
+	(*TopicConfigs_Entry)(nil),                         // 29: kore.v1.TopicConfigs.Entry
+	(*CallOptions)(nil),                                // 30: kore.v1.CallOptions
+	(*Unit)(nil),                                       // 31: kore.v1.Unit
+	(*AlterUser)(nil),                                  // 32: kore.v1.AlterUser
+	(*RecoveryStatus)(nil),                             // 33: kore.v1.RecoveryStatus
 }
 var file_kore_v1_cluster_proto_depIdxs = []int32{
-	26, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
-	24, // 1: kore.v1.AlterClusterRequest.create_stream:type_name -> kore.v1.AlterClusterRequest.CreateStream
-	21, // 2: kore.v1.AlterClusterRequest.set_node_state:type_name -> kore.v1.AlterClusterRequest.SetNodeState
-	22, // 3: kore.v1.AlterClusterRequest.choose_voters:type_name -> kore.v1.AlterClusterRequest.ChooseVoters
-	27, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
-	25, // 5: kore.v1.AlterClusterRequest.create_table_with_changes:type_name -> kore.v1.AlterClusterRequest.CreateTableWithChanges
-	28, // 6: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
-	23, // 7: kore.v1.AlterClusterRequest.declare_lost:type_name -> kore.v1.AlterClusterRequest.DeclareLost
-	9,  // 8: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
-	8,  // 9: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
-	8,  // 10: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
-	10, // 11: kore.v1.ClusterMap.settings:type_name -> kore.v1.ClusterSettings
-	11, // 12: kore.v1.ClusterMap.members:type_name -> kore.v1.Member
-	12, // 13: kore.v1.ClusterMap.control:type_name -> kore.v1.Placement
-	12, // 14: kore.v1.ClusterMap.partitions:type_name -> kore.v1.Placement
-	13, // 15: kore.v1.ClusterMap.tables:type_name -> kore.v1.TableInfo
-	15, // 16: kore.v1.ClusterMap.streams:type_name -> kore.v1.StreamInfo
-	14, // 17: kore.v1.ClusterMap.dropping:type_name -> kore.v1.PendingDrop
-	0,  // 18: kore.v1.Member.state:type_name -> kore.v1.NodeState
-	4,  // 19: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
-	20, // 20: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
-	19, // 21: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
-	19, // 22: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
-	17, // 23: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
-	18, // 24: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
-	1,  // 25: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
-	2,  // 26: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
-	29, // 27: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
-	0,  // 28: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
-	4,  // 29: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
-	4,  // 30: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	30, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
+	26, // 1: kore.v1.AlterClusterRequest.create_stream:type_name -> kore.v1.AlterClusterRequest.CreateStream
+	23, // 2: kore.v1.AlterClusterRequest.set_node_state:type_name -> kore.v1.AlterClusterRequest.SetNodeState
+	24, // 3: kore.v1.AlterClusterRequest.choose_voters:type_name -> kore.v1.AlterClusterRequest.ChooseVoters
+	31, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
+	28, // 5: kore.v1.AlterClusterRequest.create_table_with_changes:type_name -> kore.v1.AlterClusterRequest.CreateTableWithChanges
+	27, // 6: kore.v1.AlterClusterRequest.alter_stream:type_name -> kore.v1.AlterClusterRequest.AlterStream
+	32, // 7: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
+	25, // 8: kore.v1.AlterClusterRequest.declare_lost:type_name -> kore.v1.AlterClusterRequest.DeclareLost
+	5,  // 9: kore.v1.Retention.compaction:type_name -> kore.v1.Compaction
+	29, // 10: kore.v1.TopicConfigs.entries:type_name -> kore.v1.TopicConfigs.Entry
+	11, // 11: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
+	10, // 12: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
+	10, // 13: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
+	12, // 14: kore.v1.ClusterMap.settings:type_name -> kore.v1.ClusterSettings
+	13, // 15: kore.v1.ClusterMap.members:type_name -> kore.v1.Member
+	14, // 16: kore.v1.ClusterMap.control:type_name -> kore.v1.Placement
+	14, // 17: kore.v1.ClusterMap.partitions:type_name -> kore.v1.Placement
+	15, // 18: kore.v1.ClusterMap.tables:type_name -> kore.v1.TableInfo
+	17, // 19: kore.v1.ClusterMap.streams:type_name -> kore.v1.StreamInfo
+	16, // 20: kore.v1.ClusterMap.dropping:type_name -> kore.v1.PendingDrop
+	0,  // 21: kore.v1.Member.state:type_name -> kore.v1.NodeState
+	4,  // 22: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
+	6,  // 23: kore.v1.StreamInfo.configs:type_name -> kore.v1.TopicConfigs
+	22, // 24: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
+	21, // 25: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
+	21, // 26: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
+	19, // 27: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
+	20, // 28: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
+	1,  // 29: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
+	2,  // 30: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
+	33, // 31: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
+	0,  // 32: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
+	4,  // 33: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
+	6,  // 34: kore.v1.AlterClusterRequest.CreateStream.configs:type_name -> kore.v1.TopicConfigs
+	4,  // 35: kore.v1.AlterClusterRequest.AlterStream.retention:type_name -> kore.v1.Retention
+	6,  // 36: kore.v1.AlterClusterRequest.AlterStream.configs:type_name -> kore.v1.TopicConfigs
+	4,  // 37: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_cluster_proto_init() }
@@ -2606,27 +2943,29 @@ func file_kore_v1_cluster_proto_init() {
 		(*AlterClusterRequest_ChooseVoters_)(nil),
 		(*AlterClusterRequest_Barrier)(nil),
 		(*AlterClusterRequest_CreateTableWithChanges_)(nil),
+		(*AlterClusterRequest_AlterStream_)(nil),
 		(*AlterClusterRequest_AlterUser)(nil),
 		(*AlterClusterRequest_TrustDisks)(nil),
 		(*AlterClusterRequest_DeclareLost_)(nil),
 	}
 	file_kore_v1_cluster_proto_msgTypes[1].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[3].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[8].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[11].OneofWrappers = []any{
+	file_kore_v1_cluster_proto_msgTypes[7].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[10].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[13].OneofWrappers = []any{
 		(*PendingDrop_Table)(nil),
 		(*PendingDrop_Stream)(nil),
 	}
-	file_kore_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[21].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[19].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[23].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_cluster_proto_rawDesc), len(file_kore_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -129,7 +129,8 @@ impl<C> TxnLeader<C> {
             }
             ApplyOutput::Published { .. }
             | ApplyOutput::Unpublished { .. }
-            | ApplyOutput::Cut(_) => {}
+            | ApplyOutput::Cut(_)
+            | ApplyOutput::DeletedBefore { .. } => {}
         }
     }
 

@@ -8,11 +8,15 @@ use std::time::Duration;
 
 use kore_model::{
     Collection, Invalid, Name, NodeId, NotAttempted, PartitionId, Retention, StreamId, StreamInfo,
-    TableId, Timestamp, changes, limits,
+    TableId, Timestamp, TopicConfigs, changes, limits,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, ClusterMember, DiskId, GroupId, NodeState, PlacementChange, UserChange};
+use crate::stream_change::{check_change_stream, check_topic_configs};
+use crate::{
+    ClusterMap, ClusterMember, DiskId, GroupId, NodeState, PlacementChange, StreamChange,
+    UserChange,
+};
 
 /// Far more changes than are made while one caller is still retrying.
 const RECENT_TOKENS_MAX: usize = 1024;
@@ -105,6 +109,17 @@ pub enum MetadataChange {
     },
     /// Retires these nodes for good, even if that leaves groups without a majority.
     DeclareLost(Vec<NodeId>),
+    /// Creates a stream together with the settings that a Kafka client gave it.
+    CreateTopic {
+        name: Name,
+        partitions: Option<u32>,
+        retention: Retention,
+        configs: TopicConfigs,
+    },
+    AlterStream {
+        name: Name,
+        change: StreamChange,
+    },
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -170,6 +185,12 @@ impl ClusterMap {
             MetadataChange::CreateStream { name, partitions, retention } => {
                 self.create_stream(name, partitions, retention)?;
             }
+            MetadataChange::CreateTopic { name, partitions, retention, configs } => {
+                check_topic_configs(&configs)?;
+                let id = self.create_stream(name, partitions, retention)?;
+                self.set_topic_configs(id, configs);
+            }
+            MetadataChange::AlterStream { name, change } => self.alter_stream(&name, change)?,
             MetadataChange::DropStream { name } => {
                 let id = self.catalog.stream(&name)?.id;
                 if let Some(table) = self.catalog.changed_table_of(id) {
@@ -178,6 +199,7 @@ impl ClusterMap {
                     return Err(Invalid::Malformed(why).into());
                 }
                 self.catalog.streams.remove(&name);
+                self.catalog.topic_configs.remove(&id);
                 self.dropping.insert(Collection::Stream(id), name);
             }
             MetadataChange::AlterUser { name, change } => self.users.alter(name, change)?,
@@ -220,7 +242,7 @@ impl ClusterMap {
         name: Name,
         partitions: Option<u32>,
         retention: Retention,
-    ) -> Result<(), NotAttempted> {
+    ) -> Result<StreamId, NotAttempted> {
         let all = self.catalog.partitions;
         let partitions = partitions.unwrap_or(all);
         if !(1..=all).contains(&partitions) {
@@ -235,9 +257,10 @@ impl ClusterMap {
             first: PartitionId(start as u32),
             partitions,
             retention,
+            revision: self.version + 1,
         };
         self.catalog.streams.insert(name, stream);
-        Ok(())
+        Ok(stream.id)
     }
 
     /// The stream spans all partitions from the first, so that a row and its events share one.
@@ -247,11 +270,18 @@ impl ClusterMap {
         stream: Name,
         retention: Retention,
     ) -> Result<(), NotAttempted> {
+        check_change_stream(retention)?;
         self.check_new_name(&table, self.catalog.tables.contains_key(&table))?;
         let number = self.allocate_name_id(&stream, self.catalog.streams.contains_key(&stream))?;
         let (id, partitions) = (changes::FIRST_ID + number, self.catalog.partitions);
         self.catalog.tables.insert(table, TableId(id));
-        let info = StreamInfo { id: StreamId(id), first: PartitionId(0), partitions, retention };
+        let info = StreamInfo {
+            id: StreamId(id),
+            first: PartitionId(0),
+            partitions,
+            retention,
+            revision: self.version + 1,
+        };
         self.catalog.streams.insert(stream, info);
         Ok(())
     }

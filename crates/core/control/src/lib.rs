@@ -15,6 +15,7 @@ mod planner;
 mod recovery;
 mod rights;
 mod ring;
+mod stream_change;
 mod users;
 
 pub use admission::ReplacementBlocked;
@@ -28,4 +29,5 @@ pub use recovery::{
     SurvivorReports,
 };
 pub use rights::{Grant, Permission, Right, Scope};
+pub use stream_change::StreamChange;
 pub use users::{Quotas, ROOT, ROOT_HASH_FILE, Token, TokenHash, TokenId, User, UserChange, Users};

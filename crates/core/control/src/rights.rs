@@ -137,9 +137,10 @@ impl<'a> Permission<'a> {
             MetadataChange::CreateTableWithChanges { table, .. } => {
                 Self::table(Right::Admin, table)
             }
-            MetadataChange::CreateStream { name, .. } | MetadataChange::DropStream { name } => {
-                Self::stream(Right::Admin, name)
-            }
+            MetadataChange::CreateStream { name, .. }
+            | MetadataChange::CreateTopic { name, .. }
+            | MetadataChange::AlterStream { name, .. }
+            | MetadataChange::DropStream { name } => Self::stream(Right::Admin, name),
             _ => Self::cluster(Right::Admin),
         })
     }

@@ -81,7 +81,10 @@ impl GroupCoordinator {
                 for partition in partitions.loaded.keys().copied().collect::<Vec<_>>() {
                     _ = partitions.check_leadership(view, partition, cx);
                 }
-                partitions.loaded.values_mut().for_each(|coordinator| coordinator.tick(cx));
+                partitions
+                    .loaded
+                    .values_mut()
+                    .for_each(|coordinator| coordinator.tick(view.expiry, cx));
             }
         }
     }

@@ -10,7 +10,7 @@ use kore_model::group::{
     MemberIdentity, StreamPartitionRef,
 };
 use kore_model::limits::at_most;
-use kore_model::{CommittedOffset, Generation, Name};
+use kore_model::{CommittedOffset, Generation, Name, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::classic::ClassicMembers;
@@ -25,6 +25,10 @@ pub struct Group {
     pub name: Name,
     pub metadata: GroupMetadata,
     pub members: Members,
+    /// When the coordinator first saw a Kafka group with no members, and no commit since. A member
+    /// or a commit clears it in its own batch. It is saved apart from the rest.
+    #[serde(skip)]
+    pub unused_since: Option<Timestamp>,
 }
 
 /// A group's members, by the protocol that they use.
@@ -42,24 +46,33 @@ pub struct Ownership<'a> {
 }
 
 impl Group {
-    /// Returns the value of the group's row. The instance names of native members follow the rest,
-    /// and only if there are any, so a version that does not know of them can still read the row.
+    /// Returns the value of the group's row. The instance names of native members, or a Kafka
+    /// group's `unused_since`, follow the rest, and only if there are any. So a version that does
+    /// not know of them can still read the row.
     pub fn encode(&self) -> Vec<u8> {
         let row = postcard::to_stdvec(self).expect("memory has no limit");
-        let Members::Native(native) = &self.members else { return row };
-        match native.instances() {
-            instances if instances.is_empty() => row,
-            instances => postcard::to_extend(&instances, row).expect("memory has no limit"),
-        }
+        let extended = match (&self.members, self.unused_since) {
+            (Members::Native(native), _) => match native.instances() {
+                instances if instances.is_empty() => Ok(row),
+                instances => postcard::to_extend(&instances, row),
+            },
+            (Members::Classic(_), Some(since)) => postcard::to_extend(&since, row),
+            (Members::Classic(_), None) => Ok(row),
+        };
+        extended.expect("memory has no limit")
     }
 
     pub fn decode(row: &[u8]) -> Self {
-        let (mut group, rest): (Self, _) =
-            postcard::take_from_bytes(row).expect("a coordinator wrote it");
-        if let Members::Native(native) = &mut group.members
-            && !rest.is_empty()
-        {
-            native.restore_instances(postcard::from_bytes(rest).expect("a coordinator wrote it"));
+        const VALID: &str = "a coordinator wrote it";
+        let (mut group, rest): (Self, _) = postcard::take_from_bytes(row).expect(VALID);
+        match &mut group.members {
+            _ if rest.is_empty() => {}
+            Members::Native(native) => {
+                native.restore_instances(postcard::from_bytes(rest).expect(VALID))
+            }
+            Members::Classic(_) => {
+                group.unused_since = Some(postcard::from_bytes(rest).expect(VALID))
+            }
         }
         group
     }
@@ -127,10 +140,7 @@ impl Members {
             }
             GroupRequest::Delete => {
                 self.require_empty()?;
-                let streams = take(&mut cx.metadata.streams);
-                cx.delete_offsets_of(&streams);
-                cx.mark_changed();
-                *self = Self::default();
+                self.delete(cx);
             }
             GroupRequest::FetchOffsets(_) | GroupRequest::Describe => {
                 unreachable!("these change nothing")
@@ -138,6 +148,14 @@ impl Members {
         }
         cx.reply(caller, Ok(GroupResponse::Done));
         Ok(())
+    }
+
+    /// Deletes an empty group's committed offsets, and all else that it remembers.
+    pub fn delete(&mut self, cx: &mut GroupContext) {
+        let streams = take(&mut cx.metadata.streams);
+        cx.delete_offsets_of(&streams);
+        cx.mark_changed();
+        *self = Self::default();
     }
 
     pub fn tick(&mut self, cx: &mut GroupContext) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kore_control::ClusterMap;
 use kore_model::group::{GroupRequest, GroupResult, StreamPartitionRef};
-use kore_model::{Batch, Name, NotAttempted, PartitionId, Response, Term};
+use kore_model::{Batch, Name, NotAttempted, PartitionId, Response, Term, Timestamp};
 
 /// The period of [`Input::Tick`]. The coordinator counts time in ticks, so a node that was frozen
 /// does not wake up and expire every member's session.
@@ -23,6 +23,15 @@ pub struct CoordinatorView<'a> {
     /// The term in which this node leads the partition, or else an error that names the leader. A
     /// stale answer is safe.
     pub term_led: &'a dyn Fn(PartitionId) -> Result<Term, NotAttempted>,
+    /// `None` if committed offsets never expire, or the node does not yet know the time.
+    pub expiry: Option<OffsetExpiry>,
+}
+
+/// The clock and the limit by which an unused Kafka group is deleted, with its committed offsets.
+#[derive(Clone, Copy, Debug)]
+pub struct OffsetExpiry {
+    pub now: Timestamp,
+    pub retention: Duration,
 }
 
 /// An input to [`crate::GroupCoordinator::step`].

@@ -32,6 +32,7 @@ mod streams;
 
 pub use coordinator::GroupCoordinator;
 pub use io::{
-    CoordinatorView, Effect, GROUP_BATCH_TIMEOUT, GroupBatchTag, GroupCaller, Input, TICK,
+    CoordinatorView, Effect, GROUP_BATCH_TIMEOUT, GroupBatchTag, GroupCaller, Input, OffsetExpiry,
+    TICK,
 };
 pub use limits::OFFSET_METADATA_BYTES;

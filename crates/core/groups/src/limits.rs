@@ -10,7 +10,7 @@ use kore_model::{Invalid, Name, NotAttempted};
 /// The most metadata that a Kafka consumer may commit with one offset.
 pub const OFFSET_METADATA_BYTES: usize = 4096;
 /// The most partitions that all of a group's streams may have together.
-pub const STREAM_PARTITIONS: usize = 16_384;
+pub const STREAM_PARTITIONS: usize = 32_768;
 /// The limit on each of these: all members' metadata, their assignments, and the offset metadata
 /// that waits to be saved.
 pub const OPAQUE_BYTES: usize = 1 << 20;

@@ -73,6 +73,9 @@ impl NativeMembers {
         cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
         let stream = cx.map.catalog.stream(&heartbeat.subscription.stream)?.id;
+        if heartbeat.subscription.partitions.is_empty() {
+            self.add_new_partitions(heartbeat, cx)?;
+        }
         if !self
             .by_stream
             .get(&stream)
@@ -168,6 +171,25 @@ impl NativeMembers {
         })
     }
 
+    /// Assigns the partitions that the stream has gained, if the group reads all of it.
+    fn add_new_partitions(
+        &mut self,
+        heartbeat: &GroupHeartbeat,
+        cx: &mut GroupContext,
+    ) -> Result<(), GroupError> {
+        let stream = cx.map.catalog.stream(&heartbeat.subscription.stream)?;
+        let Some(subscribers) = self.by_stream.get_mut(&stream.id) else { return Ok(()) };
+        let count = subscribers.partitions.len() as u32;
+        let reads_all = subscribers.members.contains_key(&heartbeat.member)
+            || count == cx.metadata.streams.partitions_of(stream.id);
+        if reads_all && count < stream.partitions {
+            cx.track(&heartbeat.subscription.stream)?;
+            subscribers.partitions.extend((0..stream.partitions).map(StreamPartition));
+            subscribers.balance(cx);
+        }
+        Ok(())
+    }
+
     fn admit(
         &mut self,
         heartbeat: &GroupHeartbeat,
@@ -191,7 +213,9 @@ impl NativeMembers {
             partitions.insert(partition);
         }
         if partitions.is_empty() {
-            partitions.extend((0..stream.partitions).map(StreamPartition));
+            // The previous coordinator may have had a newer map than ours.
+            let count = stream.partitions.max(cx.metadata.streams.partitions_of(stream.id));
+            partitions.extend((0..count).map(StreamPartition));
         }
         if self
             .by_stream

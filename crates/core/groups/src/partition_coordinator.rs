@@ -21,7 +21,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::group::Group;
 use crate::io::BatchPurpose;
 use crate::store::GroupStore;
-use crate::{Effect, GroupBatchTag, GroupCaller, footprint, limits};
+use crate::{Effect, GroupBatchTag, GroupCaller, OffsetExpiry, footprint, limits};
 
 /// Coordinates the groups whose rows are on one partition.
 #[derive(Debug)]
@@ -204,11 +204,14 @@ impl PartitionCoordinator {
         Ok(())
     }
 
-    pub fn tick(&mut self, cx: &mut CoordinatorContext) {
+    pub fn tick(&mut self, expiry: Option<OffsetExpiry>, cx: &mut CoordinatorContext) {
         for group in self.stores.keys().cloned().collect::<Vec<_>>() {
             let store =
                 self.stores.get_mut(&group).expect("only draining its own store removes it");
             store.tick(cx.map, cx.rng);
+            if let Some(expiry) = expiry {
+                store.expire(expiry, cx.map, cx.rng);
+            }
             if store.is_idle_check_due() {
                 let reads = store.offset_keys(None, cx.map).1;
                 self.run(

@@ -18,7 +18,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::context::{Changes, GroupContext};
 use crate::group::{Group, Members};
 use crate::streams::{StreamPartitionId, TrackedStreams};
-use crate::{GroupCaller, TICK, footprint, limits};
+use crate::{GroupCaller, OffsetExpiry, TICK, footprint, limits};
 
 /// How long replies wait for a batch that does not commit. They then fail with an unknown outcome.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,6 +26,10 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A group with no members and no committed offsets is deleted after this long. Tools create one
 /// for each run.
 const IDLE_GROUP_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A group counts as unused only after this long, so that a consumer that commits offsets without
+/// joining does not rewrite the group's row twice for each commit.
+const UNUSED_AFTER: Duration = Duration::from_secs(10);
 
 type Replies = Vec<(GroupCaller, GroupResult)>;
 
@@ -141,12 +145,15 @@ impl GroupStore {
             }
             request => {
                 let mut is_deleted = request == GroupRequest::Delete;
-                let changes = self.with_context(map, rng, |members, cx| {
+                let mut changes = self.with_context(map, rng, |members, cx| {
                     if let Err(error) = members.handle_request(caller, request, cx) {
                         is_deleted = false;
                         cx.reply(caller, Err(error));
                     }
                 });
+                if changes.is_changed || !changes.offsets.is_empty() {
+                    changes.is_changed |= self.group.unused_since.take().is_some();
+                }
                 self.exists = (self.exists || changes.is_changed) && !is_deleted;
                 return self.queue_changes(changes);
             }
@@ -174,9 +181,34 @@ impl GroupStore {
         }
     }
 
+    /// Records since when a Kafka group has been unused, and deletes it once that is longer than the
+    /// retention. A native group is never deleted this way: its consumers may commit offsets with
+    /// their effects, and would repeat those.
+    pub fn expire(&mut self, expiry: OffsetExpiry, map: &ClusterMap, rng: &mut ChaCha8Rng) {
+        let Group { members, unused_since, .. } = &mut self.group;
+        let is_unused = matches!(members, Members::Classic(_)) && members.is_empty();
+        if !self.exists || !is_unused || self.saving.is_some() {
+            return;
+        }
+        match *unused_since {
+            None if self.idle >= UNUSED_AFTER.min(expiry.retention) => {
+                *unused_since = Some(expiry.now);
+                let idle = self.idle;
+                self.queue_changes(Changes { is_changed: true, ..Changes::default() });
+                self.idle = idle;
+            }
+            Some(since) if since + expiry.retention < expiry.now => {
+                (*unused_since, self.exists) = (None, false);
+                let changes = self.with_context(map, rng, Members::delete);
+                self.queue_changes(changes);
+            }
+            _ => {}
+        }
+    }
+
     /// Whether it is time to check if the group has any committed offset. It is true for one tick.
     pub fn is_idle_check_due(&self) -> bool {
-        self.idle == IDLE_GROUP_TIMEOUT
+        self.idle == IDLE_GROUP_TIMEOUT && self.saving.is_none()
     }
 
     /// Deletes the group, which the check found to have no committed offsets. Only a change since
@@ -184,7 +216,7 @@ impl GroupStore {
     pub fn delete_if_idle(&mut self) {
         if self.idle >= IDLE_GROUP_TIMEOUT {
             self.group.metadata.streams = TrackedStreams::default();
-            self.exists = false;
+            (self.group.unused_since, self.exists) = (None, false);
             self.queue_changes(Changes { is_changed: true, ..Changes::default() });
         }
     }

@@ -27,14 +27,14 @@ struct TrackedStream {
 }
 
 impl TrackedStreams {
-    /// Adds the stream, and returns whether it is new to the group.
+    /// Adds the stream, or the partitions that it has gained. Returns whether anything is new.
     pub fn track(&mut self, map: &ClusterMap, name: &Name) -> Result<bool, Invalid> {
         let stream = map.catalog.stream(name)?;
-        if self.0.contains_key(&stream.id) {
+        let gained = stream.partitions.saturating_sub(self.partitions_of(stream.id));
+        if gained == 0 {
             return Ok(false);
         }
-        let stream_partitions =
-            self.0.values().map(|it| it.partitions).sum::<u32>() + stream.partitions;
+        let stream_partitions = self.0.values().map(|it| it.partitions).sum::<u32>() + gained;
         at_most(
             "the number of partitions of a group's streams",
             stream_partitions as usize,
@@ -62,6 +62,10 @@ impl TrackedStreams {
         self.0
             .iter()
             .flat_map(|(&id, it)| (0..it.partitions).map(move |p| (id, StreamPartition(p))))
+    }
+
+    pub fn partitions_of(&self, stream: StreamId) -> u32 {
+        self.0.get(&stream).map_or(0, |it| it.partitions)
     }
 
     pub fn has(&self, stream: StreamId) -> bool {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Invalid, PartitionId, StreamId, StreamPartition, TableId};
+use crate::start_offsets::{START_OFFSETS, START_OFFSETS_ID};
+use crate::{Invalid, PartitionId, StreamId, StreamPartition, TableId, limits};
 
 /// The name of a table, stream, group, member or user. It is cheap to clone.
 pub type Name = smol_str::SmolStr;
@@ -22,17 +23,25 @@ pub struct Catalog {
     pub partitions: u32,
     pub tables: BTreeMap<Name, TableId>,
     pub streams: BTreeMap<Name, StreamInfo>,
+    /// Only the streams that have any.
+    pub topic_configs: BTreeMap<StreamId, TopicConfigs>,
 }
+
+/// The settings that Kafka's clients have given a stream, as they wrote them. They are kept so that
+/// tools read back what they set. Those that Kore's storage acts on are also in its [`Retention`].
+pub type TopicConfigs = BTreeMap<Name, Name>;
 
 /// A stream's entry in the [`Catalog`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamInfo {
     pub id: StreamId,
     /// The stream spans `partitions` consecutive partitions of the cluster, starting at `first` and
-    /// wrapping around. A stream that spans all of them starts at 0.
+    /// wrapping around. A stream that spans all of them starts at 0, unless it has grown.
     pub first: PartitionId,
     pub partitions: u32,
     pub retention: Retention,
+    /// The version of the map in which the stream was created, or last altered.
+    pub revision: u64,
 }
 
 /// The ID of a table or of a stream.
@@ -48,21 +57,53 @@ pub struct Retention {
     pub age: Duration,
     /// The limit for each stream partition.
     pub bytes: Option<u64>,
+    /// If set, an event is also removed once a later one on its partition has the same key.
+    pub compaction: Option<Compaction>,
+}
+
+/// When a compacted stream removes events. Those that remain keep their offsets, so its offsets
+/// have gaps. See `docs/storage.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compaction {
+    /// How long a *tombstone*, which is an event with a key and no value, outlasts the events that
+    /// it replaced. This is Kafka's `delete.retention.ms`.
+    pub tombstone_age: Duration,
+    /// A younger event is not compacted.
+    pub min_lag: Duration,
+    /// An older event is compacted, however little that frees.
+    pub max_lag: Duration,
+}
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+impl Retention {
+    pub const FOR_EVER: Self = Self { age: limits::LIFETIME, bytes: None, compaction: None };
 }
 
 impl Default for Retention {
     fn default() -> Self {
-        Self { age: Duration::from_secs(7 * 24 * 3600), bytes: None }
+        Self { age: 7 * DAY, ..Self::FOR_EVER }
+    }
+}
+
+impl Default for Compaction {
+    fn default() -> Self {
+        Self { tombstone_age: DAY, min_lag: Duration::ZERO, max_lag: 7 * DAY }
     }
 }
 
 impl Catalog {
     pub fn new(partitions: u32) -> Self {
-        Self { partitions, tables: BTreeMap::new(), streams: BTreeMap::new() }
+        let (tables, streams, topic_configs) = Default::default();
+        Self { partitions, tables, streams, topic_configs }
     }
 
     pub fn table(&self, name: &Name) -> Result<TableId, Invalid> {
-        let built_in = || (name == PRODUCERS).then_some(PRODUCERS_ID);
+        let built_in = || match name.as_str() {
+            PRODUCERS => Some(PRODUCERS_ID),
+            START_OFFSETS => Some(START_OFFSETS_ID),
+            _ => None,
+        };
         let found = self.tables.get(name).copied().or_else(built_in);
         found.ok_or_else(|| Invalid::UnknownTable(name.clone()))
     }

@@ -19,10 +19,13 @@ mod request_id;
 mod routing;
 mod scan;
 mod slowness;
+pub mod start_offsets;
 mod time;
 
 pub use batch::{Add, Append, Batch, Condition, Event, Expect, Header, Key, Mutation, Write};
-pub use catalog::{Catalog, Collection, Name, PRODUCERS, Retention, StreamInfo};
+pub use catalog::{
+    Catalog, Collection, Compaction, Name, PRODUCERS, Retention, StreamInfo, TopicConfigs,
+};
 pub use cut::{CutId, CutRequest, CutResponse, CutState, LogEnd};
 pub use ids::{
     Generation, LogIndex, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Term,

@@ -293,6 +293,18 @@ pub enum Effect {
         stream: StreamId,
         partition: PartitionId,
     },
+    /// Delete the stream's events before `offset`, all of which the partition has published or
+    /// resumed after. That need not be durable, because a restart says it again.
+    DeleteBefore {
+        stream: StreamId,
+        partition: PartitionId,
+        offset: Offset,
+    },
+    /// The partition has applied a backup's cut, at which its streams ended at `next_offsets`.
+    Cut {
+        partition: PartitionId,
+        next_offsets: BTreeMap<StreamId, Offset>,
+    },
     /// The node has a newer cluster map. The first one follows [`Input::Start`].
     Map(Arc<ClusterMap>),
     /// Reports a time that has certainly passed, whatever the wall clocks say. It comes about once

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use derive_more::From;
+use kore_model::start_offsets::START_OFFSETS_ID;
 use kore_model::{
     AbortReason, Add, CommittedOffset, EventOffset, FoundState, Offset, Version, WriteResult,
     limits,
@@ -191,7 +192,11 @@ impl Partition {
                         }
                         WriteResult::Added => self.next_version(),
                     };
-                    self.write(key, change, version);
+                    if key.table == START_OFFSETS_ID {
+                        self.raise_start_offset(key, change, version, out);
+                    } else {
+                        self.write(key, change, version);
+                    }
                 }
                 BatchPart::Event(stream, partition, event) => {
                     let offset = self.publish(stream, event.to_shared(sub_batch.buffer), out);

@@ -28,6 +28,7 @@ mod request_ids;
 mod restore;
 mod results;
 mod scan;
+mod start_offsets;
 mod sub_batch;
 mod table;
 mod tears;

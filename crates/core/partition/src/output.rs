@@ -26,6 +26,8 @@ pub enum ApplyOutput {
     Unpublished { stream: StreamId },
     /// A Cut was applied. Every replica keeps the state as it is now.
     Cut(CutId),
+    /// The stream's events before `offset` are to be deleted.
+    DeletedBefore { stream: StreamId, offset: Offset },
 }
 
 /// A participant's answer to a Prepare.

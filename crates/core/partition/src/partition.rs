@@ -198,6 +198,7 @@ impl Partition {
             Collection::Table(table) => drop(self.tables.remove(&table)),
             Collection::Stream(stream) => {
                 self.next_offsets.remove(&stream);
+                self.forget_start_offset(stream);
                 out.push(ApplyOutput::Unpublished { stream });
             }
         }

@@ -2,6 +2,8 @@
 //!
 //! No event is returned before its record batch's checksum has been verified.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use kore_model::{Event, Header, Offset, Timestamp, limits};
 
@@ -16,10 +18,10 @@ pub fn decode(bytes: Bytes) -> Records {
 /// Returns the `count` events of one record batch whose header the caller has already read and
 /// removed. Their offsets start at 0.
 pub fn decode_records(count: u32, time: Timestamp, bytes: Bytes) -> Records {
-    let header =
-        RecordBatch { first: Offset(0), count, time, max_timestamp: time, len: bytes.len() };
-    let current = Some(OpenBatch { header, records_read: 0, end: bytes.len() });
-    Records { bytes, position: DecodePosition { at: 0, current } }
+    let (next, end_offset, end) = (Offset(0), Offset(count.into()), bytes.len());
+    let batch = OpenBatch { first: next, next, end_offset, time, records_left: count, end };
+    let current = Some(batch).filter(|_| count > 0);
+    Records { bytes, position: DecodePosition { current, ..Default::default() } }
 }
 
 /// An iterator over decoded records. It ends after its first error.
@@ -43,18 +45,24 @@ pub struct RecordRef<'a> {
 }
 
 /// How far a [`Records`] has read.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct DecodePosition {
     /// The index of the next byte to read.
     at: usize,
     current: Option<OpenBatch>,
+    /// The offsets that the record batches opened so far cover without a break, up to the last.
+    covered: Range<Offset>,
 }
 
 /// A verified record batch with at least one record left.
 #[derive(Clone, Copy, Debug)]
 struct OpenBatch {
-    header: RecordBatch,
-    records_read: u32,
+    first: Offset,
+    /// The least offset that its next record may have.
+    next: Offset,
+    end_offset: Offset,
+    time: Timestamp,
+    records_left: u32,
     end: usize,
 }
 
@@ -70,47 +78,90 @@ impl Records {
     /// Returns the next record whose offset is `first` or later.
     #[inline]
     pub fn next_ref_from(&mut self, first: Offset) -> Option<Result<RecordRef<'_>, DecodeError>> {
-        let Self { bytes, position } = self;
-        while position.current.is_some() || position.at < bytes.len() {
-            match position.take(bytes) {
-                Ok(record) if record.offset < first => {}
-                Ok(record) => return Some(Ok(record)),
-                Err(error) => {
-                    *position = DecodePosition { at: bytes.len(), current: None };
-                    return Some(Err(error));
-                }
-            }
+        self.position.next_from(&self.bytes, first)
+    }
+
+    /// Returns the first record among `offsets`. It is an error if an earlier one of those offsets is
+    /// not covered by a record batch, so an event that is missing is never taken for one that was
+    /// compacted away.
+    #[inline]
+    pub fn next_ref_in(
+        &mut self,
+        offsets: Range<Offset>,
+    ) -> Option<Result<RecordRef<'_>, DecodeError>> {
+        let next = self.position.next_from(&self.bytes, offsets.start);
+        let covered = &self.position.covered;
+        match next {
+            Some(Err(error)) => Some(Err(error)),
+            Some(Ok(_)) if covered.start > offsets.start => Some(Err(Malformed("offset"))),
+            Some(Ok(record)) => (record.offset < offsets.end).then_some(Ok(record)),
+            None if covered.start <= offsets.start && offsets.end <= covered.end => None,
+            None => Some(Err(DecodeError::Truncated)),
         }
-        None
     }
 }
 
 impl DecodePosition {
     #[inline]
-    fn take<'a>(&mut self, buffer: &'a Bytes) -> Result<RecordRef<'a>, DecodeError> {
-        let OpenBatch { header, records_read, end } =
-            self.current.map_or_else(|| self.open_batch(buffer), Ok)?;
-        let mut rest = Fields(&buffer[self.at..end]);
-        let mut fields = Fields(rest.slice().flatten().ok_or(Malformed("record length"))?);
-        let created = fields.created(header.time).ok_or(Malformed("record"))?;
-        let [key, value] = fields.key_and_value(records_read).ok_or(Malformed("record"))?;
-        fields.headers(|_, _| {}).ok_or(Malformed("record"))?;
-        let offset = Offset(header.first.0 + u64::from(records_read));
-
-        self.at = end - rest.0.len();
-        self.current = Some(OpenBatch { header, records_read: records_read + 1, end });
-        self.current.take_if(|current| current.records_read == header.count);
-        if self.current.is_none() && self.at < end {
-            return Err(Malformed("record count"));
-        }
-        Ok(RecordRef { offset, time: header.time, created, key, value, headers: fields, buffer })
+    fn next_from<'a>(
+        &mut self,
+        bytes: &'a Bytes,
+        first: Offset,
+    ) -> Option<Result<RecordRef<'a>, DecodeError>> {
+        let error = loop {
+            let step = match self.current {
+                Some(batch) => self.take(batch, bytes).map(Some),
+                None if self.at < bytes.len() => self.open_batch(bytes).map(|()| None),
+                None => return None,
+            };
+            match step {
+                Ok(Some(record)) if record.offset >= first => return Some(Ok(record)),
+                Ok(_) => {}
+                Err(error) => break error,
+            }
+        };
+        (self.at, self.current) = (bytes.len(), None);
+        Some(Err(error))
     }
 
-    fn open_batch(&mut self, bytes: &[u8]) -> Result<OpenBatch, DecodeError> {
-        let header = RecordBatch::verify(&bytes[self.at..])?;
-        let end = self.at + header.len;
+    #[inline]
+    fn take<'a>(
+        &mut self,
+        batch: OpenBatch,
+        buffer: &'a Bytes,
+    ) -> Result<RecordRef<'a>, DecodeError> {
+        let OpenBatch { time, end, records_left, .. } = batch;
+        let mut rest = Fields(&buffer[self.at..end]);
+        let mut fields = Fields(rest.slice().flatten().ok_or(Malformed("record length"))?);
+        let created = fields.created(time).ok_or(Malformed("record"))?;
+        let offset = fields.offset(&batch).ok_or(Malformed("record"))?;
+        let (key, value) = fields.slice().zip(fields.slice()).ok_or(Malformed("record"))?;
+        fields.headers(|_, _| {}).ok_or(Malformed("record"))?;
+
+        self.at = end - rest.0.len();
+        let next = Offset(offset.0 + 1);
+        self.proceed(OpenBatch { next, records_left: records_left - 1, ..batch })?;
+        Ok(RecordRef { offset, time, created, key, value, headers: fields, buffer })
+    }
+
+    fn open_batch(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
+        let header @ RecordBatch { first, time, count, .. } =
+            RecordBatch::verify(&bytes[self.at..])?;
+        let (end, end_offset) = (self.at + header.len, header.end());
+        let follows = first == self.covered.end;
+        self.covered = if follows { self.covered.start } else { first }..end_offset;
         self.at += RecordBatch::HEADER_BYTES;
-        Ok(OpenBatch { header, records_read: 0, end })
+        self.proceed(OpenBatch { first, next: first, end_offset, time, records_left: count, end })
+    }
+
+    /// Keeps the record batch open while it has records left. Its bytes must end with the last.
+    #[inline]
+    fn proceed(&mut self, batch: OpenBatch) -> Result<(), DecodeError> {
+        self.current = (batch.records_left > 0).then_some(batch);
+        if self.current.is_none() && self.at < batch.end {
+            return Err(Malformed("record count"));
+        }
+        Ok(())
     }
 }
 
@@ -143,9 +194,12 @@ impl<'a> Fields<'a> {
         Some((time_delta != 0).then(|| Timestamp(time.0.wrapping_add_signed(time_delta))))
     }
 
-    fn key_and_value(&mut self, delta: u32) -> Option<[Option<&'a [u8]>; 2]> {
-        self.number().filter(|&found| found == i64::from(delta))?;
-        Some([self.slice()?, self.slice()?])
+    /// Offsets rise, and leave room for the records that follow. So they are consecutive, unless the
+    /// record batch has fewer records than offsets.
+    fn offset(&mut self, batch: &OpenBatch) -> Option<Offset> {
+        let offset = batch.first.0 + u64::from(u32::try_from(self.number()?).ok()?);
+        let last = batch.end_offset.0.checked_sub(batch.records_left.into())?;
+        (batch.next.0..=last).contains(&offset).then_some(Offset(offset))
     }
 
     /// Reads the headers, and checks that they end the record.

@@ -1,11 +1,11 @@
 //! Encodes events as a record batch. The same events always give the same bytes.
 
-use std::ops::DerefMut;
+use std::ops::{DerefMut, Range};
 
-use bytes::BufMut;
+use bytes::{BufMut, Bytes};
 use kore_model::{Event, Offset, Timestamp};
 
-use crate::{RecordBatch, varint};
+use crate::{Compacted, DecodeError, Record, RecordBatch, varint};
 
 /// Appends one record batch to `out`, or nothing if there are no events.
 pub fn encode(
@@ -17,9 +17,49 @@ pub fn encode(
     if events.is_empty() {
         return;
     }
-    let start = out.len();
+    let offsets = first..Offset(first.0 + events.len() as u64);
+    put_batch(offsets, time, None, (0..).zip(events), out);
+}
+
+/// Appends a record batch that covers `offsets`, and has only these records of them. They must be
+/// in order, and have committed at `time`.
+pub fn encode_compacted(
+    offsets: Range<Offset>,
+    time: Timestamp,
+    compacted: Compacted,
+    records: &[Record],
+    out: &mut Vec<u8>,
+) {
+    assert!((1..=RecordBatch::SPAN_MAX).contains(&(offsets.end.0 - offsets.start.0)));
+    let events = records.iter().map(|it| ((it.offset.0 - offsets.start.0) as i64, &it.event));
+    put_batch(offsets.clone(), time, Some(compacted), events, out);
+}
+
+/// Returns one record batch with the part of `bytes`, which is one too, that lies in `offsets`.
+/// There must be such a part.
+pub fn clip(bytes: Bytes, offsets: Range<Offset>) -> Result<Bytes, DecodeError> {
+    let batch = RecordBatch::peek(&bytes)?;
+    let offsets = offsets.start.max(batch.first)..offsets.end.min(batch.end());
+    assert!(!offsets.is_empty(), "the record batch overlaps the offsets");
+    let records = crate::decode(bytes).collect::<Result<Vec<_>, _>>()?;
+    let records = records.iter().filter(|it| offsets.contains(&it.offset));
+    let events = records.map(|it| ((it.offset.0 - offsets.start.0) as i64, &it.event));
+    let mut clipped = Vec::new();
+    put_batch(offsets.clone(), batch.time, batch.compacted, events, &mut clipped);
+    Ok(clipped.into())
+}
+
+/// Appends a record batch. Each event comes with its distance from the first offset.
+fn put_batch<'a>(
+    offsets: Range<Offset>,
+    time: Timestamp,
+    compacted: Option<Compacted>,
+    events: impl Iterator<Item = (i64, &'a Event)>,
+    out: &mut (impl BufMut + DerefMut<Target = [u8]>),
+) {
+    let (start, mut count, mut max_timestamp) = (out.len(), 0, Timestamp(0));
     out.put_bytes(0, RecordBatch::HEADER_BYTES);
-    for (delta, event) in (0..).zip(events) {
+    for (delta, event) in events {
         varint::put(record_len(delta, time, event) as i64, out);
         out.put_u8(0); // No attributes.
         varint::put(time_delta(time, event), out);
@@ -31,11 +71,11 @@ pub fn encode(
             put_field(Some(header.name.as_bytes()), out);
             put_field(header.value.as_deref(), out);
         }
+        (count, max_timestamp) = (count + 1, max_timestamp.max(event.created.unwrap_or(time)));
     }
-    let timestamps = events.iter().map(|event| event.created.unwrap_or(time));
-    let max_timestamp = timestamps.max().expect("there are events");
     let whole = &mut out[start..];
-    RecordBatch { first, count: events.len() as u32, time, max_timestamp, len: whole.len() }
+    let (first, span) = (offsets.start, (offsets.end.0 - offsets.start.0) as u32);
+    RecordBatch { first, span, count, time, max_timestamp, len: whole.len(), compacted }
         .write_header(whole);
 }
 

@@ -10,6 +10,13 @@
 //!
 //! The checksum covers byte 21 onwards. It does not cover the first offset, so a reader must
 //! compare that with the offset that it expected.
+//!
+//! A stored record batch has no producer, so one that has been compacted keeps its [`Compacted`]
+//! in those three fields. Their bits are inverted, which makes each negative, and Kafka's clients
+//! take any negative number there for none.
+
+use std::ops::Range;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use kore_model::{Offset, Timestamp};
@@ -25,7 +32,9 @@ const CHECKSUM_ENDS: usize = 21;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecordBatch {
     pub first: Offset,
-    /// The number of events, which is at least 1.
+    /// The number of offsets that it covers, which is at least 1.
+    pub span: u32,
+    /// The number of events. It is less than `span` only in a compacted record batch, and may be 0.
     pub count: u32,
     /// When the events committed.
     pub time: Timestamp,
@@ -33,14 +42,41 @@ pub struct RecordBatch {
     pub max_timestamp: Timestamp,
     /// The record batch's size in bytes, including the header.
     pub len: usize,
+    pub compacted: Option<Compacted>,
+}
+
+/// What compaction has done to a record batch. It travels with the bytes, so a replica can tell
+/// whether a peer's events fit with its own. See `journal/compaction.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Compacted {
+    /// No event before this offset, which is at least 1, replaces any of its events.
+    pub clean_to: Offset,
+    /// Whether a tombstone has been removed from its offsets, with no later event to replace it.
+    pub is_purged: bool,
+    /// If it has tombstones: a time by which the events that they replaced had been removed. It is
+    /// stored in whole seconds after the commit, rounded up.
+    pub tombstones_since: Option<Timestamp>,
 }
 
 impl RecordBatch {
     pub const HEADER_BYTES: usize = 61;
 
-    /// Returns the offset after that of the last event.
+    /// The most offsets that one record batch can cover.
+    pub const SPAN_MAX: u64 = i32::MAX as u64;
+
+    /// Returns the offset after the last that it covers.
     pub fn end(&self) -> Offset {
-        Offset(self.first.0 + u64::from(self.count))
+        Offset(self.first.0 + u64::from(self.span))
+    }
+
+    /// No event before this offset replaces any of its events. Only a later event can replace one,
+    /// so it is at least its own first offset.
+    pub fn clean_to(&self) -> Offset {
+        self.compacted.map_or(self.first, |it| it.clean_to.max(self.first))
+    }
+
+    pub fn offsets(&self) -> Range<Offset> {
+        self.first..self.end()
     }
 
     /// Reads the header at the start of `bytes`, without verifying the checksum.
@@ -51,7 +87,7 @@ impl RecordBatch {
         let (_checksum, attributes) = (header.get_u32(), header.get_u16());
         let last_delta = header.get_i32();
         let (time, max_timestamp) = (Timestamp(header.get_u64()), Timestamp(header.get_u64()));
-        let _producer = (header.get_i64(), header.get_i16(), header.get_i32());
+        let (producer, epoch, sequence) = (header.get_i64(), header.get_i16(), header.get_i32());
         let count = header.get_i32();
 
         if format != FORMAT {
@@ -61,11 +97,20 @@ impl RecordBatch {
             return Err(DecodeError::Unsupported);
         }
         let len = usize::try_from(rest).unwrap_or(0) + LENGTH_ENDS;
-        let counted = count > 0 && last_delta == count - 1;
+        let compacted = (producer < -1).then(|| Compacted {
+            clean_to: Offset(!producer as u64),
+            is_purged: epoch < -1,
+            tombstones_since: (sequence < -1).then(|| time + Duration::from_secs(!sequence as u64)),
+        });
+        let span = i64::from(last_delta) + 1;
+        let least = if compacted.is_some() { 0 } else { span };
+        let counted =
+            (1..=Self::SPAN_MAX as i64).contains(&span) && (least..=span).contains(&count.into());
         if first < 0 || len < Self::HEADER_BYTES || leader_epoch != -1 || !counted {
             return Err(DecodeError::Malformed("header"));
         }
-        Ok(Self { first: Offset(first as u64), count: count as u32, time, max_timestamp, len })
+        let (first, span, count) = (Offset(first as u64), span as u32, count as u32);
+        Ok(Self { first, span, count, time, max_timestamp, len, compacted })
     }
 
     /// Like [`Self::peek`], but the record batch must be whole and match its checksum.
@@ -88,10 +133,16 @@ impl RecordBatch {
         header.put_u8(FORMAT);
         header.put_u32(0);
         header.put_u16(0);
-        header.put_u32(self.count - 1);
+        header.put_u32(self.span - 1);
         header.put_u64(self.time.0);
         header.put_u64(self.max_timestamp.0);
-        header.put_bytes(0xff, 8 + 2 + 4); // No producer.
+        let seconds = |since: Timestamp| {
+            since.0.saturating_sub(self.time.0).div_ceil(1000).clamp(1, Self::SPAN_MAX)
+        };
+        let compacted = self.compacted;
+        header.put_u64(!compacted.map_or(0, |it| it.clean_to.0));
+        header.put_u16(!u16::from(compacted.is_some_and(|it| it.is_purged)));
+        header.put_u32(!compacted.and_then(|it| it.tombstones_since).map_or(0, seconds) as u32);
         header.put_u32(self.count);
         let checksum = checksum(whole);
         whole[CHECKSUM_STARTS..CHECKSUM_ENDS].copy_from_slice(&checksum);

@@ -16,8 +16,8 @@ use kore_model::{Event, Offset, Timestamp};
 use thiserror::Error;
 
 pub use decode::{RecordRef, Records, decode, decode_records};
-pub use encode::{encode, encoded_len};
-pub use header::RecordBatch;
+pub use encode::{clip, encode, encode_compacted, encoded_len};
+pub use header::{Compacted, RecordBatch};
 
 /// An event with its offset and its commit time.
 #[derive(Clone, Debug, PartialEq, Eq)]

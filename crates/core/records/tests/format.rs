@@ -140,8 +140,15 @@ fn a_header_tells_what_follows() {
         &[Event { created: Some(Timestamp(120)), ..Event::default() }, Event::default()],
     );
     let (time, max_timestamp) = (Timestamp(99), Timestamp(120));
-    let expected =
-        RecordBatch { first: Offset(10), count: 2, time, max_timestamp, len: bytes.len() };
+    let expected = RecordBatch {
+        first: Offset(10),
+        span: 2,
+        count: 2,
+        time,
+        max_timestamp,
+        len: bytes.len(),
+        compacted: None,
+    };
     assert_eq!(RecordBatch::peek(&bytes[..RecordBatch::HEADER_BYTES]), Ok(expected));
 }
 

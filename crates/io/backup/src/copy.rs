@@ -1,7 +1,8 @@
 //! Copies one partition's state, or one stream partition's events, from its replicas to objects.
 //!
 //! Replicas write their checkpoint files independently, so a state comes from one replica, and
-//! starts again if that fails. Events are the same on all replicas, and go on from any.
+//! starts again if that fails. Events go on from any replica. Compacted ones start again if the copy
+//! would have a purged tombstone's key without it (`journal/compaction.md`).
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{CutRequest, CutResponse, CutState, NodeId, Offset, PartitionId, StreamId};
+use kore_records::RecordBatch;
 
 use crate::cut::Cut;
 use crate::manifest::{FileBackup, StreamBackup};
@@ -16,6 +18,8 @@ use crate::protocol::{NodeRequest, NodeResponse, ReadEvents, ReadFile, join_bloc
 use crate::session::{READ_TIMEOUT, RETRY_PAUSE, STEP_TIMEOUT, Session};
 use crate::{Error, Object, Repository, Source};
 
+/// How often the copy of one compacted stream partition may start again.
+const RESTARTS_MAX: u32 = 5;
 /// The state at the cut counts as lost if no replica has offered it for this long. A replica that
 /// restarts no longer has it, so waiting only helps with one that is slow.
 const STATE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -84,10 +88,31 @@ impl<S: Source> Copier<'_, S> {
         let (stream, end) = (copy.stream, copy.end);
         let mut from = copy.objects.last().map_or(copy.start, |&(_, end)| end);
         add(&self.events, from.0);
+        // We do not know how clean the base's events are, and so assume the worst.
+        let mut clean_to = if copy.objects.is_empty() { end } else { copy.start };
+        let (mut purged_to, mut restarts) = (Offset(0), 0);
         loop {
             let bytes = self.session.options.object_bytes;
             let read = ReadEvents { stream, partition, epoch, from, end, bytes };
             let (contents, start, next) = self.read_events(read).await?;
+            for batch in batches(&contents) {
+                clean_to = clean_to.min(batch.clean_to());
+                if batch.compacted.is_some_and(|it| it.is_purged) {
+                    purged_to = batch.end();
+                }
+            }
+            if clean_to < purged_to {
+                restarts += 1;
+                if restarts > RESTARTS_MAX {
+                    return Err(Error::Stalled(
+                        "a stream is compacted faster than it is copied".into(),
+                    ));
+                }
+                self.events.set(self.events.get() - from.0);
+                copy = StreamBackup { stream, start: Offset(0), end, objects: Vec::new() };
+                (from, clean_to, purged_to) = (Offset(0), end, Offset(0));
+                continue;
+            }
             if next > from {
                 add(&self.event_bytes, contents.len() as u64);
                 self.session.pace(contents.len() as u64).await;
@@ -231,12 +256,20 @@ impl<S: Source> Copier<'_, S> {
 
 /// Whether `contents` is valid record batches for exactly the offsets from `from` to `end`.
 pub fn are_whole_batches(mut contents: &[u8], mut from: Offset, end: Offset) -> bool {
-    while let Ok(batch) = kore_records::RecordBatch::verify(contents)
+    while let Ok(batch) = RecordBatch::verify(contents)
         && batch.first == from
     {
         (contents, from) = (&contents[batch.len..], batch.end());
     }
     contents.is_empty() && from == end
+}
+
+fn batches(mut contents: &[u8]) -> impl Iterator<Item = RecordBatch> {
+    std::iter::from_fn(move || {
+        let batch = RecordBatch::peek(contents).ok()?;
+        contents = &contents[batch.len..];
+        Some(batch)
+    })
 }
 
 fn add(counter: &Cell<u64>, amount: u64) {

@@ -2,10 +2,13 @@
 //!
 //! The node keeps nothing between requests, and its shards take no part in the reads.
 
+use std::ops::Range;
+
 use bytes::{Buf, BufMut, Bytes};
 use kore_control::ClusterMap;
 use kore_model::{CutRequest, CutResponse, Offset, PartitionId, StreamId};
 use kore_node::{CheckpointCursor, SnapshotChunk};
+use kore_records::RecordBatch;
 use kore_storage::{EventStore, ReadMiss};
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +100,19 @@ impl ReadFile {
     }
 }
 
+/// Takes the first record batch off `page`, if it has the first of `wanted`. Returns its part of
+/// `wanted`, and the offset after that. A record batch is refused if an event after `wanted` may have
+/// replaced some of its own, because the backup would then have neither.
+fn take_batch(page: &mut Bytes, wanted: Range<Offset>) -> Option<(Bytes, Offset)> {
+    let batch = RecordBatch::peek(page).ok().filter(|it| it.offsets().contains(&wanted.start))?;
+    if wanted.is_empty() || batch.compacted.is_some_and(|it| it.clean_to > wanted.end) {
+        return None;
+    }
+    let (whole, part) = (page.split_to(batch.len), wanted.start..batch.end().min(wanted.end));
+    let is_whole = part == batch.offsets();
+    Some((if is_whole { whole } else { kore_records::clip(whole, part.clone()).ok()? }, part.end))
+}
+
 impl ReadEvents {
     pub fn answer(self, store: &EventStore) -> kore_storage::Result<NodeResponse> {
         let Self { stream, partition, epoch, from, end, bytes } = self;
@@ -110,13 +126,10 @@ impl ReadEvents {
             let before = next;
             match store.read(stream, partition, next, wanted - contents.len())? {
                 Ok(fetched) => {
-                    for mut page in fetched.record_batches.iter().map(|page| &page[..]) {
-                        while let Ok(batch) = kore_records::RecordBatch::peek(page)
-                            && batch.first == next
-                            && batch.end() <= end
-                        {
-                            contents.extend_from_slice(&page[..batch.len]);
-                            (page, next) = (&page[batch.len..], batch.end());
+                    for mut page in fetched.record_batches {
+                        while let Some((batch, after)) = take_batch(&mut page, next..end) {
+                            contents.extend_from_slice(&batch);
+                            next = after;
                         }
                     }
                 }

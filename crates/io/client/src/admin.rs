@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, stream};
-use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal, NodeState};
+use kore_control::{
+    ClusterMap, GroupId, MetadataChange, MetadataProposal, NodeState, StreamChange,
+};
 use kore_health::ClusterHealth;
 use kore_model::{Name, NodeId, Response, Retention, StreamInfo, StreamPartition, Timestamp};
 use kore_wire::{Leadership, NodeStatus};
@@ -82,6 +84,15 @@ impl Client {
         retention: Retention,
     ) -> Result<(), Error> {
         self.change(MetadataChange::CreateStream { name: name.into(), partitions, retention }).await
+    }
+
+    /// Changes a live stream's retention, or adds partitions to it.
+    pub async fn alter_stream(
+        &self,
+        name: impl Into<Name>,
+        change: StreamChange,
+    ) -> Result<(), Error> {
+        self.change(MetadataChange::AlterStream { name: name.into(), change }).await
     }
 
     pub async fn drop_stream(&self, name: impl Into<Name>) -> Result<(), Error> {

@@ -52,7 +52,7 @@ pub use group::{
     Consumer, ConsumerBuilder, DeadLetter, EventError, EventFailure, GroupPartitionStatus,
     GroupStatus, Polled, Processor, Progress, RetryPolicy,
 };
-pub use kore_control::{ClusterMap, NodeState};
+pub use kore_control::{ClusterMap, NodeState, StreamChange};
 pub use kore_control::{Grant, Quotas, Token, TokenId, User, UserChange};
 pub use kore_model::changes::{Change, ChangeKind};
 pub use kore_model::group::{

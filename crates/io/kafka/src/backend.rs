@@ -7,7 +7,7 @@ use std::time::Duration;
 use kore_control::{ClusterMap, MetadataChange, Permission};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::{
-    Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response, StreamId,
+    Batch, Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response, StreamId,
     Timestamp,
 };
 use kore_wire::{Leadership, Page, Start};
@@ -61,6 +61,16 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// Runs the request wherever its leader is. A batch that needs an ID is given one.
     fn call(&self, request: Request, timeout: Duration) -> impl Future<Output = Response> + Send;
 
+    /// Commits a batch on Kore's own tables, if the user is an admin of the stream. The audit log
+    /// records it as `action`.
+    fn commit_as_admin(
+        &self,
+        stream: &str,
+        action: String,
+        batch: Batch,
+        timeout: Duration,
+    ) -> impl Future<Output = Response> + Send;
+
     fn alter_cluster(
         &self,
         change: MetadataChange,
@@ -79,6 +89,12 @@ pub trait BrokerBackend: Send + Sync + 'static {
 
     /// The range from the log start offset of this node's replica to its log end offset.
     fn retained_offsets(&self, topic_partition: &TopicPartition) -> Range<Offset>;
+
+    /// The size of the events in this node's replica.
+    fn stored_bytes(&self, topic_partition: &TopicPartition) -> u64;
+
+    /// The size of this node's data directory, and the limit on it.
+    fn disk_usage(&self) -> (u64, u64);
 
     /// The earliest offset that can be fetched. If this replica has a hole at its log start, it
     /// first asks the other replicas how much of it retention has deleted.

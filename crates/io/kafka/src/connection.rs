@@ -22,7 +22,8 @@ use crate::frame::RequestFrames;
 use crate::produce::ProduceOrder;
 use crate::request::{self, KafkaRequest, RequestBody, RequestHead};
 use crate::response::EncodedResponse;
-use crate::{Broker, BrokerBackend};
+use crate::topic_partition::partitions_of;
+use crate::{Broker, BrokerBackend, cluster};
 
 /// The most produce requests in flight. At this limit the connection is not read.
 const PRODUCING_MAX: usize = 256;
@@ -145,6 +146,30 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
             RequestBody::DescribeConfigs(it) => {
                 EncodedResponse::new(head, &broker.describe_configs(it).await)
             }
+            RequestBody::AlterConfigs(it) => {
+                EncodedResponse::new(head, &broker.alter_configs(it).await)
+            }
+            RequestBody::IncrementalAlterConfigs(it) => {
+                EncodedResponse::new(head, &broker.incremental_alter_configs(it).await)
+            }
+            RequestBody::CreatePartitions(it) => {
+                EncodedResponse::new(head, &broker.create_partitions(it).await)
+            }
+            RequestBody::DeleteRecords(it) => {
+                EncodedResponse::new(head, &broker.delete_records(it).await)
+            }
+            RequestBody::DescribeCluster(it) => {
+                EncodedResponse::new(head, &broker.describe_cluster(it))
+            }
+            RequestBody::DescribeLogDirs(it) => {
+                EncodedResponse::new(head, &broker.describe_log_dirs(it))
+            }
+            RequestBody::ListPartitionReassignments(it) => {
+                EncodedResponse::new(head, &broker.list_partition_reassignments(it))
+            }
+            RequestBody::DescribeAcls(it) => {
+                EncodedResponse::new(head, &cluster::describe_acls(it))
+            }
             RequestBody::FindCoordinator(it) => {
                 EncodedResponse::new(head, &broker.find_coordinator(head, it).await)
             }
@@ -197,7 +222,8 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
         claim: MemoryClaim,
     ) -> Result<(), CloseReason> {
         let wants_response = it.acks != 0;
-        let map = self.broker.map_with_topics(it.topic_data.iter().map(|topic| &topic.name)).await;
+        let asked = it.topic_data.iter().map(partitions_of!(partition_data, index));
+        let map = self.broker.map_with_topics(asked).await;
         let response = self.broker.produce(&map, it, &mut self.produce_order);
         self.producing.push_back(tokio::spawn(async move {
             let response = response.await;

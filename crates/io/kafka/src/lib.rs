@@ -14,8 +14,10 @@
 //! See `docs/kafka.md` and `journal/kafka.md`.
 
 mod backend;
+mod cluster;
 mod configs;
 mod connection;
+mod delete_records;
 mod error;
 mod fetch;
 mod frame;
@@ -33,6 +35,7 @@ mod topics;
 
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use kore_budget::ClientMemory;
 use tokio::sync::Semaphore;
@@ -55,6 +58,24 @@ const UNPACKED_BYTES_MAX: usize = 128 << 20;
 /// The largest record batch must fit, or it would wait for ever.
 const UNPACKED_BYTES_MIN: usize = 48 << 20;
 
+/// What an operator can choose about a node's Kafka port. The defaults are Kafka's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BrokerConfig {
+    /// Whether a client that asks for a topic may create it by that.
+    pub auto_create: bool,
+    /// The partitions of a topic whose creator does not say how many.
+    pub default_partitions: u32,
+    /// How long a group with no members and no commits keeps its committed offsets.
+    pub offsets_retention: Duration,
+}
+
+impl Default for BrokerConfig {
+    fn default() -> Self {
+        let offsets_retention = Duration::from_secs(7 * 24 * 3600);
+        Self { auto_create: true, default_partitions: 1, offsets_retention }
+    }
+}
+
 /// Serves Kafka's requests for one user. Its backend checks that user's rights.
 pub struct Broker<H> {
     backend: H,
@@ -63,6 +84,7 @@ pub struct Broker<H> {
 
 /// The state that all of a node's Kafka connections share.
 pub struct BrokerShared {
+    config: BrokerConfig,
     memory: ClientMemory,
     session_budget: SessionBudget,
     unpack_budget: Semaphore,
@@ -72,7 +94,7 @@ pub struct BrokerShared {
 }
 
 impl<H: BrokerBackend> Broker<H> {
-    pub fn new(backend: H, memory: ClientMemory) -> Arc<Self> {
+    pub fn new(backend: H, memory: ClientMemory, config: BrokerConfig) -> Arc<Self> {
         let shared = Arc::new(BrokerShared {
             session_budget: SessionBudget::new(
                 memory.pool_bytes(SESSION_BYTES_MIN, SESSION_BYTES_MAX),
@@ -80,6 +102,7 @@ impl<H: BrokerBackend> Broker<H> {
             unpack_budget: Semaphore::new(
                 memory.pool_bytes(UNPACKED_BYTES_MIN, UNPACKED_BYTES_MAX),
             ),
+            config,
             memory,
             leader_cache: LeaderCache::default(),
             producer_ids: ProducerIdIssuer::new(),

@@ -15,6 +15,7 @@ use kore_model::{Offset, Request, Response, Timestamp};
 use kore_wire::Start;
 
 use crate::error::KafkaError;
+use crate::topic_partition::partitions_of;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 const LATEST: i64 = -1;
@@ -31,7 +32,8 @@ type FoundOffset = Option<(Offset, Option<Timestamp>)>;
 
 impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn list_offsets(&self, request: ListOffsetsRequest) -> ListOffsetsResponse {
-        let map = self.map_with_topics(request.topics.iter().map(|topic| &topic.name)).await;
+        let asked = request.topics.iter().map(partitions_of!(partitions, partition_index));
+        let map = self.map_with_topics(asked).await;
         let mut topics = Vec::new();
         for topic in request.topics {
             let name = self.authorize(Right::Read, &topic.name).map(|()| topic.name.as_str());

@@ -1,16 +1,16 @@
-//! The Metadata request: brokers, topics and leaders.
+//! The Metadata request: brokers, topics and leaders. It also creates topics on first use.
 //!
 //! It reports no leader epochs. Clients use those to detect log truncation, and an event that a
 //! Kore node has served is never truncated.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::metadata_response::*;
 use kafka_protocol::messages::{BrokerId, MetadataRequest, TopicName};
-use kore_control::{ClusterMap, ClusterMember};
+use kore_control::{ClusterMap, ClusterMember, Permission, Right};
 use kore_model::NodeId;
 
 use crate::leaders::{Leaders, live_replicas};
@@ -19,7 +19,6 @@ use crate::topic_partition::{Topic, text};
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 impl<H: BrokerBackend> Broker<H> {
-    /// Asking about a topic never creates it.
     pub(crate) async fn metadata(
         &self,
         head: &RequestHead,
@@ -32,6 +31,15 @@ impl<H: BrokerBackend> Broker<H> {
         if !is_sure && let Some(latest) = self.backend.latest_map().await {
             (map, is_sure) = (latest, true);
         }
+        let mut if_missing = BTreeMap::new();
+        if is_sure && request.allow_auto_topic_creation && self.config.auto_create {
+            if_missing = self.create_missing(&map, asked.iter().flatten()).await;
+            if !if_missing.is_empty() {
+                map = self
+                    .map_satisfying(|map| if_missing.keys().all(|it| Topic::named(map, it).is_ok()))
+                    .await;
+            }
+        }
         let (mut known, mut topics) = (Vec::new(), Vec::new());
         match &asked {
             None => known.extend(Topic::all(&map).filter(|it| self.may_describe(it.name))),
@@ -41,7 +49,9 @@ impl<H: BrokerBackend> Broker<H> {
                     Err(code) => topics.push(unknown(it, code)),
                 },
                 Err(code) => {
-                    topics.push(unknown(it, if is_sure { code } else { Code::LeaderNotAvailable }));
+                    let failure = it.name.as_ref().and_then(|name| if_missing.get(name.as_str()));
+                    let code = if is_sure { code } else { Code::LeaderNotAvailable };
+                    topics.push(unknown(it, failure.copied().unwrap_or(code)));
                 }
             }),
         }
@@ -52,15 +62,44 @@ impl<H: BrokerBackend> Broker<H> {
         let leaders = self.leaders(&map, raft_partitions).await;
         topics.extend(known.into_iter().map(|topic| describe(&map, topic, &leaders)));
 
-        // Tools wait for every broker that is listed, so one that has fallen silent is not.
-        let needed: BTreeSet<_> = leaders.values().copied().chain([self.backend.id()]).collect();
-        let listed =
-            map.nodes().filter(|(id, it)| it.silent_since.is_none() || needed.contains(id));
         MetadataResponse::default()
-            .with_brokers(listed.filter_map(|(id, member)| broker(id, member)).collect())
+            .with_brokers(self.brokers(&map, &leaders))
             .with_cluster_id(Some(text(map.cluster)))
             .with_controller_id(broker_id(self.backend.id()))
             .with_topics(topics)
+    }
+
+    /// Tools wait for every broker that is listed, so one that has fallen silent is not, unless it
+    /// is among the `leaders`.
+    pub(crate) fn brokers(
+        &self,
+        map: &ClusterMap,
+        leaders: &Leaders,
+    ) -> Vec<MetadataResponseBroker> {
+        let needed: BTreeSet<_> = leaders.values().copied().chain([self.backend.id()]).collect();
+        let listed =
+            map.nodes().filter(|(id, it)| it.silent_since.is_none() || needed.contains(id));
+        listed.filter_map(|(id, member)| broker(id, member)).collect()
+    }
+
+    /// Creates those of the topics that do not exist, and that the user may create. Returns for each
+    /// the error to report if it is still missing afterwards.
+    async fn create_missing(
+        &self,
+        map: &ClusterMap,
+        asked: impl Iterator<Item = &MetadataRequestTopic>,
+    ) -> BTreeMap<String, Code> {
+        let missing = asked.filter(|it| it.topic_id.is_nil() && find(map, it).is_err());
+        let names = missing.filter_map(|it| Some(it.name.as_ref()?.as_str())).unique();
+        let names =
+            names.filter(|name| self.backend.allows(Permission::stream(Right::Admin, name)));
+        let names = names.map(String::from).collect_vec();
+        let codes = self.create_on_first_use(names.clone()).await.into_iter().map(|it| match it {
+            Ok(()) | Err(Code::RequestTimedOut) => Code::LeaderNotAvailable,
+            Err(code @ Code::InvalidTopicException) => code,
+            Err(_) => Code::UnknownTopicOrPartition,
+        });
+        names.into_iter().zip(codes).collect()
     }
 }
 

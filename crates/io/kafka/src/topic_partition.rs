@@ -6,7 +6,7 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::TopicName;
 use kafka_protocol::protocol::StrBytes;
 use kore_control::{ClusterMap, Permission, Right};
-use kore_model::{Name, NodeId, PartitionId, StreamId, StreamInfo, StreamPartition};
+use kore_model::{Name, NodeId, PartitionId, StreamId, StreamInfo, StreamPartition, TopicConfigs};
 use uuid::Uuid;
 
 use crate::{Broker, BrokerBackend};
@@ -50,6 +50,10 @@ impl<'a> Topic<'a> {
     /// The topic's ID. A later stream of the same name gets a different one.
     pub fn id(&self) -> Uuid {
         Uuid::from_u64_pair(self.map.cluster.0, self.stream.id.0.into())
+    }
+
+    pub fn stored_configs(&self) -> Option<&'a TopicConfigs> {
+        self.map.catalog.topic_configs.get(&self.stream.id)
     }
 
     pub fn topic_partition(&self, partition: i32) -> Result<TopicPartition, Code> {
@@ -96,6 +100,12 @@ impl<H: BrokerBackend> Broker<H> {
         allowed.map_err(|_| Code::TopicAuthorizationFailed)
     }
 
+    pub(crate) fn authorize_cluster(&self, right: Right) -> Result<(), Code> {
+        self.backend
+            .authorize(Permission::cluster(right))
+            .map_err(|_| Code::ClusterAuthorizationFailed)
+    }
+
     /// Whether the user has any right on the topic, and so is shown it.
     pub(crate) fn may_describe(&self, topic: &str) -> bool {
         [Right::Read, Right::Write]
@@ -107,15 +117,28 @@ impl<H: BrokerBackend> Broker<H> {
         if self.may_describe(topic) { Ok(()) } else { self.authorize(Right::Read, topic) }
     }
 
-    /// Returns a map that has all these topics, if they exist. A topic may have just been created
-    /// through another node.
+    /// Returns a map that has all these topics and partitions, if they exist. They may have just been
+    /// created through another node.
     pub(crate) async fn map_with_topics(
         &self,
-        mut topics: impl Iterator<Item = &TopicName>,
+        mut topics: impl Iterator<Item = (&TopicName, impl Iterator<Item = i32>)>,
     ) -> Arc<ClusterMap> {
-        self.map_satisfying(|map| topics.all(|name| Topic::named(map, name).is_ok())).await
+        self.map_satisfying(|map| {
+            topics
+                .all(|(name, all)| TopicPartition::find(map, name, all.max().unwrap_or(0)).is_ok())
+        })
+        .await
     }
 }
+
+/// A closure from one of a request's topics to its name and its partitions' numbers. Each request
+/// has its own types for those, with these names for their fields.
+macro_rules! partitions_of {
+    ($partitions:ident, $number:ident) => {
+        |topic| (&topic.name, topic.$partitions.iter().map(|it| it.$number))
+    };
+}
+pub(crate) use partitions_of;
 
 /// Converts a value to one of the codec's string types.
 pub fn text<T: From<StrBytes>>(text: impl ToString) -> T {

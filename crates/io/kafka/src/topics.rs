@@ -1,16 +1,24 @@
-//! Creating and deleting topics.
+//! Creating and deleting topics, and adding partitions to them.
 
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
+use itertools::Itertools;
 use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
+use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
-use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
-use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
-use kafka_protocol::messages::{
-    CreateTopicsRequest, CreateTopicsResponse, DeleteTopicsRequest, DeleteTopicsResponse,
+use kafka_protocol::messages::create_topics_response::{
+    CreatableTopicConfigs, CreatableTopicResult,
 };
-use kore_control::{ClusterMap, MetadataChange, Right};
-use kore_model::{Invalid, NotAttempted, Response, limits};
+use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
+use kafka_protocol::messages::describe_configs_response::DescribeConfigsResourceResult;
+use kafka_protocol::messages::{
+    CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, CreateTopicsResponse,
+    DeleteTopicsRequest, DeleteTopicsResponse,
+};
+use kore_control::{ClusterMap, MetadataChange, Right, StreamChange};
+use kore_model::{Invalid, NotAttempted, Response, TopicConfigs, limits};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
@@ -21,28 +29,140 @@ use crate::{Broker, BrokerBackend, configs};
 
 /// Some clients send a timeout of zero, meaning that they will not wait for leaders to be elected.
 const TIMEOUT_MIN: Duration = Duration::from_secs(5);
+/// How many of one request's topics are created at once.
+const CONCURRENT_CHANGES: usize = 16;
+const PLACES_REPLICAS: &str = "the cluster chooses where replicas go";
 
 impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn create_topics(&self, request: CreateTopicsRequest) -> CreateTopicsResponse {
-        let (deadline, mut results) = (deadline(request.timeout_ms), Vec::new());
-        for topic in request.topics {
-            let allowed = self.authorize(Right::Admin, &topic.name).map_err(KafkaError::from);
-            let created =
-                match allowed.and_then(|()| create_stream_change(&self.backend.map(), &topic)) {
-                    Ok(_) if request.validate_only => self.check_free(&topic.name),
-                    Ok(change) => self.alter_cluster(change, deadline).await,
-                    Err(error) => Err(error),
-                };
+        let (deadline, validate_only) = (deadline(request.timeout_ms), request.validate_only);
+        let create = |topic: CreatableTopic| async move {
+            let created = self.create_topic(&topic, validate_only, deadline).await;
             let ((code, why), map) = (KafkaError::code_and_message(&created), self.backend.map());
             let mut result = CreatableTopicResult::default().with_error_code(code);
-            if let (Ok(()), Ok(made)) = (created, Topic::named(&map, &topic.name)) {
-                result.topic_id = made.id();
-                result.num_partitions = made.stream.partitions as i32;
+            if let Ok((partitions, configs)) = created {
+                let configs = configs::describe_topic(&map, &configs).into_iter().map(creatable);
+                result.topic_id = Topic::named(&map, &topic.name).map_or(Uuid::nil(), |it| it.id());
+                result.num_partitions = partitions as i32;
                 result.replication_factor = replication_factor(&map);
+                result.configs = Some(configs.collect());
             }
-            results.push(result.with_name(topic.name).with_error_message(why));
+            result.with_name(topic.name).with_error_message(why)
+        };
+        let results = stream::iter(request.topics).map(create).buffered(CONCURRENT_CHANGES);
+        CreateTopicsResponse::default().with_topics(results.collect().await)
+    }
+
+    /// Creates each of the topics with default settings, and returns how that went. It is no error
+    /// that another client was first.
+    pub(crate) async fn create_on_first_use(&self, names: Vec<String>) -> Vec<Result<(), Code>> {
+        let deadline = deadline(0);
+        let create = |name: String| async move {
+            let topic = CreatableTopic::default().with_name(text(name)).with_num_partitions(-1);
+            match self.create_topic(&topic.with_replication_factor(-1), false, deadline).await {
+                Ok(_) | Err(KafkaError { code: Code::TopicAlreadyExists, .. }) => Ok(()),
+                Err(error) => Err(error.code),
+            }
+        };
+        stream::iter(names).map(create).buffered(CONCURRENT_CHANGES).collect().await
+    }
+
+    /// Returns the topic's number of partitions, and its settings. A topic that asks for fewer
+    /// replicas than the cluster keeps still gets them all.
+    async fn create_topic(
+        &self,
+        topic: &CreatableTopic,
+        validate_only: bool,
+        deadline: Instant,
+    ) -> Result<(u32, TopicConfigs), KafkaError> {
+        self.authorize(Right::Admin, &topic.name)?;
+        limits::check_name(&topic.name)
+            .map_err(|why| KafkaError::new(Code::InvalidTopicException, why))?;
+        let map = self.backend.map();
+        let (all, replicas) = (map.settings.partitions, replication_factor(&map));
+        let partitions = match topic.num_partitions {
+            -1 => self.default_partitions(&map),
+            asked => asked as u32,
+        };
+        if !(1..=all).contains(&partitions) {
+            let why = format!("a topic of this cluster has 1 to {all} partitions");
+            return Err(KafkaError::new(Code::InvalidPartitions, why));
+        } else if topic.replication_factor != -1
+            && !(1..=replicas).contains(&topic.replication_factor)
+        {
+            let why = format!("every topic of this cluster has {replicas} replicas");
+            return Err(KafkaError::new(Code::InvalidReplicationFactor, why));
+        } else if !topic.assignments.is_empty() {
+            return Err(KafkaError::new(Code::InvalidReplicaAssignment, PLACES_REPLICAS));
         }
-        CreateTopicsResponse::default().with_topics(results)
+        let asked = topic.configs.iter().map(|it| (it.name.as_str(), it.value.as_deref()));
+        let configs = configs::topic::check_all(&map, asked)?;
+        if validate_only {
+            self.check_free(&topic.name)?;
+        } else {
+            let change = MetadataChange::CreateTopic {
+                name: topic.name.as_str().into(),
+                partitions: Some(partitions),
+                retention: configs::topic::retention(&configs),
+                configs: configs.clone(),
+            };
+            self.alter_cluster(change, deadline).await?;
+        }
+        Ok((partitions, configs))
+    }
+
+    pub(crate) fn default_partitions(&self, map: &ClusterMap) -> u32 {
+        self.config.default_partitions.min(map.settings.partitions)
+    }
+
+    pub(crate) async fn create_partitions(
+        &self,
+        request: CreatePartitionsRequest,
+    ) -> CreatePartitionsResponse {
+        let (deadline, mut results) = (deadline(request.timeout_ms), Vec::new());
+        let counts = request.topics.iter().map(|topic| &topic.name).counts();
+        for asked in request.topics.iter().unique_by(|topic| &topic.name) {
+            let grow = |map: &ClusterMap, topic: Topic| match counts[&asked.name] {
+                1 => growth(map, topic, asked),
+                _ => Err(KafkaError::new(Code::InvalidRequest, "the topic is named twice")),
+            };
+            let grown = self.alter_topic(&asked.name, request.validate_only, deadline, grow).await;
+            let (code, why) = KafkaError::code_and_message(&grown);
+            let result = CreatePartitionsTopicResult::default().with_name(asked.name.clone());
+            results.push(result.with_error_code(code).with_error_message(why));
+        }
+        CreatePartitionsResponse::default().with_results(results)
+    }
+
+    /// Commits the change that `decide` makes of the topic as it is. If the topic changes meanwhile,
+    /// `decide` is asked again, so that concurrent edits do not undo each other.
+    pub(crate) async fn alter_topic(
+        &self,
+        name: &str,
+        validate_only: bool,
+        deadline: Instant,
+        decide: impl Fn(&ClusterMap, Topic) -> Result<StreamChange, KafkaError>,
+    ) -> Result<(), KafkaError> {
+        self.authorize(Right::Admin, name)?;
+        let mut map = self.map_satisfying(|_| false).await;
+        loop {
+            let topic = Topic::named(&map, name)?;
+            let if_revision = Some(topic.stream.revision);
+            let change = StreamChange { if_revision, ..decide(&map, topic)? };
+            if validate_only {
+                return Ok(());
+            }
+            let change = MetadataChange::AlterStream { name: name.into(), change };
+            match self.alter_cluster(change, deadline).await {
+                Err(error) if error.code == Code::InvalidRequest => {
+                    map = self.map_satisfying(|_| false).await;
+                    if Some(Topic::named(&map, name)?.stream.revision) == if_revision {
+                        return Err(error);
+                    }
+                }
+                altered => return altered,
+            }
+        }
     }
 
     pub(crate) async fn delete_topics(&self, request: DeleteTopicsRequest) -> DeleteTopicsResponse {
@@ -91,36 +211,30 @@ impl<H: BrokerBackend> Broker<H> {
     }
 }
 
-/// Validates a new topic, and returns the change that creates it. A topic that asks for fewer
-/// replicas than the cluster keeps still gets them all.
-fn create_stream_change(
+fn growth(
     map: &ClusterMap,
-    topic: &CreatableTopic,
-) -> Result<MetadataChange, KafkaError> {
-    limits::check_name(&topic.name)
-        .map_err(|why| KafkaError::new(Code::InvalidTopicException, why))?;
-    let (all, replication_factor) = (map.settings.partitions, replication_factor(map));
-    let partitions = (topic.num_partitions != -1).then_some(topic.num_partitions as u32);
-    if partitions.is_some_and(|count| !(1..=all).contains(&count)) {
-        let why = format!("a topic of this cluster has 1 to {all} partitions");
+    topic: Topic,
+    asked: &CreatePartitionsTopic,
+) -> Result<StreamChange, KafkaError> {
+    let (now, all) = (topic.stream.partitions, map.settings.partitions);
+    if !(now + 1..=all).contains(&(asked.count as u32)) {
+        let why = format!("the topic has {now} partitions, and can only grow, to {all} at most");
         return Err(KafkaError::new(Code::InvalidPartitions, why));
-    } else if topic.replication_factor != -1
-        && !(1..=replication_factor).contains(&topic.replication_factor)
-    {
-        let why = format!("every topic of this cluster has {replication_factor} replicas");
-        return Err(KafkaError::new(Code::InvalidReplicationFactor, why));
-    } else if !topic.assignments.is_empty() {
-        let why = "the cluster chooses where replicas go";
-        return Err(KafkaError::new(Code::InvalidReplicaAssignment, why));
+    } else if asked.assignments.as_ref().is_some_and(|assignments| !assignments.is_empty()) {
+        return Err(KafkaError::new(Code::InvalidReplicaAssignment, PLACES_REPLICAS));
     }
-    let retention = configs::retention(map, &topic.configs)?;
-    Ok(MetadataChange::CreateStream { name: topic.name.as_str().into(), partitions, retention })
+    Ok(StreamChange { partitions: Some(asked.count as u32), ..StreamChange::default() })
+}
+
+fn creatable(config: DescribeConfigsResourceResult) -> CreatableTopicConfigs {
+    let creatable = CreatableTopicConfigs::default().with_name(config.name);
+    creatable.with_value(config.value).with_config_source(config.config_source)
 }
 
 pub fn replication_factor(map: &ClusterMap) -> i16 {
     map.partitions.first().map_or(map.settings.replicas as i16, |it| it.replicas.len() as i16)
 }
 
-fn deadline(timeout_ms: i32) -> Instant {
+pub fn deadline(timeout_ms: i32) -> Instant {
     Instant::now() + millis(timeout_ms).clamp(TIMEOUT_MIN, limits::TIMEOUT)
 }

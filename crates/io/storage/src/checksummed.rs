@@ -12,7 +12,7 @@ use crate::{Error, Result};
 const MAGIC: &[u8] = b"KORE";
 /// The version of everything in a data directory. Raise it whenever the bytes of any file change,
 /// and that includes the cluster's map and the records in the log.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 
 /// Returns `bytes` with the format version before them and a checksum after them.
 pub fn encode(bytes: &[u8]) -> Vec<u8> {

@@ -19,5 +19,7 @@ pub use checkpoints::{CheckpointPosition, Checkpoints};
 pub use checksummed::FORMAT;
 pub use disk::{BadSector, Disk, File, MemoryDisk, RealDisk};
 pub use error::{Error, Result};
-pub use events::{EventLookup, EventStore, EventStoreConfig, FetchedEvents, Hole, ReadMiss};
+pub use events::{
+    CompactionPass, EventLookup, EventStore, EventStoreConfig, FetchedEvents, Hole, ReadMiss,
+};
 pub use wal::{Flush, Wal, WalConfig, WalHealth, WalPreallocator, WalReader, WalReplay};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{
-    ClusterId, ClusterMap, GroupId, MetadataChange, MetadataProposal, ReplicaReport,
+    ClusterId, ClusterMap, GroupId, MetadataChange, MetadataProposal, ReplicaReport, StreamChange,
 };
 use kore_model::{
     Bottleneck, ClockState, ClockStatus, Invalid, LogIndex, NodeId, RecoveryStatus, Slowness, Term,
@@ -179,7 +179,30 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             MetadataChange::DropTable { name } => Kind::DropTable(name.into()),
             MetadataChange::CreateStream { name, partitions, retention } => {
                 let retention = Some(retention.into());
-                Kind::CreateStream(CreateStream { name: name.into(), partitions, retention })
+                Kind::CreateStream(CreateStream {
+                    name: name.into(),
+                    partitions,
+                    retention,
+                    configs: None,
+                })
+            }
+            MetadataChange::CreateTopic { name, partitions, retention, configs } => {
+                let (retention, configs) = (Some(retention.into()), Some(configs.into()));
+                Kind::CreateStream(CreateStream {
+                    name: name.into(),
+                    partitions,
+                    retention,
+                    configs,
+                })
+            }
+            MetadataChange::AlterStream { name, change } => {
+                Kind::AlterStream(alter_cluster_request::AlterStream {
+                    name: name.into(),
+                    partitions: change.partitions,
+                    retention: change.retention.map(Into::into),
+                    configs: change.configs.map(Into::into),
+                    if_revision: change.if_revision,
+                })
             }
             MetadataChange::DropStream { name } => Kind::DropStream(name.into()),
             MetadataChange::AlterUser { name, change } => Kind::AlterUser((name, change).into()),
@@ -228,9 +251,24 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
                 retention: create.retention.map(Into::into).unwrap_or_default(),
             },
             Kind::DropTable(name) => MetadataChange::DropTable { name: name.into() },
-            Kind::CreateStream(CreateStream { name, partitions, retention }) => {
-                let retention = retention.map(Into::into).unwrap_or_default();
-                MetadataChange::CreateStream { name: name.into(), partitions, retention }
+            Kind::CreateStream(CreateStream { name, partitions, retention, configs }) => {
+                let (name, retention) =
+                    (name.into(), retention.map(Into::into).unwrap_or_default());
+                match configs.map(Into::into) {
+                    Some(configs) => {
+                        MetadataChange::CreateTopic { name, partitions, retention, configs }
+                    }
+                    None => MetadataChange::CreateStream { name, partitions, retention },
+                }
+            }
+            Kind::AlterStream(alter) => {
+                let change = StreamChange {
+                    partitions: alter.partitions,
+                    retention: alter.retention.map(Into::into),
+                    configs: alter.configs.map(Into::into),
+                    if_revision: alter.if_revision,
+                };
+                MetadataChange::AlterStream { name: alter.name.into(), change }
             }
             Kind::DropStream(name) => MetadataChange::DropStream { name: name.into() },
             Kind::AlterUser(alter) => {

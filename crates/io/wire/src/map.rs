@@ -7,8 +7,8 @@ use kore_control::{
     ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, NodeState, Placement,
 };
 use kore_model::{
-    Catalog, Collection, Invalid, Name, NodeId, PartitionId, Retention, StreamId, StreamInfo,
-    TableId, Timestamp,
+    Catalog, Collection, Compaction, Invalid, Name, NodeId, PartitionId, Retention, StreamId,
+    StreamInfo, TableId, Timestamp, TopicConfigs,
 };
 
 use crate::field::{millis, node_numbers, nodes, required, try_each};
@@ -32,6 +32,8 @@ impl From<&ClusterMap> for pb::ClusterMap {
             first: stream.first.0,
             partitions: stream.partitions,
             retention: Some(stream.retention.into()),
+            revision: stream.revision,
+            configs: map.catalog.topic_configs.get(&stream.id).cloned().map(Into::into),
         });
         Self {
             cluster: map.cluster.0,
@@ -94,13 +96,19 @@ fn catalog(
 ) -> Result<Catalog, Invalid> {
     let mut catalog = Catalog::new(all);
     catalog.tables.extend(tables.into_iter().map(|table| (table.name.into(), TableId(table.id))));
-    for pb::StreamInfo { name, id, first, partitions, retention } in streams {
+    for pb::StreamInfo { name, id, first, partitions, retention, revision, configs } in streams {
         if first >= all || !(1..=all).contains(&partitions) {
             return Err(Invalid::Malformed(format!("`{name}` does not fit the cluster")));
         }
         let retention = required(retention, "a stream's retention")?.into();
-        let stream =
-            StreamInfo { id: StreamId(id), first: PartitionId(first), partitions, retention };
+        let stream = StreamInfo {
+            id: StreamId(id),
+            first: PartitionId(first),
+            partitions,
+            retention,
+            revision,
+        };
+        catalog.topic_configs.extend(configs.map(|configs| (stream.id, configs.into())));
         catalog.streams.insert(name.into(), stream);
     }
     Ok(catalog)
@@ -208,13 +216,39 @@ impl TryFrom<pb::Placement> for Placement {
 }
 
 impl From<Retention> for pb::Retention {
-    fn from(Retention { age, bytes }: Retention) -> Self {
-        Self { age_ms: millis(age), bytes }
+    fn from(Retention { age, bytes, compaction }: Retention) -> Self {
+        let compaction = compaction.map(|it| pb::Compaction {
+            tombstone_age_ms: millis(it.tombstone_age),
+            min_lag_ms: millis(it.min_lag),
+            max_lag_ms: millis(it.max_lag),
+        });
+        Self { age_ms: millis(age), bytes, compaction }
     }
 }
 
 impl From<pb::Retention> for Retention {
-    fn from(pb::Retention { age_ms, bytes }: pb::Retention) -> Self {
-        Self { age: Duration::from_millis(age_ms), bytes }
+    fn from(pb::Retention { age_ms, bytes, compaction }: pb::Retention) -> Self {
+        let compaction = compaction.map(|it| Compaction {
+            tombstone_age: Duration::from_millis(it.tombstone_age_ms),
+            min_lag: Duration::from_millis(it.min_lag_ms),
+            max_lag: Duration::from_millis(it.max_lag_ms),
+        });
+        Self { age: Duration::from_millis(age_ms), bytes, compaction }
+    }
+}
+
+impl From<TopicConfigs> for pb::TopicConfigs {
+    fn from(configs: TopicConfigs) -> Self {
+        let entry = |(name, value): (Name, Name)| pb::topic_configs::Entry {
+            name: name.into(),
+            value: value.into(),
+        };
+        Self { entries: configs.into_iter().map(entry).collect() }
+    }
+}
+
+impl From<pb::TopicConfigs> for TopicConfigs {
+    fn from(configs: pb::TopicConfigs) -> Self {
+        configs.entries.into_iter().map(|it| (it.name.into(), it.value.into())).collect()
     }
 }

@@ -19,7 +19,8 @@ pub struct Page {
     pub batches: Bytes,
 }
 
-/// An iterator over a page's records. It yields exactly the page's offsets, or ends with an error.
+/// An iterator over a page's records. It yields exactly the page's offsets, less any that
+/// compaction has removed, or ends with an error.
 #[derive(Clone, Debug)]
 pub struct PageRecords {
     records: Records,
@@ -78,16 +79,12 @@ impl PageRecords {
     pub fn next_ref(&mut self) -> Option<Result<RecordRef<'_>, DecodeError>> {
         let expected_offset =
             Some(self.expected_offset).filter(|&expected_offset| expected_offset < self.next)?;
-        let record = match self.records.next_ref_from(expected_offset) {
-            Some(Ok(record)) if record.offset > expected_offset => {
-                Err(DecodeError::Malformed("offset"))
-            }
-            Some(record) => record,
-            None => Err(DecodeError::Truncated),
+        let record = self.records.next_ref_in(expected_offset..self.next);
+        self.expected_offset = match &record {
+            Some(Ok(record)) => Offset(record.offset.0 + 1),
+            _ => self.next,
         };
-        self.expected_offset =
-            if record.is_ok() { Offset(expected_offset.0 + 1) } else { self.next };
-        Some(record)
+        record
     }
 }
 

@@ -6,13 +6,15 @@
 //! help.
 //!
 //! The [`ledger`] is a test of its own, of an application as a user would write it. So is
-//! [`backup`], of backups and their restores.
+//! [`backup`], of backups and their restores, and [`compaction`], because the checker requires
+//! offsets without gaps.
 //!
 //! See `journal/fault-suite.md`.
 
 mod audit;
 mod backup;
 mod clients;
+mod compaction;
 mod lab;
 mod ledger;
 mod load;
@@ -39,6 +41,7 @@ enum Command {
     Ledger(ledger::Args),
     Backups(backup::Args),
     BackupSpeed(backup::speed::Args),
+    Compaction(compaction::Args),
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -51,6 +54,7 @@ async fn main() -> Result<()> {
         Command::Ledger(args) => args.run().await,
         Command::Backups(args) => args.run().await,
         Command::BackupSpeed(args) => args.run().await,
+        Command::Compaction(args) => args.run().await,
     }
 }
 

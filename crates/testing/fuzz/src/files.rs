@@ -127,6 +127,7 @@ fn use_events(disk: Arc<MemoryDisk>) -> Result<()> {
     events.extend_to(STREAM, PARTITION, Offset(ROUNDS));
     events.append(STREAM, PARTITION, Offset(ROUNDS), Timestamp(ROUNDS), &[Event::default()])?;
     events.sync(STREAM, PARTITION)?;
-    let retention = Retention { age: Duration::from_millis(ROUNDS / 2), bytes: Some(1500) };
+    let retention =
+        Retention { age: Duration::from_millis(ROUNDS / 2), bytes: Some(1500), compaction: None };
     events.apply_retention(Timestamp(ROUNDS), |_| Some(retention))
 }

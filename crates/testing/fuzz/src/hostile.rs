@@ -55,7 +55,11 @@ impl Hostile<'_> {
             _ => MetadataChange::CreateStream {
                 name: self.name(STREAM)?,
                 partitions: self.maybe(Self::partition)?,
-                retention: Retention { age: self.span()?, bytes: self.maybe(Self::number)? },
+                retention: Retention {
+                    age: self.span()?,
+                    bytes: self.maybe(Self::number)?,
+                    compaction: None,
+                },
             },
         };
         Ok(MetadataProposal { token: self.choice(32)?.into(), change })

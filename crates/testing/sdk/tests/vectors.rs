@@ -110,7 +110,7 @@ async fn openings() -> Value {
 fn streams() -> Vec<pb::StreamInfo> {
     let stream = |(name, id, first, partitions): (&str, _, _, _)| {
         let retention = Some(Retention::default().into());
-        pb::StreamInfo { name: name.into(), id, first, partitions, retention }
+        pb::StreamInfo { name: name.into(), id, first, partitions, retention, ..Default::default() }
     };
     [("audit", 3, 14, 5), ("payments", 2, 0, PARTITIONS)].map(stream).into()
 }

@@ -15,6 +15,7 @@
 mod backup;
 mod cluster;
 mod consumers;
+mod keyed_writer;
 pub mod lost_majority;
 mod misplaced_trust;
 mod nemesis;
@@ -36,7 +37,7 @@ pub use cluster::{
 pub use nemesis::Fault;
 pub use oracle::{CopyId, History, Judgement, OperationId, Violation};
 pub use rng::SimRng;
-pub use run::{Report, run, run_with_backups, run_with_timers};
+pub use run::{Report, run, run_with_backups, run_with_compaction, run_with_timers};
 pub use schedule::{Time, wall_clock};
 pub use shape::Shape;
 pub use traffic::Traffic;

@@ -32,6 +32,9 @@ struct Args {
     /// Add timers, a change stream, scans and inspections to the workload
     #[arg(long)]
     timers: bool,
+    /// Add a compacted stream to every run
+    #[arg(long, conflicts_with = "timers")]
+    compaction: bool,
     /// Print faults and elections (info), requests too (debug), or envelopes too (trace)
     #[arg(long, requires = "seed", num_args = 0..=1, default_missing_value = "debug")]
     trace: Option<Level>,
@@ -52,6 +55,7 @@ fn main() -> ExitCode {
     let (simulate, flag): (fn(_, _) -> _, _) = match args.timers {
         _ if args.backups => (kore_sim::run_with_backups, " --backups"),
         true => (kore_sim::run_with_timers, " --timers"),
+        false if args.compaction => (kore_sim::run_with_compaction, " --compaction"),
         false => (kore_sim::run, ""),
     };
     let run = |seed| {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tracing::{Level, info};
 
 use crate::consumers::Consumers;
+use crate::keyed_writer::KeyedWriter;
 use crate::nemesis::{Fault, Nemesis};
 use crate::oracle::{Judgement, Violation, require};
 use crate::rng::SimRng;
@@ -29,6 +30,14 @@ const MISPLACED_TRUST_PERCENT: u32 = 15;
 /// The share of runs that have a second phase of faults, with clean stops.
 const CLEAN_STOPS_PERCENT: u32 = 25;
 const LOST_MAJORITY_PERCENT: u32 = 30;
+
+/// What a run adds to the usual workload. It makes the seed's run a different one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Extra {
+    Nothing,
+    Timers,
+    Compaction,
+}
 
 /// The statistics of one run, or the sum of many.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -68,12 +77,17 @@ impl Report {
 
 /// Runs the seed, and prints what happens down to the level `trace`. A panic counts as a violation.
 pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |subscriber| simulate(seed, false, subscriber))
+    run_traced(trace, |subscriber| simulate(seed, Extra::Nothing, subscriber))
 }
 
 /// Like [`run`], and with clients of a table that has a change stream as well.
 pub fn run_with_timers(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |subscriber| simulate(seed, true, subscriber))
+    run_traced(trace, |subscriber| simulate(seed, Extra::Timers, subscriber))
+}
+
+/// Like [`run`], and with a writer of a compacted stream as well.
+pub fn run_with_compaction(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_traced(trace, |subscriber| simulate(seed, Extra::Compaction, subscriber))
 }
 
 /// Like [`run`], for a run that takes backups and restores them.
@@ -112,7 +126,7 @@ fn run_traced(
     Ok(report)
 }
 
-fn simulate(seed: u64, has_timers: bool, subscriber: &TraceSubscriber) -> Judgement<Report> {
+fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<Report> {
     let mut rng = SimRng::new(seed);
     let mut shape = Shape::draw(&mut rng);
     let mut churn = SimRng::new(!seed);
@@ -125,11 +139,14 @@ fn simulate(seed: u64, has_timers: bool, subscriber: &TraceSubscriber) -> Judgem
         SimRng::new(seed.rotate_left(16) ^ 2).percent(IDENTITY_FAULTS_PERCENT);
     let mut world = World::new(shape, rng.bits())?;
     info!("{shape:?}");
-    let mut timers = has_timers.then(|| Timers::new(seed, &mut world)).transpose()?;
+    let mut timers = (extra == Extra::Timers).then(|| Timers::new(seed, &mut world)).transpose()?;
     let mut traffic = Traffic::new(rng.fork(), shape.settings.id_window);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     let mut group_rng = SimRng::new(seed.rotate_left(32) ^ 1);
     let mut consumers = group_rng.percent(GROUPS_PERCENT).then(|| Consumers::new(group_rng));
+    let writer = (extra == Extra::Compaction)
+        .then(|| KeyedWriter::new(SimRng::new(seed.rotate_left(8) ^ 5), &mut world));
+    let mut writer = writer.transpose()?;
     let end = world.now() + FAULT_PHASE;
     while world.now() < end {
         world.step()?;
@@ -139,6 +156,9 @@ fn simulate(seed: u64, has_timers: bool, subscriber: &TraceSubscriber) -> Judgem
         }
         if let Some(timers) = &mut timers {
             timers.act(&mut world);
+        }
+        if let Some(writer) = &mut writer {
+            writer.act(&mut world);
         }
         nemesis.act(&mut world, &mut traffic);
     }
@@ -175,7 +195,7 @@ fn simulate(seed: u64, has_timers: bool, subscriber: &TraceSubscriber) -> Judgem
     require!(!is_reported, "a batch was reported as torn, though no majority lost anything");
     // A lone node has nobody to show it that its disk is old, so no operator would be asked.
     if world.cluster.map().nodes().count() > 1
-        && !has_timers
+        && extra != Extra::Timers
         && rng.percent(MISPLACED_TRUST_PERCENT)
     {
         *nemesis.inflicted.entry(Fault::MisplacedTrust).or_default() += 1;
@@ -195,7 +215,9 @@ fn simulate(seed: u64, has_timers: bool, subscriber: &TraceSubscriber) -> Judgem
         for (fault, count) in second.inflicted {
             *nemesis.inflicted.entry(fault).or_default() += count;
         }
-    } else if world.cluster.hosts().count() > 1 && !has_timers && rng.percent(LOST_MAJORITY_PERCENT)
+    } else if world.cluster.hosts().count() > 1
+        && extra != Extra::Timers
+        && rng.percent(LOST_MAJORITY_PERCENT)
     {
         *nemesis.inflicted.entry(Fault::LostMajority).or_default() += 1;
         lost_majority::play(&mut world, &mut traffic, &mut rng)?;

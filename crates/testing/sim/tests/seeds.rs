@@ -29,6 +29,16 @@ fn changes_fold_to_the_table_and_each_timer_fires_once_or_is_cancelled() {
 }
 
 #[test]
+fn a_fixed_set_passes_with_a_compacted_stream() {
+    let failure = |seed| {
+        let violation = kore_sim::run_with_compaction(seed, None).err()?;
+        Some(format!("cargo xtask sim --seed {seed} --compaction --trace\n{violation}"))
+    };
+    let failures: Vec<String> = (0..FIXED / 4).into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").par_lines().filter(|line| !line.starts_with('#'));
     pass(lines.flat_map_iter(str::split_whitespace).map(|seed| seed.parse().expect("a seed")));

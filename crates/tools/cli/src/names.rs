@@ -11,7 +11,7 @@ use crate::output::Output;
 
 #[derive(Serialize)]
 pub struct Change {
-    /// `created`, `dropped` or `deleted`.
+    /// `created`, `altered`, `dropped` or `deleted`.
     pub outcome: &'static str,
     /// `table`, `stream` or `group`.
     pub kind: &'static str,

@@ -131,7 +131,7 @@ impl Verb {
                 let result = match changes {
                     None => client.create_table(name.clone()).await,
                     Some(stream) => {
-                        let retention = Retention { age, bytes: None };
+                        let retention = Retention { age, ..Retention::default() };
                         client.create_table_with_changes(name.clone(), stream, retention).await
                     }
                 };

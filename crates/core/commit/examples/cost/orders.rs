@@ -20,9 +20,10 @@ const OPEN_ORDERS: u64 = 50_000;
 
 pub static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     let (first, retention) = (PartitionId(0), Retention::default());
-    let stream = StreamInfo { id: StreamId(2), first, partitions: PARTITIONS, retention };
+    let stream =
+        StreamInfo { id: StreamId(2), first, partitions: PARTITIONS, retention, revision: 0 };
     let (tables, streams) = ([("orders".into(), TableId(1))], [("payments".into(), stream)]);
-    Catalog { partitions: PARTITIONS, tables: tables.into(), streams: streams.into() }
+    Catalog { tables: tables.into(), streams: streams.into(), ..Catalog::new(PARTITIONS) }
 });
 
 pub struct Orders {

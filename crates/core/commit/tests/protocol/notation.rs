@@ -21,9 +21,9 @@ pub const STREAM: StreamId = StreamId(2);
 
 pub static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     let (first, retention) = (PartitionId(0), Retention::default());
-    let stream = StreamInfo { id: STREAM, first, partitions: PARTITIONS, retention };
+    let stream = StreamInfo { id: STREAM, first, partitions: PARTITIONS, retention, revision: 0 };
     let (tables, streams) = ([("table".into(), TABLE)], [("stream".into(), stream)]);
-    Catalog { partitions: PARTITIONS, tables: tables.into(), streams: streams.into() }
+    Catalog { tables: tables.into(), streams: streams.into(), ..Catalog::new(PARTITIONS) }
 });
 
 pub fn batch(text: &str) -> Result<Batch> {

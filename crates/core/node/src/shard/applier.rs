@@ -120,6 +120,11 @@ impl Applier {
     pub fn replace(&mut self, partition: Partition, effects: &mut Vec<Effect>) {
         let next_offsets = partition.next_offsets().clone();
         effects.push(Effect::Resume { partition: partition.id(), next_offsets });
+        effects.extend(partition.start_offsets().map(|(stream, offset)| Effect::DeleteBefore {
+            stream,
+            partition: partition.id(),
+            offset,
+        }));
         self.announce_epoch(partition.term(), effects);
         for entry in std::mem::replace(self, Self::new(partition)).backlog {
             self.apply(&entry, effects, |_, _| {}).expect("a leader wrote it");

@@ -121,6 +121,9 @@ fn publish(
         (ApplyOutput::Unpublished { stream }, _) => {
             effects.push(Effect::Unpublish { stream, partition })
         }
+        (ApplyOutput::DeletedBefore { stream, offset }, _) => {
+            effects.push(Effect::DeleteBefore { stream, partition, offset })
+        }
         (other, _) => return Some(other),
     }
     None

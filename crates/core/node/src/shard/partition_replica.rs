@@ -222,14 +222,18 @@ impl PartitionReplica {
             }
             for entry in ready.indexes().map(|index| self.raft.entry(index)) {
                 self.load += entry.payload.len();
+                let mut cut = None;
                 let observe = |output, partition: &Partition| {
                     if let ApplyOutput::Cut(id) = output {
                         self.checkpoints.hold_cut(id, partition, now);
+                        let next_offsets = partition.next_offsets().clone();
+                        cut = Some(Effect::Cut { partition: partition.id(), next_offsets });
                     } else if let Some(leader_state) = &mut self.leader_state {
                         leader_state.observe(output, partition, now);
                     }
                 };
                 self.applier.apply(entry, cx.effects, observe).expect("a leader wrote it");
+                cx.effects.extend(cut);
             }
             self.raft.evict(false, cx);
         }

@@ -123,7 +123,9 @@ impl Consumer {
                     break;
                 }
             };
-            let first = Offset(page.first.0 + records.len() as u64);
+            let is_cut_short = records.len() == remaining;
+            let last = records.last().filter(|_| is_cut_short);
+            let first = last.map_or(page.next, |last| Offset(last.offset.0 + 1));
             self.owned.deliver(partition, first);
             self.leftover = Some(Page { first, ..page }).filter(|rest| !rest.is_empty()).map(Ok);
             events.extend(records.into_iter().map(|record| ConsumerRecord { partition, record }));

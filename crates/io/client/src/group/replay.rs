@@ -115,7 +115,9 @@ impl Client {
                 let page = self.fetch(Fetch { max_bytes: 1, wait: POLL_TIMEOUT, ..fetch }).await?;
                 let gone =
                     || Invalid::Malformed(format!("the original of {at} is not in its stream"));
-                page.records().next().ok_or_else(gone)??.event
+                // Compaction may have removed it.
+                let first = page.records().next().transpose()?;
+                first.filter(|it| it.offset == letter.offset).ok_or_else(gone)?.event
             }
         };
         let partition = (letter.stream == *target).then_some(letter.partition);

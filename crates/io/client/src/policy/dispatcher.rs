@@ -296,7 +296,14 @@ impl<W> Dispatcher<W> {
         } else if let Response::NotAttempted(NotAttempted::NotLeader { partition, leader }) =
             response
         {
-            self.redirect(node, partition.map_or(GroupId::Control, Into::into), leader);
+            let group = partition.map_or(GroupId::Control, Into::into);
+            self.redirect(node, group, leader);
+            // The node has found another home for the batch, so its stream has more partitions in
+            // one of our two maps.
+            let stage = call.as_ref().map(|call| call.pending.stage);
+            if matches!(stage, Some(CallStage::Sent { group: ours, .. }) if ours != group) {
+                self.refreshes.request([node]);
+            }
         }
         if let Some(call) = call {
             self.end_attempt(now, call, response, effects);

@@ -250,7 +250,10 @@ impl PendingCall {
     /// Handles an invalid request. An unknown name may only mean that the node's map is stale, so
     /// it is checked first.
     fn invalid(&mut self, now: Instant, invalid: &Invalid) -> Option<Response> {
-        let is_name = matches!(invalid, Invalid::UnknownTable(_) | Invalid::UnknownStream(_));
+        let is_name = matches!(
+            invalid,
+            Invalid::UnknownTable(_) | Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. }
+        );
         if !is_name || matches!(self.task, ClientTask::AlterCluster(_)) {
             return Some(self.not_attempted_or_unknown(invalid.clone().into()));
         }

@@ -75,7 +75,11 @@ impl<H: BrokerBackend> FetchSession<H> {
         // Read the counter before the map, so that no change goes unnoticed.
         let changes = broker.backend.change_count();
         let has_all = |map: &ClusterMap| {
-            request.topics.iter().all(|it| Topic::find(map, Some(&it.topic), it.topic_id).is_ok())
+            request.topics.iter().all(|it| {
+                let last = it.partitions.iter().map(|it| it.partition).max().unwrap_or(0);
+                let topic = Topic::find(map, Some(&it.topic), it.topic_id);
+                topic.is_ok_and(|topic| topic.topic_partition(last).is_ok())
+            })
         };
         let map = broker.map_satisfying(has_all).await;
         let is_valid = self.partitions.refresh(&broker.backend, &map, changes);

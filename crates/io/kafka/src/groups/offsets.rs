@@ -8,7 +8,9 @@ use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartitio
 use kafka_protocol::messages::offset_commit_response::*;
 use kafka_protocol::messages::offset_delete_response::*;
 use kafka_protocol::messages::offset_fetch_response::*;
-use kafka_protocol::messages::{OffsetCommitRequest, OffsetDeleteRequest, OffsetFetchRequest};
+use kafka_protocol::messages::{
+    OffsetCommitRequest, OffsetDeleteRequest, OffsetFetchRequest, TopicName,
+};
 use kore_control::ClusterMap;
 use kore_groups::OFFSET_METADATA_BYTES;
 use kore_model::group::{GroupError, GroupRequest, GroupResponse, StreamPartitionRef};
@@ -16,16 +18,19 @@ use kore_model::{CommittedOffset, Offset};
 
 use super::{code, code_of, member_identity, name, partition_refs};
 use crate::request::RequestHead;
-use crate::topic_partition::text;
+use crate::topic_partition::{partitions_of, text};
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 /// The first version of OffsetFetch in which an error applies to the whole request, and not to each
 /// partition.
 const TOP_LEVEL_ERROR_SINCE: i16 = 2;
+/// The first version of OffsetFetch that may ask about several groups.
+const MANY_GROUPS_SINCE: i16 = 8;
 
 impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn offset_commit(&self, request: OffsetCommitRequest) -> OffsetCommitResponse {
-        let map = self.map_with_topics(request.topics.iter().map(|topic| &topic.name)).await;
+        let asked = request.topics.iter().map(partitions_of!(partitions, partition_index));
+        let map = self.map_with_topics(asked).await;
         let offsets = request.topics.iter().flat_map(|topic| {
             topic.partitions.iter().filter_map(|it| committed_offset(&map, &topic.name, it).ok())
         });
@@ -64,14 +69,36 @@ impl<H: BrokerBackend> Broker<H> {
         head: &RequestHead,
         request: OffsetFetchRequest,
     ) -> OffsetFetchResponse {
-        let asked = request.topics.map(|topics| {
-            let partition_refs =
-                topics.iter().flat_map(|it| partition_refs(&it.name, it.partition_indexes.clone()));
-            partition_refs.sorted().dedup().collect_vec()
+        if head.version < MANY_GROUPS_SINCE {
+            let asked =
+                request.topics.map(|it| it.into_iter().map(|it| (it.name, it.partition_indexes)));
+            return self.fetch_offsets(head, &request.group_id, asked.map(Vec::from_iter)).await;
+        }
+        let mut response = OffsetFetchResponse::default();
+        for group in request.groups.into_iter().unique_by(|it| it.group_id.clone()).collect_vec() {
+            let asked =
+                group.topics.map(|it| it.into_iter().map(|it| (it.name, it.partition_indexes)));
+            let fetched =
+                self.fetch_offsets(head, &group.group_id, asked.map(Vec::from_iter)).await;
+            response.groups.push(as_one_of_many(fetched).with_group_id(group.group_id));
+        }
+        response
+    }
+
+    /// Returns one group's offsets, in the form that the versions for one group have.
+    async fn fetch_offsets(
+        &self,
+        head: &RequestHead,
+        group: &str,
+        asked: Option<Vec<(TopicName, Vec<i32>)>>,
+    ) -> OffsetFetchResponse {
+        let asked = asked.map(|topics| {
+            let all = topics.into_iter().flat_map(|(name, all)| partition_refs(&name, all));
+            all.sorted().dedup().collect_vec()
         });
         let result = self
             .backend
-            .call_coordinator(name(&request.group_id), GroupRequest::FetchOffsets(asked.clone()))
+            .call_coordinator(name(group), GroupRequest::FetchOffsets(asked.clone()))
             .await;
         let error = code_of(&result);
         let mut offsets = BTreeMap::new();
@@ -103,7 +130,8 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     pub(crate) async fn offset_delete(&self, request: OffsetDeleteRequest) -> OffsetDeleteResponse {
-        let map = self.map_with_topics(request.topics.iter().map(|topic| &topic.name)).await;
+        let asked = request.topics.iter().map(partitions_of!(partitions, partition_index));
+        let map = self.map_with_topics(asked).await;
         let mut response = OffsetDeleteResponse::default();
         for topic in request.topics {
             let partitions = topic.partitions.iter().map(|it| it.partition_index);
@@ -133,6 +161,21 @@ impl<H: BrokerBackend> Broker<H> {
         }
         response
     }
+}
+
+fn as_one_of_many(fetched: OffsetFetchResponse) -> OffsetFetchResponseGroup {
+    let partition = |it: OffsetFetchResponsePartition| {
+        let partition = OffsetFetchResponsePartitions::default().with_metadata(it.metadata);
+        partition
+            .with_partition_index(it.partition_index)
+            .with_committed_offset(it.committed_offset)
+    };
+    let topic = |it: OffsetFetchResponseTopic| {
+        let topic = OffsetFetchResponseTopics::default().with_name(it.name);
+        topic.with_partitions(it.partitions.into_iter().map(partition).collect())
+    };
+    let group = OffsetFetchResponseGroup::default().with_error_code(fetched.error_code);
+    group.with_topics(fetched.topics.into_iter().map(topic).collect())
 }
 
 fn committed_offset(

@@ -23,7 +23,9 @@ use kafka_protocol::messages::ProduceRequest;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::*;
 use kore_control::{ClusterMap, Right};
-use kore_model::{Append, Batch, Event, Offset, Request, Response, StreamId, StreamPartition};
+use kore_model::{
+    Append, Batch, Event, Offset, Request, Response, StreamId, StreamPartition, limits,
+};
 use tokio::sync::{Mutex, SemaphorePermit, oneshot};
 use tokio::task::yield_now;
 
@@ -33,6 +35,7 @@ use self::sequence::PriorSequence;
 pub use self::sequence::RoutingKeys;
 use crate::error::KafkaError;
 use crate::request::millis;
+use crate::topic_partition::Topic;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 const TIMEOUT_MIN: Duration = Duration::from_secs(1);
@@ -44,7 +47,7 @@ const YIELD_AFTER_BYTES: usize = 1 << 20;
 /// The base offset reported for a duplicate whose real offset is no longer known. librdkafka adds
 /// each record's index to it, so with Kafka's usual -1 it would report the second record at offset
 /// 0.
-const UNKNOWN_OFFSET: i64 = -(kore_model::limits::SINGLE_PARTITION_EVENTS as i64);
+const UNKNOWN_OFFSET: i64 = -(limits::SINGLE_PARTITION_EVENTS as i64);
 
 /// Orders one connection's record batches, partition by partition.
 #[derive(Default)]
@@ -161,16 +164,27 @@ impl<H: BrokerBackend> Broker<H> {
         prior: &mut PriorSequence,
         timeout: Duration,
     ) -> Result<Option<Offset>, KafkaError> {
+        let map = self.backend.map();
+        let topic = Topic::named(&map, &topic_partition.name)?;
+        if let Some(limit) = topic.message_bytes_max() {
+            limits::at_most("a record batch's size in bytes", bytes.len(), limit)?;
+        }
         let produced = ProducedBatch::check(bytes)?;
         let previous = std::mem::replace(
             prior,
             produced.sequence.map_or(PriorSequence::Unknown, PriorSequence::failed),
         );
-        let is_held = topic_partition.is_held_by(self.backend.id(), &self.backend.map());
+        let is_held = topic_partition.is_held_by(self.backend.id(), &map);
         if !is_held || self.backend.leader(topic_partition.raft_partition).is_none() {
             return Err(Code::NotLeaderOrFollower.into());
         }
         let (events, _permit) = self.unpack(&produced, unpacking).await?;
+        if topic.stream.retention.compaction.is_some() && events.iter().any(|it| it.key.is_none()) {
+            return Err(KafkaError::new(
+                Code::InvalidRecord,
+                "a compacted topic's records need keys",
+            ));
+        }
         let (stream, partition) = (&topic_partition.name, Some(topic_partition.partition));
         let append = |event| Append { stream: stream.clone(), partition, event };
         let batch = Batch { events: events.into_iter().map(append).collect(), ..Batch::new() };

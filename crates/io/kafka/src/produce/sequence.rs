@@ -17,9 +17,10 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::ResponseError as Code;
+use kore_control::ClusterMap;
 use kore_model::{
     AbortReason, Batch, Catalog, Event, Expect, Invalid, Key, NotAttempted, Offset, PRODUCERS,
-    Request, RequestId, Response, StreamId,
+    PartitionId, Request, RequestId, Response, StreamId,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -102,10 +103,14 @@ impl RoutingKeys {
         Self(keys)
     }
 
+    pub fn of(&self, partition: PartitionId) -> Bytes {
+        self.0[partition.0 as usize].clone()
+    }
+
     /// The key of a producer's row. It includes the user's name, so a user who claims another's
     /// producer ID still gets separate rows and request IDs.
     fn key(&self, topic_partition: &TopicPartition, producer: i64, user: Option<&str>) -> Key {
-        let routing_key = self.0[topic_partition.raft_partition.0 as usize].clone();
+        let routing_key = self.of(topic_partition.raft_partition);
         let owner = user.map(|user| format!("/{user}")).unwrap_or_default();
         Key::new(PRODUCERS, format!("{}/{producer:x}{owner}", topic_partition.stream))
             .routed_by(routing_key)
@@ -204,6 +209,10 @@ impl ProducerState {
 }
 
 impl<H: BrokerBackend> Broker<H> {
+    pub(crate) fn routing_keys(&self, map: &ClusterMap) -> &RoutingKeys {
+        self.routing_keys.get_or_init(|| RoutingKeys::new(&map.catalog))
+    }
+
     /// Commits `batch` if `sequence` is next, and recognizes a retry. Returns what the next record
     /// batch needs to know, and this one's offset unless it committed too long ago for that to be
     /// known.
@@ -216,7 +225,7 @@ impl<H: BrokerBackend> Broker<H> {
         timeout: Duration,
     ) -> Result<(PriorSequence, Option<Offset>), KafkaError> {
         let map = self.backend.map();
-        let routing_keys = self.routing_keys.get_or_init(|| RoutingKeys::new(&map.catalog));
+        let routing_keys = self.routing_keys(&map);
         let key = routing_keys.key(topic_partition, sequence.producer, self.backend.user());
         let mut state = match prior.state_before(sequence) {
             Some(state) => Some(state),

@@ -5,15 +5,16 @@
 //! effects, none of which blocks. See `docs/groups.md` and `journal/groups.md`.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::join_all;
 use kore_budget::ClientMemory;
 use kore_groups::{
     CoordinatorView, Effect, GROUP_BATCH_TIMEOUT, GroupBatchTag, GroupCaller, GroupCoordinator,
-    Input, TICK,
+    Input, OffsetExpiry, TICK,
 };
 use kore_model::group::{GroupRequest, GroupResponse, GroupResult, GroupSummary};
-use kore_model::{Batch, Name, NotAttempted, PartitionId, Resource};
+use kore_model::{Batch, Name, NotAttempted, PartitionId, Resource, Timestamp};
 use kore_node::Job;
 use parking_lot::Mutex;
 use slab::Slab;
@@ -40,6 +41,7 @@ pub struct GroupService {
     node: Arc<Node>,
     gauges: Arc<ResourceGauges>,
     runtime: Handle,
+    offsets_retention: Duration,
     state: Mutex<State>,
     this: Weak<Self>,
 }
@@ -57,13 +59,21 @@ impl GroupService {
         gauges: Arc<ResourceGauges>,
         runtime: Handle,
         memory: &ClientMemory,
+        offsets_retention: Duration,
     ) -> Arc<Self> {
         // Groups get half of the pool, because each is stored twice: by its coordinator, and as a
         // row.
         let bytes_max = memory.pool_bytes(POOL_BYTES_MIN, POOL_BYTES_MAX) / 2;
         let coordinator = GroupCoordinator::new(rand::random()).with_bytes_max(bytes_max);
         let state = Mutex::new(State { coordinator, callers: Slab::new(), is_ticking: false });
-        Arc::new_cyclic(|this| Self { node, gauges, runtime, state, this: this.clone() })
+        Arc::new_cyclic(|this| Self {
+            node,
+            gauges,
+            runtime,
+            offsets_retention,
+            state,
+            this: this.clone(),
+        })
     }
 
     /// Answers only for a group that this node coordinates, and forwards nothing.
@@ -107,8 +117,11 @@ impl GroupService {
 
     fn step(&self, state: &mut State, input: Input) {
         let (map, mut effects) = (self.node.view.borrow_map(), Vec::new());
-        let view =
-            CoordinatorView { map: &map, term_led: &|partition| self.node.term_led(partition) };
+        let (now, skipped) = self.node.view.time();
+        let expiry = (now > Timestamp(0))
+            .then(|| OffsetExpiry { now, retention: skipped.stretch(self.offsets_retention, now) });
+        let term_led = &|partition| self.node.term_led(partition);
+        let view = CoordinatorView { map: &map, term_led, expiry };
         state.coordinator.step(&view, input, &mut effects);
         let this = || self.this.upgrade().expect("it is in use");
         for effect in effects {

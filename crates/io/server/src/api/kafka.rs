@@ -9,7 +9,7 @@ use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission, Rig
 use kore_kafka::{BrokerBackend, TopicPartition};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::{
-    Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response, StreamId,
+    Batch, Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response, StreamId,
     Timestamp,
 };
 use kore_wire::{AlterCluster, CallOptions, Leadership, Page, Start};
@@ -109,6 +109,24 @@ impl BrokerBackend for KafkaBackend {
         response.map_or_else(Response::NotAttempted, Response::ignoring_replay)
     }
 
+    async fn commit_as_admin(
+        &self,
+        stream: &str,
+        action: String,
+        batch: Batch,
+        timeout: Duration,
+    ) -> Response {
+        let (needed, commit) =
+            (Permission::stream(Right::Admin, stream), self.call(Request::Batch(batch), timeout));
+        let outcome = |response: &Response| match response {
+            Response::Final(Ok(_)) => "done".into(),
+            Response::NotAttempted(why) => format!("not attempted: {why}"),
+            _ => "unknown".into(),
+        };
+        let response = self.0.node.auth.audited(&self.1, needed, action, commit, outcome).await;
+        response.unwrap_or_else(|why| Response::NotAttempted(why.into()))
+    }
+
     async fn alter_cluster(&self, change: MetadataChange, timeout: Duration) -> Response {
         let (proposal, options) = (
             MetadataProposal { token: 0, change },
@@ -143,6 +161,15 @@ impl BrokerBackend for KafkaBackend {
 
     fn retained_offsets(&self, partition: &TopicPartition) -> Range<Offset> {
         self.0.node.events.retained_offsets(partition.stream, partition.raft_partition)
+    }
+
+    fn stored_bytes(&self, partition: &TopicPartition) -> u64 {
+        self.0.node.events.stored_bytes(partition.stream, partition.raft_partition)
+    }
+
+    fn disk_usage(&self) -> (u64, u64) {
+        let disk = self.0.gauges.read().disk;
+        (disk.used, disk.limit)
     }
 
     async fn earliest(&self, partition: &TopicPartition) -> Result<Offset, NotAttempted> {

@@ -114,11 +114,18 @@ impl Api {
         gauges: Arc<ResourceGauges>,
         runtime: Handle,
         memory: ClientMemory,
+        offsets_retention: Duration,
     ) -> Arc<Self> {
         let task_bytes =
             Arc::new(Semaphore::new(memory.pool_bytes(TASK_BYTES_MIN, TASK_BYTES_MAX)));
         let forwarded_bytes = Arc::new(Semaphore::new(memory.responses.limit()));
-        let groups = GroupService::new(node.clone(), gauges.clone(), runtime.clone(), &memory);
+        let groups = GroupService::new(
+            node.clone(),
+            gauges.clone(),
+            runtime.clone(),
+            &memory,
+            offsets_retention,
+        );
         let lags = LagCache::default();
         Arc::new(Self {
             node,

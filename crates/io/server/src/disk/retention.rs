@@ -1,10 +1,13 @@
-//! Applies retention to stored events, and scrubs those that remain. See `journal/history.md`.
+//! Applies retention and compaction to stored events, and scrubs those that remain. See
+//! `journal/history.md`.
 
 use std::collections::BTreeMap;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use kore_model::Retention;
+use kore_control::ClusterMap;
+use kore_model::{Compaction, Retention, StreamId, Timestamp};
+use kore_storage::{CompactionPass, Error};
 use tracing::warn;
 
 use super::maintenance::is_disk_full_or_halt;
@@ -21,10 +24,7 @@ const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(10);
 pub fn apply_retention(node: &Node) {
     loop {
         let map = node.view.map();
-        let streams = map.catalog.streams.values();
-        let (now, skipped) = node.view.time();
-        let stretch = |it: Retention| Retention { age: skipped.stretch(it.age, now), ..it };
-        let retentions: BTreeMap<_, _> = streams.map(|it| (it.id, stretch(it.retention))).collect();
+        let (now, retentions) = retentions(node, &map);
         // A stream that is missing from our map was dropped, unless it is newer than the map.
         node.events
             .remove(|id, _| id.number() <= map.last_name_id && !retentions.contains_key(&id));
@@ -34,6 +34,57 @@ pub fn apply_retention(node: &Node) {
         }
         sleep(PAUSE);
     }
+}
+
+/// Compacts one partition log at a time. A step is followed by a pause as long as itself, which
+/// leaves at least half of a disk and of a core to others.
+pub fn compact(node: &Node) {
+    loop {
+        let map = node.view.map();
+        let (now, retentions) = retentions(node, &map);
+        let is_wanted = retentions.values().any(|it| it.compaction.is_some());
+        let passes =
+            is_wanted.then(|| node.events.plan_compaction(now, |id| retentions.get(&id).copied()));
+        for pass in passes.into_iter().flatten() {
+            match pass.and_then(|pass| run_pass(node, &map, pass)) {
+                Err(error) if error.is_damage() => warn!(%error, "cannot compact events"),
+                result => _ = is_disk_full_or_halt(result),
+            }
+        }
+        sleep(PAUSE);
+    }
+}
+
+/// Runs a pass to its end, unless its stream no longer has the retention that it had in `map`.
+fn run_pass(node: &Node, map: &ClusterMap, mut pass: CompactionPass) -> Result<(), Error> {
+    let id = pass.stream();
+    let retention = |map: &ClusterMap| {
+        map.catalog.streams.values().find(|it| it.id == id).map(|it| it.retention)
+    };
+    while retention(&node.view.map()) == retention(map) {
+        let began = Instant::now();
+        if pass.step(node.view.time().0)?.is_none() {
+            break;
+        }
+        sleep(began.elapsed().min(PAUSE));
+    }
+    Ok(())
+}
+
+/// Returns a time that has certainly passed, and each stream's retention. Its ages are stretched by
+/// any time that an operator has skipped.
+fn retentions(node: &Node, map: &ClusterMap) -> (Timestamp, BTreeMap<StreamId, Retention>) {
+    let (now, skipped) = node.view.time();
+    let stretch = |it: Retention| Retention {
+        age: skipped.stretch(it.age, now),
+        compaction: it.compaction.map(|it| Compaction {
+            tombstone_age: skipped.stretch(it.tombstone_age, now),
+            min_lag: skipped.stretch(it.min_lag, now),
+            ..it
+        }),
+        ..it
+    };
+    (now, map.catalog.streams.values().map(|it| (it.id, stretch(it.retention))).collect())
 }
 
 pub fn scrub(node: &Node) {

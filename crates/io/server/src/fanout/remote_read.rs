@@ -40,7 +40,10 @@ impl Fanout {
         // by time, from a peer that has at least our events.
         let end = self.node.events.end(cursor.stream, cursor.raft_partition);
         let is_useful = |page: &Page| {
-            !page.is_empty() || (matches!(cursor.at, Start::Time(_)) && page.end >= end)
+            let is_answer =
+                !page.is_empty() || (matches!(cursor.at, Start::Time(_)) && page.end >= end);
+            is_answer
+                && self.node.events.admits(cursor.stream, cursor.raft_partition, &page.batches)
         };
         let client = self.forwarder.client();
         for peer in self.peers_to_ask(cursor) {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kore_control::Token;
-use kore_kafka::Broker;
+use kore_kafka::{Broker, BrokerConfig};
 use kore_tls::MaybeTlsStream;
 use tokio::net::{TcpListener, TcpStream};
 use tracing::warn;
@@ -64,9 +64,18 @@ impl KafkaListener {
         Ok(Some(Self { tcp_listener, address }))
     }
 
-    pub async fn accept(self, native: Arc<NativeListener>, node: Arc<Node>, api: Arc<Api>) {
-        let broker =
-            Broker::new(KafkaBackend(api.clone(), Principal::UNCHECKED), api.memory.clone());
+    pub async fn accept(
+        self,
+        native: Arc<NativeListener>,
+        node: Arc<Node>,
+        api: Arc<Api>,
+        config: BrokerConfig,
+    ) {
+        let broker = Broker::new(
+            KafkaBackend(api.clone(), Principal::UNCHECKED),
+            api.memory.clone(),
+            config,
+        );
         loop {
             let (socket, caller) = sockets::accept_next(&self.tcp_listener).await;
             if socket

@@ -104,5 +104,8 @@ impl Forwarder {
 }
 
 pub fn may_be_new_name(invalid: &Invalid) -> bool {
-    matches!(invalid, Invalid::UnknownTable(_) | Invalid::UnknownStream(_))
+    matches!(
+        invalid,
+        Invalid::UnknownTable(_) | Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. }
+    )
 }

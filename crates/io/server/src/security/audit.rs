@@ -161,7 +161,10 @@ pub fn describe_change(change: &MetadataChange) -> String {
             format!("create table {table} with change stream {stream}")
         }
         MetadataChange::DropTable { name } => format!("drop table {name}"),
-        MetadataChange::CreateStream { name, .. } => format!("create stream {name}"),
+        MetadataChange::CreateStream { name, .. } | MetadataChange::CreateTopic { name, .. } => {
+            format!("create stream {name}")
+        }
+        MetadataChange::AlterStream { name, change } => format!("alter stream {name}: {change:?}"),
         MetadataChange::DropStream { name } => format!("drop stream {name}"),
         MetadataChange::AlterUser { name, change } => match change {
             UserChange::Create(user) => {

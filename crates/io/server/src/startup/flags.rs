@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use kore_control::ClusterSettings;
+use kore_kafka::BrokerConfig;
 use serde::Deserialize;
 
 use crate::Error;
@@ -50,6 +51,16 @@ pub struct ServeArgs {
     /// Where Kafka's clients reach this node [default: that port, on the host where others do]
     #[arg(long, value_name = "HOST:PORT")]
     pub kafka_advertise: Option<String>,
+    /// Create a topic when a Kafka client first asks for it, if its user may [default: true]
+    #[arg(long, value_name = "BOOL")]
+    pub kafka_auto_create: Option<bool>,
+    /// The partitions of a topic whose creator does not say how many [default: 1]
+    #[arg(long, value_name = "N")]
+    pub kafka_default_partitions: Option<NonZero<u32>>,
+    /// Delete a Kafka group that has had no member and no commit for this long [default: 7d]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub kafka_offsets_retention: Option<Duration>,
     /// Where to serve HTTP (metrics, probes, the JSON API and the console), or `off` [default: port
     /// 7480 beside `--listen`, or a free one if that is taken]
     #[arg(long, value_name = "HOST:PORT")]
@@ -173,6 +184,7 @@ pub struct ServerConfig {
     pub advertise: Option<String>,
     pub kafka_listen: Option<String>,
     pub kafka_advertise: Option<String>,
+    pub kafka: BrokerConfig,
     pub http_listen: Option<String>,
     pub certs: Option<PathBuf>,
     pub insecure: bool,
@@ -243,11 +255,23 @@ impl ServeArgs {
         // With the log this small, checkpoints of all that it holds fit in the disk limit's
         // reserve.
         let log_size = LOG_SIZE.min(ByteSize(disk_limit / 8));
+        let usual = BrokerConfig::default();
+        let kafka = BrokerConfig {
+            auto_create: self
+                .kafka_auto_create
+                .or(file.kafka_auto_create)
+                .unwrap_or(usual.auto_create),
+            default_partitions: (self.kafka_default_partitions.or(file.kafka_default_partitions))
+                .map_or(usual.default_partitions, NonZero::get),
+            offsets_retention: (self.kafka_offsets_retention.or(file.kafka_offsets_retention))
+                .unwrap_or(usual.offsets_retention),
+        };
         Ok(ServerConfig {
             listen: self.listen.or(file.listen).unwrap_or_else(|| LISTEN.into()),
             advertise,
             kafka_listen: self.kafka_listen.or(file.kafka_listen),
             kafka_advertise,
+            kafka,
             http_listen: self.http_listen.or(file.http_listen),
             open_probes: self.open_probes || file.open_probes,
             certs,

@@ -64,6 +64,6 @@ mod tests {
         let map = ClusterMap::bootstrap(ClusterId(1), settings, founders);
         let bytes = postcard::to_stdvec(&map).unwrap().len();
         let advice = "raise the format and the peer protocol's version, unless neither is released";
-        assert_eq!((FORMAT, bytes), (2, 52), "{advice}");
+        assert_eq!((FORMAT, bytes), (3, 53), "{advice}");
     }
 }

@@ -182,6 +182,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         gauges,
         runtimes.clients.clone(),
         memory,
+        options.kafka.offsets_retention,
     );
 
     let began = Instant::now();
@@ -199,7 +200,12 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     ))?;
     let kafka_address = kafka.as_ref().map(|it| it.address.clone()).unwrap_or_default();
     if let Some(kafka) = kafka {
-        runtimes.kafka.spawn(kafka.accept(listener.clone(), node.clone(), api.clone()));
+        runtimes.kafka.spawn(kafka.accept(
+            listener.clone(),
+            node.clone(),
+            api.clone(),
+            options.kafka,
+        ));
     }
     runtimes.clients.spawn(node.auth.clone().follow_users(forwarder.catch_up_with_map()));
     if let Some(http) = http {

@@ -113,9 +113,10 @@ pub fn start(
     )?;
     replayed.wait();
     start_gauges(node, api, options)?;
-    let tasks: [(_, fn(&Node)); 3] = [
+    let tasks: [(_, fn(&Node)); 4] = [
         ("checkpoint-scrub", checkpointer::scrub),
         ("retention", retention::apply_retention),
+        ("compaction", retention::compact),
         ("event-scrub", retention::scrub),
     ];
     for (name, task) in tasks {

@@ -229,6 +229,15 @@ impl WorkerDriver {
                 is_disk_full_or_halt(node.events.append(stream, partition, first, time, &events));
                 out.publish(stream, partition);
             }
+            Effect::DeleteBefore { stream, partition, offset } => {
+                node.events.delete_before(stream, partition, offset);
+                out.publish(stream, partition);
+            }
+            Effect::Cut { partition, next_offsets } => {
+                for (stream, end) in next_offsets {
+                    node.events.hold_compaction(stream, partition, end, node.view.time().0);
+                }
+            }
             Effect::Unpublish { stream, partition } => {
                 node.events
                     .remove(|id, raft_partition| (id, raft_partition) == (stream, partition));

@@ -8,6 +8,8 @@ use std::fmt;
 use kore_model::{Offset, PartitionId, StreamId, Timestamp};
 use serde::Serialize;
 
+use super::consistency::CompactedSegment;
+
 pub const DIRECTORY: &str = "events";
 
 /// Identifies a partition log: the events of one stream on one Raft partition.
@@ -35,6 +37,8 @@ pub struct SegmentSummary {
     pub max_timestamp: Timestamp,
     /// The size of its record batches, without the header and the index.
     pub bytes: u64,
+    /// `None` if its record batches are as they were committed. A segment never has both kinds.
+    pub compacted: Option<CompactedSegment>,
 }
 
 /// The parsed name of a file in `events/`.
@@ -47,6 +51,8 @@ pub enum EventFileName {
     /// An empty file, named `*.floor`, that records the log start offset. Earlier offsets were
     /// deleted by retention, and are not a hole.
     StartOffset(FileId),
+    /// A compacted segment that is being written. Startup deletes it.
+    Draft(FileId),
 }
 
 impl EventFileName {
@@ -63,11 +69,28 @@ impl EventFileName {
         match (kind, rest) {
             ("open", []) => Some(Self::Open(file_id)),
             ("floor", []) => Some(Self::StartOffset(file_id)),
-            ("closed", &[end, last_commit_time, max_timestamp, bytes]) if first < end => {
+            ("draft", []) => Some(Self::Draft(file_id)),
+            ("closed", &[end, last_commit_time, max_timestamp, bytes, ref rest @ ..])
+                if first < end =>
+            {
+                let compacted = match *rest {
+                    [] => None,
+                    [clean_to, purged_to, since] => Some(CompactedSegment {
+                        clean_to: Offset(clean_to),
+                        purged_to: Offset(purged_to),
+                        tombstones_since: (since > 0).then_some(Timestamp(since)),
+                    }),
+                    _ => return None,
+                };
                 let (last_commit_time, max_timestamp) =
                     (Timestamp(last_commit_time), Timestamp(max_timestamp));
-                let summary =
-                    SegmentSummary { end: Offset(end), last_commit_time, max_timestamp, bytes };
+                let summary = SegmentSummary {
+                    end: Offset(end),
+                    last_commit_time,
+                    max_timestamp,
+                    bytes,
+                    compacted,
+                };
                 Some(Self::Closed(file_id, summary))
             }
             _ => None,
@@ -75,7 +98,10 @@ impl EventFileName {
     }
 
     pub fn file_id(&self) -> FileId {
-        let (Self::Open(file_id) | Self::Closed(file_id, _) | Self::StartOffset(file_id)) = self;
+        let (Self::Open(file_id)
+        | Self::Closed(file_id, _)
+        | Self::StartOffset(file_id)
+        | Self::Draft(file_id)) = self;
         *file_id
     }
 
@@ -91,8 +117,18 @@ impl fmt::Display for EventFileName {
         match self {
             Self::Open(_) => write!(f, "open"),
             Self::StartOffset(_) => write!(f, "floor"),
-            Self::Closed(_, SegmentSummary { end, last_commit_time, max_timestamp, bytes }) => {
-                write!(f, "{}.{}.{}.{bytes}.closed", end.0, last_commit_time.0, max_timestamp.0)
+            Self::Draft(_) => write!(f, "draft"),
+            Self::Closed(
+                _,
+                SegmentSummary { end, last_commit_time, max_timestamp, bytes, compacted },
+            ) => {
+                write!(f, "{}.{}.{}.{bytes}.", end.0, last_commit_time.0, max_timestamp.0)?;
+                if let Some(CompactedSegment { clean_to, purged_to, tombstones_since }) = compacted
+                {
+                    let since = tombstones_since.unwrap_or_default();
+                    write!(f, "{}.{}.{}.", clean_to.0, purged_to.0, since.0)?;
+                }
+                write!(f, "closed")
             }
         }
     }

@@ -9,12 +9,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kore_model::{Offset, Retention, Timestamp};
+use kore_records::RecordBatch;
 
+use super::consistency::has_stale;
 use super::file_name::EventFileName;
 use super::partition_log::PartitionLog;
 use super::record_set::{RecordBatchRef, RecordSet};
-use super::segment::{EventSegment, SegmentLimits, verify};
+use super::segment::{EventSegment, SegmentLimits};
 use crate::error::unless_full;
 use crate::{Error, Result};
 
@@ -48,17 +51,38 @@ impl PartitionLog {
         }
     }
 
-    /// Backfills a hole with the valid record batches at the start of `bytes`. Returns the offset
-    /// after them.
-    pub fn fill(&self, hole: Range<Offset>, mut bytes: &[u8]) -> Result<Offset> {
-        let (mut batches, mut next) = (Vec::new(), hole.start);
-        while let Some(batch) = verify(bytes, next).filter(|batch| batch.end() <= hole.end) {
-            batches.push(RecordBatchRef { batch, bytes: &bytes[..batch.len] });
-            (bytes, next) = (&bytes[batch.len..], batch.end());
+    /// Backfills a hole with the valid record batches at the start of `bytes`, up to any that is
+    /// stale. Returns the offset after them. A record batch may reach beyond the hole, if the peer
+    /// has compacted it or the log starts within it, and is then clipped.
+    pub fn fill(&self, hole: Range<Offset>, mut bytes: Bytes) -> Result<Offset> {
+        let (mut sets, mut next) = (Vec::new(), hole.start);
+        let purged_to = self.segment_list.lock().purged_to();
+        while next < hole.end
+            && let Ok(batch) = RecordBatch::verify(&bytes)
+            && (batch.first == next || (next == hole.start && batch.offsets().contains(&next)))
+        {
+            let (mut whole, offsets) = (bytes.split_to(batch.len), next..batch.end().min(hole.end));
+            if offsets != batch.offsets() {
+                let Ok(clipped) = kore_records::clip(whole, offsets.clone()) else { break };
+                whole = clipped;
+            }
+            if has_stale(&whole, purged_to) {
+                break;
+            }
+            next = offsets.end;
+            sets.push(RecordSet { offsets, bytes: whole });
         }
         let write_lock = self.write_lock.lock();
         self.unsynced_backfill.fetch_add(next.0 - hole.start.0, SeqCst);
-        self.write(&batches, *write_lock).map(|()| next)
+        let batches: Vec<_> = sets.iter().flat_map(RecordSet::batches).collect();
+        self.write(&batches, *write_lock)?;
+        drop(write_lock);
+        // Events in memory may have become stale. In a segment they are quarantined.
+        if self.segment_list.lock().purged_to() > purged_to {
+            self.write_tail()?;
+            self.evict();
+        }
+        Ok(next)
     }
 
     /// Makes durable all that has been written, and closes the segments that are finished.
@@ -88,9 +112,7 @@ impl PartitionLog {
         // A quiet node seldom flushes events, and retention can delete only those in segments.
         let is_overdue = {
             let mut tail = self.tail.lock();
-            let oldest =
-                tail.unwritten().flat_map(RecordSet::batches).next().map(|it| it.batch.time);
-            oldest.is_some_and(|time| time + retention.age < now)
+            tail.oldest_unwritten().is_some_and(|time| time + retention.age < now)
                 || tail.unwritten_bytes() as u64 > self.segment_limits(retention).bytes
         };
         if is_overdue {
@@ -166,7 +188,7 @@ impl PartitionLog {
             let before = segment_list.before(batch.first).cloned();
             drop(segment_list);
             let absent_count = batches.partition_point(|it| it.batch.end() <= until);
-            if absent_count == 0 || batch.first < self.start_offset() {
+            if absent_count == 0 || batch.end() <= self.start_offset() {
                 batches = &batches[1..];
                 continue;
             }
@@ -225,7 +247,7 @@ impl PartitionLog {
         Ok(())
     }
 
-    fn segment_limits(&self, retention: Retention) -> SegmentLimits {
+    pub fn segment_limits(&self, retention: Retention) -> SegmentLimits {
         let config = &self.directory.config;
         let bytes_per_segment =
             retention.bytes.unwrap_or(u64::MAX) / u64::from(SEGMENTS_PER_RETENTION);

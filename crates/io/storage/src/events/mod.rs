@@ -6,12 +6,15 @@
 //! - A failed write loses no event, because events stay in memory until a flush succeeds.
 //! - Unlike a flush of the write-ahead log, an event flush syncs nothing. Until
 //!   [`EventStore::sync`], the write-ahead log is the durable copy.
-//! - Only retention, [`EventStore::remove`] and [`EventStore::truncate`] drop events. Any other
-//!   missing range is a [`Hole`], to be backfilled from another replica.
+//! - Only retention, compaction, [`EventStore::delete_before`], [`EventStore::remove`] and
+//!   [`EventStore::truncate`] drop events. Any other missing range is a [`Hole`], to be backfilled
+//!   from another replica.
 //! - A file is open only during one read or write, so a thread has at most one open.
 //!
 //! See `journal/event-format.md` and `journal/history.md`.
 
+mod compaction;
+mod consistency;
 mod directory;
 pub(crate) mod file_name;
 mod index;
@@ -32,6 +35,7 @@ use bytes::Bytes;
 use kore_model::{Event, Offset, PartitionId, Retention, StreamId, Timestamp};
 use parking_lot::{Mutex, RwLock};
 
+pub use self::compaction::CompactionPass;
 use self::directory::EventDirectory;
 use self::file_name::PartitionLogId;
 use self::partition_log::PartitionLog;
@@ -263,6 +267,13 @@ impl EventStore {
         self.find(stream, partition).map(|it| it.start_offset()..it.end()).unwrap_or_default()
     }
 
+    /// About how much this replica holds of the stream partition, in memory and on disk.
+    pub fn stored_bytes(&self, stream: StreamId, partition: PartitionId) -> u64 {
+        let Some(log) = self.find(stream, partition) else { return 0 };
+        let written: u64 = log.segment_list.lock().intact().map(|it| it.summary.bytes).sum();
+        written + log.tail.lock().unwritten().map(|set| set.bytes.len() as u64).sum::<u64>()
+    }
+
     /// The offset of the next event to be appended.
     pub fn end(&self, stream: StreamId, partition: PartitionId) -> Offset {
         self.find(stream, partition).map_or(Offset(0), |log| log.end())
@@ -315,9 +326,15 @@ impl EventStore {
     /// offsets are valid. Shrinks `hole` to what is still missing.
     pub fn fill(&self, hole: &mut Hole, record_batches: Bytes) -> Result<()> {
         if let Some(log) = self.find(hole.stream, hole.partition) {
-            hole.offsets.start = log.fill(hole.offsets.clone(), &record_batches)?;
+            hole.offsets.start = log.fill(hole.offsets.clone(), record_batches)?;
         }
         Ok(())
+    }
+
+    /// Whether a peer's record batches may be stored or served with ours. They may not if the peer
+    /// has yet to compact away events whose tombstones we no longer have.
+    pub fn admits(&self, stream: StreamId, partition: PartitionId, record_batches: &[u8]) -> bool {
+        self.find(stream, partition).is_none_or(|log| log.admits(record_batches))
     }
 
     /// Drops the part of `hole` before `first`, which is a peer's log start offset. The peer's
@@ -358,6 +375,35 @@ impl EventStore {
 
 /// Deleting events.
 impl EventStore {
+    /// Raises the log start offset. The next [`Self::apply_retention`] deletes the files below it.
+    pub fn delete_before(&self, stream: StreamId, partition: PartitionId, offset: Offset) {
+        self.find_or_create(stream, partition).advance_start_offset(offset);
+    }
+
+    /// For an hour, or until the next call, no event from `end` on replaces an earlier one. A backup
+    /// that ends there needs the earlier one.
+    pub fn hold_compaction(
+        &self,
+        stream: StreamId,
+        partition: PartitionId,
+        end: Offset,
+        now: Timestamp,
+    ) {
+        if let Some(log) = self.find(stream, partition) {
+            *log.compaction_hold.lock() = Some((end, now + compaction::HOLD));
+        }
+    }
+
+    /// Plans a pass of compaction for each partition log that is due one, as the caller gets to it.
+    pub fn plan_compaction(
+        &self,
+        now: Timestamp,
+        retention: impl Fn(StreamId) -> Option<Retention>,
+    ) -> impl Iterator<Item = Result<CompactionPass>> {
+        let logs = self.all_logs().into_iter();
+        logs.filter_map(move |log| log.plan_compaction(retention(log.id.stream)?, now).transpose())
+    }
+
     /// Removes the stream partitions that `should_remove` selects. Their files are deleted by the
     /// next flush or [`Self::apply_retention`].
     pub fn remove(&self, should_remove: impl Fn(StreamId, PartitionId) -> bool) {

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use kore_model::{Event, Offset, Retention, Timestamp};
 use parking_lot::Mutex;
 
+use super::consistency::has_stale;
 use super::directory::EventDirectory;
 use super::file_name::{EventFileName, PartitionLogId};
 use super::segment::EventSegment;
@@ -38,6 +39,8 @@ pub struct PartitionLog {
     start_offset: AtomicU64,
     /// How many backfilled events have yet to be synced.
     pub unsynced_backfill: AtomicU64,
+    /// Until this time, compaction does not look past this offset.
+    pub compaction_hold: Mutex<Option<(Offset, Timestamp)>>,
 }
 
 impl PartitionLog {
@@ -52,6 +55,7 @@ impl PartitionLog {
         for name in names {
             match name {
                 EventFileName::StartOffset(_) => start_offset_files.push(name),
+                EventFileName::Draft(_) => directory.remove([name])?,
                 EventFileName::Closed(file_id, summary) => {
                     segments.push(EventSegment::closed(file_id, summary))
                 }
@@ -78,6 +82,7 @@ impl PartitionLog {
             segment_list: segment_list.into(),
             start_offset: start_offset.0.into(),
             unsynced_backfill: 0.into(),
+            compaction_hold: None.into(),
         })
     }
 
@@ -99,15 +104,16 @@ impl PartitionLog {
     /// replace the stored ones.
     pub fn append(&self, first: Offset, time: Timestamp, events: &[Event]) -> Result<()> {
         if first < self.end() {
-            let stored_time = self
-                .segment_list
-                .lock()
-                .containing(first)
-                .map(|segment| segment.summary.last_commit_time);
+            let (stored_time, purged_to) = {
+                let segment_list = self.segment_list.lock();
+                let stored = segment_list.containing(first);
+                (stored.map(|segment| segment.summary.last_commit_time), segment_list.purged_to())
+            };
+            let end = Offset(first.0 + events.len() as u64);
             match stored_time {
                 Some(last_commit_time) if time > last_commit_time => self.truncate(first)?,
                 Some(_) => return Ok(()),
-                None if first < self.start_offset() => return Ok(()),
+                None if end <= self.start_offset() || first < purged_to => return Ok(()),
                 None => {}
             }
         }
@@ -147,9 +153,10 @@ impl PartitionLog {
         let read = |segment: &EventSegment| segment.read(disk, from, max_bytes);
         let found = self.read_segment(|it| it.containing(from), read)?.or_else(|| {
             let quarantined = self.segment_list.lock().quarantined_containing(from);
-            quarantined
+            let mut salvaged = quarantined
                 .iter()
-                .find_map(|segment| segment.salvage(disk, from, max_bytes, extent_bytes))
+                .filter_map(|segment| segment.salvage(disk, from, max_bytes, extent_bytes));
+            salvaged.find(|(pages, _)| pages.iter().all(|page| self.admits(page)))
         });
         Ok(match found {
             Some((record_batches, next)) => {
@@ -157,6 +164,12 @@ impl PartitionLog {
             }
             None => Err(self.dropped(from).unwrap_or(ReadMiss::Missing)),
         })
+    }
+
+    /// Whether a reader may be given these record batches together with this log's own.
+    pub fn admits(&self, record_batches: &[u8]) -> bool {
+        let purged_to = self.segment_list.lock().purged_to();
+        !has_stale(record_batches, purged_to)
     }
 
     pub fn offset_at(&self, time: Timestamp) -> Result<EventLookup<Offset>> {

@@ -9,13 +9,15 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{Offset, Timestamp};
 use kore_records::RecordBatch;
 
+use super::consistency::CompactedSegment;
+use super::directory::EventDirectory;
 use super::file_name::{EventFileName, FileId, SegmentSummary};
 use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, SparseIndex};
 use super::record_set::RecordBatchRef;
@@ -69,6 +71,7 @@ impl EventSegment {
             last_commit_time: time,
             max_timestamp: Timestamp(0),
             bytes: 0,
+            compacted: None,
         };
         Self::opened(file_id, summary, open)
     }
@@ -94,7 +97,8 @@ impl EventSegment {
         let Some(&Extent { end, last_commit_time, .. }) = index.0.last() else { return Ok(None) };
         let max_timestamp = index.0.iter().map(|it| it.max_timestamp).max().unwrap_or_default();
         let bytes = index.0.iter().map(|it| it.len as u64).sum();
-        let summary = SegmentSummary { end, last_commit_time, max_timestamp, bytes };
+        let compacted = recover_compacted(&*file, &index)?;
+        let summary = SegmentSummary { end, last_commit_time, max_timestamp, bytes, compacted };
         Ok(Some(Self::opened(
             file_id,
             summary,
@@ -107,6 +111,8 @@ impl EventSegment {
         self.open.as_ref().is_some_and(|open| {
             batch.first == self.summary.end
                 && self.summary.bytes < limits.bytes
+                && (self.summary.bytes == 0
+                    || self.summary.compacted.is_some() == batch.compacted.is_some())
                 && open.index.0.len() < ENTRIES_MAX
                 && open
                     .first_commit_time
@@ -129,14 +135,7 @@ impl EventSegment {
         {
             let open = self.open.as_mut().expect("only an open segment takes any");
             open.index.push(start + bytes.len(), batch, open.synced, limits.extent_bytes);
-            let total = self.summary.bytes + batch.len as u64;
-            let max_timestamp = batch.max_timestamp.max(self.summary.max_timestamp);
-            self.summary = SegmentSummary {
-                end: batch.end(),
-                last_commit_time: batch.time,
-                max_timestamp,
-                bytes: total,
-            };
+            self.summary = self.summary.with(batch);
             bytes.extend_from_slice(more);
             count += 1;
         }
@@ -161,6 +160,22 @@ impl EventSegment {
         let open = self.open.as_deref().filter(|open| open.synced < open.index.0.len())?;
         let open = OpenState { synced: open.index.0.len(), ..open.clone() };
         Some(Self::opened(self.file_id, self.summary, open))
+    }
+
+    /// The segment's state once it takes no more record batches, so that it can be closed.
+    pub fn as_finished(&self) -> Self {
+        let mut finished = self.clone();
+        finished.open.iter_mut().for_each(|open| open.first_commit_time = None);
+        finished
+    }
+
+    /// The commit time of its first event, if it still takes record batches.
+    pub fn first_commit_time(&self) -> Option<Timestamp> {
+        self.open.as_ref()?.first_commit_time
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.open.is_none()
     }
 
     /// Syncs the record batches, and then writes their index entries.
@@ -283,7 +298,7 @@ impl EventSegment {
         from: Offset,
         max_bytes: usize,
     ) -> (Vec<Bytes>, Offset) {
-        let (mut ranges, mut total) = (Vec::<Range<usize>>::new(), 0);
+        let (mut ranges, mut total, mut last) = (Vec::<Range<usize>>::new(), 0, None);
         // A scrub may ask from within the hole that comes before the segment.
         let mut next = from.max(self.file_id.first);
         let is_wanted = |batch: &RecordBatch| from < batch.end() && batch.first < self.summary.end;
@@ -295,9 +310,16 @@ impl EventSegment {
                 Some(range) if range.end == at => range.end += batch.len,
                 _ => ranges.push(at..at + batch.len),
             }
-            next = batch.end();
+            (next, last) = (batch.end(), Some(batch));
         }
-        (ranges.into_iter().map(|range| bytes.slice(range)).collect(), next)
+        let mut slices: Vec<_> = ranges.into_iter().map(|range| bytes.slice(range)).collect();
+        // A truncation may have ended the segment in the middle of a compacted record batch.
+        if let Some((last, mut slice)) = last.zip(slices.pop_if(|_| next > self.summary.end)) {
+            let whole = slice.split_off(slice.len() - last.len);
+            let clipped = kore_records::clip(whole, self.offsets()).expect("a replica encoded it");
+            slices.extend([slice, clipped].into_iter().filter(|it| !it.is_empty()));
+        }
+        (slices, next.min(self.summary.end))
     }
 
     /// The offset of its first event committed at or after `time`, which must not be later than its
@@ -364,6 +386,89 @@ impl EventSegment {
     fn damage(&self, at: usize) -> Error {
         Error::Corrupt { path: self.name().path(), at: at as u64 }
     }
+}
+
+/// A segment that is written whole, and counts only once it is closed. Dropping it deletes it.
+#[derive(Debug)]
+pub struct DraftSegment {
+    directory: Arc<EventDirectory>,
+    file_id: FileId,
+    summary: SegmentSummary,
+    index: SparseIndex,
+}
+
+impl DraftSegment {
+    pub fn create(directory: &Arc<EventDirectory>, file_id: FileId) -> Result<Self> {
+        let summary = EventSegment::new(file_id, Timestamp(0)).summary;
+        let draft =
+            Self { directory: directory.clone(), file_id, summary, index: SparseIndex::default() };
+        let file = directory.disk.create(&draft.path())?;
+        file.write_at(0, &checksummed::encode(&encode_file_id(file_id))).map(|()| draft)
+    }
+
+    /// Appends whole record batches, which must follow those that it has.
+    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        let (start, mut at) = (BATCHES_AT + self.summary.bytes as usize, 0);
+        while let Ok(batch) = RecordBatch::peek(&bytes[at..]) {
+            assert_eq!(batch.first, self.summary.end, "record batches are consecutive");
+            self.index.push(start + at, &batch, 0, self.directory.config.extent_bytes);
+            (self.summary, at) = (self.summary.with(&batch), at + batch.len);
+        }
+        self.directory.disk.open(&self.path())?.write_at(start as u64, bytes)
+    }
+
+    /// Writes the index, and syncs the file.
+    pub fn sync(&self) -> Result<()> {
+        let file = self.directory.disk.open(&self.path())?;
+        file.write_at(INDEX_AT as u64, &self.index.encode(&encode_file_id(self.file_id)))?;
+        file.sync()
+    }
+
+    /// Renames the synced file as a closed segment.
+    pub fn close(self) -> Result<EventSegment> {
+        let closed = EventSegment::closed(self.file_id, self.summary);
+        self.directory.disk.rename(&self.path(), &closed.name().path()).map(|()| closed)
+    }
+
+    fn path(&self) -> String {
+        EventFileName::Draft(self.file_id).path()
+    }
+}
+
+impl Drop for DraftSegment {
+    fn drop(&mut self) {
+        // If this fails, the next startup deletes it.
+        _ = self.directory.remove([EventFileName::Draft(self.file_id)]);
+    }
+}
+
+impl SegmentSummary {
+    /// The summary after one more record batch.
+    fn with(self, batch: &RecordBatch) -> Self {
+        Self {
+            end: batch.end(),
+            last_commit_time: batch.time,
+            max_timestamp: batch.max_timestamp.max(self.max_timestamp),
+            bytes: self.bytes + batch.len as u64,
+            compacted: CompactedSegment::with(self.compacted, batch),
+        }
+    }
+}
+
+/// Finds out how an open segment was compacted. Only a backfill makes such a segment, so this
+/// seldom reads more than one extent.
+fn recover_compacted(file: &dyn File, index: &SparseIndex) -> Result<Option<CompactedSegment>> {
+    let mut compacted = None;
+    for extent in &index.0 {
+        let bytes = file.salvage(extent.at as u64, extent.len)?;
+        for (_, batch) in valid_batches(&bytes, extent) {
+            compacted = CompactedSegment::with(compacted, &batch);
+            if compacted.is_none() {
+                return Ok(None);
+            }
+        }
+    }
+    Ok(compacted)
 }
 
 /// The record batch at the start of `bytes`, if it is whole and begins at `first`.

@@ -16,9 +16,12 @@ use super::segment::EventSegment;
 pub struct SegmentList {
     /// The segments with no known damage, in offset order. They never overlap.
     intact: VecDeque<Arc<EventSegment>>,
-    /// The segments that are damaged, or that a later file overlaps. Their offsets count as a hole.
-    /// What can still be read from them is served, because it may be the last copy.
+    /// The segments that are damaged, stale, or overlapped by a later file. Their offsets count as a
+    /// hole. What can still be read from them is served unless it is stale, because it may be the
+    /// last copy.
     quarantined: Vec<Arc<EventSegment>>,
+    /// No segment, of either kind, has purged a tombstone from here on.
+    purged_to: Offset,
 }
 
 impl SegmentList {
@@ -30,12 +33,21 @@ impl SegmentList {
         for segment in segments {
             let Range { start, end } = segment.offsets();
             if segment_list.at_or_after(start).is_some_and(|next| next.file_id.first < end) {
-                segment_list.quarantined.push(segment.into());
+                segment_list.put_quarantined(segment);
             } else {
                 segment_list.put(segment);
             }
         }
         segment_list
+    }
+
+    pub fn intact(&self) -> impl DoubleEndedIterator<Item = &Arc<EventSegment>> {
+        self.intact.iter()
+    }
+
+    /// See [`super::consistency`].
+    pub fn purged_to(&self) -> Offset {
+        self.purged_to
     }
 
     /// The offset after the last event of any segment.
@@ -84,8 +96,9 @@ impl SegmentList {
         subtract(range, present)
     }
 
-    /// Adds a segment, or a newer state of one.
+    /// Adds a segment, or a newer state of one. Any segment that is then stale is quarantined.
     pub fn put(&mut self, segment: EventSegment) {
+        let (purged_to, is_stale) = (segment.purged_to(), segment.clean_to() < self.purged_to);
         let index = self.index_of(segment.file_id.first);
         match self.intact.get_mut(index) {
             Some(old) if old.file_id == segment.file_id => *old = segment.into(),
@@ -95,6 +108,23 @@ impl SegmentList {
                 self.intact.insert(index, segment.into())
             }
         }
+        if is_stale || purged_to > self.purged_to {
+            self.quarantine_stale(purged_to);
+        }
+    }
+
+    /// Puts a compacted segment in the place of the intact ones that it covers.
+    pub fn replace(&mut self, segment: EventSegment) {
+        let Range { start, end } = segment.offsets();
+        self.intact.drain(self.index_of(start)..self.index_of(end));
+        self.put(segment);
+    }
+
+    fn quarantine_stale(&mut self, purged_to: Offset) {
+        self.purged_to = self.purged_to.max(purged_to);
+        let is_stale = |it: &Arc<EventSegment>| it.clean_to() < self.purged_to;
+        self.quarantined.extend(self.intact.iter().filter(|it| is_stale(it)).cloned());
+        self.intact.retain(|it| !is_stale(it));
     }
 
     /// Whether this file is among the intact segments, under this name.
@@ -103,6 +133,7 @@ impl SegmentList {
     }
 
     pub fn put_quarantined(&mut self, segment: EventSegment) {
+        self.quarantine_stale(segment.purged_to());
         self.quarantined.push(segment.into());
     }
 
@@ -152,6 +183,7 @@ impl SegmentList {
 
     /// Removes and returns the segments that reach past `end`, each with whether it was intact.
     pub fn drop_after(&mut self, end: Offset) -> Vec<(Arc<EventSegment>, bool)> {
+        self.purged_to = self.purged_to.min(end);
         let intact = self.intact.drain(self.index_of(end)..).map(|it| (it, true));
         let quarantined = self.quarantined.extract_if(.., |it| it.summary.end > end);
         intact.chain(quarantined.map(|it| (it, false))).collect()

@@ -125,6 +125,11 @@ impl MemoryTail {
         self.freeze_pending().range(written..).map(|(set, _)| set)
     }
 
+    /// The commit time of the first event that has not been written.
+    pub fn oldest_unwritten(&mut self) -> Option<Timestamp> {
+        self.unwritten().flat_map(RecordSet::batches).next().map(|it| it.batch.time)
+    }
+
     pub fn unwritten_offsets(&self) -> Vec<Range<Offset>> {
         let sets = self.sets.range(self.written..).map(|(set, _)| &set.offsets);
         let mut joined = Vec::<Range<Offset>>::new();

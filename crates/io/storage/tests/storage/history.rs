@@ -15,7 +15,8 @@ use crate::interleaved::InterleavedDisk;
 
 /// Where record batches begin in a segment, after its header and index.
 const BATCHES_AT: u64 = 44 << 10;
-const FOR_EVER: Retention = Retention { age: Duration::from_secs(1 << 30), bytes: None };
+const FOR_EVER: Retention =
+    Retention { age: Duration::from_secs(1 << 30), bytes: None, compaction: None };
 
 /// One replica of a log whose events come in pairs, each pair at the time of its first offset.
 struct Replica {
@@ -123,7 +124,7 @@ proptest! {
         lives in vec((vec(step(), 0..14), 0..120_u64, any::<Option<u64>>()), 1..5),
         age in prop_oneof![Just(1 << 30), 20..200_u64],
     ) {
-        let retention = Retention { age: Duration::from_millis(age), bytes: None };
+        let retention = Retention { age: Duration::from_millis(age), bytes: None, compaction: None };
         let (peer, mut replica) = (Replica::with(2200), Replica::on(MemoryDisk::new()));
         let (mut checkpointed, mut holes, mut end) = (0, Vec::<Hole>::new(), 0);
         for (steps, disk_steps, power_cut) in lives {
@@ -415,7 +416,7 @@ fn a_file_of_another_partition_is_not_served() {
 #[test]
 fn retention_by_time_keeps_the_young_and_frees_even_a_partition_that_has_gone_cold() {
     let (replica, age) = (Replica::with(0), Duration::from_millis(80));
-    let retention = Retention { age, bytes: None };
+    let retention = Retention { age, bytes: None, compaction: None };
     for now in (10..=400).step_by(10) {
         replica.publish(now - 10, now).unwrap();
         replica.apply_retention(now, retention).unwrap();
@@ -439,7 +440,8 @@ fn retention_by_bytes_keeps_the_limit_and_little_more_even_on_a_full_disk() {
 
 #[test]
 fn a_new_replica_calls_nothing_dropped_until_a_peer_or_its_own_retention_does() {
-    let retention = Retention { age: Duration::from_millis(100), bytes: Some(1 << 20) };
+    let retention =
+        Retention { age: Duration::from_millis(100), bytes: Some(1 << 20), compaction: None };
     let (peer, newcomer) = (Replica::with(300), Replica::with(0));
     newcomer.store.extend_to(STREAM, FIRST, Offset(280));
     newcomer.publish(280, 300).unwrap();

@@ -1,6 +1,7 @@
 //! Storage through its public interface, on disks that crash, rot and fill up.
 
 mod checkpoints;
+mod compaction;
 mod events;
 mod history;
 mod identity;

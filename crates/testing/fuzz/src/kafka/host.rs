@@ -9,8 +9,8 @@ use kore_groups::{CoordinatorView, Effect, GroupCaller, GroupCoordinator, Input}
 use kore_kafka::{BrokerBackend, PartitionWatcher, TopicPartition};
 use kore_model::group::{GroupError, GroupResult, GroupSummary};
 use kore_model::{
-    GeneratedId, Name, NodeId, NotAttempted, Offset, PartitionId, Request, RequestId, Response,
-    StreamId, Term, Timestamp,
+    Batch, GeneratedId, Name, NodeId, NotAttempted, Offset, PartitionId, Request, RequestId,
+    Response, StreamId, Term, Timestamp,
 };
 use kore_node::Job;
 use kore_wire::{Leadership, Page, Start};
@@ -96,6 +96,16 @@ impl BrokerBackend for RigHost {
             .map_or_else(|it| Response::NotAttempted(it.into()), |it| rig.run(it))
     }
 
+    async fn commit_as_admin(
+        &self,
+        _: &str,
+        _: String,
+        batch: Batch,
+        timeout: Duration,
+    ) -> Response {
+        self.call(Request::Batch(batch), timeout).await
+    }
+
     async fn alter_cluster(&self, change: MetadataChange, _: Duration) -> Response {
         let mut rig = self.rig.lock();
         let token = rig.responses.len() as u64;
@@ -115,7 +125,7 @@ impl BrokerBackend for RigHost {
         while let Some(input) = inputs.pop().or_else(|| ticks.next().filter(|_| reply.is_none())) {
             let mut effects = Vec::new();
             coordinator.step(
-                &CoordinatorView { map: &map, term_led: &|_| Ok(Term(1)) },
+                &CoordinatorView { map: &map, term_led: &|_| Ok(Term(1)), expiry: None },
                 input,
                 &mut effects,
             );
@@ -143,6 +153,14 @@ impl BrokerBackend for RigHost {
         let last =
             rig.published.get(&(place.stream, place.raft_partition)).and_then(|it| it.last());
         Offset(0)..last.map_or(Offset(0), |(end, _)| *end)
+    }
+
+    fn stored_bytes(&self, _: &TopicPartition) -> u64 {
+        0
+    }
+
+    fn disk_usage(&self) -> (u64, u64) {
+        (0, u64::MAX)
     }
 
     async fn earliest(&self, _: &TopicPartition) -> Result<Offset, NotAttempted> {

@@ -19,9 +19,8 @@ pub fn run(bytes: &[u8]) {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_time().start_paused(true).build().expect("it needs nothing");
     let caller = SocketAddr::from((Ipv4Addr::LOCALHOST, 1));
-    runtime.block_on(Broker::new(RigHost::new(), kore_budget::ClientMemory::new(u64::MAX)).serve(
-        bytes,
-        tokio::io::sink(),
-        caller,
-    ));
+    runtime.block_on(
+        Broker::new(RigHost::new(), kore_budget::ClientMemory::new(u64::MAX), Default::default())
+            .serve(bytes, tokio::io::sink(), caller),
+    );
 }

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use kore_model::{Offset, PartitionId, Retention, StreamId};
+use kore_model::{Catalog, Offset, PartitionId, Retention, StreamId};
 use kore_node::Effect;
 use kore_storage::{EventStore, EventStoreConfig, MemoryDisk};
 
@@ -30,7 +30,7 @@ pub(super) fn scrub(store: &EventStore) {
 }
 
 /// Does to the store what the server does.
-pub(super) fn follow(store: &EventStore, effect: &Effect) {
+pub(super) fn follow(store: &EventStore, catalog: &Catalog, effect: &Effect) {
     match *effect {
         Effect::Publish { stream, partition, first, time, ref events } => {
             store.append(stream, partition, first, time, events).expect(SOUND);
@@ -48,12 +48,23 @@ pub(super) fn follow(store: &EventStore, effect: &Effect) {
             store.set_epoch(partition, 0);
             store.remove(|_, raft_partition| raft_partition == partition);
         }
+        Effect::DeleteBefore { stream, partition, offset } => {
+            store.delete_before(stream, partition, offset);
+        }
         Effect::Unpublish { stream, partition } => {
             store.remove(|id, raft_partition| (id, raft_partition) == (stream, partition));
         }
         Effect::Time { now, skipped } => {
             let age = skipped.stretch(Retention::default().age, now);
-            store.apply_retention(now, |_| Some(Retention { age, bytes: None })).expect(SOUND);
+            store
+                .apply_retention(now, |_| Some(Retention { age, bytes: None, compaction: None }))
+                .expect(SOUND);
+            let retention =
+                |id| catalog.streams.values().find(|it| it.id == id).map(|it| it.retention);
+            for pass in store.plan_compaction(now, retention) {
+                let mut pass = pass.expect(SOUND);
+                while pass.step(now).expect(SOUND).is_some() {}
+            }
         }
         _ => {}
     }
@@ -68,7 +79,10 @@ impl Cluster {
         ours.remove(|id, _| id.number() <= map.last_name_id && !is_named(id));
         for mut hole in ours.holes() {
             while !hole.offsets.is_empty() {
-                let read = |store| page(store, (hole.stream, hole.partition), hole.offsets.start);
+                let read = |store| {
+                    let page = page(store, (hole.stream, hole.partition), hole.offsets.start);
+                    page.filter(|(bytes, _)| ours.admits(hole.stream, hole.partition, bytes))
+                };
                 let stores = self.hosts().filter_map(|host| self.store(host));
                 let epoch = ours.epoch(hole.partition);
                 let mut stores = stores.filter(|store| store.epoch(hole.partition) >= epoch);

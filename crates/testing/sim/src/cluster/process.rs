@@ -357,7 +357,7 @@ impl Cluster {
     fn run_effects(&mut self, host: HostId, worker: WorkerId, effects: Vec<Effect>) {
         for effect in effects {
             let HostState::Running(process) = &mut self.hosts[host.0].state else { return };
-            events::follow(&process.events, &effect);
+            events::follow(&process.events, &process.map.catalog, &effect);
             match effect {
                 Effect::Reply { caller, mut response } => {
                     if !process.unawaited.remove(&caller) {
@@ -436,6 +436,7 @@ impl Cluster {
                         events,
                     });
                 }
+                Effect::DeleteBefore { .. } | Effect::Cut { .. } => {}
                 Effect::Unpublish { stream, partition } => {
                     let is_named = self.map.catalog.streams.values().any(|s| s.id == stream);
                     let is_right = !is_named || self.has_lost_writes;

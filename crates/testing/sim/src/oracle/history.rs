@@ -200,8 +200,8 @@ impl History {
             return Ok(None);
         }
         let invented = || Violation(format!("nobody sent {event:?} to {stream_partition:?}"));
-        let (by, part) =
-            event.value.as_deref().and_then(OperationId::of_label).ok_or_else(invented)?;
+        let label = event.value.as_deref().or_else(|| event.headers.first()?.value.as_deref());
+        let (by, part) = label.and_then(OperationId::of_label).ok_or_else(invented)?;
         events.push(Published { event: event.clone(), timestamp, by, at });
         let sent = self.operations.get(by.0).and_then(|sent| sent.batch()?.events.get(part));
         let sent = sent.filter(|sent| sent.event == *event).ok_or_else(invented)?;

@@ -11,6 +11,7 @@
 
 mod answers;
 mod backup;
+mod compaction;
 mod events;
 mod expiry;
 mod groups;

@@ -18,8 +18,13 @@ impl Story {
     fn new() -> Self {
         let mut history = History::new(&Shape::plain(3, 1));
         let retention = Retention::default();
-        let stream =
-            StreamInfo { id: StreamId(1), first: PartitionId(0), partitions: 1, retention };
+        let stream = StreamInfo {
+            id: StreamId(1),
+            first: PartitionId(0),
+            partitions: 1,
+            retention,
+            revision: 0,
+        };
         history.named(&Catalog { streams: [(STREAM.into(), stream)].into(), ..Catalog::new(1) });
         Self(history)
     }

@@ -74,7 +74,7 @@ impl World {
         let coordinator = coordinator.or_insert_with(|| GroupCoordinator::new(self.rng.bits()));
         let mut effects = Vec::new();
         coordinator.step(
-            &CoordinatorView { map: &process.map, term_led: &term_led },
+            &CoordinatorView { map: &process.map, term_led: &term_led, expiry: None },
             input,
             &mut effects,
         );

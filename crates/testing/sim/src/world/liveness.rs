@@ -285,7 +285,9 @@ impl World {
             true => self.published_ends(&groups),
         };
         for (stream_partition @ (stream, partition), end) in ends {
-            let is_named = map.catalog.streams.values().any(|named| named.id == stream);
+            let named = map.catalog.streams.values().find(|named| named.id == stream);
+            let (is_named, is_compacted) =
+                (named.is_some(), named.is_some_and(|it| it.retention.compaction.is_some()));
             let mut first_copy = None;
             for (host, _) in groups[&partition.into()].iter().filter(|_| is_named) {
                 self.cluster.fill_holes(*host);
@@ -294,11 +296,15 @@ impl World {
                     stored == end,
                     "{host} stores {stored} of the {end} events of {stream_partition:?}"
                 );
-                let first = first_copy.get_or_insert_with(|| copy.clone());
-                require!(
-                    *first == copy,
-                    "{host} stores other events of {stream_partition:?} than its peers"
-                );
+                if !is_compacted {
+                    let first = first_copy.get_or_insert_with(|| copy.clone());
+                    require!(
+                        *first == copy,
+                        "{host} stores other events of {stream_partition:?} than its peers"
+                    );
+                } else if !self.cluster.has_lost_writes {
+                    self.history.check_compacted(stream_partition, copy)?;
+                }
                 let next = self.published[host.0].get(&stream_partition).map_or(0, |next| next.0);
                 require!(
                     next == end,

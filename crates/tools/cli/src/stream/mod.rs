@@ -2,19 +2,18 @@
 
 mod read;
 mod replay;
+mod retention;
 
 use std::fmt;
-use std::time::Duration;
 
-use humantime::format_duration;
-use kore_model::{
-    Append, Batch, Event, Header, Name, Offset, Retention, StreamInfo, StreamPartition,
-};
+use kore_control::StreamChange;
+use kore_model::{Append, Batch, Event, Header, Name, Offset, StreamInfo, StreamPartition};
 use serde::Serialize;
 
 use self::read::Reading;
 pub use self::read::{Line, Selection, parse_time};
 use self::replay::Replay;
+use self::retention::{RetentionFlags, format_age};
 use crate::batch::Retry;
 use crate::confirm::confirm;
 use crate::connection::Connection;
@@ -33,13 +32,24 @@ pub enum Verb {
         /// How many partitions it spans [default: all the cluster's]
         #[arg(long, value_name = "N")]
         partitions: Option<u32>,
-        /// Keep events at least this long
-        #[arg(long, value_name = "TIME", default_value = "7d")]
-        #[arg(value_parser = humantime::parse_duration)]
-        retention: Duration,
-        /// Unless a partition would then hold more than this
-        #[arg(long, value_name = "BYTES")]
-        retention_bytes: Option<u64>,
+        #[command(flatten)]
+        retention: RetentionFlags,
+    },
+    /// Change a live stream's retention, or add partitions to it
+    #[command(after_help = "\
+Examples:
+  kore stream alter payments --retention forever
+  kore stream alter payments --partitions 64
+
+A shorter retention deletes events at once. With more partitions, a key's later events may go to
+another partition than its earlier ones, and so be read before them.")]
+    Alter {
+        stream: Name,
+        /// How many partitions it spans from now on. The number can only rise
+        #[arg(long, value_name = "N")]
+        partitions: Option<u32>,
+        #[command(flatten)]
+        retention: RetentionFlags,
     },
     /// Drop a stream, and all its events for good
     #[command(after_help = "Example:\n  kore stream drop payments")]
@@ -106,11 +116,20 @@ Name the events' original stream only if no other group reads it, or that group 
 impl Verb {
     pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
         match self {
-            Self::Create { stream: name, partitions, retention, retention_bytes } => {
-                let retention = Retention { age: retention, bytes: retention_bytes };
+            Self::Create { stream: name, partitions, retention } => {
+                let retention = retention.for_new_stream();
                 let client = connection.open().await?;
                 let result = client.create_stream(name.clone(), partitions, retention).await;
                 names::Change { outcome: "created", kind: "stream", name }.report(result, output)
+            }
+            Self::Alter { stream: name, partitions, retention } => {
+                let client = connection.open().await?;
+                let stream = client.stream(&name).await?;
+                let (retention, if_revision) =
+                    (Some(retention.over(stream.retention)), Some(stream.revision));
+                let change = StreamChange { partitions, retention, configs: None, if_revision };
+                let result = client.alter_stream(name.clone(), change).await;
+                names::Change { outcome: "altered", kind: "stream", name }.report(result, output)
             }
             Self::Drop { stream: name, yes } => {
                 if !yes {
@@ -160,6 +179,8 @@ struct Listed {
     partitions: u32,
     retention: String,
     retention_bytes: Option<u64>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    compacted: bool,
 }
 
 #[derive(Serialize)]
@@ -175,15 +196,16 @@ struct End {
 
 impl From<(Name, StreamInfo)> for Listed {
     fn from((name, StreamInfo { partitions, retention, .. }): (Name, StreamInfo)) -> Self {
-        let age = format_duration(retention.age).to_string();
-        Self { name, partitions, retention: age, retention_bytes: retention.bytes }
+        let (age, compacted) = (format_age(retention.age), retention.compaction.is_some());
+        Self { name, partitions, retention: age, retention_bytes: retention.bytes, compacted }
     }
 }
 
 impl fmt::Display for Streams {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let row = |Listed { name, partitions, retention, retention_bytes }: &Listed| {
-            [name.to_string(), partitions.to_string(), retention.clone(), or_dash(*retention_bytes)]
+        let row = |Listed { name, partitions, retention, retention_bytes, compacted }: &Listed| {
+            let retention = format!("{retention}{}", if *compacted { ", compacted" } else { "" });
+            [name.to_string(), partitions.to_string(), retention, or_dash(*retention_bytes)]
         };
         columns(f, ["NAME", "PARTITIONS", "RETENTION", "BYTES"], self.streams.iter().map(row))
     }

@@ -6,8 +6,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use kore_client::{Client, Fetch, Start};
+use kore_control::StreamChange;
 use kore_local::{Cluster, Options};
-use kore_model::{Batch, Event, Offset, RequestId, Retention, StreamPartition, Timestamp};
+use kore_model::{
+    Append, Batch, Compaction, Event, Offset, RequestId, Retention, StreamPartition, Timestamp,
+};
 use kore_s3::S3Server;
 use serde_json::Value;
 
@@ -204,4 +207,45 @@ async fn a_restored_stream_starts_where_retention_left_it() {
     assert_eq!(client.end_offset("short", first).await.unwrap(), Offset(200));
     let status = client.node_status(cluster.address(0)).await.unwrap();
     assert!(status.replicas.iter().all(|replica| replica.missing_events == 0));
+}
+
+#[tokio::test]
+async fn a_compacted_stream_is_restored_as_it_was_at_the_cut() {
+    let (kore, store) = (Kore::start(1).await, tempfile::tempdir().unwrap());
+    let location = |name: &str| store.path().join(name).display().to_string();
+    let create =
+        |name, flag| kore.run(&format!("backup create {} {flag} --json", location(name))).json();
+    let append = async |key: &'static str, value: Option<&'static str>| {
+        let event = Event { value: value.map(Into::into), ..Event::new(key, "") };
+        let append = Append { stream: STREAM.into(), partition: Some(StreamPartition(0)), event };
+        let batch = Batch { events: vec![append], ..Batch::new() };
+        committed(kore.client.commit_outcome(batch).await);
+    };
+    let offsets = async |client: &Client| {
+        let fetch = Fetch::new(STREAM, StreamPartition(0), Start::Offset(Offset(0)));
+        Vec::from_iter(client.fetch(fetch).await.unwrap().records().map(|it| it.unwrap().offset.0))
+    };
+    append("deleted", Some("1")).await;
+    append("kept", Some("1")).await;
+    create("chain", "");
+    append("deleted", None).await;
+    append("kept", Some("2")).await;
+    let soon = Duration::from_millis(1);
+    let compaction = Compaction { tombstone_age: soon, min_lag: Duration::ZERO, max_lag: soon };
+    let retention = Retention { compaction: Some(compaction), ..Retention::default() };
+    let change = StreamChange { retention: Some(retention), ..StreamChange::default() };
+    kore.client.alter_stream(STREAM, change).await.unwrap();
+
+    // Each cut holds compaction back, and the next one lets it go on that far.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(offsets(&kore.client).await[0], 0);
+    create("other", "");
+    until("the tombstone is purged", async || offsets(&kore.client).await == [3]).await;
+
+    // The base has the deleted key, and the node no longer has its tombstone.
+    let later = create("chain", "--incremental");
+    let mut cluster = Cluster::prepare(Kore::options(1)).unwrap();
+    finish(&mut command(&restore(&location("chain"), name(&later), &cluster))).text();
+    start(&mut cluster);
+    assert_eq!(offsets(&connect(&cluster).await).await, [3]);
 }

@@ -225,7 +225,10 @@ async fn a_stream_kept_by_bytes_says_where_it_now_begins() {
 #[tokio::test]
 async fn a_stream_kept_by_time_gives_all_its_disk_back_and_goes_on_where_it_was() {
     let (mut kore, age) = (start("256MiB").await, Duration::from_secs(3));
-    kore.client.create_stream("audit", None, Retention { age, bytes: None }).await.unwrap();
+    kore.client
+        .create_stream("audit", None, Retention { age, bytes: None, compaction: None })
+        .await
+        .unwrap();
     let began = Instant::now();
     write(&kore, "audit", 0..EVENTS).await;
     until("some go", async || first_kept(&kore, "audit").await > 0).await;

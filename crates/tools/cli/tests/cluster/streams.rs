@@ -101,7 +101,8 @@ async fn a_tail_goes_from_the_past_into_the_present() {
 #[tokio::test]
 async fn a_narrow_stream_numbers_its_own_partitions() {
     let kore = Kore::start(3).await;
-    let retention = Retention { age: Duration::from_secs(3600), bytes: Some(1 << 30) };
+    let retention =
+        Retention { age: Duration::from_secs(3600), bytes: Some(1 << 30), compaction: None };
     kore.client.create_stream("audit", Some(2), retention).await.unwrap();
     let audit = kore.client.streams().await.unwrap()["audit"];
     assert_eq!((audit.partitions, audit.retention), (2, retention));

@@ -124,7 +124,7 @@ pub async fn page(
         .await?;
     let limit = limit.unwrap_or(EVENTS_DEFAULT).clamp(1, EVENTS_MAX);
     let events = events_of(&page).take(limit).collect::<Result<Vec<_>, _>>()?;
-    let next_offset = Offset(page.first.0 + events.len() as u64);
+    let next_offset = events.get(limit - 1).map_or(page.next, |last| Offset(last.offset.0 + 1));
     let page = PageJson { first_offset: page.first, next_offset, end_offset: page.end, events };
     Ok(json_response(&page))
 }

@@ -134,7 +134,7 @@ async fn only_an_offset_that_no_replica_has_is_out_of_range() {
 #[tokio::test]
 async fn an_offset_that_was_dropped_is_an_error_and_the_earliest_moves_on() {
     let kore = Kore::start(1).await;
-    let retention = Retention { age: Duration::from_secs(1), bytes: None };
+    let retention = Retention { age: Duration::from_secs(1), bytes: None, compaction: None };
     kore.client.drop_stream(STREAM).await.unwrap();
     kore.client.create_stream(STREAM, None, retention).await.unwrap();
     let mut wire = Wire::to(&kore, 0).await;

@@ -34,8 +34,10 @@ impl Member {
         self.wire.versions::<R>().min_by_key(|version| version.abs_diff(self.age)).unwrap()
     }
 
+    /// OffsetFetch has another form from version 8, which `super::admin` tests.
     async fn call<R: Request>(&mut self, request: R) -> R::Response {
-        self.wire.call(self.version::<R>(), &request).await
+        let newest = if R::KEY == OffsetFetchRequest::KEY { 7 } else { i16::MAX };
+        self.wire.call(self.version::<R>().min(newest), &request).await
     }
 
     async fn find(&mut self) -> i32 {

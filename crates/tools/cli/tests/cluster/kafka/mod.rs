@@ -1,5 +1,6 @@
 //! The Kafka protocol, request by request. Real clients are in `crates/testing/kafka-clients/conformance`.
 
+mod admin;
 mod fetching;
 mod groups;
 mod hostility;

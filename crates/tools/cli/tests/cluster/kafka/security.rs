@@ -19,12 +19,15 @@ use kore_tls::MaybeTlsStream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use super::admin::{delete_before, edit, grow};
+use super::topics::about;
 use super::wire::*;
 use crate::support::users::grants;
 use crate::support::{Kore, STREAM, soon, until};
 
 const TOPIC: i16 = 29;
 const GROUP: i16 = 30;
+const CLUSTER: i16 = 31;
 
 struct SecureWire(MaybeTlsStream);
 
@@ -164,6 +167,18 @@ async fn every_request_needs_its_right() {
     let delete = DeleteTopicsRequest::default().with_topic_names(vec![topic()]);
     assert_eq!(wire.call(5, &delete).await.responses[0].error_code, TOPIC);
 
+    assert_eq!(wire.call(3, &grow(STREAM, 5)).await.results[0].error_code, TOPIC);
+    let shorten = edit(STREAM, &[(0, "retention.ms", "1")]);
+    assert_eq!(wire.call(1, &shorten).await.responses[0].error_code, TOPIC);
+    assert_eq!(wire.call(2, &delete_before(1)).await.topics[0].partitions[0].error_code, TOPIC);
+    let first_use = wire.call(12, &about(&["new"])).await.topics[0].error_code;
+    assert_eq!(result(first_use), Err(Code::UnknownTopicOrPartition));
+    let broker =
+        DescribeConfigsResource::default().with_resource_type(4).with_resource_name(text(1));
+    let configs = DescribeConfigsRequest::default().with_resources(vec![broker]);
+    assert_eq!(wire.call(4, &configs).await.results[0].error_code, CLUSTER);
+    assert_eq!(wire.call(4, &DescribeLogDirsRequest::default()).await.error_code, CLUSTER);
+
     let join = JoinGroupRequest::default().with_group_id(ledger()).with_session_timeout_ms(9000);
     assert_eq!(wire.call(5, &join).await.error_code, GROUP);
     let sync = SyncGroupRequest::default().with_group_id(ledger());
@@ -196,6 +211,20 @@ async fn every_request_needs_its_right() {
 
     assert_eq!((kore.end(0).await, kore.client.streams().await.unwrap().len()), (Offset(1), 1));
     assert_eq!(kore.client.committed_offsets("ledger").await.unwrap(), positions);
+}
+
+#[tokio::test]
+async fn only_an_admin_of_a_topic_can_create_it_by_using_it_or_delete_its_records() {
+    let kore = Kore::secured(1).await;
+    kore.client.append(STREAM, kore.event_on(0, "old")).await.unwrap();
+    for (user, rights, is_allowed) in
+        [("app", "read,write:stream:*", false), ("ops", "admin:stream:*", true)]
+    {
+        let mut wire = SecureWire::log_in(&kore, &kore.create_user(user, rights).await).await;
+        let created = wire.call(12, &about(&["new"])).await.topics[0].error_code;
+        let deleted = wire.call(2, &delete_before(1)).await.topics[0].partitions[0].error_code;
+        assert_eq!([created == 0, deleted == 0], [is_allowed; 2]);
+    }
 }
 
 #[tokio::test]

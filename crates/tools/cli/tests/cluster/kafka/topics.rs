@@ -6,25 +6,27 @@ use kafka_protocol::messages::delete_topics_request::DeleteTopicState;
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::*;
+use kore_local::Options;
 use kore_model::PartitionId;
 
 use super::wire::*;
 use crate::support::{Kore, STREAM, until};
 
-fn topic(name: &str, partitions: i32, (key, value): (&str, &str)) -> CreatableTopic {
+pub fn topic(name: &str, partitions: i32, (key, value): (&str, &str)) -> CreatableTopic {
     let config = CreatableTopicConfig::default().with_name(text(key)).with_value(Some(text(value)));
     let topic = CreatableTopic::default().with_name(text(name)).with_num_partitions(partitions);
     topic.with_replication_factor(-1).with_configs(vec![config])
 }
 
-fn about(names: &[&str]) -> MetadataRequest {
+pub fn about(names: &[&str]) -> MetadataRequest {
     let topic = |name| MetadataRequestTopic::default().with_name(Some(text(name)));
     MetadataRequest::default().with_topics(Some(names.iter().map(topic).collect()))
 }
 
 #[tokio::test]
 async fn every_node_names_the_true_leaders_even_of_partitions_that_it_lacks() {
-    let mut kore = Kore::start(5).await;
+    let flags = vec!["--kafka-auto-create=false".into()];
+    let mut kore = Kore::start_with(Options { flags, ..Kore::options(5) }).await;
     kore.settle().await;
     let mut wire = Wire::to(&kore, 1).await;
     until("it knows every broker", async || wire.call(12, &about(&[])).await.brokers.len() == 5)
@@ -91,7 +93,7 @@ async fn a_topic_that_a_stream_cannot_be_is_refused() {
         (topic("a b", 1, usual), Code::InvalidTopicException),
         (topic("wide", 6, usual), Code::InvalidPartitions),
         (topic("safe", 1, usual).with_replication_factor(3), Code::InvalidReplicationFactor),
-        (topic("table", 1, ("cleanup.policy", "compact")), Code::InvalidConfig),
+        (topic("table", 1, ("cleanup.policy", "archive")), Code::InvalidConfig),
     ]
     .into_iter()
     .unzip();
@@ -110,7 +112,7 @@ async fn a_setting_is_accepted_only_if_kore_does_as_much_as_it_asks() {
     let mut wire = Wire::to(&kore, 0).await;
     for (name, accepted, refused) in [
         ("min.insync.replicas", &["1", "2"][..], &["3", "0", "many"][..]),
-        ("max.message.bytes", &[], &["1000", "10485760"]),
+        ("max.message.bytes", &["1000", "1048588"], &["0", "10485760"]),
         ("compression.type", &["producer", "uncompressed"], &["zstd"]),
         ("unclean.leader.election.enable", &["false"], &["true"]),
         ("flush.ms", &["0", "1000"], &["soon"]),

@@ -1,0 +1,144 @@
+//! The requests with which consoles and exporters look at a cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::describe_cluster_response::DescribeClusterBroker;
+use kafka_protocol::messages::describe_log_dirs_response::*;
+use kafka_protocol::messages::list_partition_reassignments_response::*;
+use kafka_protocol::messages::metadata_response::MetadataResponseBroker;
+use kafka_protocol::messages::{
+    DescribeAclsRequest, DescribeAclsResponse, DescribeClusterRequest, DescribeClusterResponse,
+    DescribeLogDirsRequest, ListPartitionReassignmentsRequest, TopicName,
+};
+use kore_control::{ClusterMap, Right};
+
+use crate::leaders::Leaders;
+use crate::metadata::broker_id;
+use crate::topic_partition::{Topic, text};
+use crate::{Broker, BrokerBackend, TopicPartition};
+
+/// Kafka's code for the endpoints of brokers, as opposed to those of controllers.
+const BROKERS: i8 = 1;
+/// A node has one directory for events, and this is its path within the data directory.
+const LOG_DIR: &str = "/events";
+
+/// The partitions that a request names, by topic, or `None` for all.
+type Selection<'a> = Option<BTreeMap<&'a str, BTreeSet<i32>>>;
+
+impl<H: BrokerBackend> Broker<H> {
+    pub(crate) fn describe_cluster(
+        &self,
+        request: DescribeClusterRequest,
+    ) -> DescribeClusterResponse {
+        let (map, response) = (self.backend.map(), DescribeClusterResponse::default());
+        if request.endpoint_type != BROKERS {
+            return response.with_error_code(Code::MismatchedEndpointType.code());
+        }
+        let broker = |MetadataResponseBroker { node_id, host, port, rack, .. }| {
+            let broker = DescribeClusterBroker::default().with_broker_id(node_id);
+            broker.with_host(host).with_port(port).with_rack(rack)
+        };
+        response
+            .with_cluster_id(text(map.cluster))
+            .with_controller_id(broker_id(self.backend.id()))
+            .with_brokers(self.brokers(&map, &Leaders::new()).into_iter().map(broker).collect())
+    }
+
+    /// Reports the size of each of this node's replicas.
+    pub(crate) fn describe_log_dirs(
+        &self,
+        request: DescribeLogDirsRequest,
+    ) -> DescribeLogDirsResponse {
+        let (map, response) = (self.backend.map(), DescribeLogDirsResponse::default());
+        if let Err(code) = self.authorize_cluster(Right::Read) {
+            return response.with_error_code(code.code());
+        }
+        let asked =
+            request.topics.as_ref().map(|it| it.iter().map(|it| (&it.topic, &it.partitions)));
+        let replica = |it: TopicPartition| {
+            it.is_held_by(self.backend.id(), &map).then(|| {
+                let partition = DescribeLogDirsPartition::default();
+                let partition = partition.with_partition_index(it.partition.0 as i32);
+                partition.with_partition_size(self.backend.stored_bytes(&it) as i64)
+            })
+        };
+        let topics = self.select(&map, selection(asked), replica).into_iter();
+        let topics = topics.map(|(name, all)| {
+            DescribeLogDirsTopic::default().with_name(name).with_partitions(all)
+        });
+        let (used, limit) = self.backend.disk_usage();
+        let signed = |bytes: u64| bytes.try_into().unwrap_or(i64::MAX);
+        let dir = DescribeLogDirsResult::default().with_log_dir(text(LOG_DIR));
+        let dir = dir
+            .with_total_bytes(signed(limit))
+            .with_usable_bytes(signed(limit.saturating_sub(used)));
+        response.with_results(vec![dir.with_topics(topics.collect())])
+    }
+
+    /// Lists the partitions whose replicas the planner is moving.
+    pub(crate) fn list_partition_reassignments(
+        &self,
+        request: ListPartitionReassignmentsRequest,
+    ) -> ListPartitionReassignmentsResponse {
+        let map = self.backend.map();
+        let asked =
+            request.topics.as_ref().map(|it| it.iter().map(|it| (&it.name, &it.partition_indexes)));
+        let moving = |it: TopicPartition| {
+            let placement = map.placement(it.raft_partition.into())?;
+            let leaving = placement.leaving.iter().copied().map(broker_id);
+            (!placement.leaving.is_empty()).then(|| {
+                OngoingPartitionReassignment::default()
+                    .with_partition_index(it.partition.0 as i32)
+                    .with_replicas(placement.holders().map(broker_id).collect())
+                    .with_removing_replicas(leaving.collect())
+            })
+        };
+        let topics = self.select(&map, selection(asked), moving).into_iter();
+        let topics = topics.map(|(name, all)| {
+            OngoingTopicReassignment::default().with_name(name).with_partitions(all)
+        });
+        let response = ListPartitionReassignmentsResponse::default().with_error_message(None);
+        response.with_topics(topics.collect())
+    }
+
+    /// Describes the selected partitions of the topics that the user may see, and leaves out a topic
+    /// of which there is nothing to say.
+    fn select<T>(
+        &self,
+        map: &ClusterMap,
+        selection: Selection,
+        describe: impl Fn(TopicPartition) -> Option<T>,
+    ) -> Vec<(TopicName, Vec<T>)> {
+        let topic = |topic: Topic| {
+            let asked = match &selection {
+                Some(selection) => Some(selection.get(topic.name.as_str())?),
+                None => None,
+            };
+            let is_asked = |it: &TopicPartition| {
+                asked.is_none_or(|all| all.contains(&(it.partition.0 as i32)))
+            };
+            let all: Vec<_> =
+                topic.topic_partitions().filter(is_asked).filter_map(&describe).collect();
+            (!all.is_empty()).then(|| (text(topic.name), all))
+        };
+        Topic::all(map).filter(|it| self.may_describe(it.name)).filter_map(topic).collect()
+    }
+}
+
+/// Answers DescribeAcls as a broker with no authorizer does. Consoles then hide their page of ACLs.
+pub fn describe_acls(_: DescribeAclsRequest) -> DescribeAclsResponse {
+    let why = text("Kore has no Kafka ACLs; its rights are granted with `kore user`");
+    let response = DescribeAclsResponse::default().with_error_code(Code::SecurityDisabled.code());
+    response.with_error_message(Some(why))
+}
+
+fn selection<'a>(
+    asked: Option<impl Iterator<Item = (&'a TopicName, &'a Vec<i32>)>>,
+) -> Selection<'a> {
+    let mut selection = BTreeMap::<_, BTreeSet<_>>::new();
+    for (name, partitions) in asked? {
+        selection.entry(name.as_str()).or_default().extend(partitions);
+    }
+    Some(selection)
+}

@@ -1,0 +1,118 @@
+//! AlterConfigs, which replaces all of a topic's settings, and IncrementalAlterConfigs, which edits
+//! some of them.
+
+use itertools::Itertools;
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::incremental_alter_configs_request::AlterableConfig;
+use kafka_protocol::messages::{
+    AlterConfigsRequest, AlterConfigsResponse, IncrementalAlterConfigsRequest,
+    IncrementalAlterConfigsResponse, alter_configs_response, incremental_alter_configs_response,
+};
+use kore_control::{ClusterMap, Right, StreamChange};
+use kore_model::TopicConfigs;
+
+use super::topic::{self, Setting, invalid, items};
+use super::{BROKER, TOPIC};
+use crate::error::KafkaError;
+use crate::topics::deadline;
+use crate::{Broker, BrokerBackend};
+
+/// Kafka's codes for what to do with a setting.
+const SET: i8 = 0;
+const DELETE: i8 = 1;
+const APPEND: i8 = 2;
+const SUBTRACT: i8 = 3;
+/// These requests have no timeout of their own.
+const TIMEOUT_MS: i32 = 15_000;
+
+impl<H: BrokerBackend> Broker<H> {
+    pub(crate) async fn alter_configs(&self, request: AlterConfigsRequest) -> AlterConfigsResponse {
+        let mut response = AlterConfigsResponse::default();
+        for resource in request.resources {
+            let replace = |map: &ClusterMap, _| {
+                let asked = resource.configs.iter();
+                topic::check_all(map, asked.map(|it| (it.name.as_str(), it.value.as_deref())))
+            };
+            let (kind, name) = (resource.resource_type, resource.resource_name.clone());
+            let altered = self.alter_resource(kind, &name, request.validate_only, replace).await;
+            let (code, why) = KafkaError::code_and_message(&altered);
+            let result = alter_configs_response::AlterConfigsResourceResponse::default();
+            let result = result.with_resource_type(kind).with_resource_name(name);
+            response.responses.push(result.with_error_code(code).with_error_message(why));
+        }
+        response
+    }
+
+    pub(crate) async fn incremental_alter_configs(
+        &self,
+        request: IncrementalAlterConfigsRequest,
+    ) -> IncrementalAlterConfigsResponse {
+        let mut response = IncrementalAlterConfigsResponse::default();
+        for resource in request.resources {
+            let edit = |map: &ClusterMap, configs| {
+                if !resource.configs.iter().map(|it| &it.name).all_unique() {
+                    return Err(KafkaError::new(Code::InvalidRequest, "a setting is named twice"));
+                }
+                resource.configs.iter().try_fold(configs, |configs, it| edit(map, configs, it))
+            };
+            let (kind, name) = (resource.resource_type, resource.resource_name.clone());
+            let altered = self.alter_resource(kind, &name, request.validate_only, edit).await;
+            let (code, why) = KafkaError::code_and_message(&altered);
+            let result =
+                incremental_alter_configs_response::AlterConfigsResourceResponse::default();
+            let result = result.with_resource_type(kind).with_resource_name(name);
+            response.responses.push(result.with_error_code(code).with_error_message(why));
+        }
+        response
+    }
+
+    async fn alter_resource(
+        &self,
+        kind: i8,
+        name: &str,
+        validate_only: bool,
+        alter: impl Fn(&ClusterMap, TopicConfigs) -> Result<TopicConfigs, KafkaError>,
+    ) -> Result<(), KafkaError> {
+        if kind == BROKER {
+            self.authorize_cluster(Right::Admin)?;
+            return Err(invalid("a node's settings are the flags of `kore serve`"));
+        } else if kind != TOPIC {
+            return Err(KafkaError::new(
+                Code::InvalidRequest,
+                "only a topic has settings to alter",
+            ));
+        }
+        self.alter_topic(name, validate_only, deadline(TIMEOUT_MS), |map, topic| {
+            let configs = alter(map, topic.configs())?;
+            let retention = Some(topic::retention(&configs));
+            Ok(StreamChange { retention, configs: Some(configs), ..StreamChange::default() })
+        })
+        .await
+    }
+}
+
+fn edit(
+    map: &ClusterMap,
+    mut configs: TopicConfigs,
+    AlterableConfig { name, config_operation, value, .. }: &AlterableConfig,
+) -> Result<TopicConfigs, KafkaError> {
+    let setting = Setting::named(name)?;
+    let old = configs.remove(setting.name).unwrap_or_else(|| setting.default(map));
+    let new = match (*config_operation, value.as_deref()) {
+        (DELETE, _) => return Ok(configs),
+        (SET, Some(value)) => value.into(),
+        (APPEND | SUBTRACT, _) if !setting.is_list() => {
+            return Err(invalid(format!("{} is not a list", setting.name)));
+        }
+        (APPEND, Some(value)) => items(&old).chain(items(value)).unique().join(","),
+        (SUBTRACT, Some(value)) => items(&old).filter(|it| !items(value).contains(it)).join(","),
+        _ => {
+            return Err(KafkaError::new(
+                Code::InvalidRequest,
+                "an edit is unknown, or has no value",
+            ));
+        }
+    };
+    configs.insert(setting.name.into(), setting.check(map, &new)?);
+    Ok(configs)
+}

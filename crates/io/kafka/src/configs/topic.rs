@@ -1,0 +1,261 @@
+//! The settings that a topic can have, and the [`Retention`] that they amount to.
+//!
+//! A setting is accepted only if Kore acts on it, or already does as much as it asks. The map keeps
+//! the accepted ones as they were written, so that a tool reads back what it set.
+
+use std::time::Duration;
+
+use kafka_protocol::ResponseError as Code;
+use kore_control::ClusterMap;
+use kore_model::{Compaction, Name, Retention, TopicConfigs, limits};
+
+use crate::error::KafkaError;
+use crate::topic_partition::Topic;
+use crate::topics::replication_factor;
+
+pub const CLEANUP_POLICY: &str = "cleanup.policy";
+pub const MAX_MESSAGE_BYTES: &str = "max.message.bytes";
+pub const MIN_INSYNC_REPLICAS: &str = "min.insync.replicas";
+const DELETE_RETENTION_MS: &str = "delete.retention.ms";
+const MAX_COMPACTION_LAG_MS: &str = "max.compaction.lag.ms";
+const MIN_COMPACTION_LAG_MS: &str = "min.compaction.lag.ms";
+const RETENTION_BYTES: &str = "retention.bytes";
+const RETENTION_MS: &str = "retention.ms";
+const SEGMENT_MS: &str = "segment.ms";
+
+const NEVER: &str = "9223372036854775807";
+const WEEK_MS: &str = "604800000";
+/// Kafka's default. Kore could not store a record that is much larger.
+const MESSAGE_BYTES_MAX: u64 = limits::EVENT_BYTES as u64 + 12;
+
+/// One setting of a topic.
+pub struct Setting {
+    pub name: &'static str,
+    /// The broker's setting that gives its default in Kafka.
+    pub broker_name: &'static str,
+    default: &'static str,
+    values: Values,
+}
+
+/// The values that a setting may have.
+enum Values {
+    OneOf(&'static [&'static str]),
+    AtLeast(i64),
+    Ratio,
+    Policies,
+    UpToMajority,
+    MessageBytes,
+}
+
+const fn setting(
+    name: &'static str,
+    broker_name: &'static str,
+    default: &'static str,
+    values: Values,
+) -> Setting {
+    Setting { name, broker_name, default, values }
+}
+
+#[rustfmt::skip]
+pub const SETTINGS: &[Setting] = {
+    use Values::*;
+    &[
+        setting(CLEANUP_POLICY, "log.cleanup.policy", "delete", Policies),
+        setting("compression.type", "compression.type", "producer", OneOf(&["producer", "uncompressed"])),
+        setting(DELETE_RETENTION_MS, "log.cleaner.delete.retention.ms", "86400000", AtLeast(0)),
+        setting("file.delete.delay.ms", "log.segment.delete.delay.ms", "60000", AtLeast(0)),
+        setting("flush.messages", "log.flush.interval.messages", "1", AtLeast(0)),
+        setting("flush.ms", "log.flush.interval.ms", "0", AtLeast(0)),
+        setting("index.interval.bytes", "log.index.interval.bytes", "65536", AtLeast(0)),
+        setting(MAX_COMPACTION_LAG_MS, "log.cleaner.max.compaction.lag.ms", NEVER, AtLeast(1)),
+        setting(MAX_MESSAGE_BYTES, "message.max.bytes", "1048588", MessageBytes),
+        setting("message.timestamp.type", "log.message.timestamp.type", "CreateTime", OneOf(&["CreateTime"])),
+        setting("min.cleanable.dirty.ratio", "log.cleaner.min.cleanable.ratio", "0.5", Ratio),
+        setting(MIN_COMPACTION_LAG_MS, "log.cleaner.min.compaction.lag.ms", "0", AtLeast(0)),
+        setting(MIN_INSYNC_REPLICAS, "min.insync.replicas", "", UpToMajority),
+        setting("preallocate", "log.preallocate", "false", OneOf(&["true", "false"])),
+        setting(RETENTION_BYTES, "log.retention.bytes", "-1", AtLeast(-1)),
+        setting(RETENTION_MS, "log.retention.ms", WEEK_MS, AtLeast(-1)),
+        setting("segment.bytes", "log.segment.bytes", "67108864", AtLeast(0)),
+        setting("segment.index.bytes", "log.index.size.max.bytes", "40960", AtLeast(0)),
+        setting("segment.jitter.ms", "log.roll.jitter.ms", "0", AtLeast(0)),
+        setting(SEGMENT_MS, "log.roll.ms", WEEK_MS, AtLeast(0)),
+        setting("unclean.leader.election.enable", "unclean.leader.election.enable", "false", OneOf(&["false"])),
+    ]
+};
+
+impl Setting {
+    pub fn named(name: &str) -> Result<&'static Self, KafkaError> {
+        let found = SETTINGS.iter().find(|setting| setting.name == name);
+        found.ok_or_else(|| invalid(format!("a Kore stream has no setting {name:.100}")))
+    }
+
+    pub fn default(&self, map: &ClusterMap) -> Name {
+        match self.values {
+            Values::UpToMajority => majority(map).to_string().into(),
+            _ => Name::new_static(self.default),
+        }
+    }
+
+    pub fn is_list(&self) -> bool {
+        matches!(self.values, Values::Policies)
+    }
+
+    /// Returns Kafka's code for the type of its values.
+    pub fn type_code(&self) -> i8 {
+        match self.values {
+            Values::OneOf(values) if values.contains(&"false") => 1,
+            Values::OneOf(_) => 2,
+            Values::UpToMajority | Values::MessageBytes => 3,
+            Values::AtLeast(_) => 5,
+            Values::Ratio => 6,
+            Values::Policies => 7,
+        }
+    }
+
+    /// Returns the value as the map keeps it, if the setting may have it.
+    pub fn check(&self, map: &ClusterMap, value: &str) -> Result<Name, KafkaError> {
+        let value = value.trim();
+        let is_within = |most| value.parse().is_ok_and(|number: u64| (1..=most).contains(&number));
+        let is_allowed = match self.values {
+            Values::OneOf(values) => values.contains(&value),
+            Values::AtLeast(least) => value.parse().is_ok_and(|it: i64| it >= least),
+            Values::Ratio => value.parse().is_ok_and(|it: f64| (0.0..=1.0).contains(&it)),
+            Values::Policies => items(value).all(|policy| matches!(policy, "compact" | "delete")),
+            Values::UpToMajority => is_within(majority(map)),
+            Values::MessageBytes => is_within(MESSAGE_BYTES_MAX),
+        };
+        let refusal = || invalid(format!("{}, and not {value:.100}", self.documentation(map)));
+        is_allowed.then(|| value.into()).ok_or_else(refusal)
+    }
+
+    /// Says which values it may have.
+    pub fn documentation(&self, map: &ClusterMap) -> String {
+        let allowed = match self.values {
+            Values::OneOf(values) => values.join(" or "),
+            Values::AtLeast(least) => format!("{least} or more"),
+            Values::Ratio => "0 to 1".into(),
+            Values::Policies => "compact, delete or both".into(),
+            Values::UpToMajority => format!("up to {}, which is a majority", majority(map)),
+            Values::MessageBytes => format!("up to {MESSAGE_BYTES_MAX}"),
+        };
+        format!("in Kore, {} may be {allowed}", self.name)
+    }
+}
+
+/// Checks a whole list of settings, as a request gives them.
+pub fn check_all<'a>(
+    map: &ClusterMap,
+    asked: impl IntoIterator<Item = (&'a str, Option<&'a str>)>,
+) -> Result<TopicConfigs, KafkaError> {
+    let check = |(name, value): (&str, Option<&str>)| {
+        let value = value.ok_or_else(|| invalid(format!("{name:.100} has no value")))?;
+        Ok((name.into(), Setting::named(name)?.check(map, value)?))
+    };
+    asked.into_iter().map(check).collect()
+}
+
+/// The items of a setting that is a list.
+pub fn items(list: &str) -> impl Iterator<Item = &str> {
+    list.split(',').map(str::trim).filter(|item| !item.is_empty())
+}
+
+/// The retention that checked settings ask for. As in Kafka, the limits on age and size apply only
+/// if the policy includes `delete`.
+pub fn retention(configs: &TopicConfigs) -> Retention {
+    let value = |name| {
+        let default = || Setting::named(name).map_or("", |setting| setting.default);
+        configs.get(name).map_or_else(default, Name::as_str)
+    };
+    let time = |name| {
+        value(name).parse().map_or(Duration::MAX, Duration::from_millis).min(limits::LIFETIME)
+    };
+    let has_policy = |policy| items(value(CLEANUP_POLICY)).any(|it| it == policy);
+    let compaction = has_policy("compact").then(|| Compaction {
+        tombstone_age: time(DELETE_RETENTION_MS),
+        min_lag: time(MIN_COMPACTION_LAG_MS),
+        // Kafka compacts only closed segments, so its users set `segment.ms` to hasten compaction.
+        max_lag: time(MAX_COMPACTION_LAG_MS).min(time(SEGMENT_MS)),
+    });
+    if has_policy("delete") {
+        Retention {
+            age: time(RETENTION_MS),
+            bytes: value(RETENTION_BYTES).parse().ok(),
+            compaction,
+        }
+    } else {
+        Retention { compaction, ..Retention::FOR_EVER }
+    }
+}
+
+impl Topic<'_> {
+    /// The settings that do not come from defaults. If a native client has set the retention, that
+    /// replaces what Kafka's clients said of it.
+    pub fn configs(&self) -> TopicConfigs {
+        let mut configs = self.stored_configs().cloned().unwrap_or_default();
+        if retention(&configs) != self.stream.retention {
+            for (name, value) in spell_out(self.stream.retention) {
+                if Setting::named(name).is_ok_and(|setting| setting.default == value) {
+                    configs.remove(name);
+                } else {
+                    configs.insert(name.into(), value.into());
+                }
+            }
+        }
+        configs
+    }
+
+    /// The topic's own limit on the size of a produced record batch.
+    pub fn message_bytes_max(&self) -> Option<usize> {
+        self.stored_configs()?.get(MAX_MESSAGE_BYTES)?.parse().ok()
+    }
+}
+
+/// The settings for which [`retention`] gives this one.
+fn spell_out(Retention { age, bytes, compaction }: Retention) -> [(&'static str, String); 7] {
+    let deletes = age < limits::LIFETIME || bytes.is_some();
+    let policy = match compaction {
+        None => "delete",
+        Some(_) if deletes => "compact,delete",
+        Some(_) => "compact",
+    };
+    let Compaction { tombstone_age, min_lag, max_lag } = compaction.unwrap_or_default();
+    let millis = |time: Duration| time.as_millis().to_string();
+    [
+        (CLEANUP_POLICY, policy.into()),
+        (RETENTION_MS, if age < limits::LIFETIME { millis(age) } else { "-1".into() }),
+        (RETENTION_BYTES, bytes.map_or("-1".into(), |bytes| bytes.to_string())),
+        (DELETE_RETENTION_MS, millis(tombstone_age)),
+        (MIN_COMPACTION_LAG_MS, millis(min_lag)),
+        (MAX_COMPACTION_LAG_MS, NEVER.into()),
+        (SEGMENT_MS, millis(max_lag)),
+    ]
+}
+
+/// How many replicas have a write on their disks before it is acknowledged.
+fn majority(map: &ClusterMap) -> u64 {
+    replication_factor(map) as u64 / 2 + 1
+}
+
+pub fn invalid(why: impl ToString) -> KafkaError {
+    KafkaError::new(Code::InvalidConfig, why)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_retention_can_be_said_in_settings() {
+        let hour = Duration::from_secs(3600);
+        let eager = Compaction { tombstone_age: hour, min_lag: 2 * hour, max_lag: 3 * hour };
+        assert_eq!(retention(&TopicConfigs::new()), Retention::default());
+        for (age, bytes) in [(hour, None), (limits::LIFETIME, None), (limits::LIFETIME, Some(9))] {
+            for compaction in [None, Some(Compaction::default()), Some(eager)] {
+                let wanted = Retention { age, bytes, compaction };
+                let configs = spell_out(wanted).map(|(name, value)| (name.into(), value.into()));
+                assert_eq!(retention(&configs.into()), wanted);
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! The DeleteRecords request, which raises a partition's log start offset. The new start is
+//! committed in the partition's log before the client is answered.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::DeleteRecordsRequest;
+use kafka_protocol::messages::delete_records_request::DeleteRecordsPartition;
+use kafka_protocol::messages::delete_records_response::*;
+use kore_control::{ClusterMap, Right};
+use kore_model::{Offset, Response, limits, start_offsets};
+
+use crate::error::KafkaError;
+use crate::topic_partition::{Topic, partitions_of};
+use crate::{Broker, BrokerBackend};
+
+/// The offset that stands for the end of the partition.
+const HIGH_WATERMARK: i64 = -1;
+const TIMEOUT: Duration = Duration::from_secs(5);
+const CONCURRENT_DELETIONS: usize = 64;
+
+impl<H: BrokerBackend> Broker<H> {
+    pub(crate) async fn delete_records(
+        &self,
+        request: DeleteRecordsRequest,
+    ) -> DeleteRecordsResponse {
+        let asked = request.topics.iter().map(partitions_of!(partitions, partition_index));
+        let (map, mut topics) = (&self.map_with_topics(asked).await, Vec::new());
+        for asked in request.topics {
+            let topic =
+                self.authorize(Right::Admin, &asked.name).and(Topic::named(map, &asked.name));
+            let delete = |it: DeleteRecordsPartition| async move {
+                let start = async { self.delete_before(map, topic?, &it).await }.await;
+                DeleteRecordsPartitionResult::default()
+                    .with_partition_index(it.partition_index)
+                    .with_low_watermark(start.map_or(-1, |start| start.0 as i64))
+                    .with_error_code(start.err().map_or(0, |code| code.code()))
+            };
+            let results = stream::iter(asked.partitions).map(delete).buffered(CONCURRENT_DELETIONS);
+            let result =
+                DeleteRecordsTopicResult::default().with_partitions(results.collect().await);
+            topics.push(result.with_name(asked.name));
+        }
+        DeleteRecordsResponse::default().with_topics(topics)
+    }
+
+    /// Returns the new log start offset.
+    async fn delete_before(
+        &self,
+        map: &ClusterMap,
+        topic: Topic<'_>,
+        asked: &DeleteRecordsPartition,
+    ) -> Result<Offset, Code> {
+        let (topic_partition, retention) =
+            (topic.topic_partition(asked.partition_index)?, topic.stream.retention);
+        // As in Kafka, a topic that is only compacted is a table, whose oldest records still count.
+        if retention.compaction.is_some()
+            && retention.age >= limits::LIFETIME
+            && retention.bytes.is_none()
+        {
+            return Err(Code::PolicyViolation);
+        } else if !topic_partition.is_held_by(self.backend.id(), map) {
+            return Err(Code::NotLeaderOrFollower);
+        }
+        let end = self.end_offset(&topic_partition).await?;
+        let offset = if asked.offset == HIGH_WATERMARK { end } else { Offset(asked.offset as u64) };
+        if offset > end {
+            return Err(Code::OffsetOutOfRange);
+        }
+        let routing_key = self.routing_keys(map).of(topic_partition.raft_partition);
+        let batch = start_offsets::delete_before(topic_partition.stream, routing_key, offset);
+        let action = format!("delete {}/{} before {offset}", topic.name, topic_partition.partition);
+        match self.backend.commit_as_admin(topic.name, action, batch, TIMEOUT).await {
+            Response::Final(Ok(_)) => {
+                Ok(self.backend.retained_offsets(&topic_partition).start.max(offset))
+            }
+            other => Err(KafkaError::from_response(other).code),
+        }
+    }
+}

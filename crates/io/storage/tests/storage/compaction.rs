@@ -1,0 +1,338 @@
+//! Replicas that compact on their own, crash, and backfill from each other all replay to the same
+//! table.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_model::{Compaction, Event, Offset, Retention, Timestamp};
+use kore_records::Record;
+use kore_storage::{EventStore, EventStoreConfig, MemoryDisk, ReadMiss, Result};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::events::{FIRST, STREAM};
+
+const CONFIG: EventStoreConfig =
+    EventStoreConfig { memory_bytes: 2 << 10, segment_bytes: 600, extent_bytes: 200 };
+const TOMBSTONE_AGE: Duration = Duration::from_secs(10);
+const EAGER: Compaction =
+    Compaction { tombstone_age: TOMBSTONE_AGE, min_lag: Duration::ZERO, max_lag: Duration::ZERO };
+const COMPACTED: Retention = Retention { compaction: Some(EAGER), ..Retention::FOR_EVER };
+
+/// A key, and whether its event has a value.
+type Write = (u8, bool);
+
+/// What has been committed, as record batches, and the time now.
+#[derive(Default)]
+struct Log {
+    batches: Vec<Vec<Record>>,
+    now: Timestamp,
+}
+
+struct Replica {
+    disk: MemoryDisk,
+    store: EventStore,
+    /// How many record batches it has applied, and how many its checkpoint covers.
+    applied: usize,
+    checkpoint: usize,
+}
+
+impl Log {
+    fn commit(&mut self, writes: &[Write]) {
+        self.pass(Duration::from_millis(1));
+        let record = |(offset, &(key, is_put)): (u64, &Write)| {
+            let value = is_put.then(|| offset.to_string().into());
+            let event = Event { key: Some(vec![key].into()), value, ..Event::default() };
+            Record { offset: Offset(offset), time: self.now, event }
+        };
+        let batch = (self.end_of(self.batches.len()).0..).zip(writes).map(record).collect();
+        self.batches.push(batch);
+    }
+
+    fn pass(&mut self, time: Duration) {
+        self.now = self.now + time;
+    }
+
+    fn end_of(&self, batches: usize) -> Offset {
+        Offset(self.batches[..batches].iter().map(|it| it.len() as u64).sum())
+    }
+
+    fn records(&self) -> Vec<Record> {
+        self.batches.concat()
+    }
+}
+
+fn table(records: &[Record]) -> BTreeMap<Bytes, Bytes> {
+    let latest: BTreeMap<_, _> =
+        records.iter().map(|it| (&it.event.key, &it.event.value)).collect();
+    latest.into_iter().filter_map(|(key, value)| key.clone().zip(value.clone())).collect()
+}
+
+impl Replica {
+    fn on(disk: MemoryDisk, checkpoint: usize, log: &Log) -> Self {
+        let store = EventStore::open(Arc::new(disk.clone()), CONFIG).unwrap();
+        store.extend_to(STREAM, FIRST, log.end_of(checkpoint));
+        Self { disk, store, applied: checkpoint, checkpoint }
+    }
+
+    fn new() -> Self {
+        Self::on(MemoryDisk::new(), 0, &Log::default())
+    }
+
+    fn apply(&mut self, log: &Log) {
+        for batch in &log.batches[self.applied..] {
+            let events: Vec<_> = batch.iter().map(|it| it.event.clone()).collect();
+            self.store.append(STREAM, FIRST, batch[0].offset, batch[0].time, &events).unwrap();
+        }
+        self.applied = log.batches.len();
+    }
+
+    fn checkpoint(&mut self) {
+        self.store.sync(STREAM, FIRST).unwrap();
+        self.checkpoint = self.applied;
+    }
+
+    fn install_snapshot(&mut self, log: &Log) {
+        self.applied = log.batches.len();
+        self.store.extend_to(STREAM, FIRST, log.end_of(self.applied));
+        self.checkpoint();
+    }
+
+    fn compact(&self, now: Timestamp) -> Result<()> {
+        self.store.apply_retention(now, |_| Some(COMPACTED))?;
+        for pass in self.store.plan_compaction(now, |_| Some(COMPACTED)) {
+            let mut pass = pass?;
+            while pass.step(now)?.is_some() {}
+        }
+        Ok(())
+    }
+
+    /// Compacts, and goes on until every tombstone is gone.
+    fn purge(&self, log: &mut Log) {
+        for _ in 0..3 {
+            log.pass(3 * TOMBSTONE_AGE);
+            self.compact(log.now).unwrap();
+        }
+    }
+
+    fn scrub(&self) {
+        self.store.scrub(300).for_each(|step| _ = step.unwrap());
+    }
+
+    fn backfill(&self, peer: &Self, pages: usize) {
+        for _ in 0..pages {
+            for mut hole in self.store.holes() {
+                let read =
+                    |it: &Self| it.store.read(STREAM, FIRST, hole.offsets.start, 300).unwrap();
+                match read(self).or(read(peer)) {
+                    Ok(page) => {
+                        self.store.fill(&mut hole, page.record_batches.concat().into()).unwrap()
+                    }
+                    Err(ReadMiss::Dropped { first }) => self.store.skip_dropped(&mut hole, first),
+                    Err(ReadMiss::Missing) => {}
+                }
+            }
+        }
+    }
+
+    /// All that it retains, unless it has a hole.
+    fn replay(&self) -> Option<Vec<Record>> {
+        let (mut offsets, mut records) = (self.store.retained_offsets(STREAM, FIRST), Vec::new());
+        while !offsets.is_empty() {
+            let page = self.store.read(STREAM, FIRST, offsets.start, 300).unwrap().ok()?;
+            let mut decoded = kore_records::decode(page.record_batches.concat().into());
+            while let Some(record) = decoded.next_ref_in(offsets.start..page.next) {
+                records.push(Record::from(record.unwrap()));
+                offsets.start.0 = records[records.len() - 1].offset.0 + 1;
+                if offsets.start == page.next {
+                    break;
+                }
+            }
+            offsets.start = page.next;
+        }
+        Some(records)
+    }
+
+    fn offsets(&self) -> Vec<u64> {
+        self.replay().unwrap().iter().map(|it| it.offset.0).collect()
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Commit(Vec<Vec<Write>>),
+    Wait,
+    Apply,
+    Checkpoint,
+    InstallSnapshot,
+    Backfill {
+        peer: usize,
+        pages: usize,
+    },
+    Compact,
+    /// The power fails after this many steps of the disk in a pass.
+    CrashInPass {
+        steps: u64,
+        seed: u64,
+    },
+    Damage(prop::sample::Index),
+    CopyDisk,
+    PutBackCopy,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let write = (0..12_u8, prop::bool::weighted(0.6));
+    prop_oneof![
+        5 => vec(vec(write, 1..4), 1..9).prop_map(Step::Commit),
+        4 => Just(Step::Wait),
+        4 => Just(Step::Apply),
+        2 => Just(Step::Checkpoint),
+        2 => Just(Step::InstallSnapshot),
+        5 => (0..3_usize, 1..9_usize).prop_map(|(peer, pages)| Step::Backfill { peer, pages }),
+        6 => Just(Step::Compact),
+        2 => (0..40_u64, any::<u64>()).prop_map(|(steps, seed)| Step::CrashInPass { steps, seed }),
+        1 => any::<prop::sample::Index>().prop_map(Step::Damage),
+        1 => Just(Step::CopyDisk),
+        1 => Just(Step::PutBackCopy),
+    ]
+}
+
+proptest! {
+    /// Replica 0 has every event, and never loses one, so that the others can always be repaired.
+    #[test]
+    fn every_whole_replica_replays_to_the_same_table(steps in vec((0..3_usize, step()), 0..150)) {
+        let (mut log, mut replicas) = (Log::default(), [(); 3].map(|()| Replica::new()));
+        let mut copies = [(); 3].map(|()| (MemoryDisk::new(), 0));
+        for (nth, step) in steps {
+            let replica = &mut replicas[nth];
+            match step {
+                Step::Commit(batches) => batches.iter().for_each(|writes| log.commit(writes)),
+                Step::Wait => log.pass(3 * TOMBSTONE_AGE),
+                Step::Apply => replica.apply(&log),
+                Step::Checkpoint => replica.checkpoint(),
+                Step::Compact => replica.compact(log.now).unwrap(),
+                Step::Backfill { peer, pages } => replicas[nth].backfill(&replicas[peer], pages),
+                Step::CrashInPass { steps, seed } => {
+                    replica.disk.halt_after(steps);
+                    _ = replica.compact(log.now);
+                    replica.disk.crash(seed);
+                    replica.disk.resume();
+                    *replica = Replica::on(replica.disk.clone(), replica.checkpoint, &log);
+                }
+                _ if nth == 0 => {}
+                Step::InstallSnapshot => replica.install_snapshot(&log),
+                Step::Damage(file) => {
+                    let files = replica.disk.files();
+                    let files: Vec<_> = files.iter().filter(|(_, size)| *size > 0).collect();
+                    if !files.is_empty() {
+                        let (path, size) = file.get(&files);
+                        replica.disk.flip_bit(path, 8 * size - 1);
+                        replica.scrub();
+                    }
+                }
+                Step::CopyDisk => copies[nth] = (replica.disk.copy(), replica.checkpoint),
+                Step::PutBackCopy => *replica = Replica::on(copies[nth].0.copy(), copies[nth].1, &log),
+            }
+            replicas[0].apply(&log);
+            let (replica, all) = (&replicas[nth], log.records());
+            let is_current = replica.store.end(STREAM, FIRST).0 == all.len() as u64;
+            if let Some(kept) = replica.replay().filter(|_| is_current) {
+                prop_assert!(kept.iter().all(|it| *it == all[it.offset.0 as usize]));
+                prop_assert_eq!(table(&kept), table(&all));
+            }
+        }
+        replicas[0].purge(&mut log);
+        for nth in 0..3 {
+            replicas[nth].apply(&log);
+            replicas[nth].scrub();
+            replicas[nth].backfill(&replicas[0], 200);
+            replicas[nth].purge(&mut log);
+            let (kept, live) = (replicas[nth].replay().expect("no hole"), table(&log.records()));
+            prop_assert_eq!((kept.len(), table(&kept)), (live.len(), live));
+        }
+        // The next pass merges the segments that the last has shrunk.
+        log.commit(&[(0, true)]);
+        for replica in &mut replicas {
+            replica.apply(&log);
+            replica.purge(&mut log);
+            prop_assert!(replica.disk.files().len() <= 4, "{:?}", replica.disk.files());
+        }
+    }
+}
+
+#[test]
+fn a_replica_that_missed_a_tombstone_does_not_bring_its_key_back() {
+    let (mut log, mut ahead, mut behind) = (Log::default(), Replica::new(), Replica::new());
+    log.commit(&[(1, true), (2, true)]);
+    behind.apply(&log);
+    log.commit(&[(1, false), (3, true)]);
+    ahead.apply(&log);
+    ahead.purge(&mut log);
+
+    behind.install_snapshot(&log);
+    behind.backfill(&ahead, 1);
+    assert_eq!(behind.replay(), None, "its own copy of key 1 is stale");
+    let behind = Replica::on(behind.disk.copy(), behind.checkpoint, &log);
+    behind.backfill(&ahead, 9);
+    assert_eq!([ahead.offsets(), behind.offsets()], [[1, 3]; 2]);
+}
+
+#[test]
+fn a_tombstone_outlasts_what_it_replaced_by_its_age_however_old_it_is() {
+    let (mut log, mut replica) = (Log::default(), Replica::new());
+    log.commit(&[(1, true), (1, false)]);
+    log.pass(100 * TOMBSTONE_AGE);
+    for (wait, expected) in [(0, vec![1, 2]), (9, vec![1, 3]), (3, vec![4])] {
+        log.commit(&[(2, true)]);
+        replica.apply(&log);
+        log.pass(Duration::from_millis(1000 * wait + 1));
+        replica.compact(log.now).unwrap();
+        assert_eq!(replica.offsets(), expected);
+    }
+}
+
+#[test]
+fn young_events_and_events_without_keys_are_kept() {
+    let (store, hour) = (Replica::new(), Duration::from_secs(3600));
+    let events = [Event::default(), Event::default(), Event::new("k", "1"), Event::new("k", "2")];
+    store.store.append(STREAM, FIRST, Offset(0), Timestamp(1), &events).unwrap();
+    let patient =
+        Retention { compaction: Some(Compaction { min_lag: hour, ..EAGER }), ..COMPACTED };
+    assert_eq!(store.store.plan_compaction(Timestamp(0) + hour, |_| Some(patient)).count(), 0);
+    store.purge(&mut Log::default());
+    assert_eq!(store.offsets(), [0, 1, 3]);
+}
+
+#[test]
+fn new_events_can_take_offsets_from_the_middle_of_a_compacted_record_batch() {
+    let (mut log, mut replica) = (Log::default(), Replica::new());
+    [1, 2, 2, 2].iter().for_each(|&key| log.commit(&[(key, true)]));
+    replica.apply(&log);
+    replica.purge(&mut log);
+    log.batches.truncate(2);
+    let mut replica = Replica::on(replica.disk.copy(), 2, &log);
+    replica.store.truncate(FIRST, &[(STREAM, Offset(2))].into()).unwrap();
+    log.commit(&[(3, true), (4, true)]);
+    replica.apply(&log);
+    assert_eq!(replica.offsets(), [0, 2, 3]);
+}
+
+#[test]
+fn a_log_can_start_in_the_middle_of_a_record_batch() {
+    let (mut log, mut old, mut new) = (Log::default(), Replica::new(), Replica::new());
+    log.commit(&[(1, true), (2, true), (3, true)]);
+    old.apply(&log);
+    old.store.delete_before(STREAM, FIRST, Offset(2));
+    // The start offset becomes durable before the events do.
+    old.store.apply_retention(log.now, |_| Some(Retention::FOR_EVER)).unwrap();
+    let mut old = Replica::on(old.disk.copy(), 0, &log);
+    old.apply(&log);
+    old.checkpoint();
+    let old = Replica::on(old.disk.copy(), 1, &log);
+
+    new.install_snapshot(&log);
+    new.backfill(&old, 9);
+    assert_eq!([old.offsets(), new.offsets()], [[2]; 2]);
+}

@@ -1,0 +1,59 @@
+//! The flags that set a stream's retention.
+
+use std::num::ParseIntError;
+use std::time::Duration;
+
+use humantime::{DurationError, format_duration, parse_duration};
+use kore_model::{Retention, limits};
+
+const FOR_EVER: &str = "forever";
+
+#[derive(clap::Args)]
+pub struct RetentionFlags {
+    /// Keep events at least this long, or `forever` [default for a new stream: 7d, or `forever` if
+    /// it is compacted]
+    #[arg(long, value_name = "TIME", value_parser = parse_age)]
+    retention: Option<Duration>,
+    /// Unless a partition would then hold more than this, or `none`
+    #[arg(long, value_name = "BYTES", value_parser = parse_limit)]
+    retention_bytes: Option<ByteLimit>,
+    /// Also remove an event once a later one has its key. The stream's offsets then have gaps
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true)]
+    #[arg(default_missing_value = "true")]
+    compact: Option<bool>,
+}
+
+#[derive(Clone, Copy)]
+struct ByteLimit(Option<u64>);
+
+impl RetentionFlags {
+    pub fn for_new_stream(&self) -> Retention {
+        self.over(if self.compact == Some(true) {
+            Retention::FOR_EVER
+        } else {
+            Retention::default()
+        })
+    }
+
+    /// Returns `old` with what the flags change.
+    pub fn over(&self, old: Retention) -> Retention {
+        let compaction = |is_on: bool| is_on.then(|| old.compaction.unwrap_or_default());
+        Retention {
+            age: self.retention.unwrap_or(old.age),
+            bytes: self.retention_bytes.map_or(old.bytes, |limit| limit.0),
+            compaction: self.compact.map_or(old.compaction, compaction),
+        }
+    }
+}
+
+pub fn format_age(age: Duration) -> String {
+    if age < limits::LIFETIME { format_duration(age).to_string() } else { FOR_EVER.into() }
+}
+
+fn parse_age(text: &str) -> Result<Duration, DurationError> {
+    if text == FOR_EVER { Ok(limits::LIFETIME) } else { parse_duration(text) }
+}
+
+fn parse_limit(text: &str) -> Result<ByteLimit, ParseIntError> {
+    (text != "none").then(|| text.parse()).transpose().map(ByteLimit)
+}

@@ -1,0 +1,314 @@
+//! Topics that are made on first use, altered, grown, trimmed and compacted, and what consoles ask.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
+use kafka_protocol::messages::delete_records_request::{
+    DeleteRecordsPartition, DeleteRecordsTopic,
+};
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::incremental_alter_configs_request::{
+    AlterConfigsResource, AlterableConfig,
+};
+use kafka_protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestGroup;
+use kafka_protocol::messages::*;
+use kore_client::{Fetch, Start};
+use kore_control::StreamChange;
+use kore_local::Options;
+use kore_model::{Batch, Event, Offset, Retention, StreamPartition};
+
+use super::topics::about;
+use super::wire::*;
+use crate::support::{Kore, STREAM, soon, until};
+
+const SET: i8 = 0;
+const DELETE: i8 = 1;
+const APPEND: i8 = 2;
+
+pub fn edit(topic: &str, edits: &[(i8, &str, &str)]) -> IncrementalAlterConfigsRequest {
+    let config = |&(operation, name, value): &(i8, &str, &str)| {
+        let config = AlterableConfig::default().with_config_operation(operation);
+        config.with_name(text(name)).with_value(Some(text(value)))
+    };
+    let resource =
+        AlterConfigsResource::default().with_resource_type(2).with_resource_name(text(topic));
+    let resource = resource.with_configs(edits.iter().map(config).collect());
+    IncrementalAlterConfigsRequest::default().with_resources(vec![resource])
+}
+
+pub fn grow(topic: &str, count: i32) -> CreatePartitionsRequest {
+    let topic = CreatePartitionsTopic::default().with_name(text(topic)).with_count(count);
+    CreatePartitionsRequest::default().with_topics(vec![topic.with_assignments(None)])
+}
+
+pub fn delete_before(offset: i64) -> DeleteRecordsRequest {
+    let partitions = vec![DeleteRecordsPartition::default().with_offset(offset)];
+    let topic = DeleteRecordsTopic::default().with_name(text(STREAM)).with_partitions(partitions);
+    DeleteRecordsRequest::default().with_topics(vec![topic])
+}
+
+impl Wire {
+    async fn alter(&mut self, edits: &[(i8, &str, &str)]) -> Result<(), Code> {
+        result(self.call(1, &edit(STREAM, edits)).await.responses[0].error_code)
+    }
+
+    /// The settings of a resource that are not defaults.
+    async fn settings(&mut self, kind: i8, name: &str) -> Vec<String> {
+        let resource = DescribeConfigsResource::default().with_resource_type(kind);
+        let resource = resource.with_resource_name(text(name)).with_configuration_keys(None);
+        let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
+        let configs = self.call(4, &request).await.results.remove(0).configs;
+        let set = configs.into_iter().filter(|it| it.config_source != 5);
+        set.map(|it| format!("{}={}", it.name, it.value.unwrap())).collect()
+    }
+
+    async fn delete_before(&mut self, offset: i64) -> Result<i64, Code> {
+        let answer = &self.call(2, &delete_before(offset)).await.topics[0].partitions[0];
+        result(answer.error_code).map(|()| answer.low_watermark)
+    }
+
+    /// The offsets that this broker's replica of partition 0 has, from `from` to its end.
+    async fn offsets(&mut self, mut from: i64) -> Result<Vec<i64>, Code> {
+        let mut offsets = Vec::new();
+        loop {
+            let data = self.fetch(&fetch(&[(0, from)]).with_max_wait_ms(0)).await.remove(0);
+            result(data.error_code)?;
+            let new = records(&data).into_iter().map(|it| it.offset).filter(|&it| it >= from);
+            offsets.extend(new);
+            match offsets.last().filter(|&&last| last >= from) {
+                Some(last) => from = last + 1,
+                None => return Ok(offsets),
+            }
+        }
+    }
+}
+
+async fn with_flag(nodes: usize, flag: &str) -> Kore {
+    let mut kore =
+        Kore::start_with(Options { flags: vec![flag.into()], ..Kore::options(nodes) }).await;
+    kore.settle().await;
+    kore
+}
+
+#[tokio::test]
+async fn a_topic_is_made_on_first_use_unless_the_client_says_not_to() {
+    let kore = with_flag(3, "--kafka-default-partitions=2").await;
+    let first_use = async |node| {
+        let answer = Wire::to(&kore, node).await.call(12, &about(&["new", "a b"])).await;
+        answer
+            .topics
+            .iter()
+            .map(|it| (result(it.error_code), it.partitions.len()))
+            .collect::<Vec<_>>()
+    };
+    for answer in join_all((0..3).map(first_use)).await {
+        assert_eq!(answer, [(Err(Code::InvalidTopicException), 0), (Ok(()), 2)]);
+    }
+    let only_asks = about(&["other"]).with_allow_auto_topic_creation(false);
+    let answer = Wire::to(&kore, 0).await.call(12, &only_asks).await;
+    assert_eq!(result(answer.topics[0].error_code), Err(Code::UnknownTopicOrPartition));
+    assert_eq!(kore.client.streams().await.unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn settings_change_on_a_live_topic_and_concurrent_edits_all_count() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let edits = [("retention.ms", "-1"), ("max.message.bytes", "200"), ("segment.bytes", "9999")];
+    let set = async |(node, (name, value))| {
+        Wire::to(&kore, node).await.alter(&[(SET, name, value)]).await
+    };
+    assert_eq!(join_all(edits.into_iter().enumerate().map(set)).await, [Ok(()); 3]);
+    let mut wire = Wire::to(&kore, 0).await;
+    let all = ["max.message.bytes=200", "retention.ms=-1", "segment.bytes=9999"];
+    assert_eq!(wire.settings(2, STREAM).await, all);
+    assert_eq!(kore.client.stream(&STREAM.into()).await.unwrap().retention, Retention::FOR_EVER);
+    assert_eq!(wire.produce(0, batch(&events(0..30))).await, Err(Code::MessageTooLarge));
+    assert_eq!(wire.produce(0, batch(&events(0..3))).await, Ok(0));
+
+    let half_bad = [(DELETE, "max.message.bytes", ""), (APPEND, "retention.ms", "1")];
+    assert_eq!(wire.alter(&half_bad).await, Err(Code::InvalidConfig));
+    assert_eq!(wire.settings(2, STREAM).await, all);
+
+    let retention = Some(Retention { age: Duration::from_millis(50), ..Retention::default() });
+    kore.client
+        .alter_stream(STREAM, StreamChange { retention, ..Default::default() })
+        .await
+        .unwrap();
+    assert_eq!(wire.settings(2, STREAM).await[1], "retention.ms=50");
+    until("the events have gone", async || wire.offsets(0).await == Err(Code::OffsetOutOfRange))
+        .await;
+
+    let resource = alter_configs_request::AlterConfigsResource::default().with_resource_type(2);
+    let resources = vec![resource.with_resource_name(text(STREAM))];
+    wire.call(2, &AlterConfigsRequest::default().with_resources(resources)).await;
+    assert_eq!(wire.settings(2, STREAM).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn clients_and_groups_that_knew_a_topic_follow_it_to_its_new_partitions() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    kore.client.create_stream("grows", Some(1), Retention::default()).await.unwrap();
+    let (stale, mut wire) = (kore.stranger().await, Wire::to(&kore, 1).await);
+    let mut consumer = kore.client.consumer("readers", "grows").join().await.unwrap();
+    for (count, expected) in
+        [(6, Err(Code::InvalidPartitions)), (5, Ok(())), (5, Err(Code::InvalidPartitions))]
+    {
+        assert_eq!(
+            result(wire.call(3, &grow("grows", count)).await.results[0].error_code),
+            expected
+        );
+    }
+    let mut partitions = Vec::new();
+    for key in 0..20 {
+        let batch = Batch::new().append("grows", Event::new(key.to_string(), ""));
+        partitions.push(stale.commit(batch).await.unwrap().events[0].partition);
+    }
+    assert!(partitions.contains(&StreamPartition(4)));
+    let mut left = partitions.len();
+    while left > 0 {
+        left -= soon(consumer.poll()).await.unwrap().len();
+    }
+}
+
+#[tokio::test]
+async fn deleted_records_stay_deleted_through_a_restart_and_on_a_new_disk() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 0).await;
+    assert_eq!(wire.produce(0, batch(&events(0..10))).await, Ok(0));
+    assert_eq!(wire.delete_before(11).await, Err(Code::OffsetOutOfRange));
+    assert_eq!([wire.delete_before(7).await, wire.delete_before(3).await], [Ok(7); 2]);
+
+    kore.nodes.kill_all();
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    kore.settle().await;
+    kore.nodes.kill(0);
+    kore.nodes.wipe(0).unwrap();
+    kore.nodes.restart(0).unwrap();
+    kore.nodes.wait_ready().unwrap();
+    for node in 0..3 {
+        let mut wire = Wire::to(&kore, node).await;
+        until("the replica has the rest, and only that", async || {
+            wire.offsets(7).await == Ok(vec![7, 8, 9])
+                && wire.offsets(6).await == Err(Code::OffsetOutOfRange)
+        })
+        .await;
+    }
+    let oldest = kore.client.fetch(Fetch::new(STREAM, StreamPartition(0), Start::OLDEST)).await;
+    assert_eq!(oldest.unwrap().first, Offset(7));
+}
+
+#[tokio::test]
+async fn a_compacted_topic_keeps_the_latest_record_of_each_key_at_its_offset() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let put = |key: &'static str| Event::new(key, "value");
+    let sent =
+        [put("a"), put("b"), put("c"), put("a"), Event { value: None, ..put("b") }, put("a")];
+    assert_eq!(wire.produce(0, batch(&sent)).await, Ok(0));
+    let compact = [
+        (SET, "cleanup.policy", "compact"),
+        (SET, "segment.ms", "1"),
+        (SET, "delete.retention.ms", "1"),
+    ];
+    assert_eq!(wire.alter(&compact).await, Ok(()));
+    assert_eq!(wire.produce(0, batch(&[Event::default()])).await, Err(Code::InvalidRecord));
+    assert_eq!(wire.delete_before(1).await, Err(Code::PolicyViolation));
+    for node in 0..3 {
+        let mut wire = Wire::to(&kore, node).await;
+        until("the replica has compacted", async || wire.offsets(0).await == Ok(vec![2, 5])).await;
+    }
+    let page =
+        kore.client.fetch(Fetch::new(STREAM, StreamPartition(0), Start::Offset(Offset(3)))).await;
+    assert!(page.unwrap().records().map(|record| record.unwrap().offset).eq([Offset(5)]));
+    assert_eq!(wire.produce(0, batch(&[put("d")])).await, Ok(6));
+}
+
+#[tokio::test]
+async fn a_console_can_see_the_brokers_their_settings_and_their_disks() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 0).await;
+    assert_eq!(wire.produce(0, batch(&events(0..10))).await, Ok(0));
+    for version in wire.versions::<DescribeClusterRequest>() {
+        let request = DescribeClusterRequest::default();
+        until("it lists every broker", async || {
+            wire.call(version, &request).await.brokers.len() == 3
+        })
+        .await;
+    }
+    assert!(wire.settings(4, "1").await.contains(&"num.partitions=1".into()));
+    for version in wire.versions::<DescribeLogDirsRequest>() {
+        let dirs = wire.call(version, &DescribeLogDirsRequest::default().with_topics(None)).await;
+        let sizes =
+            dirs.results[0].topics[0].partitions.iter().map(|it| it.partition_size as usize);
+        assert!(sizes.map(|size| size > 100).eq([true, false, false, false, false]));
+    }
+    let moving = wire.call(0, &ListPartitionReassignmentsRequest::default()).await;
+    assert_eq!((moving.error_code, moving.topics.len()), (0, 0));
+}
+
+/// Commits offset 1 in every partition of the topics, without joining the group.
+async fn commit(wire: &mut Wire, group: &str, topics: &[String], partitions: i32) {
+    let partition = |nth| {
+        OffsetCommitRequestPartition::default().with_partition_index(nth).with_committed_offset(1)
+    };
+    let topic = |name| {
+        let topic = OffsetCommitRequestTopic::default().with_name(text(name));
+        topic.with_partitions((0..partitions).map(partition).collect())
+    };
+    let request = OffsetCommitRequest::default().with_group_id(text(group));
+    let answer = wire.call(9, &request.with_topics(topics.iter().map(topic).collect())).await;
+    assert!(answer.topics.iter().flat_map(|it| &it.partitions).all(|it| it.error_code == 0));
+}
+
+/// How many committed offsets each group has.
+async fn count_offsets<const N: usize>(wire: &mut Wire, groups: [&str; N]) -> Vec<usize> {
+    let group =
+        |name| OffsetFetchRequestGroup::default().with_group_id(text(name)).with_topics(None);
+    let request = OffsetFetchRequest::default().with_groups(groups.map(group).into());
+    let groups = wire.call(9, &request).await.groups;
+    assert_eq!(wire.call(8, &request).await.groups.len(), N);
+    assert!(groups.iter().all(|it| it.error_code == 0));
+    groups.iter().map(|it| it.topics.iter().map(|it| it.partitions.len()).sum()).collect()
+}
+
+#[tokio::test]
+async fn a_group_can_follow_hundreds_of_topics() {
+    let kore = with_flag(1, "--kafka-default-partitions=5").await;
+    let (mut wire, topics) =
+        (Wire::to(&kore, 0).await, Vec::from_iter((0..500).map(|n| format!("t{n}"))));
+    let all = about(&topics.iter().map(String::as_str).collect::<Vec<_>>());
+    until("all are made", async || {
+        wire.call(12, &all).await.topics.iter().all(|it| it.error_code == 0)
+    })
+    .await;
+    commit(&mut wire, "wide", &topics, 5).await;
+    assert_eq!(count_offsets(&mut wire, ["wide", "none"]).await, [2500, 0]);
+}
+
+#[tokio::test]
+async fn the_offsets_of_an_unused_group_expire_even_across_a_restart() {
+    let mut kore = with_flag(1, "--kafka-offsets-retention=2s").await;
+    let topics = [STREAM.to_owned()];
+    commit(&mut Wire::to(&kore, 0).await, "unused", &topics, 1).await;
+    kore.nodes.kill(0);
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 0).await;
+    until("the unused group has gone", async || {
+        commit(&mut wire, "used", &topics, 1).await;
+        count_offsets(&mut wire, ["unused", "used"]).await == [0, 1]
+    })
+    .await;
+    let listed = wire.call(4, &ListGroupsRequest::default()).await.groups;
+    assert!(listed.iter().all(|it| it.group_id.as_str() != "unused"));
+}
