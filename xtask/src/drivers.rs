@@ -13,6 +13,7 @@ pub fn install(sh: &Shell) -> Result<()> {
     java(sh)?;
     python(sh)?;
     kcat(sh)?;
+    kafkajs(sh)?;
     franz_go(sh)
 }
 
@@ -36,11 +37,23 @@ fn java(sh: &Shell) -> Result<()> {
         sh.current_dir().join(HOME).join("java"),
     )?;
     let all = jars.join("*");
-    Ok(cmd!(
-        sh,
-        "javac -proc:none -cp {all} -d {jars} crates/testing/kafka-clients/drivers/java/Driver.java"
-    )
-    .run()?)
+    let sources = ["Connectors", "Driver", "Invoices"]
+        .map(|class| format!("crates/testing/kafka-clients/drivers/java/{class}.java"));
+    Ok(cmd!(sh, "javac -proc:none -cp {all} -d {jars} {sources...}").run()?)
+}
+
+fn kafkajs(sh: &Shell) -> Result<()> {
+    if cmd!(sh, "npm --version").ignore_stderr().read().is_err() {
+        tools::debian(sh, &["npm"]).context("install Node.js 18 or later, and npm")?;
+    }
+    let (source, home) =
+        (Path::new("crates/testing/kafka-clients/drivers/js"), Path::new(HOME).join("js"));
+    sh.create_dir(&home)?;
+    for file in ["package.json", "driver.js"] {
+        sh.copy_file(source.join(file), &home)?;
+    }
+    let flags = ["--silent", "--no-audit", "--no-fund", "--no-package-lock", "--ignore-scripts"];
+    Ok(cmd!(sh, "npm install --prefix {home} {flags...}").run()?)
 }
 
 fn python(sh: &Shell) -> Result<()> {

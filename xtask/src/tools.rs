@@ -14,8 +14,13 @@ pub fn kore(sh: &Shell) -> Result<PathBuf> {
 /// Builds the server and the programs that put it to the test, and says in which directory they are.
 pub fn testers(sh: &Shell, profile: &str) -> Result<PathBuf> {
     // With the whole workspace's features, so that what the tests have built serves again.
-    let testers =
-        ["--bin=kore-faults", "--bin=kore-conformance", "--bin=kore-sdk-tests", "--example=ledger"];
+    let testers = [
+        "--bin=kore-faults",
+        "--bin=kore-conformance",
+        "--bin=kore-suites",
+        "--bin=kore-sdk-tests",
+        "--example=ledger",
+    ];
     cmd!(sh, "cargo build --locked --profile {profile} --workspace {testers...}").run()?;
     cmd!(sh, "cargo build --locked --profile {profile} -p kore-cli").run()?;
     Ok(target(sh).join(if profile == "dev" { "debug" } else { profile }))

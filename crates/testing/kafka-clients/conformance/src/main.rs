@@ -3,6 +3,7 @@
 //! Each has a topic and groups of its own. What it wrote is read back natively, and what it reads
 //! is held against a native read, so no client is the judge of its own work.
 
+mod applications;
 mod member;
 mod secured;
 mod story;
@@ -31,6 +32,9 @@ struct Args {
     /// Play only the part with security on
     #[arg(long)]
     only_secured: bool,
+    /// Play only Kafka Streams and Connect
+    #[arg(long, conflicts_with_all = ["only", "only_secured"])]
+    only_applications: bool,
     /// Where the clients are installed
     #[arg(long, default_value = "target/drivers")]
     drivers: PathBuf,
@@ -60,14 +64,29 @@ async fn main() -> Result<()> {
         let options = Options::new(env::current_exe()?.with_file_name("kore"));
         Ok((Options { partitions: 12, shards: Some(1), dir: Some(dir), ..options }, logs))
     };
-    let (mut passed, mut failed) = (0, 0);
-    if !args.only_secured {
-        let (options, logs) = prepare("")?;
-        Cast { passed, failed, .. } = play(clients, options, &args.drivers, &logs).await?;
-    }
-    let (options, logs) = prepare("-secured")?;
-    let secured = secured::play(clients, options, &args.drivers, &logs).await?;
-    (passed, failed) = (passed + secured.passed, failed + secured.failed);
+    let stories = async {
+        let mut casts = Vec::new();
+        if !args.only_secured && !args.only_applications {
+            let (options, logs) = prepare("")?;
+            casts.push(play(clients, options, &args.drivers, &logs).await?);
+        }
+        if !args.only_applications {
+            let (options, logs) = prepare("-secured")?;
+            casts.push(secured::play(clients, options, &args.drivers, &logs).await?);
+        }
+        anyhow::Ok(casts)
+    };
+    // They spend most of their time waiting for timers, so they run beside the stories.
+    let applications = async {
+        if args.only_secured || !args.only.is_empty() {
+            return Ok(None);
+        }
+        let (options, logs) = prepare("-applications")?;
+        applications::play(options, &args.drivers, &logs).await.map(Some)
+    };
+    let (stories, applications) = tokio::try_join!(stories, applications)?;
+    let casts = stories.iter().chain(&applications);
+    let (passed, failed) = casts.fold((0, 0), |sum, it| (sum.0 + it.passed, sum.1 + it.failed));
     println!("conformance: {passed} passed, {failed} failed");
     ensure!(failed == 0, "the logs are in {}", args.out.display());
     Ok(())
@@ -85,6 +104,7 @@ async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path) ->
     let tools = wait::within(tools::administer(&drivers, &kore));
     let (tools, ()) = tokio::join!(tools, cast.play_calmly());
     cast.judge("the tools", "administer topics and groups", tools);
+    cast.spare_slow_clients(clients);
     cast.play_with_kills(&mut cluster).await?;
     cluster.check()?;
     cast.stories.clear();
@@ -97,6 +117,12 @@ impl Cast {
         self.act("is refused a transaction", Story::transact).await;
         self.act("consumes all, and with read_committed too", Story::consume).await;
         self.act("shares partitions with a new member", Story::rebalance).await;
+    }
+
+    /// When KafkaJS loses a broker, it may rejoin its group as a new member, and wait a minute for
+    /// the old one. All the stories would wait with it, so it meets kills only when it plays alone.
+    fn spare_slow_clients(&mut self, clients: &[Client]) {
+        self.stories.retain(|story| story.client != Client::Kafkajs || clients.len() == 1);
     }
 
     /// Each node in its turn, so that every client loses its coordinator and all its leaders.

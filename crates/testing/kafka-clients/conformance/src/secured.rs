@@ -45,6 +45,7 @@ pub async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path
         story.intrude("idler", &idler, &["authorization", "not authorized"]).await
     })
     .await;
+    cast.spare_slow_clients(clients);
     cast.lose_node(&mut cluster, 0).await?;
     cluster.check()?;
     let audit = std::fs::read_to_string(cluster.data_dir(0).join("audit/refusals.log"));

@@ -14,7 +14,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::member::Member;
-use crate::topic::{self, PARTITIONS, Topic};
+use crate::topic::{PARTITIONS, Topic};
 use crate::{tools, wait};
 
 /// Often enough that some request is under way when a node is killed.
@@ -50,7 +50,11 @@ impl Story {
         drivers: &Drivers,
         kore: &kore_client::Client,
     ) -> Result<Self> {
-        let topic = Topic::create(kore, client.to_string().into()).await?;
+        let mut topic = Topic::create(kore, client.to_string().into()).await?;
+        if client == Client::Kafkajs {
+            // It cannot send a header that has no value.
+            topic.headers.retain(|header| header.value.is_some());
+        }
         let (drivers, members, got_before) = (drivers.clone(), Vec::new(), Vec::new());
         Ok(Self { client, drivers, topic, members, got_before, flow: None, flows: 0 })
     }
@@ -58,12 +62,12 @@ impl Story {
     pub async fn produce(&mut self) -> Result<()> {
         let produce = async |codec: Codec| {
             let mut production = self.producer(codec)?;
-            for event in samples(self.client, &codec.to_string()) {
+            for event in samples(self.client, &self.topic, &codec.to_string()) {
                 production.send(event).await?;
             }
             production.conclude(&self.topic).await.with_context(|| format!("with {codec}"))
         };
-        try_join_all(Codec::ALL.map(produce)).await.map(drop)
+        try_join_all(self.client.codecs().iter().copied().map(produce)).await.map(drop)
     }
 
     pub async fn transact(&mut self) -> Result<()> {
@@ -103,7 +107,7 @@ impl Story {
     }
 
     pub async fn consume(&mut self) -> Result<()> {
-        for event in samples(self.client, "native") {
+        for event in samples(self.client, &self.topic, "native") {
             self.topic.append(event).await?;
         }
         self.topic.publish_round().await?;
@@ -140,7 +144,7 @@ impl Story {
         let (mut production, (stop, mut is_stopped)) =
             (self.producer(Codec::None)?, oneshot::channel());
         self.flows += 1;
-        let mut events = numbered(format!("flow{}", self.flows));
+        let mut events = numbered(&self.topic, format!("flow{}", self.flows));
         let feeder = tokio::spawn(async move {
             while is_stopped.try_recv() == Err(oneshot::error::TryRecvError::Empty) {
                 production.send(events.next().expect("there is no last")).await?;
@@ -186,7 +190,7 @@ impl Story {
     }
 
     fn producer(&self, codec: Codec) -> Result<Production> {
-        let role = Role::Produce { codec, headers: &topic::headers(), is_like_java: false };
+        let role = Role::Produce { codec, headers: &self.topic.headers, is_like_java: false };
         let child = self.start(&format!("produce-{codec}"), role)?;
         Ok(Production { client: self.client, child, sent: Vec::new() })
     }
@@ -271,16 +275,17 @@ impl Production {
     }
 }
 
-fn numbered(name: String) -> impl Iterator<Item = Event> {
+fn numbered(topic: &Topic, name: String) -> impl Iterator<Item = Event> + use<> {
+    let headers = topic.headers.clone();
     (0..).map(move |n| {
         let event = Event::new(format!("key{}", n % 17), format!("{name}x{n}{}", "z".repeat(80)));
-        Event { headers: topic::headers(), ..event }
+        Event { headers: headers.clone(), ..event }
     })
 }
 
 /// Events that differ from those of any other `name`, with each oddity that the client can carry.
-fn samples(client: Client, name: &str) -> Vec<Event> {
-    let mut events: Vec<Event> = numbered(name.into()).take(100).collect();
+fn samples(client: Client, topic: &Topic, name: &str) -> Vec<Event> {
+    let mut events: Vec<Event> = numbered(topic, name.into()).take(100).collect();
     let named = || Some(Bytes::from(name.to_owned()));
     events[1].key = None;
     (events[2].key, events[2].value) = (named(), None);

@@ -26,6 +26,10 @@ pub async fn administer(drivers: &Drivers, kore: &kore_client::Client) -> Result
     topic.publish_round().await?;
     administer_group(drivers, &topic.read().await?).await?;
 
+    let grown = PARTITIONS + 1;
+    drivers.run_tool(TOPICS, &format!("--alter --topic {NAME} --partitions {grown}")).await?;
+    ensure!(kore.stream(&NAME.into()).await?.partitions == grown, "the topic has not grown");
+
     drivers.run_tool(TOPICS, &format!("--delete --topic {NAME}")).await?;
     ensure!(!kore.streams().await?.contains_key(NAME), "the stream outlives its topic");
     Ok(())

@@ -11,6 +11,8 @@ pub const PARTITIONS: u32 = 6;
 
 pub struct Topic {
     pub name: Name,
+    /// What its events carry.
+    pub headers: Vec<Header>,
     kore: Client,
     rounds: u32,
 }
@@ -25,7 +27,7 @@ impl Topic {
     pub async fn adopt(kore: &Client, name: Name) -> Result<Self> {
         ensure!(kore.stream(&name).await?.partitions == PARTITIONS, "{name} has the wrong span");
         kore.create_table(name.clone()).await?;
-        Ok(Self { name, kore: kore.clone(), rounds: 0 })
+        Ok(Self { name, headers: headers(), kore: kore.clone(), rounds: 0 })
     }
 
     /// Claims a key and appends to every partition, in one batch. Then it tries the same again,
@@ -36,7 +38,8 @@ impl Topic {
         let mut batch = Batch::new().expect(claim.clone(), Expect::Absent).put(claim, "claimed");
         for partition in 0..PARTITIONS {
             let event = Event::new(format!("round{}", self.rounds), format!("native{partition}"));
-            batch = batch.append(self.name.clone(), Event { headers: headers(), ..event });
+            batch =
+                batch.append(self.name.clone(), Event { headers: self.headers.clone(), ..event });
             batch.events[partition as usize].partition = Some(StreamPartition(partition));
         }
         let outcomes =
@@ -70,7 +73,7 @@ impl Topic {
 }
 
 /// A name may come twice, and a value may be missing.
-pub fn headers() -> Vec<Header> {
+fn headers() -> Vec<Header> {
     let header = |(name, value): (&str, Option<&'static str>)| Header {
         name: name.into(),
         value: value.map(Into::into),

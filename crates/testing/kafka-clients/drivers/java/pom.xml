@@ -1,4 +1,4 @@
-<!-- Names the jars of Kafka's client and tools, for Maven to fetch. Nothing is built. -->
+<!-- Names the jars of Kafka's client, tools, Streams and Connect, for Maven to fetch. Nothing is built. -->
 <project>
   <modelVersion>4.0.0</modelVersion>
   <groupId>kore</groupId>
@@ -9,6 +9,11 @@
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-tools</artifactId>
+      <version>4.4.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-streams</artifactId>
       <version>4.4.0</version>
     </dependency>
     <dependency>

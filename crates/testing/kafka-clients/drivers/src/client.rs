@@ -23,6 +23,7 @@ pub enum Client {
     /// Over the system's librdkafka
     Kcat,
     FranzGo,
+    Kafkajs,
 }
 
 #[derive(Clone, Copy, Debug, Display)]
@@ -89,7 +90,12 @@ impl Client {
 
     /// Whether, by default, it numbers its records so that a retry is known for one.
     pub fn is_idempotent(self) -> bool {
-        !matches!(self, Self::Python | Self::Kcat)
+        !matches!(self, Self::Python | Self::Kcat | Self::Kafkajs)
+    }
+
+    /// KafkaJS needs a plug-in for each codec but gzip.
+    pub fn codecs(self) -> &'static [Codec] {
+        if self == Self::Kafkajs { &[Codec::None, Codec::Gzip] } else { &Codec::ALL }
     }
 }
 
@@ -114,6 +120,7 @@ impl Drivers {
             Client::Java => self.driver(self.java("Driver"), topic, role),
             Client::Python => self.driver(self.python(), topic, role),
             Client::FranzGo => self.driver(self.franz_go(), topic, role),
+            Client::Kafkajs => self.driver(self.kafkajs(), topic, role),
             Client::Console => self.console(topic, role),
             Client::Kcat => self.kcat(topic, role),
         };
@@ -126,6 +133,30 @@ impl Drivers {
         let mut command = self.franz_go();
         command.args(["save", &self.brokers, topic, group]);
         Child::spawn(command, &self.logs.join(format!("{}-{name}.log", Client::FranzGo)))
+    }
+
+    /// The Kafka Streams application in `java/Invoices.java`, with its stores in `state`.
+    pub fn start_streams(&self, state: &Path) -> Result<Child> {
+        let mut command = self.java("Invoices");
+        // RocksDB unpacks its library into this directory, and leaves it there when it is killed.
+        command.arg(&self.brokers).arg(state).env("ROCKSDB_SHAREDLIB_DIR", state);
+        Child::spawn(command, &self.logs.join("streams.log"))
+    }
+
+    /// A worker of distributed Connect, with only the settings that have no default.
+    pub fn start_connect(&self, rest_address: &str) -> Result<Child> {
+        let (file, brokers) = (self.logs.join("connect.properties"), &self.brokers);
+        let settings = format!(
+            "bootstrap.servers={brokers} listeners=http://{rest_address} group.id=connect \
+             config.storage.topic=connect-configs offset.storage.topic=connect-offsets \
+             status.storage.topic=connect-status \
+             key.converter=org.apache.kafka.connect.json.JsonConverter \
+             value.converter=org.apache.kafka.connect.json.JsonConverter"
+        );
+        std::fs::write(&file, settings.replace(' ', "\n"))?;
+        let mut command = self.java("org.apache.kafka.connect.cli.ConnectDistributed");
+        command.arg(file);
+        Child::spawn(command, &self.logs.join("connect.log"))
     }
 
     /// Runs a class of `org.apache.kafka.tools` to its end, and gives what it printed.
@@ -228,6 +259,12 @@ impl Drivers {
 
     fn franz_go(&self) -> Command {
         self.command(self.home.join("franz-go"))
+    }
+
+    fn kafkajs(&self) -> Command {
+        let mut command = self.command("node");
+        command.arg(self.home.join("js/driver.js"));
+        command
     }
 
     fn python(&self) -> Command {

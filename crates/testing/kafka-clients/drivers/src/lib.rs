@@ -1,7 +1,7 @@
 //! Runs real Kafka clients as child processes, all behind one interface.
 //!
-//! A library is wrapped in a *driver* of a page or so, in `java/`, `python/` or `go/`. A tool is
-//! run as it comes. Neither is given a setting beyond what its role names, except that a new group
+//! A library is wrapped in a *driver* of a page or so, in `java/`, `python/`, `go/` or `js/`. A
+//! tool is run as it comes. Neither is given a setting beyond what its role names, except that a new group
 //! starts from the earliest offset. `cargo xtask` installs them.
 
 mod child;
