@@ -18,6 +18,7 @@ mod monitoring;
 mod mutants;
 mod sdk;
 mod sim;
+mod suites;
 mod targets;
 mod test;
 mod tidy;
@@ -48,6 +49,7 @@ enum Chore {
     Mutants(mutants::Args),
     Sdk(sdk::Args),
     Sim(sim::Args),
+    Suites(suites::Args),
     Targets(targets::Args),
     Test(test::Args),
     Tidy(tidy::Args),
@@ -79,6 +81,7 @@ fn run() -> Result<()> {
         Chore::Mutants(args) => args.run(&sh),
         Chore::Sdk(args) => args.run(&sh),
         Chore::Sim(args) => args.run(&sh),
+        Chore::Suites(args) => args.run(&sh),
         Chore::Targets(args) => args.run(&sh),
         Chore::Test(args) => args.run(&sh),
         Chore::Tidy(args) => args.run(&sh),
