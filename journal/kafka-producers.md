@@ -48,3 +48,25 @@ then either the next one after a long rest, or a second one that has overtaken t
 
 The order of events then rests on the client retrying from its first unanswered record batch, which
 idempotence asks of it anyway. If it does not, the skipped record batch is refused, and never acknowledged.
+
+## Pipelining
+
+Each of a partition's record batches waited for the commit of the one before. Java's are 16 KiB, so a producer got
+one of those for each sync.
+
+| option | |
+|---|---|
+| Merge the waiting record batches into one batch | Java has five in flight, so commits would alternate between one and four. A retry would lose its offset, since it has no request ID of its own. |
+| Submit each at once, under its usual request ID | If the one before fails, this one aborts, and the abort is final for its ID. |
+| **Submit each at once, under a second request ID** | The row's condition keeps the order. After an abort it runs again under the usual ID, and a retry asks both IDs for its offset. |
+
+A producer that is not idempotent still waits, because nothing but the wait keeps its order.
+
+Java's `ProducerPerformance` sent 200,000 records of 300 bytes to one partition, with default settings. The three
+nodes were a debug build with 2 ms added to each sync, on a machine whose load average was over 80, so only the
+ratio means much. The runs alternated.
+
+| | records a second, in three runs |
+|---|---|
+| each waits for the last | 10,300, 10,500, 7,100 |
+| pipelined | 23,300, 20,000, 20,400 |

@@ -4,6 +4,9 @@
 //!   `acks` says, they are acknowledged only once they are on a majority's disks.
 //! - The record batches that one connection sends to one partition are committed in the order sent.
 //!   Each gets a [`ProduceTicket`], with which it waits for the one before it.
+//! - An idempotent producer's record batch waits only until the one before it has been submitted,
+//!   so several share a sync. It is then *pipelined*: its condition on the producer's row lets it
+//!   commit only after that one. If it fails, it waits for that one's result and runs again.
 
 mod compression;
 mod produced_batch;
@@ -31,8 +34,8 @@ use tokio::task::yield_now;
 
 pub use self::produced_batch::ProducedBatch;
 pub use self::producer_id::ProducerIdIssuer;
-use self::sequence::PriorSequence;
 pub use self::sequence::RoutingKeys;
+use self::sequence::{PriorSequence, RETRY_UNCHANGED};
 use crate::error::KafkaError;
 use crate::request::millis;
 use crate::topic_partition::Topic;
@@ -52,29 +55,51 @@ const UNKNOWN_OFFSET: i64 = -(limits::SINGLE_PARTITION_EVENTS as i64);
 /// Orders one connection's record batches, partition by partition.
 #[derive(Default)]
 pub struct ProduceOrder {
-    /// For each partition, the channel on which its latest record batch will report that it has
-    /// finished.
-    last_tickets: HashMap<(StreamId, StreamPartition), oneshot::Receiver<PriorSequence>>,
+    /// For each partition, the channels on which its latest record batch reports.
+    last_tickets: HashMap<(StreamId, StreamPartition), Predecessor>,
     /// This lock is held to unpack a record batch. Each connection thus waits for the shared budget
     /// with one record batch at a time, however many it has sent.
     unpacking: Arc<Mutex<()>>,
 }
 
-/// A record batch's place in its connection's order. It waits on `previous` before it runs, and
-/// sends on `next_sender` when it has finished.
+/// A record batch's place in its connection's order.
 struct ProduceTicket {
     topic_partition: TopicPartition,
-    previous: Option<oneshot::Receiver<PriorSequence>>,
-    next_sender: oneshot::Sender<PriorSequence>,
+    previous: Option<Predecessor>,
+    submitted: Submitted,
+    finished: oneshot::Sender<PriorSequence>,
     unpacking: Arc<Mutex<()>>,
+}
+
+/// What a record batch hears from the one before it.
+struct Predecessor {
+    /// The state that it will leave if it commits. The channel closes if it is not idempotent.
+    submitted: oneshot::Receiver<PriorSequence>,
+    finished: oneshot::Receiver<PriorSequence>,
+}
+
+/// Tells the next record batch, once, that this one is on its way to the log.
+type Submitted = Option<oneshot::Sender<PriorSequence>>;
+
+/// One try at committing a record batch.
+struct AppendAttempt<'a> {
+    topic_partition: &'a TopicPartition,
+    unpacking: &'a Mutex<()>,
+    submitted: Submitted,
+    /// Whether the record batch before it has yet to finish.
+    is_pipelined: bool,
+    timeout: Duration,
 }
 
 impl ProduceOrder {
     fn issue_ticket(&mut self, topic_partition: TopicPartition) -> ProduceTicket {
-        let (next_sender, next) = oneshot::channel();
+        let (submitted, finished) = (oneshot::channel(), oneshot::channel());
+        let own = Predecessor { submitted: submitted.1, finished: finished.1 };
         let previous =
-            self.last_tickets.insert((topic_partition.stream, topic_partition.partition), next);
-        ProduceTicket { topic_partition, previous, next_sender, unpacking: self.unpacking.clone() }
+            self.last_tickets.insert((topic_partition.stream, topic_partition.partition), own);
+        let (submitted, finished, unpacking) =
+            (Some(submitted.0), finished.0, self.unpacking.clone());
+        ProduceTicket { topic_partition, previous, submitted, finished, unpacking }
     }
 }
 
@@ -141,16 +166,37 @@ impl<H: BrokerBackend> Broker<H> {
 
     async fn append_in_order(
         &self,
-        mut ticket: ProduceTicket,
+        ticket: ProduceTicket,
         bytes: Bytes,
         timeout: Duration,
     ) -> Result<Option<Offset>, KafkaError> {
-        let mut prior = match ticket.previous.take() {
-            Some(previous) => previous.await.unwrap_or(PriorSequence::Unknown),
-            None => PriorSequence::Unknown,
-        };
-        let appended = self.append(&ticket, bytes, &mut prior, timeout).await;
-        _ = ticket.next_sender.send(prior);
+        let ProduceTicket { topic_partition, previous, submitted, finished, unpacking } = ticket;
+        let (topic_partition, unpacking) = (&topic_partition, &*unpacking);
+        let mut attempt =
+            AppendAttempt { topic_partition, unpacking, submitted, is_pipelined: true, timeout };
+        let mut prior = PriorSequence::Unknown;
+        if let Some(previous) = previous {
+            let mut pipelined = None;
+            if let Ok(mut expected) = previous.submitted.await
+                && previous.finished.is_empty()
+            {
+                pipelined =
+                    Some((self.append(&mut attempt, bytes.clone(), &mut expected).await, expected));
+            }
+            prior = previous.finished.await.unwrap_or(PriorSequence::Unknown);
+            // After a timeout, another try would keep the client waiting for too long.
+            if let Some((
+                appended @ (Ok(_) | Err(KafkaError { code: Code::RequestTimedOut, .. })),
+                after,
+            )) = pipelined
+            {
+                _ = finished.send(after);
+                return appended;
+            }
+        }
+        attempt.is_pipelined = false;
+        let appended = self.append(&mut attempt, bytes, &mut prior).await;
+        _ = finished.send(prior);
         appended
     }
 
@@ -159,11 +205,11 @@ impl<H: BrokerBackend> Broker<H> {
     /// updated for the next.
     async fn append(
         &self,
-        ProduceTicket { topic_partition, unpacking, .. }: &ProduceTicket,
+        attempt: &mut AppendAttempt<'_>,
         bytes: Bytes,
         prior: &mut PriorSequence,
-        timeout: Duration,
     ) -> Result<Option<Offset>, KafkaError> {
+        let AppendAttempt { topic_partition, unpacking, timeout, .. } = *attempt;
         let map = self.backend.map();
         let topic = Topic::named(&map, &topic_partition.name)?;
         if let Some(limit) = topic.message_bytes_max() {
@@ -174,6 +220,11 @@ impl<H: BrokerBackend> Broker<H> {
             prior,
             produced.sequence.map_or(PriorSequence::Unknown, PriorSequence::failed),
         );
+        if attempt.is_pipelined
+            && produced.sequence.and_then(|it| previous.state_before(it)).is_none()
+        {
+            return Err(RETRY_UNCHANGED.into());
+        }
         let is_held = topic_partition.is_held_by(self.backend.id(), &map);
         if !is_held || self.backend.leader(topic_partition.raft_partition).is_none() {
             return Err(Code::NotLeaderOrFollower.into());
@@ -192,7 +243,7 @@ impl<H: BrokerBackend> Broker<H> {
             return first_offset(self.backend.call(Request::Batch(batch), timeout).await).map(Some);
         };
         let (committed, first) =
-            self.commit_in_sequence(topic_partition, sequence, batch, previous, timeout).await?;
+            self.commit_in_sequence(attempt, sequence, batch, previous).await?;
         *prior = committed;
         Ok(first)
     }

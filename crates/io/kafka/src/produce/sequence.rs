@@ -9,10 +9,13 @@
 //! - The row has a digest of the last record batch, which tells a retry from other records with the
 //!   same sequence numbers. It omits the timestamps, which KafkaJS changes on a retry.
 //! - No producer is ever told that it is unknown. See [`super::resumption`].
-//! - An abort is final for its request ID. So a record batch that arrives too early is never run.
+//! - An abort is final for its request ID. So a record batch that arrives too early is never run,
+//!   and a pipelined try, which aborts if the one before it fails, has a request ID of its own.
 //!
 //! See `journal/kafka-producers.md`.
 
+use std::pin::pin;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -24,7 +27,7 @@ use kore_model::{
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{first_offset, producer_id};
+use super::{AppendAttempt, first_offset, producer_id};
 use crate::error::KafkaError;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
@@ -119,7 +122,7 @@ impl RoutingKeys {
 
 impl PriorSequence {
     /// The producer's row, if the previous record batch recently left it where this one starts.
-    fn state_before(self, sequence: ProducerSequence) -> Option<ProducerState> {
+    pub fn state_before(self, sequence: ProducerSequence) -> Option<ProducerState> {
         let Self::Committed(producer, state, at) = self else { return None };
         let follows = (producer, state.next_sequence) == (sequence.producer, sequence.start());
         (follows && at.elapsed() < PRIOR_SEQUENCE_TTL).then_some(state)
@@ -218,12 +221,12 @@ impl<H: BrokerBackend> Broker<H> {
     /// known.
     pub(super) async fn commit_in_sequence(
         &self,
-        topic_partition: &TopicPartition,
+        attempt: &mut AppendAttempt<'_>,
         sequence: ProducerSequence,
         batch: Batch,
         prior: PriorSequence,
-        timeout: Duration,
     ) -> Result<(PriorSequence, Option<Offset>), KafkaError> {
+        let AppendAttempt { topic_partition, is_pipelined, timeout, .. } = *attempt;
         let map = self.backend.map();
         let routing_keys = self.routing_keys(&map);
         let key = routing_keys.key(topic_partition, sequence.producer, self.backend.user());
@@ -251,11 +254,26 @@ impl<H: BrokerBackend> Broker<H> {
                 (Some(sequence.start()).filter(|start| start.next > 0), Expect::Value(Bytes::new()))
             }
         };
-        let batch = batch
-            .with_id(request_id(&key, from, after.next_sequence, map.settings.id_window))
-            .expect(key.clone(), expect)
-            .put_with_ttl(key.clone(), after.encode(), PRODUCER_LIFETIME);
-        let first = match self.backend.call(Request::Batch(batch), timeout).await {
+        let run = |batch: Batch, is_pipelined| {
+            let id =
+                request_id(&key, from, after.next_sequence, is_pipelined, map.settings.id_window);
+            let batch = batch.with_id(id).expect(key.clone(), expect.clone());
+            let batch = batch.put_with_ttl(key.clone(), after.encode(), PRODUCER_LIFETIME);
+            self.backend.call(Request::Batch(batch), timeout)
+        };
+        let committed = || PriorSequence::Committed(sequence.producer, after, Instant::now());
+        let response = if check == SequenceCheck::Duplicate {
+            original_response(|is_pipelined| Box::pin(run(Batch::new(), is_pipelined))).await
+        } else {
+            // The first poll submits the batch. If the next one overtook it, that would only abort.
+            let mut call = pin!(run(batch, is_pipelined));
+            let polled = futures::poll!(&mut call);
+            if let Some(submitted) = attempt.submitted.take() {
+                _ = submitted.send(committed());
+            }
+            if let Poll::Ready(response) = polled { response } else { call.await }
+        };
+        let first = match response {
             Response::Final(Err(AbortReason::ConditionFailed { .. }))
             | Response::NotAttempted(NotAttempted::Invalid(Invalid::IdReused))
                 if check != SequenceCheck::Duplicate =>
@@ -281,7 +299,9 @@ impl<H: BrokerBackend> Broker<H> {
             }
             response => Some(first_offset(response)?),
         };
-        Ok((PriorSequence::Committed(sequence.producer, after, Instant::now()), first))
+        // After a duplicate, the row may be further on, so the next record batch has to read it.
+        let is_behind = check == SequenceCheck::Duplicate && state != Some(after);
+        Ok((if is_behind { PriorSequence::Unknown } else { committed() }, first))
     }
 
     pub(super) async fn get(
@@ -293,6 +313,22 @@ impl<H: BrokerBackend> Broker<H> {
             Response::Row(row) => Ok(row.map(|row| row.value)),
             other => Err(KafkaError::from_response(other)),
         }
+    }
+}
+
+/// Returns the response to the try that committed a duplicate, if its request ID is still known.
+/// `ask` runs a batch that cannot commit under the ID of a plain try, or of a pipelined one.
+async fn original_response<F: Future<Output = Response>>(ask: impl Fn(bool) -> F) -> Response {
+    let plain = ask(false).await;
+    if !matches!(
+        plain,
+        Response::Final(Err(_)) | Response::NotAttempted(NotAttempted::Invalid(Invalid::IdReused))
+    ) {
+        return plain;
+    }
+    match ask(true).await {
+        Response::Final(Err(_)) => plain,
+        pipelined => pipelined,
     }
 }
 
@@ -315,10 +351,12 @@ fn request_id(
     key: &Key,
     from: Option<NextSequence>,
     to: NextSequence,
+    is_pipelined: bool,
     keep: Duration,
 ) -> RequestId {
     let from = from.map(NextSequence::encode).unwrap_or_default();
-    let name = [&key.bytes, PRODUCERS.as_bytes(), &to.encode(), &from].concat();
+    let suffix: &[u8] = if is_pipelined { b"+" } else { b"" };
+    let name = [&key.bytes, PRODUCERS.as_bytes(), &to.encode(), &from, suffix].concat();
     RequestId::Chosen { name: name.into(), routing_key: key.routing_key.clone(), keep }
 }
 

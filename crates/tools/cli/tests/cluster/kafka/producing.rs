@@ -7,6 +7,7 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::{FindCoordinatorRequest, InitProducerIdRequest, ProduceRequest};
 use kore_local::Options;
 use kore_model::{Event, Header, Offset, Retention, Timestamp, limits};
+use tokio::io::AsyncWriteExt;
 
 use super::wire::*;
 use crate::support::{Kore, STREAM, until};
@@ -122,6 +123,53 @@ async fn a_retry_gets_its_first_offset_after_a_failover_and_after_a_restart() {
         assert_eq!(insist(&mut wire, ten(first)).await, Ok(first.into()));
     }
     assert_eq!(kore.values(0).await, numbers(50));
+}
+
+/// Sends all the record batches before it reads any answer.
+async fn pipeline(wire: &mut Wire, all: impl IntoIterator<Item = Bytes>) -> Vec<Result<i64, Code>> {
+    let frames: Vec<_> = all.into_iter().map(|it| frame(PRODUCE, &produce(0, it))).collect();
+    wire.socket.write_all(&frames.concat()).await.unwrap();
+    let mut answers = Vec::new();
+    for _ in frames {
+        answers.push(appended(wire.receive::<ProduceRequest>(PRODUCE).await));
+    }
+    answers
+}
+
+#[tokio::test]
+async fn pipelined_record_batches_share_entries_and_their_retries_get_their_first_offsets() {
+    let (fsync_delay, id_window) =
+        (Some(Duration::from_millis(50)), Some(Duration::from_secs(3600)));
+    let kore = Kore::start_with(Options { fsync_delay, id_window, ..Kore::options(1) }).await;
+    let (mut wire, before) = (Wire::to(&kore, 0).await, kore.replica(0, 0).await.last_index);
+    let offsets = Vec::from_iter((0..50).map(|n| Ok(10 * n)));
+    assert_eq!(pipeline(&mut wire, (0..50).map(|n| ten(10 * n))).await, offsets);
+    assert!(kore.replica(0, 0).await.last_index.0 < before.0 + 50, "each waited for the last");
+
+    let mut wire = Wire::to(&kore, 0).await;
+    assert_eq!(pipeline(&mut wire, (0..5).map(|n| ten(10 * n))).await, offsets[..5]);
+    assert_eq!(wire.produce(0, ten_others(10)).await, Err(Code::OutOfOrderSequenceNumber));
+    assert_eq!(kore.values(0).await, numbers(500));
+}
+
+#[tokio::test]
+async fn a_pipelined_record_batch_is_not_appended_without_the_one_before_it() {
+    let fsync_delay = Some(Duration::from_millis(50));
+    let kore = Kore::start_with(Options { fsync_delay, ..Kore::options(1) }).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    // The node refuses this record only once its batch has been submitted.
+    let too_large = stamped(
+        PRODUCER,
+        0,
+        10,
+        &events((0..10).map(|n| "x".repeat(if n == 0 { 1 << 20 } else { 1 }))),
+    );
+    let answers = pipeline(&mut wire, [ten(0), too_large, ten(20), ten(30)]).await;
+    let again = Err(Code::NotEnoughReplicas);
+    assert_eq!(answers, [Ok(0), Err(Code::MessageTooLarge), again, again]);
+    assert_eq!(pipeline(&mut wire, [10, 20, 30].map(ten)).await, [10, 20, 30].map(Ok));
+    assert_eq!(pipeline(&mut wire, [10, 20, 30].map(ten)).await, [10, 20, 30].map(Ok));
+    assert_eq!(kore.values(0).await, numbers(40));
 }
 
 #[tokio::test]
