@@ -74,5 +74,10 @@ further, but each would need the store's credentials, and a directory would have
 
 - `s3s-fs` 0.11 ignores a listing's delimiter. So no earlier backup was found, and every incremental one was
   silently full. The listing now copes, and the fault test checks each backup's kind.
+- A mutant that survived led to a worse case than it planted. An incremental backup trusted its base's events
+  unless the partition had a new term epoch. But if every disk is put back there is no new epoch, and other events
+  take the same offsets. The backup now compares the base's last record batch with the cluster's.
+- An incremental backup passed over a follower that had yet to hear of the Cut's commit, read another replica's
+  file, and so stored the partition whole. It now waits for the follower.
 - The model at first sent every batch before the backup began, and so could not find the fault above. Only the
   test that expects a counterexample showed that.

@@ -116,6 +116,7 @@ impl<S: Source> Copier<'_, S> {
             if next > from {
                 add(&self.event_bytes, contents.len() as u64);
                 self.session.pace(contents.len() as u64).await;
+                copy.last_batch = last_batch(&contents);
                 copy.objects.push((self.put(partition, contents).await?, next));
             }
             let start = start.min(end);
@@ -130,6 +131,27 @@ impl<S: Source> Copier<'_, S> {
                 return Ok(copy);
             }
         }
+    }
+
+    /// Whether the cluster still has the events with which an earlier backup ended. Disks that were
+    /// put back, or trusted, may have left other events at those offsets.
+    pub async fn is_same_history(
+        &self,
+        partition: PartitionId,
+        epoch: u64,
+        base: &StreamBackup,
+    ) -> Result<bool, Error> {
+        let Some((from, _)) = base.last_batch else { return Ok(false) };
+        let read =
+            ReadEvents { stream: base.stream, partition, epoch, from, end: base.end, bytes: 1 };
+        for node in self.session.replicas(partition) {
+            if let NodeResponse::Events { contents, .. } =
+                self.session.ask(node, NodeRequest::ReadEvents(read), READ_TIMEOUT).await?
+            {
+                return Ok(last_batch(&contents) == base.last_batch);
+            }
+        }
+        Ok(false)
     }
 
     async fn read_events(&self, read: ReadEvents) -> Result<(Bytes, Offset, Offset), Error> {
@@ -270,6 +292,16 @@ fn batches(mut contents: &[u8]) -> impl Iterator<Item = RecordBatch> {
         contents = &contents[batch.len..];
         Some(batch)
     })
+}
+
+fn last_batch(mut contents: &[u8]) -> Option<(Offset, String)> {
+    loop {
+        let batch = RecordBatch::peek(contents).ok()?;
+        if batch.len >= contents.len() {
+            return Some((batch.first, blake3::hash(contents).to_string()));
+        }
+        contents = &contents[batch.len..];
+    }
 }
 
 fn add(counter: &Cell<u64>, amount: u64) {

@@ -179,7 +179,7 @@ impl<S: Source> Copier<'_, S> {
         }
         let of = wanted.iter().map(|&(.., Offset(end))| end).sum();
         let copy = async |(id, epoch, stream, end)| {
-            let start = self.reusable_events(id, epoch, stream, end);
+            let start = self.reusable_events(id, epoch, stream, end).await?;
             self.copy_events(id, epoch, start).await.map(|copy| (id, copy))
         };
         let copies =
@@ -195,23 +195,23 @@ impl<S: Source> Copier<'_, S> {
         Ok(partitions)
     }
 
-    /// What the base has of a stream partition, unless an operator has since let the partition
-    /// continue without committed entries, in which case the same offsets may hold other events.
-    fn reusable_events(
+    /// What the base has of a stream partition, if that is a prefix of what the cluster has.
+    async fn reusable_events(
         &self,
         partition: PartitionId,
-        current_epoch: u64,
+        epoch: u64,
         stream: StreamId,
         end: Offset,
-    ) -> StreamBackup {
+    ) -> Result<StreamBackup, Error> {
         let base = self.session.options.base.as_ref();
         let base = base.map(|base| &base.partitions[partition.0 as usize]);
-        let base = base.filter(|base| epoch(base.after.term) == current_epoch);
         let old = base.and_then(|base| base.streams.iter().find(|it| it.stream == stream));
-        match old.filter(|old| old.end <= end) {
-            Some(old) => StreamBackup { end, ..old.clone() },
-            None => StreamBackup { stream, start: Offset(0), end, objects: Vec::new() },
+        if let Some(old) = old.filter(|old| old.end <= end)
+            && self.is_same_history(partition, epoch, old).await?
+        {
+            return Ok(StreamBackup { end, ..old.clone() });
         }
+        Ok(StreamBackup { stream, start: Offset(0), end, objects: Vec::new(), last_batch: None })
     }
 
     /// Runs `work`, and meanwhile reports progress, follows the map and calls `renew`.

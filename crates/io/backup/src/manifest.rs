@@ -59,6 +59,9 @@ pub(crate) struct StreamBackup {
     pub end: Offset,
     /// Consecutive record batches, each object with the offset at which it ends.
     pub objects: Vec<(Object, Offset)>,
+    /// The first offset and the hash of the last record batch. It has a commit time, so a cluster
+    /// that still has it has not gone back in time and written other events at these offsets.
+    pub last_batch: Option<(Offset, String)>,
 }
 
 /// One immutable object of a few megabytes.

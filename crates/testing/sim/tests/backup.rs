@@ -42,3 +42,8 @@ fn disk_snapshots_from_different_moments_tear_a_batch_and_a_replica_says_so() ->
     assert!(replicas.iter().any(|replica| replica.torn_batches > 0), "{replicas:?}");
     Ok(())
 }
+
+#[test]
+fn an_incremental_backup_reuses_no_event_that_old_disks_have_replaced() -> Judgement {
+    (0..8).try_for_each(kore_sim::back_up_across_a_rollback)
+}

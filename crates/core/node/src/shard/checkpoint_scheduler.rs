@@ -177,6 +177,7 @@ impl CheckpointScheduler {
         assert!(!self.is_busy(), "a partition has one checkpoint write under way at a time");
         let fresh = std::mem::take(&mut self.needs_new_file);
         if fresh {
+            assert!(self.cut.is_none(), "a file is not replaced while a backup needs it");
             partition.start_full_checkpoint();
             (self.file_bytes, progress.is_fresh, progress.unsaved) = (0, true, usize::MAX);
         }

@@ -101,6 +101,29 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
     })
 }
 
+/// Takes a backup, puts every disk back to before it, publishes other events at the same offsets,
+/// and takes an incremental backup. Nothing in the cluster shows that it has gone back.
+pub fn back_up_across_a_rollback(seed: u64) -> Judgement {
+    let (mut world, mut backups) =
+        (World::new(Shape::plain(3, 2), seed)?, Backups::new(SimRng::new(seed)));
+    world.recover()?;
+    let copies: Vec<_> =
+        world.cluster.hosts().map(|it| (it, world.cluster.copy_disk(it))).collect();
+    // Each of these publishes one event on every partition.
+    (0..2).try_for_each(|_| world.recover())?;
+    let base = backups.take_one(&mut world)?;
+    backups.complete.push(base);
+    world.accept_loss();
+    copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+    (0..3).try_for_each(|_| world.recover())?;
+    let (_, manifest) = backups.take_one(&mut world)?;
+    let restored = backups.restore(&manifest, &world)?.stored_events();
+    for (place, events) in &world.stored_events() {
+        require!(restored[place].starts_with(events), "{place:?} has events that were lost");
+    }
+    Ok(())
+}
+
 impl Backups {
     fn new(rng: SimRng) -> Self {
         Self {
