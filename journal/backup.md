@@ -70,6 +70,13 @@ The cut is a state that a power cut could have left, so the recovery that is alr
 The command moves all the data through one machine. Nodes that wrote to the store themselves would scale
 further, but each would need the store's credentials, and a directory would have to be shared.
 
+## Measurements
+
+On a busy machine, with one replica and every file in memory, 10.4 GB was backed up in 31.6 s and restored in
+13.8 s. [The guide](../docs/backup.md#speed) has the rest. The effect on the main job's p99 is not known, because
+that machine missed the limit with no backup. In all three tries the job did worse with backups running, so measure
+before relying on the default `--rate`.
+
 ## What testing found
 
 - `s3s-fs` 0.11 ignores a listing's delimiter. So no earlier backup was found, and every incremental one was
