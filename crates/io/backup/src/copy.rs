@@ -109,7 +109,13 @@ impl<S: Source> Copier<'_, S> {
                     ));
                 }
                 self.events.set(self.events.get() - from.0);
-                copy = StreamBackup { stream, start: Offset(0), end, objects: Vec::new() };
+                copy = StreamBackup {
+                    stream,
+                    start: Offset(0),
+                    end,
+                    objects: Vec::new(),
+                    last_batch: None,
+                };
                 (from, clean_to, purged_to) = (Offset(0), end, Offset(0));
                 continue;
             }
