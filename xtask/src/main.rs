@@ -23,6 +23,7 @@ mod targets;
 mod test;
 mod tidy;
 mod tools;
+mod watchdog;
 
 use std::path::Path;
 use std::process::ExitCode;
