@@ -4,7 +4,7 @@
 //! was given, and no other member gets the same events, as long as it polls again within the
 //! release timeout.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::ConsumerBuilder;
 use super::committer::OffsetCommitter;
 use super::coordinator::RETRY_DELAY;
+use super::read_ahead::ReadAhead;
 use super::rebalance::Notices;
 use super::session::{GroupSession, MemberState};
 use crate::policy::OwnedPartitions;
@@ -62,8 +63,9 @@ pub struct Consumer {
     start_offsets: BoxFuture<'static, Result<StartOffsets, Error>>,
     /// The tail of the partitions that are initialized.
     pages: BoxStream<'static, Result<Page, Error>>,
-    /// What has been taken from `pages` but not yet returned by a poll.
-    leftover: Option<Result<Page, Error>>,
+    /// The partitions that `pages` has. Some may have been paused since.
+    pub(super) tailed: BTreeSet<StreamPartition>,
+    pub(super) read_ahead: ReadAhead,
     /// The latest assignment from the heartbeats.
     assignments: watch::Receiver<Result<MemberState, GroupError>>,
     /// Tells the committer of each assignment that has been applied, so that it can be
@@ -94,7 +96,8 @@ impl Consumer {
             owned: OwnedPartitions::default(),
             start_offsets: pending().boxed(),
             pages: stream::pending().boxed(),
-            leftover: None,
+            tailed: BTreeSet::new(),
+            read_ahead: ReadAhead::default(),
             assignments,
             applied,
             notices: Notices::default(),
@@ -119,7 +122,7 @@ impl Consumer {
             let records = match page.records().take(remaining).collect::<Result<Vec<_>, _>>() {
                 Ok(records) => records,
                 Err(damage) => {
-                    self.leftover = Some(Err(damage.into()));
+                    self.read_ahead.fail(damage.into());
                     break;
                 }
             };
@@ -127,7 +130,7 @@ impl Consumer {
             let last = records.last().filter(|_| is_cut_short);
             let first = last.map_or(page.next, |last| Offset(last.offset.0 + 1));
             self.owned.deliver(partition, first);
-            self.leftover = Some(Page { first, ..page }).filter(|rest| !rest.is_empty()).map(Ok);
+            self.read_ahead.deliver(page, first);
             events.extend(records.into_iter().map(|record| ConsumerRecord { partition, record }));
             next = (events.len() < self.config.events_per_poll).then(|| self.ready()).flatten();
         }
@@ -218,6 +221,7 @@ impl Consumer {
     /// Returns the next page that has events, or `None` once the partitions have changed.
     async fn wait(&mut self) -> Result<Option<Page>, Error> {
         self.finish_polled();
+        self.read_ahead.forget_delivered();
         if let Some(error) = self.committer.take_permanent_error() {
             return Err(error);
         }
@@ -231,9 +235,21 @@ impl Consumer {
                     sleep_until(until).await;
                     self.backoff_until = None;
                 }
-                match self.leftover.take() {
-                    None => self.pages.next().await.expect("a tail ends only after an error"),
-                    Some(leftover) => leftover,
+                loop {
+                    if let Some(page) = self.read_ahead.take(|it| self.owned.is_paused(it)) {
+                        return Ok(Some(page));
+                    }
+                    if let Some(error) = self.read_ahead.take_error() {
+                        return Err(error);
+                    }
+                    if self.tailed.iter().all(|&it| self.owned.is_paused(it)) {
+                        return pending().await;
+                    }
+                    if !self.read_ahead.has_room() {
+                        return Ok(None);
+                    }
+                    let next = self.pages.next().await.expect("a tail ends only after an error");
+                    self.read_ahead.push(next);
                 }
             };
             tokio::select! {
@@ -261,8 +277,9 @@ impl Consumer {
                     return start_offsets.map(|_| None);
                 }
                 page = page => match page {
-                    Ok(page) if page.is_empty() => {}
-                    Ok(page) => return Ok(Some(page)),
+                    Ok(Some(page)) => return Ok(Some(page)),
+                    // The pages of paused partitions have taken all the room.
+                    Ok(None) => self.restart_reading(),
                     Err(error) => {
                         self.restart_reading();
                         if !error.is_retryable() {
@@ -277,14 +294,13 @@ impl Consumer {
 
     /// Returns the next page that has events, if it has already arrived.
     fn ready(&mut self) -> Option<Page> {
-        while self.leftover.is_none() {
-            match self.pages.next().now_or_never()?? {
-                Ok(page) if page.is_empty() => {}
-                Ok(page) => return Some(page),
-                Err(error) => self.leftover = Some(Err(error)),
+        loop {
+            let page = self.read_ahead.take(|it| self.owned.is_paused(it));
+            if page.is_some() || !self.read_ahead.has_room() {
+                return page;
             }
+            self.read_ahead.push(self.pages.next().now_or_never()??);
         }
-        None
     }
 
     /// Called when the application has finished with the events that it polled. It rewinds after a
@@ -320,7 +336,8 @@ impl Consumer {
     pub(super) fn restart_reading(&mut self) {
         let (config, mut from) = (self.config.clone(), self.owned.positions());
         from.retain(|it| !self.owned.is_paused(it.partition));
-        self.leftover = None;
+        self.tailed = from.iter().map(|it| it.partition).collect();
+        self.read_ahead = ReadAhead::default();
         self.pages = if from.is_empty() {
             stream::pending().boxed()
         } else {

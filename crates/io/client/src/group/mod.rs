@@ -8,6 +8,7 @@ mod coordinator;
 mod dead_letter;
 mod position;
 mod processor;
+mod read_ahead;
 mod rebalance;
 mod replay;
 mod session;

@@ -12,13 +12,18 @@ impl Consumer {
     /// effect on a partition that this member does not own.
     pub fn pause(&mut self, partitions: impl IntoIterator<Item = StreamPartition>) {
         partitions.into_iter().for_each(|partition| self.owned.set_paused(partition, true));
-        self.restart_reading();
     }
 
     /// Continues each partition from the event after the last one that a poll returned.
     pub fn resume(&mut self, partitions: impl IntoIterator<Item = StreamPartition>) {
-        partitions.into_iter().for_each(|partition| self.owned.set_paused(partition, false));
-        self.restart_reading();
+        let mut are_tailed = true;
+        for partition in partitions {
+            self.owned.set_paused(partition, false);
+            are_tailed &= self.tailed.contains(&partition);
+        }
+        if !are_tailed {
+            self.restart_reading();
+        }
     }
 
     pub fn is_paused(&self, partition: StreamPartition) -> bool {

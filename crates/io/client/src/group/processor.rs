@@ -241,7 +241,7 @@ impl Processor {
         let RetryPolicy { backoff, backoff_max, .. } = self.policy;
         let pause = backoff.saturating_mul(1 << (failure.attempts - 1).min(30)).min(backoff_max);
         self.retries.insert(failure.partition, Instant::now() + pause);
-        self.consumer.hold(failure.partition);
+        self.consumer.hold(failure.partition, failure.offset);
     }
 
     /// Leaves the remaining events uncommitted, so the next poll rewinds to them.
@@ -287,9 +287,11 @@ impl Consumer {
         Ok(())
     }
 
-    /// Pauses the partition, which will resume at its first uncommitted event.
-    pub(super) fn hold(&mut self, partition: StreamPartition) {
-        self.owned.rewind_partition(partition);
+    /// Pauses the partition, which will resume at `offset`. That is its first uncommitted event, and
+    /// the last poll returned it.
+    pub(super) fn hold(&mut self, partition: StreamPartition, offset: Offset) {
+        self.owned.rewind_partition(partition, offset);
+        self.read_ahead.undeliver(partition, offset);
         self.pause([partition]);
     }
 

@@ -94,7 +94,11 @@ impl Client {
                 Err(error) => return Err(error.into()),
             }
         }
-        later.iter().for_each(|event| consumer.hold(event.partition));
+        for event in &later {
+            if !consumer.is_paused(event.partition) {
+                consumer.hold(event.partition, event.record.offset);
+            }
+        }
         consumer.finish_events();
         Ok(())
     }

@@ -181,10 +181,14 @@ impl OwnedPartitions {
         }
     }
 
-    /// Goes back to the group's committed offset in one partition.
-    pub fn rewind_partition(&mut self, partition: StreamPartition) {
+    /// Goes back to `offset`, which must be the partition's first uncommitted event. Its next commit
+    /// expects the same committed offset as the last did, so it is aborted if that has moved.
+    pub fn rewind_partition(&mut self, partition: StreamPartition, offset: Offset) {
         self.uncommitted.remove(&partition);
-        self.partitions.entry(partition).and_modify(|owned| owned.cursor = None);
+        if let Some(cursor) = self.partitions.get_mut(&partition).and_then(|it| it.cursor.as_mut())
+        {
+            cursor.next = Start::Offset(offset);
+        }
     }
 
     /// If a commit was begun and is not known to have succeeded, goes back to the group's committed
