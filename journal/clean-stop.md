@@ -57,6 +57,9 @@ states its address when it dials. The peer checks that no other process of that 
 dials it back at the new one, and keeps that route until the map has it (`server/src/cluster/addresses.rs`).
 Nodes that have all moved find each other through their seeds.
 
+A cluster of one node has no peer to check it. So it asks its seeds and its old address itself, and does not start
+if another process of its disk answers.
+
 Two things that we had not expected:
 
 - A new replica of the control group replays its log from the first map, which was rebuilt from the members'

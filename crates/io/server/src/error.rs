@@ -79,6 +79,8 @@ pub enum IdentityMismatch {
     Retired,
     #[error("another directory has replaced it at {0}; it can take its place back only there")]
     OtherAddress(String),
+    #[error("it is a copy of the directory of the node that is running at {0}")]
+    OriginalIsRunning(String),
 }
 
 /// Ends the process from any thread. It cleans nothing up, because a node must survive `kill -9`

@@ -196,11 +196,20 @@ pub async fn verify_identity(
     me: &NodeInfo,
     ours: &ClusterMap,
 ) -> Result<(), IdentityMismatch> {
-    bootstrap::check(
-        me,
-        ours,
-        &ask_all(security, &me.seeds, &Hello::GetNodeInfo, VERIFY_TIMEOUT).await,
-    )
+    let ask =
+        async |them: &[String]| ask_all(security, them, &Hello::GetNodeInfo, VERIFY_TIMEOUT).await;
+    let responses = ask(&me.seeds).await;
+    bootstrap::check(me, ours, &responses)?;
+    // Peers turn a second copy of a node away. A cluster of one has no peers, so it must look itself.
+    if let [(_, only)] = Vec::from_iter(bootstrap::newest(ours, &responses).nodes())[..] {
+        let old = Vec::from_iter(Some(only.address.clone()).filter(|it| *it != me.address));
+        let at_old = ask(&old).await;
+        let mut running = responses.iter().chain(&at_old).flatten();
+        if let Some(it) = running.find(|it| it.disk == me.disk && it.address != me.address) {
+            return Err(IdentityMismatch::OriginalIsRunning(it.address.clone()));
+        }
+    }
+    Ok(())
 }
 
 /// Sends the proposal to every replica of the control group, since one of them leads.

@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use kore_local::Cluster;
 use kore_model::{
@@ -62,9 +63,16 @@ async fn read(pushes: &mut Streaming<pb::Push>, events: u64) {
 fn complaint(dir: &Path, listen: &str, seeds: &[String]) -> String {
     let mut serve = Command::new(BINARY);
     serve.args(["serve", "--listen", listen, "--seeds", &seeds.join(","), "--data-dir"]).arg(dir);
-    let output = serve.output().unwrap();
-    assert!(!output.status.success());
-    String::from_utf8(output.stderr).unwrap()
+    let stderr = tempfile::NamedTempFile::new().unwrap();
+    let mut node = serve.stderr(stderr.reopen().unwrap()).spawn().unwrap();
+    let began = Instant::now();
+    while node.try_wait().unwrap().is_none() && began.elapsed() < TEST_TIMEOUT {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    node.kill().unwrap();
+    let (status, text) = (node.wait().unwrap(), std::fs::read_to_string(stderr.path()).unwrap());
+    assert!(status.code().is_some_and(|code| code != 0), "it was not refused: {text}");
+    text
 }
 
 #[tokio::test]
@@ -152,7 +160,18 @@ fn a_misplaced_directory_is_refused_and_unharmed() {
     assert!(complaint(&dir, "127.0.0.1:0", &ours.addresses()).contains("in use"));
     ours.kill(0);
     assert!(complaint(&dir, &address, &theirs.addresses()).contains("belongs to cluster"));
-    assert!(complaint(&dir, "127.0.0.1:0", &ours.addresses()).contains("belongs to the node at"));
+    let copy = ours.dir().join("copy");
+    assert!(Command::new("cp").arg("-a").args([&dir, &copy]).status().unwrap().success());
+    ours.restart(0).unwrap();
+    ours.wait_ready().unwrap();
+    // A node may move to another address, but not while it still runs at the old one.
+    for seed in [&address, "127.0.0.1:1"] {
+        let complaint = complaint(&copy, "127.0.0.1:0", &[seed.into()]);
+        assert!(complaint.contains(&format!("running at {address}")), "{complaint}");
+    }
+    ours.check().unwrap();
+    ours.kill(0);
+    ours.change_address(0).unwrap();
     ours.restart(0).unwrap();
     ours.wait_ready().unwrap();
 }
