@@ -37,14 +37,14 @@ pub struct Args {
     /// The `kore` program
     #[arg(long)]
     kore: PathBuf,
-    /// NAME=COMMAND, once for each library
+    /// NAME=COMMAND, once for each library. The first is the reference
     #[arg(long = "driver", required = true)]
     libraries: Vec<Library>,
     /// How many times to kill a leader and then freeze one
     #[arg(long, default_value_t = 2)]
     rounds: usize,
-    /// Fail on any pause over a second. Otherwise such a pause must also be three times that of
-    /// the quickest library's calls, because a busy machine delays the elections themselves
+    /// Fail on any pause over a second. Otherwise such a pause must also be twice the reference's,
+    /// or three times that of the quickest library's calls, because a busy machine delays the elections themselves
     #[arg(long)]
     strict: bool,
     /// Where to write the history and the nodes' logs
@@ -141,7 +141,8 @@ impl Args {
         }
         let busy_pauses = self.libraries.iter().map(|it| recording.pause(&it.name, Role::Writer));
         let election = busy_pauses.min().unwrap_or_default();
-        let limit = if self.strict { PAUSE_LIMIT } else { PAUSE_LIMIT.max(3 * election) };
+        let excused = (3 * election).min(2 * longest[0].1);
+        let limit = if self.strict { PAUSE_LIMIT } else { PAUSE_LIMIT.max(excused) };
         for (name, pause) in longest {
             ensure!(pause <= limit, "{name} paused for {pause:.2?}, and the limit is {limit:.2?}");
             if pause > PAUSE_LIMIT {

@@ -107,8 +107,15 @@ impl Host {
 }
 
 impl Cluster {
-    pub fn set_clock(&mut self, host: HostId, error_ms: i64) {
+    /// Like [`Self::set_clock`], but the oracle makes no allowance for a clock that went back.
+    pub(crate) fn jump_clock(&mut self, host: HostId, error_ms: i64) {
         self[host].clock_error_ms = error_ms;
+        let lead = Duration::from_millis(error_ms.try_into().unwrap_or(0));
+        self.clock_lead_max = self.clock_lead_max.max(lead);
+    }
+
+    pub fn set_clock(&mut self, host: HostId, error_ms: i64) {
+        self.jump_clock(host, error_ms);
         let behind = u64::try_from(-error_ms).map(Duration::from_millis);
         self.observations.extend(behind.map(Observation::ClockSetBack));
     }

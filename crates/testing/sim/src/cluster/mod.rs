@@ -49,6 +49,8 @@ pub struct Cluster {
     pub(crate) has_lost_writes: bool,
     /// When a process last started on a host that had lost power. No stop so far was longer.
     pub(crate) last_reboot: Time,
+    /// The furthest that a fault has put any wall clock ahead.
+    pub(crate) clock_lead_max: Duration,
     pub network: Network,
     pub(crate) schedule: Schedule<Due>,
     /// The observations that the world has yet to take.
@@ -144,6 +146,7 @@ impl Cluster {
         Self {
             has_lost_writes: false,
             last_reboot: Time::ZERO,
+            clock_lead_max: Duration::ZERO,
             network: Network::default(),
             schedule: Schedule::new(),
             observations: VecDeque::new(),

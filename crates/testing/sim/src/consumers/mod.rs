@@ -51,11 +51,13 @@ impl Consumers {
     pub fn new(mut rng: SimRng) -> Self {
         let mut natives: Vec<_> =
             (0..rng.within(1..=4)).map(|_| NativeMember::new(&mut rng)).collect();
-        if let Some(second) = natives.get_mut(1) {
-            second.instance = Some("static".into());
-        }
         let instance = |number| rng.percent(40).then(|| Name::from(format!("static-{number}")));
-        let classics = (0..3).map(instance).map(ClassicMember::new).collect();
+        let instances: Vec<_> = (0..3).map(instance).collect();
+        // Only some runs have a static native member, so that others have four dynamic ones.
+        if let Some(second) = natives.get_mut(1) {
+            second.instance.clone_from(&instances[0]);
+        }
+        let classics = instances.into_iter().map(ClassicMember::new).collect();
         let fault_percent = rng.pick(&[0, 3, 10, 25]);
         Self { faults: MemberFaults { rng, fault_percent }, natives, classics }
     }

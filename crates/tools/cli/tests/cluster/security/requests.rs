@@ -379,6 +379,7 @@ async fn a_request_id_is_private_to_its_user_by_every_route_and_token() {
     let CallResponse { generated_id, response, .. } = send(&ann, 1, batch("ann")).await;
     let by_node = generated_id.unwrap();
     let again = send(&ann, 2, batch("ann").with_id(by_node.clone())).await.response;
+    assert!(again.is_replayed(), "{again:?}");
     assert_eq!(again.ignoring_replay(), response.ignoring_replay());
 
     let chosen = RequestId::chosen("pay/7".into(), Duration::from_secs(600));
