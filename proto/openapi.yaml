@@ -417,6 +417,9 @@ components:
                 delta: { type: integer, format: int64 }
                 floor: { type: [integer, "null"], format: int64 }
                 ceiling: { type: [integer, "null"], format: int64 }
+                escrow:
+                  type: boolean
+                  description: Keep the bounds, but run concurrently with other adds and return no sum.
         append:
           type: object
           required: [stream]

@@ -95,6 +95,7 @@ const (
 	writePutWithTTL
 	writeDelete
 	writeAdd
+	writeEscrow
 )
 
 type write struct {
@@ -182,6 +183,12 @@ func (b *Batch) Add(key Key, delta int64) *Batch { return b.AddWithin(key, delta
 // AddWithin adds to a counter and returns the sum. It aborts the batch if the sum is out of bounds.
 func (b *Batch) AddWithin(key Key, delta int64, bounds Bounds) *Batch {
 	return b.write(write{kind: writeAdd, key: key, delta: delta, bounds: bounds})
+}
+
+// Escrow adds to a counter, and aborts the batch if the sum is out of bounds. Unlike AddWithin it runs
+// concurrently with other adds, and so returns no sum. Use it for a balance that many batches change.
+func (b *Batch) Escrow(key Key, delta int64, bounds Bounds) *Batch {
+	return b.write(write{kind: writeEscrow, key: key, delta: delta, bounds: bounds})
 }
 
 // Append publishes an event on the stream partition of its key.

@@ -135,7 +135,7 @@ func (e *encoder) write(field byte, w *write) {
 		}
 	case writeDelete:
 		e.begin(3)
-	case writeAdd:
+	case writeAdd, writeEscrow:
 		defer e.end(e.begin(4))
 		e.varintUnlessZero(1, protowire.EncodeZigZag(w.delta))
 		if w.bounds.Floor != nil {
@@ -143,6 +143,9 @@ func (e *encoder) write(field byte, w *write) {
 		}
 		if w.bounds.Ceiling != nil {
 			e.varint(3, protowire.EncodeZigZag(*w.bounds.Ceiling))
+		}
+		if w.kind == writeEscrow {
+			e.varint(4, 1)
 		}
 	}
 }

@@ -881,7 +881,10 @@ type Add struct {
 	// The batch is aborted if the sum would be below this.
 	Floor *int64 `protobuf:"zigzag64,2,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
 	// The batch is aborted if the sum would be above this.
-	Ceiling       *int64 `protobuf:"zigzag64,3,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
+	Ceiling *int64 `protobuf:"zigzag64,3,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
+	// Keep the bounds, but run concurrently with other adds and return no sum. Use this for a balance
+	// that many batches change at once.
+	Escrow        bool `protobuf:"varint,4,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -935,6 +938,13 @@ func (x *Add) GetCeiling() int64 {
 		return *x.Ceiling
 	}
 	return 0
+}
+
+func (x *Add) GetEscrow() bool {
+	if x != nil {
+		return x.Escrow
+	}
+	return false
 }
 
 // Appends one event to a stream.
@@ -1333,11 +1343,12 @@ const file_kore_v1_batch_proto_rawDesc = "" +
 	"\x03Put\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x1a\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04H\x00R\x05ttlMs\x88\x01\x01B\t\n" +
-	"\a_ttl_ms\"k\n" +
+	"\a_ttl_ms\"\x83\x01\n" +
 	"\x03Add\x12\x14\n" +
 	"\x05delta\x18\x01 \x01(\x12R\x05delta\x12\x19\n" +
 	"\x05floor\x18\x02 \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x1d\n" +
-	"\aceiling\x18\x03 \x01(\x12H\x01R\aceiling\x88\x01\x01B\b\n" +
+	"\aceiling\x18\x03 \x01(\x12H\x01R\aceiling\x88\x01\x01\x12\x16\n" +
+	"\x06escrow\x18\x04 \x01(\bR\x06escrowB\b\n" +
 	"\x06_floorB\n" +
 	"\n" +
 	"\b_ceiling\"w\n" +

@@ -610,7 +610,8 @@ type AbortReason_ConditionFailed_ struct {
 }
 
 type AbortReason_OutOfBounds struct {
-	// An add would take its counter below its floor or above its ceiling.
+	// An add would take its counter below its floor or above its ceiling. For an escrow add,
+	// the value is the closest to the bound that undecided adds could make it.
 	OutOfBounds *AbortReason_Counter `protobuf:"bytes,2,opt,name=out_of_bounds,json=outOfBounds,proto3,oneof"`
 }
 

@@ -30,6 +30,9 @@ const EAGER_RETRIES: u32 = 2;
 /// After this many conflicts, a remote coordinator redirects the batch to its home, because only
 /// there can its Decide queue for locks.
 const REMOTE_CONFLICTS_MAX: u32 = 5;
+/// After this many conflicts, a batch's escrow adds lock exclusively. Otherwise there might always be
+/// pending adds on which its bounds depend.
+const ESCROW_CONFLICTS_MAX: u32 = 8;
 /// How long a remote coordinator waits for the result of a Decide. Either message may be lost.
 const DECIDE_TIMEOUT: Duration = Duration::from_secs(1);
 const BACKOFF_MAX: Duration = Duration::from_millis(40);
@@ -314,10 +317,15 @@ impl<C> InflightBatch<C> {
             if vote.is_none() && is_asked && is_selected(away.partition) {
                 let (attempt, priority) = (self.attempt, self.priority);
                 let message =
-                    Message::Prepare { attempt, priority, sub_batch: self.plan.sub_batch(away) };
+                    Message::Prepare { attempt, priority, sub_batch: self.sub_batch(away) };
                 cx.actions.push(TxnAction::Send { to: away.partition, message, is_resend });
             }
         }
+    }
+
+    fn sub_batch(&self, meta: &SubBatchMeta) -> SubBatch {
+        let sub_batch = self.plan.sub_batch(meta);
+        if self.conflicts < ESCROW_CONFLICTS_MAX { sub_batch } else { sub_batch.without_escrow() }
     }
 
     fn propose(&mut self, cx: &mut TxnContext<C>) {
@@ -352,7 +360,7 @@ impl<C> InflightBatch<C> {
             }
         }
         let (combined, sub_batch) = match first_reason {
-            None => (Ok(results), self.plan.sub_batch(&self.plan.own)),
+            None => (Ok(results), self.sub_batch(&self.plan.own)),
             Some(reason) => (Err(reason.clone()), SubBatch::id_only(self.plan.id_at_home())),
         };
         let (attempt, priority) = (self.attempt, self.priority);

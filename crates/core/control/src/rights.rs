@@ -114,7 +114,9 @@ impl<'a> Permission<'a> {
                 Mutation::Put { .. } | Mutation::Delete => {}
                 // An add also reads: its receipt, or the reason for its abort, can reveal the
                 // counter.
-                Mutation::Add(_) => check(Self::table(Read, &write.key.table))?,
+                Mutation::Add(_) | Mutation::Escrow(_) => {
+                    check(Self::table(Read, &write.key.table))?
+                }
             }
         }
         for append in events {

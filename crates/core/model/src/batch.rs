@@ -1,5 +1,6 @@
 //! The batch, which is Kore's transaction: one request that checks, reads, writes and publishes.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -72,6 +73,8 @@ pub enum Mutation {
     },
     Delete,
     Add(Add),
+    /// A bounded add that runs concurrently with other adds, and so returns no sum.
+    Escrow(Add),
 }
 
 /// Adds to a counter, which is a value that holds a signed 64-bit integer as decimal text. An
@@ -130,9 +133,20 @@ impl Key {
     }
 }
 
+impl Mutation {
+    pub fn add(add: Add, is_escrow: bool) -> Self {
+        if is_escrow { Self::Escrow(add) } else { Self::Add(add) }
+    }
+}
+
 impl Add {
     pub fn unbounded(delta: i64) -> Self {
         Self { delta, floor: None, ceiling: None }
+    }
+
+    /// The sums that it allows.
+    pub fn bounds(&self) -> RangeInclusive<i64> {
+        self.floor.unwrap_or(i64::MIN)..=self.ceiling.unwrap_or(i64::MAX)
     }
 
     pub fn is_bounded(&self) -> bool {
@@ -192,6 +206,11 @@ impl Batch {
 
     pub fn add(self, key: Key, add: Add) -> Self {
         self.write(key, Mutation::Add(add))
+    }
+
+    /// Adds to a counter within bounds, without waiting for other adds and without learning the sum.
+    pub fn escrow(self, key: Key, add: Add) -> Self {
+        self.write(key, Mutation::Escrow(add))
     }
 
     pub fn append(mut self, stream: impl Into<Name>, event: Event) -> Self {

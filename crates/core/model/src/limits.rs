@@ -159,10 +159,10 @@ fn check_mutation(mutation: &Mutation) -> Result<usize, Invalid> {
             ttl.map(check_lifetime).transpose()?;
             check_value(value)
         }
-        Mutation::Add(add) if add.floor.zip(add.ceiling).is_some_and(|(low, high)| low > high) => {
+        Mutation::Add(add) | Mutation::Escrow(add) if add.bounds().is_empty() => {
             malformed("a counter's floor is above its ceiling")
         }
-        Mutation::Add(_) | Mutation::Delete => Ok(0),
+        Mutation::Add(_) | Mutation::Escrow(_) | Mutation::Delete => Ok(0),
     }
 }
 

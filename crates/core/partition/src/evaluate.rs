@@ -7,11 +7,9 @@ use bytes::Bytes;
 use derive_more::From;
 use kore_model::start_offsets::START_OFFSETS_ID;
 use kore_model::{
-    AbortReason, Add, CommittedOffset, EventOffset, FoundState, Offset, Version, WriteResult,
-    limits,
+    AbortReason, CommittedOffset, EventOffset, FoundState, Offset, Version, WriteResult, limits,
 };
 
-use crate::locks::{LockMode, LockTarget};
 use crate::output::Outputs;
 use crate::part::{ChangeRef, ExpectRef};
 use crate::results::PartResult;
@@ -74,7 +72,12 @@ impl Partition {
                 }
                 BatchPart::Write(key, change) => {
                     let written = match change {
-                        ChangeRef::Add(add) => self.evaluate_add(attempt, number, key, &add)?,
+                        ChangeRef::Add(add) if add.is_bounded() => {
+                            self.evaluate_exclusive_add(number, key, &add)?
+                        }
+                        ChangeRef::Add(add) | ChangeRef::Escrow(add) => {
+                            self.evaluate_shared_add(attempt, number, key, &add)?
+                        }
                         _ => WriteResult::Version(self.next_version()),
                     };
                     results.push(number, PartResult::Write(written));
@@ -119,50 +122,6 @@ impl Partition {
         }
     }
 
-    fn evaluate_add(
-        &mut self,
-        attempt: Attempt,
-        write: u32,
-        key: KeyRef,
-        add: &Add,
-    ) -> Result<WriteResult, EvalError> {
-        let current = self.counter(key).ok_or(AbortReason::NotACounter { write })?;
-        if !add.is_bounded() && self.could_overflow(attempt, key, current, add.delta) {
-            rare!("pending adds could overflow");
-            return Err(EvalError::Conflict);
-        }
-        let value =
-            current.checked_add(add.delta).ok_or(AbortReason::Overflow { write, current })?;
-        if !add.is_bounded() {
-            return Ok(WriteResult::Added);
-        }
-        if !(add.floor.unwrap_or(i64::MIN)..=add.ceiling.unwrap_or(i64::MAX)).contains(&value) {
-            return Err(AbortReason::OutOfBounds { write, current }.into());
-        }
-        Ok(WriteResult::Counter { version: self.next_version(), value })
-    }
-
-    /// Whether this add could overflow the counter if some of the adds that are pending on it
-    /// commit too.
-    fn could_overflow(&self, attempt: Attempt, key: KeyRef, current: i64, delta: i64) -> bool {
-        let queue = self.locks.queue(LockTarget::row(key)).iter();
-        let mut pending = queue
-            .filter(|(other, _)| *other != attempt && self.pending_vote(*other).is_some())
-            .filter_map(
-                |(_, mode)| if let LockMode::Add(delta) = mode { Some(*delta) } else { None },
-            )
-            .peekable();
-        pending.peek().is_some()
-            && (pending.filter(|other| other.signum() == delta.signum()).chain([delta]))
-                .try_fold(current, i64::checked_add)
-                .is_none()
-    }
-
-    /// The counter's value, which is 0 for an absent row, or `None` if the value is not a number.
-    fn counter(&self, key: KeyRef) -> Option<i64> {
-        self.row(key).map_or(Some(0), |row| str::from_utf8(row.value).ok()?.parse().ok())
-    }
-
     /// The committed offset in a group's row. A group that has committed none is at offset 0.
     fn committed_offset(&self, key: KeyRef) -> Offset {
         self.row(key)
@@ -170,7 +129,7 @@ impl Partition {
             .unwrap_or_default()
     }
 
-    fn next_version(&mut self) -> Version {
+    pub(crate) fn next_version(&mut self) -> Version {
         Version(self.next_position().0)
     }
 
@@ -220,7 +179,7 @@ impl Partition {
         let sum;
         let (value, expires) = match change {
             ChangeRef::Put { value, ttl } => (value, ttl.map(|ttl| self.time_bounds.latest + ttl)),
-            ChangeRef::Add(add) => {
+            ChangeRef::Add(add) | ChangeRef::Escrow(add) => {
                 let value = self.counter(key).and_then(|current| current.checked_add(add.delta));
                 sum = value.expect("the add was evaluated").to_string();
                 (sum.as_bytes(), self.row(key).and_then(|row| row.expires))

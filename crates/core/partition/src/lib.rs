@@ -12,6 +12,7 @@
 mod changes;
 mod checkpoint;
 mod command;
+mod counter;
 mod entry;
 mod epoch;
 mod evaluate;

@@ -35,7 +35,7 @@ impl Partition {
             return LocalRead::Dropped;
         }
         for (position, mode) in self.pending_writes(LockTarget::row(key)) {
-            if matches!(mode, LockMode::Add(_)) {
+            if mode.is_shared_add() {
                 return LocalRead::Lock;
             } else if position <= began {
                 return LocalRead::Wait;

@@ -25,13 +25,18 @@ pub(crate) struct LockTarget(u64);
 pub(crate) enum LockMode {
     /// For conditions and reads.
     Read,
-    /// For unbounded adds and appended events, which commute. The number is the add's delta.
+    /// For unbounded adds, escrow adds and appended events, which commute. The number is the add's delta.
     Add(i64),
     /// For bounded adds, which must see the exact sum.
     Update,
     /// For puts, deletes, offset commits and the request ID. It is held until all the batch's
     /// events have offsets.
     Replace,
+    /// Held beside [`Self::Add`] by an escrow add. No other add may let the counter's least possible
+    /// value fall below this.
+    Floor(i64),
+    /// The same for its greatest possible value.
+    Ceiling(i64),
 }
 
 /// One lock that a sub-batch needs.
@@ -41,7 +46,8 @@ pub(crate) struct Lock {
     pub mode: LockMode,
 }
 
-/// A [`Lock`] as it is encoded in a sub-batch: 8 bytes of target, 1 of mode and 8 of delta.
+/// A [`Lock`] as it is encoded in a sub-batch: 8 bytes of target, 1 of mode and 8 of the
+/// mode's number.
 pub(crate) type PackedLock = [u8; 17];
 
 /// The queue of holders and waiters for each target that is locked.
@@ -70,7 +76,10 @@ impl Lock {
         parts: impl Iterator<Item = &'a BatchPart<'a>>,
     ) -> SmallVec<[Self; 4]> {
         let mut locks = SmallVec::<[_; 4]>::from_iter(id.map(Self::of_id));
-        locks.extend(parts.map(Self::of_part));
+        for part in parts {
+            locks.push(Self::of_part(part));
+            locks.extend(Self::of_bounds(part));
+        }
         locks.sort_unstable_by_key(|lock| (lock.target, Reverse(lock.mode)));
         locks.dedup_by(|it, kept| it == kept || *kept == Self { mode: LockMode::Replace, ..*it });
         locks
@@ -96,16 +105,36 @@ impl Lock {
         Self { target, mode }
     }
 
+    /// The locks that guard an escrow add's bounds. The least possible value counts the add's own
+    /// delta only if that is negative, so a positive one lowers the floor. A ceiling is the reverse.
+    fn of_bounds(part: &BatchPart) -> SmallVec<[Self; 2]> {
+        let BatchPart::Write(key, ChangeRef::Escrow(add)) = *part else { return SmallVec::new() };
+        let floor = add.floor.map(|it| LockMode::Floor(it.saturating_sub(add.delta.max(0))));
+        let ceiling = add.ceiling.map(|it| LockMode::Ceiling(it.saturating_sub(add.delta.min(0))));
+        let target = LockTarget::row(key);
+        floor.into_iter().chain(ceiling).map(|mode| Self { target, mode }).collect()
+    }
+
+    /// This lock, made exclusive if it guards a bound.
+    pub fn without_escrow(self) -> Self {
+        match self.mode {
+            LockMode::Floor(_) | LockMode::Ceiling(_) => Self { mode: LockMode::Update, ..self },
+            _ => self,
+        }
+    }
+
     pub fn pack(self) -> PackedLock {
-        let (mode, delta) = match self.mode {
+        let (mode, number) = match self.mode {
             LockMode::Read => (0, 0),
             LockMode::Add(delta) => (1, delta),
             LockMode::Update => (2, 0),
             LockMode::Replace => (3, 0),
+            LockMode::Floor(floor) => (4, floor),
+            LockMode::Ceiling(ceiling) => (5, ceiling),
         };
         let mut packed = [mode; _];
         packed[..8].copy_from_slice(&self.target.0.to_le_bytes());
-        packed[9..].copy_from_slice(&delta.to_le_bytes());
+        packed[9..].copy_from_slice(&number.to_le_bytes());
         packed
     }
 
@@ -115,6 +144,8 @@ impl Lock {
             0 => LockMode::Read,
             1 => LockMode::Add(i64::from_le_bytes(word(9))),
             2 => LockMode::Update,
+            4 => LockMode::Floor(i64::from_le_bytes(word(9))),
+            5 => LockMode::Ceiling(i64::from_le_bytes(word(9))),
             _ => LockMode::Replace,
         };
         Self { target: LockTarget(u64::from_le_bytes(word(0))), mode }
@@ -127,11 +158,17 @@ impl LockMode {
             ChangeRef::Put { .. } | ChangeRef::Delete => LockMode::Replace,
             ChangeRef::Add(add) if add.is_bounded() => LockMode::Update,
             ChangeRef::Add(add) => LockMode::Add(add.delta),
+            ChangeRef::Escrow(add) => LockMode::Add(add.delta),
         }
     }
 
+    pub fn is_shared_add(self) -> bool {
+        matches!(self, Self::Add(_) | Self::Floor(_) | Self::Ceiling(_))
+    }
+
     fn conflicts_with(self, other: Self) -> bool {
-        !matches!((self, other), (Self::Read, Self::Read) | (Self::Add(_), Self::Add(_)))
+        let are_reads = (self, other) == (Self::Read, Self::Read);
+        !(are_reads || (self.is_shared_add() && other.is_shared_add()))
     }
 }
 

@@ -62,6 +62,7 @@ pub enum ChangeRef<'a> {
     },
     Delete,
     Add(Add),
+    Escrow(Add),
 }
 
 /// A borrowed [`Event`].
@@ -83,7 +84,11 @@ impl BatchPart<'_> {
 
     /// Whether it would add a row or an event.
     pub fn adds(&self) -> bool {
-        matches!(self, Self::Event(..) | Self::Write(_, ChangeRef::Put { .. } | ChangeRef::Add(_)))
+        matches!(
+            self,
+            Self::Event(..)
+                | Self::Write(_, ChangeRef::Put { .. } | ChangeRef::Add(_) | ChangeRef::Escrow(_))
+        )
     }
 
     pub(crate) fn collection(&self) -> Collection {
@@ -131,6 +136,7 @@ impl<'a> From<&'a Mutation> for ChangeRef<'a> {
             Mutation::Put { value, ttl } => Self::Put { value, ttl: *ttl },
             Mutation::Delete => Self::Delete,
             Mutation::Add(add) => Self::Add(*add),
+            Mutation::Escrow(add) => Self::Escrow(*add),
         }
     }
 }

@@ -135,6 +135,18 @@ impl SubBatch {
         Self::new(SubBatchHeader { id, read_limit: None }, &[])
     }
 
+    /// The same sub-batch, whose escrow adds lock their keys exclusively. They then wait for the
+    /// pending adds, and see the exact sum.
+    pub fn without_escrow(self) -> Self {
+        let open = self.open();
+        if open.locks().all(|lock| lock == lock.without_escrow()) {
+            return self;
+        }
+        let header = &self.0[..self.len() - open.parts.len() - size_of_val(open.locks)];
+        let locks: Vec<_> = open.locks().map(|lock| lock.without_escrow().pack()).collect();
+        Self([header, locks.as_flattened(), open.parts].concat().into())
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.0.len()
     }

@@ -138,7 +138,10 @@ impl From<Write> for pb::Write {
             }
             Mutation::Delete => write::Mutation::Delete(Unit {}),
             Mutation::Add(Add { delta, floor, ceiling }) => {
-                write::Mutation::Add(pb::Add { delta, floor, ceiling })
+                write::Mutation::Add(pb::Add { delta, floor, ceiling, escrow: false })
+            }
+            Mutation::Escrow(Add { delta, floor, ceiling }) => {
+                write::Mutation::Add(pb::Add { delta, floor, ceiling, escrow: true })
             }
         };
         Self { key: Some(write.key.into()), mutation: Some(change) }
@@ -154,8 +157,8 @@ impl TryFrom<pb::Write> for Write {
                 Mutation::Put { value, ttl: ttl_ms.map(Duration::from_millis) }
             }
             write::Mutation::Delete(_) => Mutation::Delete,
-            write::Mutation::Add(pb::Add { delta, floor, ceiling }) => {
-                Mutation::Add(Add { delta, floor, ceiling })
+            write::Mutation::Add(pb::Add { delta, floor, ceiling, escrow }) => {
+                Mutation::add(Add { delta, floor, ceiling }, escrow)
             }
         };
         Ok(Self { key: required(write.key, "a write's key")?.into(), mutation: change })

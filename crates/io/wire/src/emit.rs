@@ -141,10 +141,13 @@ impl FieldWriter<'_> {
                 it.bytes(1, value).each(*ttl, |it, ttl| it.varint(2, millis(ttl)))
             }),
             Mutation::Delete => self.unit(3),
-            Mutation::Add(add) => self.message(4, |it| {
+            Mutation::Add(add) | Mutation::Escrow(add) => self.message(4, |it| {
                 it.signed(1, add.delta)
                     .each(add.floor, |it, floor| it.signed(2, floor))
                     .each(add.ceiling, |it, ceiling| it.signed(3, ceiling))
+                    .each(matches!(change, Mutation::Escrow(_)).then_some(true), |it, yes| {
+                        it.varint(4, yes)
+                    })
             }),
         }
     }

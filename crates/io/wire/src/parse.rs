@@ -103,7 +103,8 @@ impl FieldReader<'_> {
 
     fn add(&mut self) -> Option<Mutation> {
         let delta = self.signed(1).unwrap_or(0);
-        Some(Mutation::Add(Add { delta, floor: self.signed(2), ceiling: self.signed(3) }))
+        let add = Add { delta, floor: self.signed(2), ceiling: self.signed(3) };
+        Some(Mutation::add(add, self.varint(4).is_some_and(|it| it != 0)))
     }
 
     fn append(&mut self) -> Option<Append> {

@@ -53,6 +53,7 @@ fn calls() -> Vec<Call> {
         .put_with_ttl(key.clone(), "paid", Duration::from_secs(30))
         .delete(key.clone())
         .add(key.clone(), Add { delta: i64::MIN, floor: Some(0), ceiling: None })
+        .escrow(key.clone(), Add { delta: 1, floor: None, ceiling: Some(5) })
         .append(
             "payments",
             Event { key: None, value: Some("".into()), headers, created: Some(Timestamp(7)) },

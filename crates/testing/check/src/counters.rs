@@ -14,6 +14,7 @@ pub fn check(keys: &[Key], operations: &Operations, findings: &Findings) {
     keys.par_iter().filter(|key| key.is_counter()).for_each(|key| {
         check_range(key, operations, findings);
         check_steps(key, operations, findings);
+        check_bounds(key, operations, findings);
     });
     check_totals(&counters, operations, findings);
 }
@@ -48,14 +49,9 @@ fn check_range(key: &Key, operations: &Operations, findings: &Findings) {
     };
     let ((surely_up, maybe_up), (surely_down, maybe_down)) = (signed(1), signed(-1));
 
-    let read = key.sights.iter().filter_map(|&(op, saw)| match saw {
-        Saw::Absent => Some((op, 0)),
-        Saw::Sum(sum) => Some((op, sum)),
-        Saw::Present { value, .. } => Some((op, value?.parse().ok()?)),
-    });
     let added_to =
         key.writes.iter().filter_map(|add| Some((add.op, add.written.sum? - delta(add))));
-    for (op, sum) in read.chain(added_to) {
+    for (op, sum) in sums_read(key).chain(added_to) {
         let op = &operations[op];
         let (began, ended) = (op.sent, op.known.saturating_add(1));
         let low = surely_up.before(began) + maybe_down.before(ended);
@@ -66,6 +62,31 @@ fn check_range(key: &Key, operations: &Operations, findings: &Findings) {
     }
 }
 
+fn sums_read(key: &Key) -> impl Iterator<Item = (OpId, i64)> {
+    key.sights.iter().filter_map(|&(op, saw)| match saw {
+        Saw::Absent => Some((op, 0)),
+        Saw::Sum(sum) => Some((op, sum)),
+        Saw::Present { value, .. } => Some((op, value?.parse().ok()?)),
+    })
+}
+
+/// A counter is never read beyond a bound that all the adds in that direction had. This covers escrow
+/// adds, which return no sum.
+fn check_bounds(key: &Key, operations: &Operations, findings: &Findings) {
+    let (mut low, mut high) = (0, 0);
+    for write in &key.writes {
+        match *write.change {
+            Change::Add { delta: ..0, floor, .. } => low = low.min(floor.unwrap_or(i64::MIN)),
+            Change::Add { ceiling, .. } => high = high.max(ceiling.unwrap_or(i64::MAX)),
+            Change::Put { .. } | Change::Delete => return,
+        }
+    }
+    for (op, sum) in sums_read(key).filter(|(_, sum)| !(low..=high).contains(sum)) {
+        let op = &operations[op];
+        found!(findings, WrongSum, "{op} found {} at {sum}, beyond {low}..={high}", key.name);
+    }
+}
+
 /// Each add keeps its bounds, and where all were answered with sums, builds on the one before.
 fn check_steps(key: &Key, operations: &Operations, findings: &Findings) {
     let mut adds: Vec<&Write> = key.writes.iter().collect();
@@ -73,7 +94,7 @@ fn check_steps(key: &Key, operations: &Operations, findings: &Findings) {
     let all_answered = adds.iter().all(|add| add.written.sum.is_some());
     let mut before = 0;
     for add in adds {
-        let (&Change::Add { delta, floor, ceiling }, Some(sum)) = (add.change, add.written.sum)
+        let (&Change::Add { delta, floor, ceiling, .. }, Some(sum)) = (add.change, add.written.sum)
         else {
             continue;
         };

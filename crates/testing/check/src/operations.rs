@@ -270,9 +270,11 @@ impl<'h> Saw<'h> {
                 let saw = Self::Present { version: Some(*version), value: value.as_deref() };
                 Some((key(condition)?, saw))
             }
-            AbortReason::OutOfBounds { write, current } => {
-                Some((&batch.writes[*write].0, Self::Sum(*current)))
-            }
+            AbortReason::OutOfBounds { write, current } => match &batch.writes[*write] {
+                // This gives only a limit, which may count adds that never committed.
+                (_, Change::Add { escrow: true, .. }) => None,
+                (key, _) => Some((key, Self::Sum(*current))),
+            },
             AbortReason::NextOffset { .. } | AbortReason::Fenced | AbortReason::Other(_) => None,
         }
     }

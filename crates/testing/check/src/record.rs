@@ -163,9 +163,18 @@ pub enum Condition {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Change {
-    Put { value: Text, ttl: Option<Micros> },
+    Put {
+        value: Text,
+        ttl: Option<Micros>,
+    },
     Delete,
-    Add { delta: i64, floor: Option<i64>, ceiling: Option<i64> },
+    Add {
+        delta: i64,
+        floor: Option<i64>,
+        ceiling: Option<i64>,
+        #[serde(default)]
+        escrow: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -66,7 +66,7 @@ fn is_reason(reason: &AbortReason, batch: &Batch) -> bool {
             matches!(batch.conditions[condition], Condition::NextOffset(_, n) if n != offset)
         }
         AbortReason::OutOfBounds { write, current } => match batch.writes[write].1 {
-            Change::Add { delta, floor, ceiling } => {
+            Change::Add { delta, floor, ceiling, .. } => {
                 let sum = current.saturating_add(delta);
                 sum < floor.unwrap_or(i64::MIN) || sum > ceiling.unwrap_or(i64::MAX)
             }

@@ -111,8 +111,9 @@ fn change(change: &Mutation) -> record::Change {
             record::Change::Put { value: label(value), ttl: ttl.map(micros) }
         }
         Mutation::Delete => record::Change::Delete,
-        Mutation::Add(add) => {
-            record::Change::Add { delta: add.delta, floor: add.floor, ceiling: add.ceiling }
+        Mutation::Add(add) | Mutation::Escrow(add) => {
+            let escrow = matches!(change, Mutation::Escrow(_));
+            record::Change::Add { delta: add.delta, floor: add.floor, ceiling: add.ceiling, escrow }
         }
     }
 }

@@ -147,11 +147,14 @@ impl Hostile<'_> {
             0 | 1 => Mutation::Put { value: self.value()?, ttl: self.maybe(Self::span)? },
             2 => Mutation::Delete,
             3 | 4 => Mutation::Add(Add::unbounded(self.signed()?)),
-            _ => Mutation::Add(Add {
-                delta: self.signed()?,
-                floor: self.maybe(Self::signed)?,
-                ceiling: self.maybe(Self::signed)?,
-            }),
+            kind => Mutation::add(
+                Add {
+                    delta: self.signed()?,
+                    floor: self.maybe(Self::signed)?,
+                    ceiling: self.maybe(Self::signed)?,
+                },
+                kind % 2 == 0,
+            ),
         })
     }
 

@@ -87,6 +87,9 @@ Examples:
         /// Abort the add if the sum would be above this
         #[arg(long, value_name = "N")]
         ceiling: Option<i64>,
+        /// Keep the bounds without waiting for other adds, and so print no sum
+        #[arg(long)]
+        escrow: bool,
     },
     #[command(flatten)]
     Scan(scan::Verb),
@@ -170,8 +173,9 @@ impl Verb {
             }
             Self::Scan(verb) => verb.run(connection, output).await,
             Self::Delete(target) => target.write(Mutation::Delete, connection, output).await,
-            Self::Add { target, delta, floor, ceiling } => {
-                target.write(Mutation::Add(Add { delta, floor, ceiling }), connection, output).await
+            Self::Add { target, delta, floor, ceiling, escrow } => {
+                let add = Mutation::add(Add { delta, floor, ceiling }, escrow);
+                target.write(add, connection, output).await
             }
         }
     }

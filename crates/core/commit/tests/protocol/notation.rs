@@ -69,6 +69,7 @@ fn with_part(mut batch: Batch, part: &str) -> Result<Batch> {
             batch.put_with_ttl(key(word)?, bytes(value), humantime::parse_duration(ttl)?)
         }
         ["delete", word] => batch.delete(key(word)?),
+        ["escrow", word, delta, ref bounds @ ..] => batch.escrow(key(word)?, add(delta, bounds)?),
         ["add", word, delta, ref bounds @ ..] => batch.add(key(word)?, add(delta, bounds)?),
         ["emit", word] => {
             let event = Event { value: Some(bytes(word)), ..Event::default() };

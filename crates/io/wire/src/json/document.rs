@@ -74,6 +74,8 @@ enum Part {
         delta: i64,
         floor: Option<i64>,
         ceiling: Option<i64>,
+        #[serde(default)]
+        escrow: bool,
     },
     Append {
         stream: Name,
@@ -128,8 +130,9 @@ fn with_part(mut batch: Batch, part: Part) -> Batch {
         Part::Delete { table, key, routing_key } => {
             batch.delete(table_key(table, key, routing_key))
         }
-        Part::Add { table, key, routing_key, delta, floor, ceiling } => {
-            batch.add(table_key(table, key, routing_key), Add { delta, floor, ceiling })
+        Part::Add { table, key, routing_key, delta, floor, ceiling, escrow } => {
+            let add = Mutation::add(Add { delta, floor, ceiling }, escrow);
+            batch.write(table_key(table, key, routing_key), add)
         }
         Part::Append { stream, partition, key, value, headers } => {
             let header =

@@ -51,7 +51,9 @@ pub fn batch(words: &str) -> Batch {
         } else if let Some((key, delta)) = word.split_once('+') {
             let floor = delta.ends_with('!').then_some(0);
             let delta = delta.trim_end_matches('!').parse().unwrap();
-            batch.writes.push((key.into(), Change::Add { delta, floor, ceiling: None }));
+            batch
+                .writes
+                .push((key.into(), Change::Add { delta, floor, ceiling: None, escrow: false }));
         } else {
             let (partition, value) = word.split_once(':').expect("a word of the batch language");
             let event = Event { key: "k".into(), value: value.into() };

@@ -21,7 +21,7 @@ pub async fn any(mut actor: Actor) {
         0..30 => update_order(actor).await,
         30..42 => transfer_by_versions(actor).await,
         42..54 => transfer_by_adds(actor).await,
-        54..60 => count_stock(actor).await,
+        54..60 => count_stock(actor).await.and(count_stock_in_escrow(actor).await),
         60..80 => use_registers(actor).await,
         80..85 => watch_a_commit(actor).await,
         85..93 => take_lease(actor).await,
@@ -112,6 +112,20 @@ async fn count_stock(actor: &mut Actor) -> Option<()> {
     for key in pair {
         let delta = actor.rng.random_range(-5..=5);
         batch = batch.add(key, Add { delta, floor: Some(0), ceiling: Some(20) });
+    }
+    actor.commit(batch).await.map(drop)
+}
+
+/// The same with escrow adds. They return no sum, so the counters are also read.
+async fn count_stock_in_escrow(actor: &mut Actor) -> Option<()> {
+    let (all, pair) = accounts(actor, "supply");
+    if actor.chance(30) {
+        return actor.get_many(&all).await.map(drop);
+    }
+    let mut batch = Batch::new();
+    for key in pair {
+        let delta = actor.rng.random_range(-5..=5);
+        batch = batch.escrow(key, Add { delta, floor: Some(0), ceiling: Some(10) });
     }
     actor.commit(batch).await.map(drop)
 }

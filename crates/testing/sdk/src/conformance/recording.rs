@@ -271,7 +271,7 @@ fn change(write: &Write) -> (&Key, record::Change) {
         }
         Write::Delete { ref key } => (key, record::Change::Delete),
         Write::Add { ref key, delta, floor, ceiling } => {
-            (key, record::Change::Add { delta, floor, ceiling })
+            (key, record::Change::Add { delta, floor, ceiling, escrow: false })
         }
     }
 }

@@ -236,7 +236,7 @@ impl<'a> Cell<'a> {
             Some(Mutation::Put { value, ttl }) => {
                 Self { value: Some(Value::of(value)), version, mortal_from: ttl.map(|t| born + t) }
             }
-            Some(Mutation::Add(add)) => {
+            Some(Mutation::Add(add) | Mutation::Escrow(add)) => {
                 let sum = self.counter()?.checked_add(add.delta)?;
                 let value = Some(Value::Counter(sum));
                 allows(*add, sum.into()).then_some(Self { value, version, ..self })?
@@ -264,6 +264,8 @@ impl<'a> Cell<'a> {
             Seen::Value(seen) => self.value == Some(Value::of(seen)),
             Seen::OtherThan(other) => self.value != Some(Value::of(other)),
             Seen::Counter(seen) => self.counter() == Some(seen),
+            Seen::AtMost(most) => self.counter().is_some_and(|it| it <= most),
+            Seen::AtLeast(least) => self.counter().is_some_and(|it| it >= least),
             Seen::NotACounter => self.counter().is_none(),
         }
     }

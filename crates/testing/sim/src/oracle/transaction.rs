@@ -38,6 +38,8 @@ pub enum Seen<'a> {
     Value(&'a Bytes),
     OtherThan(&'a Bytes),
     Counter(i64),
+    AtMost(i64),
+    AtLeast(i64),
     NotACounter,
 }
 
@@ -106,6 +108,7 @@ impl<'a> Transaction<'a> {
                     Some(version)
                 }
                 (Mutation::Add(add), WriteResult::Added) if !add.is_bounded() => None,
+                (Mutation::Escrow(_), WriteResult::Added) => None,
                 (Mutation::Add(add), WriteResult::Counter { version, value })
                     if add.is_bounded() =>
                 {
@@ -121,7 +124,10 @@ impl<'a> Transaction<'a> {
     /// An aborted batch counts as a read of whatever made it abort.
     fn aborted(mut self, batch: &'a Batch, reason: &'a AbortReason) -> Judgement<Self> {
         let add = |write: u32| match batch.writes.get(write as usize) {
-            Some(kore_model::Write { key, mutation: Mutation::Add(add) }) => Some((key, *add)),
+            Some(kore_model::Write {
+                key,
+                mutation: Mutation::Add(add) | Mutation::Escrow(add),
+            }) => Some((key, *add)),
             _ => None,
         };
         let blamed = match *reason {
@@ -140,7 +146,9 @@ impl<'a> Transaction<'a> {
             }
             AbortReason::OutOfBounds { write, current } => add(write)
                 .filter(|(_, add)| !allows(*add, i128::from(current) + i128::from(add.delta)))
-                .map(|(key, _)| (key, vec![Seen::Counter(current)])),
+                .map(|(key, _)| {
+                    (key, vec![out_of_bounds(&batch.writes[write as usize].mutation, current)])
+                }),
             AbortReason::Overflow { write, current } => add(write)
                 .filter(|(_, add)| current.checked_add(add.delta).is_none())
                 .map(|(key, _)| (key, vec![Seen::Counter(current)])),
@@ -186,6 +194,18 @@ impl<'a> Transaction<'a> {
 pub fn allows(add: Add, sum: i128) -> bool {
     add.floor.is_none_or(|floor| sum >= floor.into())
         && add.ceiling.is_none_or(|ceiling| sum <= ceiling.into())
+}
+
+/// What an add that was out of bounds says of its counter. An escrow add gives only a limit.
+fn out_of_bounds(mutation: &Mutation, current: i64) -> Seen<'static> {
+    let sum = |add: &Add| i128::from(current) + i128::from(add.delta);
+    match mutation {
+        Mutation::Escrow(add) if add.floor.is_some_and(|it| sum(add) < it.into()) => {
+            Seen::AtMost(current)
+        }
+        Mutation::Escrow(_) => Seen::AtLeast(current),
+        _ => Seen::Counter(current),
+    }
 }
 
 /// What a key must have held for `expect` to fail with `found`, if it can.

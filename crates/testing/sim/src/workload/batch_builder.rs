@@ -47,11 +47,13 @@ impl BatchBuilder<'_> {
     fn needs_a_trace(&self, id: &RequestId, now: Time) -> bool {
         let soon = wall_clock(now + FOR_EVER / 2);
         let writes = &self.batch.writes;
-        let is_unbounded =
-            |change: &Mutation| matches!(change, Mutation::Add(add) if !add.is_bounded());
+        let has_no_version = |change: &Mutation| match change {
+            Mutation::Add(add) => !add.is_bounded(),
+            other => matches!(other, Mutation::Escrow(_)),
+        };
         self.workload.recent_ids.contains(id)
             || matches!(id, RequestId::Generated(id) if id.created() + self.workload.id_window < soon)
-            || (!writes.is_empty() && writes.iter().all(|write| is_unbounded(&write.mutation)))
+            || (!writes.is_empty() && writes.iter().all(|write| has_no_version(&write.mutation)))
             || writes.iter().any(|write| write.key.table != TABLE)
     }
 

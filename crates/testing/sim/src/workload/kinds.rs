@@ -22,9 +22,10 @@ pub enum Kind {
     Scratch,
     Get,
     EndOffset,
+    Stock,
 }
 
-pub const KINDS: [Kind; 14] = {
+pub const KINDS: [Kind; 15] = {
     use Kind::*;
     [
         OrderUpdate,
@@ -41,6 +42,7 @@ pub const KINDS: [Kind; 14] = {
         Scratch,
         Get,
         EndOffset,
+        Stock,
     ]
 };
 
@@ -57,6 +59,10 @@ impl BatchBuilder<'_> {
             Kind::Audit => self.audit(),
             Kind::FanOut => self.fan_out(),
             Kind::AppendAtOffset => self.append_at_offset(),
+            Kind::Stock if self.rng().percent(10) => {
+                return Request::Get(self.key_among("stock", 1));
+            }
+            Kind::Stock => self.draw_on_stock(),
             Kind::Count => self.count(),
             Kind::CountNearOverflow => self.count_near_overflow(),
             Kind::Tally if self.rng().percent(30) => {
@@ -149,6 +155,19 @@ impl BatchBuilder<'_> {
     fn tally(&mut self) {
         let (key, delta) = (self.key_among("tally", 1), self.rng().within(1..=999_999));
         self.write(key, Mutation::Add(Add::unbounded(delta)));
+        let (stream, partition) = self.stream_partition();
+        self.append(stream, Some(partition), None);
+    }
+
+    /// Many homes draw on one stock, which is often at a bound, and pay into it.
+    fn draw_on_stock(&mut self) {
+        let (key, delta) = (self.key_among("stock", 1), self.rng().within(-60..60));
+        let (floor, ceiling) = (
+            self.rng().pick(&[Some(0), Some(10), None]),
+            self.rng().pick(&[Some(100), Some(90), None]),
+        );
+        let is_escrow = self.rng().percent(90);
+        self.write(key, Mutation::add(Add { delta, floor, ceiling }, is_escrow));
         let (stream, partition) = self.stream_partition();
         self.append(stream, Some(partition), None);
     }

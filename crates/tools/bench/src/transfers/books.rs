@@ -20,7 +20,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::job::TABLE;
 use crate::verify::{Findings, Violation};
 
-pub const OPENING_BALANCE: i64 = 1_000_000;
 /// Beyond these, reading every account at one instant would be more of the load than a check on it.
 const SNAPSHOT_ACCOUNTS_MAX: usize = 256;
 const SNAPSHOT_BYTES_MAX: usize = 1 << 20;
@@ -29,6 +28,7 @@ const SNAPSHOT_BYTES_MAX: usize = 1 << 20;
 #[derive(Debug)]
 pub struct Books {
     accounts: Vec<Account>,
+    pub opening_balance: i64,
     value_bytes: usize,
     /// The sum of the acknowledged events' hashes, less those of the events read back.
     unmatched: AtomicU64,
@@ -45,9 +45,15 @@ struct Account {
 pub type Leg = (usize, i64);
 
 impl Books {
-    pub fn new(accounts: usize, value_bytes: usize) -> Self {
+    pub fn new(accounts: usize, opening_balance: i64, value_bytes: usize) -> Self {
         let accounts = (0..accounts).map(|_| Account::default()).collect();
-        Self { accounts, value_bytes, unmatched: AtomicU64::new(0), findings: Mutex::default() }
+        Self {
+            accounts,
+            opening_balance,
+            value_bytes,
+            unmatched: AtomicU64::new(0),
+            findings: Mutex::default(),
+        }
     }
 
     pub fn key(account: usize) -> Key {
@@ -115,7 +121,7 @@ impl Books {
     pub fn snapshot(&self, rows: &[Option<Row>]) {
         let read = |(account, row): (_, &Option<Row>)| self.read(account, Version(0), row.as_ref());
         let total: Option<i64> = self.accounts().zip(rows).map(read).sum();
-        let expected = OPENING_BALANCE * self.accounts.len() as i64;
+        let expected = self.opening_balance * self.accounts.len() as i64;
         if let Some(found) = total.filter(|&total| total != expected) {
             self.flag(Violation::WrongSum { of: "all accounts".into(), expected, found });
         }
@@ -123,7 +129,7 @@ impl Books {
 
     /// Takes an account once every transfer has ended.
     pub fn closing(&self, account: usize, found: Option<&Row>) {
-        let expected = OPENING_BALANCE + self.accounts[account].moved.load(Relaxed);
+        let expected = self.opening_balance + self.accounts[account].moved.load(Relaxed);
         let found = self.read(account, self.newest(account), found);
         if let Some(found) = found.filter(|&found| found != expected && self.is_settled()) {
             self.flag(Violation::WrongSum { of: format!("account {account}"), expected, found });
@@ -173,8 +179,10 @@ mod tests {
 
     /// Books in which account 0 has paid 5 to account 1, and both are at version 7.
     fn after_a_transfer() -> Books {
-        let (books, placed) =
-            (Books::new(2, 40), EventOffset { partition: StreamPartition(0), offset: Offset(0) });
+        let (books, placed) = (
+            Books::new(2, 1000, 40),
+            EventOffset { partition: StreamPartition(0), offset: Offset(0) },
+        );
         let writes = vec![WriteResult::Version(Version(7)); 2];
         let receipt = Receipt { reads: Vec::new(), writes, events: vec![placed] };
         books.committed(&[(0, -5), (1, 5)], &Event::new("key", "value"), &receipt);
@@ -182,7 +190,7 @@ mod tests {
     }
 
     fn row(books: &Books, account: usize, moved: i64, version: u64) -> Option<Row> {
-        let value = books.value(account, OPENING_BALANCE + moved);
+        let value = books.value(account, books.opening_balance + moved);
         Some(Row { value, version: Version(version), expires: None })
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_client::Client;
-use kore_model::{AbortReason, Add, Batch, Event, Expect, Instant, Outcome, Version};
+use kore_model::{AbortReason, Add, Batch, Event, Expect, Instant, Mutation, Outcome, Version};
 use rand::rngs::SmallRng;
 use rand::seq::index::sample;
 use rand::{Rng, RngCore, SeedableRng};
@@ -81,7 +81,7 @@ impl ClientLoop {
         let (legs, event) = self.draw();
         let batch = match self.mix.swap {
             true => self.swaps(client, &legs).await,
-            false => Ok(adds(&legs)),
+            false => Ok(adds(&legs, self.mix.escrow)),
         };
         let batch = match batch {
             Ok(batch) => batch.append(STREAM, event.clone()),
@@ -139,9 +139,10 @@ impl ClientLoop {
     }
 }
 
-fn adds(legs: &[Leg]) -> Batch {
+fn adds(legs: &[Leg], is_escrow: bool) -> Batch {
     legs.iter().fold(Batch::new(), |batch, &(account, delta)| {
         let floor = (delta < 0).then_some(0);
-        batch.add(Books::key(account), Add { delta, floor, ceiling: None })
+        let add = Mutation::add(Add { delta, floor, ceiling: None }, is_escrow);
+        batch.write(Books::key(account), add)
     })
 }

@@ -21,7 +21,7 @@ use kore_client::{Client, ReadPosition, Start};
 use kore_model::{Instant, Offset, Retention, StreamPartition, limits};
 use serde::Serialize;
 
-use self::books::{Books, OPENING_BALANCE};
+use self::books::Books;
 use self::client_loop::ClientLoop;
 use self::summary::Score;
 pub use self::summary::Summary;
@@ -77,6 +77,12 @@ struct Mix {
     /// Get each balance and compare-and-set it, rather than add to it
     #[arg(long)]
     swap: bool,
+    /// Take from the payer by an escrow add, which does not wait for other adds
+    #[arg(long, conflicts_with = "swap")]
+    escrow: bool,
+    /// What each account starts with. A transfer moves up to 99 for each payee
+    #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(i64).range(0..1 << 32))]
+    balance: i64,
     /// Pad each balance to this size
     #[arg(long, default_value_t = 0, requires = "swap")]
     #[arg(value_parser = between(0, limits::VALUE_BYTES as u64))]
@@ -101,7 +107,7 @@ impl Transfers {
         let testbed = Testbed::start(&self.nodes.local(self.local), 0, None)?;
         let seeds = testbed.seeds().await?;
         let client = &seeds.connect().await.map_err(Error::cannot("reach the cluster"))?;
-        let books = Arc::new(Books::new(mix.accounts, mix.value_bytes));
+        let books = Arc::new(Books::new(mix.accounts, mix.balance, mix.value_bytes));
         setup::create_table(client).await?;
         open(client, &books).await.map_err(Error::cannot("open the accounts"))?;
 
@@ -144,7 +150,7 @@ async fn share_a_client(
 async fn open(client: &Client, books: &Books) -> Result<(), kore_client::Error> {
     client.create_stream(STREAM, None, Retention::default()).await?;
     let put = |account| {
-        let value = books.value(account, OPENING_BALANCE);
+        let value = books.value(account, books.opening_balance);
         audit::retrying(move || client.put(Books::key(account), value.clone()))
     };
     stream::iter(books.accounts())

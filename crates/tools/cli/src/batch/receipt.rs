@@ -83,7 +83,7 @@ impl From<(Write, WriteResult)> for Stored {
         let change = match change {
             Mutation::Put { .. } => "put",
             Mutation::Delete => "delete",
-            Mutation::Add(_) => "add",
+            Mutation::Add(_) | Mutation::Escrow(_) => "add",
         };
         let (version, sum) = match written {
             WriteResult::Version(version) => (Some(version), None),

@@ -69,6 +69,23 @@ fn write_skew() {
 }
 
 #[test]
+fn escrow_adds_of_which_the_balance_covers_one() {
+    Scenario::new(3, 0)
+        .send(0, 0, "add balance@1 1")
+        .send(1, 0, "escrow balance@1 -1 floor 0, emit paid-ann@0")
+        .send(2, 2, "escrow balance@1 -1 floor 0, emit paid-bob@2")
+        .check();
+}
+
+#[test]
+fn an_unbounded_add_against_an_escrow_add() {
+    Scenario::new(2, 0)
+        .send(0, 0, "escrow balance@1 -1 floor -1, emit paid@0")
+        .send(1, 1, "add balance@1 -1, emit charged@0")
+        .check();
+}
+
+#[test]
 fn an_audit_of_shared_adds() {
     Scenario::new(3, 0)
         .send(0, 0, "add ann@0 -1, add bob@1 1")

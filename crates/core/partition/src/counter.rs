@@ -1,0 +1,114 @@
+//! Evaluating adds to counters.
+//!
+//! Unbounded and escrow adds share their lock, so several may be undecided at once, and any of them
+//! may commit, in any order. Such an add gets a vote only if every outcome of the others would give
+//! the same vote, and if it cannot spoil theirs (rules 8 and 11). This is O'Neil's escrow method. See
+//! `journal/other-traffic.md`.
+
+use kore_model::{AbortReason, Add, WriteResult};
+
+use crate::evaluate::EvalError;
+use crate::locks::{LockMode, LockTarget};
+use crate::{Attempt, KeyRef, Partition, rare};
+
+/// What the adds that have voted on a counter, and are not yet applied, may make of it.
+struct PendingAdds {
+    is_empty: bool,
+    /// The least and the greatest value that they can leave.
+    low: i128,
+    high: i128,
+    /// Their votes hold only while `low` and `high` stay within these.
+    floor: i64,
+    ceiling: i64,
+}
+
+impl Partition {
+    /// Evaluates an add that holds its key's lock exclusively, and so knows the sum.
+    pub(crate) fn evaluate_exclusive_add(
+        &mut self,
+        write: u32,
+        key: KeyRef,
+        add: &Add,
+    ) -> Result<WriteResult, EvalError> {
+        let current = self.counter(key).ok_or(AbortReason::NotACounter { write })?;
+        let value =
+            current.checked_add(add.delta).ok_or(AbortReason::Overflow { write, current })?;
+        if !add.bounds().contains(&value) {
+            return Err(AbortReason::OutOfBounds { write, current }.into());
+        }
+        Ok(WriteResult::Counter { version: self.next_version(), value })
+    }
+
+    /// Evaluates an unbounded add or an escrow add.
+    pub(crate) fn evaluate_shared_add(
+        &self,
+        attempt: Attempt,
+        write: u32,
+        key: KeyRef,
+        add: &Add,
+    ) -> Result<WriteResult, EvalError> {
+        let current = self.counter(key).ok_or(AbortReason::NotACounter { write })?;
+        let pending = self.pending_adds(attempt, key, current);
+        if !pending.is_empty && pending.could_overflow(add.delta) {
+            rare!("pending adds could overflow");
+            return Err(EvalError::Conflict);
+        }
+        current.checked_add(add.delta).ok_or(AbortReason::Overflow { write, current })?;
+        // Nothing overflows from here on, since every outcome has been checked.
+        let (low, high) = (pending.low as i64, pending.high as i64);
+        let (sums, bounds) = (low + add.delta..=high + add.delta, add.bounds());
+        if sums.end() < bounds.start() {
+            return Err(AbortReason::OutOfBounds { write, current: high }.into());
+        } else if sums.start() > bounds.end() {
+            return Err(AbortReason::OutOfBounds { write, current: low }.into());
+        }
+        if !bounds.contains(sums.start()) || !bounds.contains(sums.end()) {
+            rare!("an escrow add's bound depended on pending adds");
+            return Err(EvalError::Conflict);
+        }
+        if pending.could_be_spoiled_by(add.delta) {
+            rare!("an add could have taken a pending escrow add out of its bounds");
+            return Err(EvalError::Conflict);
+        }
+        Ok(WriteResult::Added)
+    }
+
+    /// The counter's value, which is 0 for an absent row, or `None` if the value is not a number.
+    pub(crate) fn counter(&self, key: KeyRef) -> Option<i64> {
+        self.row(key).map_or(Some(0), |row| str::from_utf8(row.value).ok()?.parse().ok())
+    }
+
+    fn pending_adds(&self, attempt: Attempt, key: KeyRef, current: i64) -> PendingAdds {
+        let (low, high) = (current.into(), current.into());
+        let mut pending =
+            PendingAdds { is_empty: true, low, high, floor: i64::MIN, ceiling: i64::MAX };
+        let queue = self.locks.queue(LockTarget::row(key)).iter();
+        for (_, mode) in queue.filter(|(it, _)| *it != attempt && self.pending_vote(*it).is_some())
+        {
+            match *mode {
+                LockMode::Add(delta) => {
+                    pending.is_empty = false;
+                    pending.low += i128::from(delta.min(0));
+                    pending.high += i128::from(delta.max(0));
+                }
+                LockMode::Floor(floor) => pending.floor = pending.floor.max(floor),
+                LockMode::Ceiling(ceiling) => pending.ceiling = pending.ceiling.min(ceiling),
+                LockMode::Read | LockMode::Update | LockMode::Replace => {}
+            }
+        }
+        pending
+    }
+}
+
+impl PendingAdds {
+    fn could_overflow(&self, delta: i64) -> bool {
+        let ends = [self.low + i128::from(delta.min(0)), self.high + i128::from(delta.max(0))];
+        ends.into_iter().any(|end| i64::try_from(end).is_err())
+    }
+
+    /// Whether one of them could pass its bound, if this delta were to commit before it.
+    fn could_be_spoiled_by(&self, delta: i64) -> bool {
+        (delta < 0 && self.low + i128::from(delta) < self.floor.into())
+            || (delta > 0 && self.high + i128::from(delta) > self.ceiling.into())
+    }
+}
