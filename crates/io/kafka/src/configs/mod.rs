@@ -99,7 +99,9 @@ impl<H: BrokerBackend> Broker<H> {
         let own =
             own.into_iter().map(|(name, value)| config(&[(name, value.into(), SET_AT_START)]));
         let default = |it: &Setting| {
-            config(&[(it.broker_name, it.default(map), DEFAULT)]).with_config_type(it.type_code())
+            config(&[(it.broker_name, it.default(map), DEFAULT)])
+                .with_config_type(it.type_code())
+                .with_documentation(Some(text(it.documentation(map))))
         };
         Ok(own.chain(SETTINGS.iter().map(default)).map(|it| it.with_read_only(true)).collect())
     }
