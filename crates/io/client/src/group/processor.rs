@@ -157,7 +157,7 @@ impl Processor {
             warn!(group = %self.consumer.config.group, ?failure, "an event failed");
             progress.failures.push(failure);
         }
-        self.consumer.finish_events();
+        self.consumer.finish_events().await?;
         Ok(progress)
     }
 
@@ -295,8 +295,18 @@ impl Consumer {
         self.pause([partition]);
     }
 
-    pub(super) fn finish_events(&mut self) {
-        let skipped = self.owned.mark_committed();
-        assert!(skipped.is_empty(), "each polled event must be committed or held: {skipped:?}");
+    /// Commits the offsets that remain. Compaction has removed their events.
+    pub(super) async fn finish_events(&mut self) -> Result<(), Error> {
+        for rest in self.owned.uncommitted() {
+            let from = rest.expected.unwrap_or_default();
+            let is_skipped = self.read_ahead.has_delivered(rest.partition, from);
+            assert!(!is_skipped, "each polled event must be committed or held: {rest:?}");
+        }
+        match self.commit(Batch::new()).await {
+            Ok(_) => _ = self.owned.mark_committed(),
+            Err(error) if is_transient(&error.failure) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
     }
 }

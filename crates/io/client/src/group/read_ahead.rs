@@ -69,6 +69,12 @@ impl ReadAhead {
         pages.iter().rev().for_each(|page| self.put_back(page, offset.max(page.first)));
     }
 
+    /// Whether the last poll returned an event of the partition at `offset` or later.
+    pub fn has_delivered(&self, partition: StreamPartition, offset: Offset) -> bool {
+        let pages = self.delivered.iter().filter(|page| page.partition == partition);
+        pages.flat_map(Page::records).flatten().any(|record| record.offset >= offset)
+    }
+
     pub fn forget_delivered(&mut self) {
         self.delivered.clear();
     }

@@ -99,8 +99,7 @@ impl Client {
                 consumer.hold(event.partition, event.record.offset);
             }
         }
-        consumer.finish_events();
-        Ok(())
+        consumer.finish_events().await
     }
 
     async fn original(&self, delivered: &ConsumerRecord, target: &Name) -> Result<Append, Error> {

@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use kore_client::{
-    Add, Batch, ConsumerRecord, DeadLetter, Event, EventError, Expect, Invalid, Key, Offset,
+    Add, Batch, ConsumerRecord, DeadLetter, Event, EventError, Expect, Fetch, Invalid, Key, Offset,
     Processor, Retention, RetryPolicy, Start, StreamPartition, TryStreamExt, limits,
 };
+use kore_model::Compaction;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -136,6 +137,27 @@ async fn an_outage_or_a_missing_table_makes_no_dead_letter() {
     assert_eq!(error, Invalid::UnknownTable("ordres".into()).into());
     kore.process_up_to(&mut processor, 2).await;
     assert_eq!((kore.count().await, kore.dead_letters().await), (2, vec![]));
+}
+
+#[tokio::test]
+async fn a_processor_gets_past_the_offsets_that_compaction_has_emptied() {
+    let (kore, lag) = (Kore::with_dead_letters(1).await, Duration::from_millis(1));
+    let compaction = Compaction { tombstone_age: lag, min_lag: Duration::ZERO, max_lag: lag };
+    let retention = Retention { compaction: Some(compaction), ..Retention::default() };
+    kore.client.create_stream("latest", Some(1), retention).await.unwrap();
+    let tombstone = Event { value: None, ..Event::new("gone", "") };
+    for event in [Event::new("kept", "ok"), Event::new("gone", "ok"), tombstone] {
+        kore.client.append("latest", event).await.unwrap();
+    }
+    until("only the first event is left", async || {
+        let page = kore.client.fetch(Fetch::new("latest", StreamPartition(0), Start::OLDEST)).await;
+        page.is_ok_and(|page| page.next == Offset(3) && page.records().count() == 1)
+    })
+    .await;
+    let member = kore.client.consumer("ledger", "latest");
+    let mut processor = member.join_processor(policy(1, Duration::ZERO)).await.unwrap();
+    kore.process_up_to(&mut processor, 3).await;
+    assert_eq!(kore.count().await, 1);
 }
 
 /// Publishes the origin of each good event to `done`, on the partition that it came from.
