@@ -25,6 +25,7 @@ mod tidy;
 mod tools;
 mod watchdog;
 
+use std::env;
 use std::path::Path;
 use std::process::ExitCode;
 
@@ -63,7 +64,20 @@ fn main() -> ExitCode {
         .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }
 
+/// Removes the variables with which Cargo describes this package. `ring`'s build script watches them,
+/// so each change between a build from here and a plain one would compile the server again.
+#[expect(unsafe_code, reason = "a shell cannot remove a variable from all its commands")]
+fn forget_own_package() {
+    let names = env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+    for name in names.filter(|it| it.starts_with("CARGO_PKG_") || it.starts_with("CARGO_MANIFEST_"))
+    {
+        // SAFETY: No other thread has started yet.
+        unsafe { env::remove_var(name) };
+    }
+}
+
 fn run() -> Result<()> {
+    forget_own_package();
     let sh = Shell::new()?;
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
     match Chore::parse() {

@@ -21,8 +21,13 @@ pub fn testers(sh: &Shell, profile: &str) -> Result<PathBuf> {
         "--bin=kore-sdk-tests",
         "--example=ledger",
     ];
-    cmd!(sh, "cargo build --locked --profile {profile} --workspace {testers...}").run()?;
-    cmd!(sh, "cargo build --locked --profile {profile} -p kore-cli").run()?;
+    // A release build of the server is measured, so it has only its own features.
+    let server = (profile == "dev").then_some("--bin=kore");
+    cmd!(sh, "cargo build --locked --profile {profile} --workspace {testers...} {server...}")
+        .run()?;
+    if server.is_none() {
+        cmd!(sh, "cargo build --locked --profile {profile} -p kore-cli").run()?;
+    }
     Ok(target(sh).join(if profile == "dev" { "debug" } else { profile }))
 }
 
