@@ -119,6 +119,7 @@ Read these five first:
 | [mutants-and-models](mutants-and-models.md) | How do we know that the tests can fail? | Known bugs are planted in a scratch copy, and each must be caught. A model checker runs the real commit protocol. | Stands. |
 | [fault-suite](fault-suite.md) | How are real processes judged? | From what clients sent and got back, both by row versions and by Porcupine. | Stands. |
 | [review-of-groups](review-of-groups.md) | Do groups and Kafka's protocol keep their promises? | They do now. The review found duplicates and false offsets with librdkafka, and a removed voter that could win an election. | Fixed. |
+| [review-of-test-changes](review-of-test-changes.md) | Are the tests as strict as before the latest features? | Four edits had loosened a check, and are narrowed again. | A record. |
 | [review-of-the-defect-fixes](review-of-the-defect-fixes.md) | Are the later fixes and remote coordinators sound? | The review found no torn or repeated batch. It found five other faults, and two tests that had been weakened. | Fixed. |
 | [review-of-security](review-of-security.md) | Can a secured cluster be broken into? | The review found no way in, but several ways to crowd others out. | Fixed, but for three that it lists. |
 | [review-of-readability](review-of-readability.md) | Can a reader who knows Raft and Kafka follow the docs into the code? | Yes. The tour had left out how a killed process is noticed, and used some words before it explained them. | Fixed. |
