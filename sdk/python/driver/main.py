@@ -1,0 +1,85 @@
+"""The conformance suite's driver. With `--blocking` it uses `Client`, and otherwise `AsyncClient`."""
+
+import json
+import os
+import sys
+import threading
+from typing import Any
+
+from contract import Json, batch_from, error_json, id_from, key_from, receipt_json, record_json, row_json, text
+from modes import Mode, Tasks, Threads, result
+from orders import Job
+
+import kore
+
+
+class Driver:
+    def __init__(self, mode: Mode) -> None:
+        self.mode = mode
+        self.client: Any = None
+        self.readers: dict[str, Any] = {}
+        self.output = threading.Lock()
+
+    async def serve(self, request: Json) -> None:
+        try:
+            response = {"tag": request["tag"], "ok": await self.handle(request)}
+        except Exception as error:
+            response = {"tag": request["tag"], "error": error_json(error)}
+        line = json.dumps(response) + "\n"
+        with self.output:
+            sys.stdout.write(line)
+            sys.stdout.flush()
+
+    async def handle(self, it: Json) -> Json:
+        client, readers = self.client, self.readers
+        match it["op"]:
+            case "connect":
+                self.client = await result(self.mode.client.connect())
+            case "get":
+                return {"row": row_json(await result(client.get(key_from(it["key"]))))}
+            case "end_offset":
+                return {"offset": await result(client.end_offset(it["stream"], it["partition"]))}
+            case "generate_id":
+                return {"id": str(client.generate_id(batch_from(it["batch"])))}
+            case "commit":
+                through = readers[it["reader"]] if it.get("reader") else client
+                batch, id = batch_from(it["batch"]), id_from(it["batch"].get("id"))
+                return receipt_json(await result(through.commit(batch, id=id)))
+            case "tail":
+                readers[it["reader"]] = await result(client.tail(it["stream"]))
+            case "join":
+                config = kore.GroupConfig(it["group"], it["stream"], session_timeout=it["session_timeout_ms"] / 1000)
+                readers[it["reader"]] = await result(client.join(config))
+            case "poll":
+                records = await result(readers[it["reader"]].poll(it["wait_ms"] / 1000))
+                return {"records": [record_json(record) for record in records]}
+            case "close":
+                reader = readers.pop(it["reader"])
+                await result(reader.leave() if hasattr(reader, "leave") else reader.close())
+            case "inspect":
+                return receipt_json(await result(client.inspect(id_from(it["id"]))))
+            case "cancel":
+                return receipt_json(await result(client.cancel(id_from(it["id"]))))
+            case "scan":
+                entries = await result(client.scan(it["table"], it["prefix"]))
+                return {"rows": [{"key": text(key.name), "value": text(row.value)} for key, row, _ in entries]}
+            case "orders":
+                return await Job(self.mode, client, it).run()
+            case op:
+                raise NotImplementedError(op)
+        return {}
+
+
+def main() -> None:
+    mode = Threads() if "--blocking" in sys.argv else Tasks()
+    driver = Driver(mode)
+    mode.start(driver.serve({"tag": 0, "op": "connect"})).result()
+    if driver.client is not None:
+        for line in sys.stdin.buffer:
+            mode.start(driver.serve(json.loads(line)))
+    # Polls may still be waiting, and would hold up an ordinary exit.
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    main()

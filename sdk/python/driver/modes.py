@@ -1,0 +1,63 @@
+"""Lets one driver serve both clients. With the blocking one, each coroutine has a thread and never suspends."""
+
+import asyncio
+import inspect
+import time
+from collections.abc import Coroutine
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
+
+import kore
+
+Work = Coroutine[Any, Any, Any]
+
+
+async def result(returned: Any) -> Any:
+    """The result of a method of either client."""
+    if inspect.isasyncgen(returned):
+        return [it async for it in returned]
+    return await returned if inspect.iscoroutine(returned) else returned
+
+
+class Tasks:
+    client: Any = kore.AsyncClient
+
+    def __init__(self) -> None:
+        self._loop = asyncio.new_event_loop()
+        ThreadPoolExecutor(1).submit(self._loop.run_forever)
+
+    def start(self, work: Work) -> Future[Any]:
+        return asyncio.run_coroutine_threadsafe(work, self._loop)
+
+    async def wait(self, future: Future[Any]) -> Any:
+        return await asyncio.wrap_future(future)
+
+    async def sleep(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+
+
+class Threads:
+    client: Any = kore.Client
+
+    def __init__(self) -> None:
+        self._pool = ThreadPoolExecutor(4096)
+
+    def start(self, work: Work) -> Future[Any]:
+        return self._pool.submit(self._run, work)
+
+    @staticmethod
+    def _run(work: Work) -> Any:
+        try:
+            work.send(None)
+        except StopIteration as end:
+            return end.value
+        raise AssertionError("a blocking call suspended")
+
+    async def wait(self, future: Future[Any]) -> Any:
+        return future.result()
+
+    async def sleep(self, seconds: float) -> None:
+        time.sleep(seconds)  # noqa: ASYNC251
+
+
+Mode = Tasks | Threads

@@ -1,0 +1,13 @@
+"""The client for Kore. Start with `Client.connect` or `AsyncClient.connect`, and commit a `Batch`."""
+
+from ._batch import Batch
+from ._blocking import Client, Consumer, Tail
+from ._client import AsyncClient
+from ._config import Config, GroupConfig, RetryPolicy, trust_file
+from ._consumer import AsyncConsumer
+from ._errors import AbortedError, DamagedPageError, KoreError, NotAttemptedError, Reason, UnknownOutcomeError
+from ._processor import DeadLetter, TemporaryFailure
+from ._tail import AsyncTail
+from ._values import Change, ChosenId, Entry, EventOffset, GeneratedId, Key, Receipt, Record, RequestId, Row, Start, TableSize, WriteResult
+
+__all__ = ['AbortedError', 'AsyncClient', 'AsyncConsumer', 'AsyncTail', 'Batch', 'Change', 'ChosenId', 'Client', 'Config', 'Consumer', 'DamagedPageError', 'DeadLetter', 'Entry', 'EventOffset', 'GeneratedId', 'GroupConfig', 'Key', 'KoreError', 'NotAttemptedError', 'Reason', 'Receipt', 'Record', 'RequestId', 'RetryPolicy', 'Row', 'Start', 'TableSize', 'Tail', 'TemporaryFailure', 'UnknownOutcomeError', 'WriteResult', 'trust_file']

@@ -1,0 +1,221 @@
+"""Runs a request across all its copies.
+
+- A call has one copy in flight, and every copy has the same bytes but for its options.
+- Once any copy may have run, only a final response settles it. Any other ending is unknown.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import secrets
+from collections.abc import Callable
+from time import monotonic
+
+from ._cluster_map import CONTROL, ClusterMap
+from ._codec import FRAME_BYTES_MAX, refusal_of, unknown_reason
+from ._errors import KoreError, NotAttemptedError, Reason, UnknownOutcomeError, is_outage, unexpected_response
+from ._pipeline import Attempt, Pipeline
+from ._router import Router, group_of
+from ._values import RequestId, to_seconds
+from ._waiting import RetryBudget, backoff
+from .v1.batch_pb2 import Unit
+from .v1.call_pb2 import Call, CallResponse
+from .v1.cluster_pb2 import AlterClusterRequest
+
+Route = Callable[[ClusterMap], int]
+
+# How many retries after a leader change have no backoff. A batch can meet two leadership transfers in a
+# row: its home's and another partition's.
+_IMMEDIATE_RETRIES = 2
+_MISSING_NAMES = (Reason.UNKNOWN_TABLE, Reason.UNKNOWN_STREAM)
+
+
+class Caller:
+    def __init__(self, router: Router) -> None:
+        self.router = router
+        self.timeout = to_seconds(router.config.timeout)
+        self.budget = RetryBudget()
+
+    async def call(
+        self,
+        request: Call,
+        route: Route,
+        *,
+        id: RequestId | None = None,
+        hold: float = 0,
+        timeout: float | None = None,
+    ) -> CallResponse:
+        """Returns a response that is neither `not_attempted` nor `unknown`.
+
+        `hold` is how long the node may delay the response on purpose.
+        """
+        self.budget.earn()
+        limit = (self.timeout if timeout is None else timeout) + hold
+        return await _Call(self, request, route, id, hold, limit).run()
+
+    async def alter_cluster(self, change: AlterClusterRequest, timeout: float | None = None) -> int:
+        """Returns the version of the map that has the change."""
+        change.change_id = secrets.randbits(64) | 1
+        response = await self.call(Call(alter_cluster=change), lambda _: CONTROL, timeout=timeout)
+        if not response.HasField("map_version"):
+            raise unexpected_response()
+        return response.map_version
+
+    async def latest_map(self, timeout: float) -> ClusterMap:
+        """Returns a map that has every change that was made before the call."""
+        deadline = monotonic() + timeout
+        version = await self.alter_cluster(AlterClusterRequest(barrier=Unit()), timeout)
+        await self.router.refresh_until(lambda: self.router.map.version >= version, deadline)
+        return self.router.map
+
+
+class _Call:
+    def __init__(
+        self, caller: Caller, request: Call, route: Route, id: RequestId | None, hold: float, limit: float
+    ) -> None:
+        self.caller, self.router = caller, caller.router
+        self.request, self.route, self.id, self.hold = request, route, id, hold
+        self.kind = request.WhichOneof("request")
+        self.deadline = monotonic() + limit
+        # A later retry would probably be cut short, and turn "not attempted" into "unknown".
+        self.retry_cutoff = self.deadline - limit / 8
+        self.copies = 0
+        # This exempts the call from the retry budget, because such a backlog is finite.
+        self.has_lost_leader = False
+        # Set once any copy may have run.
+        self.unknown: Reason | None = None
+        self.last_refusal: NotAttemptedError | None = None
+
+    async def run(self) -> CallResponse:
+        try:
+            return await self._run()
+        except NotAttemptedError as refusal:
+            # The caller of a read or a group request needs to know why it was invalid, and nothing else.
+            changes_data = self.id is not None or self.kind == "alter_cluster"
+            if self.unknown and (changes_data or refusal.retryable):
+                raise UnknownOutcomeError(self.unknown, f"a retry ended as {refusal.reason}", id=self.id) from None
+            raise
+
+    async def _run(self) -> CallResponse:
+        router = self.router
+        while True:
+            router.check_open()
+            now = monotonic()
+            if now >= self.deadline:
+                raise self._give_up()
+            try:
+                group = self.route(router.map)
+            except NotAttemptedError as refusal:
+                if refusal.reason is Reason.MALFORMED:
+                    raise
+                self.route(await self._latest_map())
+                continue
+            node = router.find_leader(group)
+            if node is None or node.pipeline is None:
+                if node is None:
+                    self.has_lost_leader = True
+                else:
+                    router.connect(node)
+                await router.changed.wait(self.deadline - now)
+                continue
+            result = await self._send(node.pipeline, group, now)
+            if isinstance(result, CallResponse):
+                failure = self._failure_in(result, node.id, group)
+                if failure is None:
+                    return result
+                result = failure
+            await self._prepare_retry(result)
+
+    async def _send(self, pipeline: Pipeline, group: int, now: float) -> CallResponse | Reason | NotAttemptedError:
+        timeout_ms = max(int(min(self.deadline - now, 60) * 900), 1)
+        if self.kind in ("group", "alter_cluster"):
+            options = getattr(self.request, self.kind).options
+            options.timeout_ms, options.direct = timeout_ms, True
+        body = self.request.SerializeToString()
+        # The node would close the connection, which other calls share. The margin is for the options.
+        if len(body) > FRAME_BYTES_MAX - 64:
+            raise NotAttemptedError(Reason.TOO_LARGE, f"the request has {len(body)} bytes")
+        self.copies += 1
+        if pipeline.is_full():
+            return NotAttemptedError(Reason.BUSY, "the connection is stalled", retryable=True)
+        attempt = Attempt(group, now + self.hold, self.deadline, self.router.loop.create_future())
+        correlation_id = pipeline.send(attempt, now, timeout_ms, body)
+        self.router.has_work.notify()
+        try:
+            return await attempt.result
+        finally:
+            pipeline.in_flight.pop(correlation_id, None)
+
+    def _failure_in(self, response: CallResponse, sender: int, group: int) -> Reason | NotAttemptedError | None:
+        """Why the copy's outcome is unknown, or why it was not attempted, or None for a final response."""
+        kind = response.WhichOneof("response")
+        if kind == "not_attempted":
+            refusal = response.not_attempted
+        elif kind == "unknown" or kind is None:
+            return unknown_reason(response.unknown)
+        elif kind == "group" and response.group.HasField("error"):
+            case = response.group.error.WhichOneof("reason")
+            if case in (None, "unknown_outcome"):
+                return Reason.INTERRUPTED
+            if case != "not_attempted":
+                return NotAttemptedError(Reason.of(case))
+            refusal = response.group.error.not_attempted
+        else:
+            return None
+        if refusal.HasField("not_leader"):
+            named = group_of(refusal.not_leader)
+            self.router.redirect(sender, named, refusal.not_leader.leader)
+            if named != group:
+                # A stream has more partitions in the node's map than in ours.
+                self.router.request(sender)
+        return refusal_of(refusal)
+
+    async def _prepare_retry(self, failure: Reason | NotAttemptedError) -> None:
+        """Waits until the next copy may be sent, or raises the error that ends the call."""
+        pause = 0.0
+        if isinstance(failure, Reason):
+            self.unknown, is_free = failure, failure is Reason.INTERRUPTED
+            if failure is Reason.TOO_OLD:
+                self.router.request_refresh(CONTROL)
+                raise self._give_up()
+        elif not failure.retryable:
+            await self._check_name(failure)
+            is_free = False
+        elif not (is_free := failure.reason is Reason.NOT_LEADER):
+            self.last_refusal, pause = failure, failure.retry_after
+        # Following a leader change adds no load to an overloaded node, and nor does a stale map.
+        is_stale_map = isinstance(failure, NotAttemptedError) and not failure.retryable
+        self.has_lost_leader |= is_free
+        if not is_free or self.copies > _IMMEDIATE_RETRIES:
+            pause += backoff(self.copies - 1)
+        if monotonic() + pause >= self.retry_cutoff:
+            raise self._give_up()
+        if not (self.has_lost_leader or is_stale_map or self.caller.budget.spend()):
+            raise self._give_up()
+        if pause:
+            await asyncio.sleep(pause)
+
+    async def _check_name(self, refusal: NotAttemptedError) -> None:
+        """Raises the refusal, unless it came only from a node's stale map."""
+        if refusal.reason is Reason.ID_FROM_FUTURE:
+            self.router.clock.is_fast = True
+            self.router.request_refresh(CONTROL)
+        if self.kind == "alter_cluster" or refusal.reason not in _MISSING_NAMES:
+            raise refusal
+        latest = await self._latest_map()
+        if refusal.detail not in (latest.tables if refusal.reason is Reason.UNKNOWN_TABLE else latest.streams):
+            raise refusal
+
+    async def _latest_map(self) -> ClusterMap:
+        try:
+            return await self.caller.latest_map(self.deadline - monotonic())
+        except KoreError as error:
+            # The barrier's outcome is not this call's.
+            if is_outage(error):
+                raise self._give_up() from None
+            raise
+
+    def _give_up(self) -> KoreError:
+        if self.unknown:
+            return UnknownOutcomeError(self.unknown, id=self.id)
+        return self.last_refusal or self.router.unavailable()

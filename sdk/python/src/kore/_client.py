@@ -1,0 +1,252 @@
+"""The asyncio client."""
+
+from __future__ import annotations
+
+from collections.abc import AsyncIterator, Mapping
+from contextlib import suppress
+from time import monotonic
+from typing import NoReturn, Self
+
+from ._batch import Batch, Headers, set_key
+from ._codec import read_of, row_of
+from ._config import Config, GroupConfig, RetryPolicy
+from ._consumer import AsyncConsumer
+from ._errors import NotAttemptedError, Reason, unexpected_response
+from ._monitor import Monitor
+from ._processor import AsyncHandler, Processor
+from ._requests import Requests
+from ._router import Router
+from ._seeds import describe_any
+from ._tail import AsyncTail, resolve_ends
+from ._values import (
+    Data,
+    Duration,
+    Entry,
+    EventOffset,
+    GeneratedId,
+    Key,
+    Receipt,
+    RequestId,
+    Row,
+    Start,
+    TableSize,
+    to_bytes,
+    to_millis,
+    to_optional_bytes,
+)
+from ._waiting import SILENCE_TIMEOUT
+from .v1.call_pb2 import Call
+from .v1.cluster_pb2 import AlterClusterRequest, Retention
+from .v1.scan_pb2 import Scan, ScanPage
+
+DEFAULT_RETENTION = 7 * 24 * 3600.0
+
+
+class AsyncClient:
+    """A connection to a cluster, for the tasks of one event loop. One is enough for a process."""
+
+    def __init__(self, router: Router) -> None:
+        """Use `connect`."""
+        self._router = router
+        self._requests = Requests(router)
+
+    @classmethod
+    async def connect(cls, config: Config | None = None) -> Self:
+        """Gets the cluster's map from any one of the servers. The default is `Config.from_env()`."""
+        config = config or Config.from_env()
+        router = Router(config, *await describe_any(config))
+        router.spawn(Monitor(router).run())
+        return cls(router)
+
+    async def close(self) -> None:
+        """Ends the client's connections, tails and calls. Leave any consumer groups first."""
+        await self._router.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def commit(self, batch: Batch, *, id: RequestId | None = None) -> Receipt:
+        """Applies the batch atomically and at most once. It returns only if the batch committed.
+
+        Otherwise it raises `AbortedError`, `NotAttemptedError` or `UnknownOutcomeError`. Without an `id`, each
+        call generates one. Cancelling the task stops the wait, but not a batch that has been sent.
+        """
+        return await self._requests.commit(batch, id)
+
+    def generate_id(self, batch: Batch) -> GeneratedId:
+        """A new ID, for a caller that wants to record it before it commits."""
+        return self._requests.generate_id(batch._message)
+
+    async def inspect(self, id: RequestId) -> Receipt:
+        """Answers "did this batch commit?", and changes nothing.
+
+        It returns the receipt, or raises `AbortedError`, or else `UnknownOutcomeError`: with `NO_OUTCOME` if a
+        copy may still arrive, with `TOO_OLD` if the ID has been forgotten, or with why the lookup failed.
+        """
+        return await self._requests.look_up(id, cancel=False)
+
+    async def cancel(self, id: RequestId) -> Receipt:
+        """Like `inspect`, but final: an ID with no outcome is aborted as `CANCELLED`, and can never commit."""
+        return await self._requests.look_up(id, cancel=True)
+
+    async def get(self, key: Key) -> Row | None:
+        """Reads one key, linearizably. To read several at one instant, commit a batch of reads."""
+        call = Call()
+        message = call.get
+        set_key(message, key)
+        response = await self._requests.call(call, lambda map: map.group_of_key(message))
+        if not response.HasField("read"):
+            raise unexpected_response()
+        return read_of(response.read)
+
+    async def put(self, key: Key, value: Data, *, ttl: Duration | None = None) -> int:
+        """Sets one key, and returns its new version."""
+        version = (await self.commit(Batch().put(key, value, ttl=ttl))).writes[0].version
+        assert version is not None, "a put has a version"
+        return version
+
+    async def delete(self, key: Key) -> None:
+        await self.commit(Batch().delete(key))
+
+    async def append(
+        self,
+        stream: str,
+        value: Data | None,
+        *,
+        key: Data | None = None,
+        headers: Headers = (),
+        partition: int | None = None,
+    ) -> EventOffset:
+        """Publishes one event."""
+        batch = Batch().append(stream, value, key=key, headers=headers, partition=partition)
+        return (await self.commit(batch)).events[0]
+
+    async def end_offset(self, stream: str, partition: int) -> int:
+        """The offset that the partition's next event will get. It is linearizable."""
+        return await self._requests.end_offset(stream, partition)
+
+    async def scan(
+        self, table: str, prefix: Data = b"", *, routing_key: Data | None = None, keys_only: bool = False
+    ) -> AsyncIterator[Entry]:
+        """Yields the rows whose keys have the prefix. A key that exists throughout comes exactly once.
+
+        A scan is not a snapshot, and keys are in order only within a partition or a routing key.
+        """
+        async for entries in self._scan_entries(table, prefix, routing_key, keys_only):
+            for entry in entries:
+                yield entry
+
+    async def count(self, table: str, prefix: Data = b"", *, routing_key: Data | None = None) -> TableSize:
+        """Counts the rows that `scan` would yield, and what they take on one replica."""
+        rows = stored_bytes = 0
+        async for page in self._scan_pages(table, prefix, routing_key, Scan.DETAIL_COUNT):
+            rows, stored_bytes = rows + page.count, stored_bytes + page.stored_bytes
+        return TableSize(rows, stored_bytes)
+
+    async def tail(self, stream: str, start: Start | Mapping[int, Start] = Start.OLDEST) -> AsyncTail:
+        """Reads all the partitions that the stream has now, or the given ones, each from its own start."""
+        info = await self._requests.stream(stream)
+        starts = dict.fromkeys(range(info.partitions), start) if isinstance(start, Start) else start
+        if not starts or not all(0 <= it < info.partitions for it in starts):
+            raise NotAttemptedError(Reason.UNKNOWN_PARTITION, f"{stream} has {info.partitions} partitions")
+        return AsyncTail(self._requests, info, await resolve_ends(self._requests, stream, starts))
+
+    async def join(self, config: GroupConfig) -> AsyncConsumer:
+        """Joins a consumer group."""
+        return await AsyncConsumer._join(self._requests, config)
+
+    async def process(self, config: GroupConfig, policy: RetryPolicy, handler: AsyncHandler) -> NoReturn:
+        """Joins a group, and processes each of its events exactly once until the task is cancelled.
+
+        The handler turns events into the batch of their effects. It may see an event many times, and only
+        what it puts in the batch happens exactly once. If it raises or its batch is aborted, each half of the
+        events is tried by itself, until the event at fault is found. That event holds up only its own
+        partition. After its last attempt it becomes a dead letter, in the same commit as its offset.
+
+        An outage or a rebalance is never an attempt. An error that every event would meet, such as a missing
+        table or right, is raised.
+        """
+        if policy.dead_letters == config.stream or config.auto_commit is not None:
+            raise ValueError("a processor needs another stream for its dead letters, and no auto_commit")
+        await self._requests.stream(policy.dead_letters)
+        async with await self.join(config) as consumer:
+            await Processor(consumer, policy, handler).run()
+
+    async def committed_offsets(self, group: str, stream: str) -> dict[int, int]:
+        """A group's committed offset in each partition of the stream that has one."""
+        return await self._requests.committed_offsets(group, stream)
+
+    async def create_table(self, name: str, *, exist_ok: bool = False) -> None:
+        await self._alter(AlterClusterRequest(create_table=name), exist_ok)
+
+    async def create_table_with_changes(
+        self, name: str, stream: str, *, retention: Duration = DEFAULT_RETENTION
+    ) -> None:
+        """Also creates a stream that gets an event for each write and expiry. See `Change.parse`."""
+        create = AlterClusterRequest.CreateTableWithChanges(
+            table=name, stream=stream, retention=Retention(age_ms=to_millis(retention))
+        )
+        await self._alter(AlterClusterRequest(create_table_with_changes=create))
+
+    async def create_stream(
+        self,
+        name: str,
+        *,
+        partitions: int | None = None,
+        retention: Duration = DEFAULT_RETENTION,
+        retention_bytes: int | None = None,
+        exist_ok: bool = False,
+    ) -> None:
+        """By default it has the cluster's number of partitions. `retention_bytes` is for each of them."""
+        kept = Retention(age_ms=to_millis(retention), bytes=retention_bytes)
+        create = AlterClusterRequest.CreateStream(name=name, partitions=partitions, retention=kept)
+        await self._alter(AlterClusterRequest(create_stream=create), exist_ok)
+
+    async def drop_table(self, name: str) -> None:
+        await self._alter(AlterClusterRequest(drop_table=name))
+
+    async def drop_stream(self, name: str) -> None:
+        await self._alter(AlterClusterRequest(drop_stream=name))
+
+    async def partitions(self, stream: str) -> int:
+        """How many partitions the stream has."""
+        return (await self._requests.stream(stream)).partitions
+
+    async def _alter(self, change: AlterClusterRequest, exist_ok: bool = False) -> None:
+        try:
+            version = await self._requests.alter_cluster(change)
+        except NotAttemptedError as error:
+            if exist_ok and error.reason is Reason.ALREADY_EXISTS:
+                return
+            raise
+        # The change has been made. A later call that finds the map stale refreshes it again.
+        with suppress(NotAttemptedError):
+            deadline = monotonic() + SILENCE_TIMEOUT
+            await self._router.refresh_until(lambda: self._router.map.version >= version, deadline)
+
+    async def _scan_entries(
+        self, table: str, prefix: Data, routing_key: Data | None, keys_only: bool
+    ) -> AsyncIterator[list[Entry]]:
+        detail = Scan.DETAIL_KEYS if keys_only else Scan.DETAIL_ROWS
+        async for page in self._scan_pages(table, prefix, routing_key, detail):
+            yield [
+                Entry(Key(table, it.key, it.routing_key or None), row_of(it.row), it.value_bytes)
+                for it in page.rows
+            ]
+
+    async def _scan_pages(
+        self, table: str, prefix: Data, routing_key: Data | None, detail: Scan.Detail
+    ) -> AsyncIterator[ScanPage]:
+        routing_key, map = to_optional_bytes(routing_key), self._router.map
+        call = Call(scan=Scan(table=table, prefix=to_bytes(prefix), routing_key=routing_key, detail=detail))
+        for partition in range(map.partitions) if routing_key is None else [map.group_of_name(routing_key)]:
+            call.scan.partition, call.scan.cursor, is_done = partition, b"", False
+            while not is_done:
+                response = await self._requests.call(call, lambda _: call.scan.partition)
+                if not response.HasField("scan"):
+                    raise unexpected_response()
+                call.scan.cursor, is_done = response.scan.cursor, response.scan.done
+                yield response.scan

@@ -1,0 +1,269 @@
+"""One member of a consumer group."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Iterable, Mapping
+from time import monotonic
+from typing import Self
+
+from ._batch import Batch
+from ._config import GroupConfig
+from ._errors import AbortedError, KoreError, NotAttemptedError, Reason, is_outage
+from ._owned import COMMITS_MAX, Commit, OwnedPartitions, offset_commit
+from ._requests import Requests
+from ._session import RETRY_DELAY, Committer, Session, log
+from ._tail import AsyncTail, resolve_offsets
+from ._values import Duration, Receipt, Record, RequestId, Start, to_seconds
+from ._waiting import Signal
+from .v1.cluster_pb2 import StreamInfo
+from .v1.group_pb2 import GroupRequest
+
+
+class AsyncConsumer:
+    """One member of a consumer group. Use it from one task at a time.
+
+    Its partitions change only inside `poll`. So between polls the application can commit what it was given,
+    and no other member gets the same events. At the end of `async with` it leaves, unless it is static.
+    """
+
+    def __init__(self, requests: Requests, config: GroupConfig, stream: StreamInfo) -> None:
+        self._requests, self._config, self._stream = requests, config, stream
+        self._ready = Signal()
+        self._session = Session(requests, config, self._ready)
+        self._committer = Committer(requests, config, self._session)
+        self._applied = self._session.latest
+        self._owned = OwnedPartitions()
+        self._background: list[asyncio.Task[None]] = []
+        self._is_closed = False
+        # The tail reads the initialized partitions, and the fetch gets the others' committed offsets.
+        self._tail: AsyncTail | None = None
+        self._fetch: asyncio.Task[dict[int, int] | KoreError] | None = None
+        self._buffered: list[Record] = []
+
+    @classmethod
+    async def _join(cls, requests: Requests, config: GroupConfig) -> Self:
+        self = cls(requests, config, await requests.stream(config.stream))
+        await self._session.join()
+        self._apply_latest()
+        self._background = [requests.router.spawn(it.run()) for it in (self._session, self._committer)]
+        return self
+
+    @property
+    def member(self) -> str:
+        """The member's ID, which changes if it is removed and joins again."""
+        return self._applied.member
+
+    @property
+    def partitions(self) -> list[int]:
+        """The partitions that the member owned at its last poll."""
+        return sorted(self._owned.partitions)
+
+    async def poll(self, timeout: Duration | None = None) -> list[Record]:
+        """Waits for events through any outage, and returns each partition's in order, or none at the timeout.
+
+        Cancelling it loses no event.
+        """
+        self._check_open()
+        self._finish_polled()
+        deadline = None if timeout is None else monotonic() + to_seconds(timeout)
+        # A member with a backlog would otherwise never let the event loop send its heartbeats.
+        await asyncio.sleep(0)
+        while not self._fill_buffer():
+            if deadline is not None and monotonic() >= deadline:
+                return []
+            await self._ready.wait(None if deadline is None else deadline - monotonic())
+        records = self._buffered[: self._config.max_poll_records]
+        del self._buffered[: len(records)]
+        for partition, offset in {it.partition: it.offset for it in records}.items():
+            self._owned.deliver(partition, offset + 1)
+        return records
+
+    async def commit(self, batch: Batch | None = None, *, id: RequestId | None = None) -> Receipt:
+        """Commits the batch together with the offsets of all that has been polled, exactly once.
+
+        After any error, the next poll goes back to the group's committed offsets. So exactly the events that
+        did not take effect come again, here or to another member. `FENCED` and `OFFSET_MOVED` are ordinary
+        after a rebalance or a failover: just poll again.
+        """
+        self._check_open()
+        batch, commits = batch or Batch(), list(self._owned.uncommitted.values())
+        if not commits and batch._message.ByteSize() == 0:
+            return Receipt([], [], [])
+        return await self._commit(batch, commits, id, rewinds=True)
+
+    async def commit_offsets(self) -> None:
+        """Commits the offsets of all that has been polled, for at-least-once processing."""
+        self._check_open()
+        self._enqueue_polled()
+        await self._committer.flush()
+
+    def rewind(self) -> None:
+        """Goes back to the committed offsets, so that all uncommitted events come again."""
+        self._owned.is_commit_pending = False
+        self._owned.rewind(self._owned.uncommitted)
+        self._restart_reading()
+
+    def pause(self, *partitions: int) -> None:
+        """Stops these partitions' events, until they are resumed or move. Go on polling, for rebalances."""
+        self._set_paused(partitions, True)
+
+    def resume(self, *partitions: int) -> None:
+        """Continues each partition from the event after the last that a poll returned."""
+        self._set_paused(partitions, False)
+
+    async def seek(self, partition: int, start: Start) -> int:
+        """Makes the next poll read an owned partition from `start`, and returns that offset.
+
+        The events before it count as processed at the next commit. A member cannot move its group's offset
+        back, so a seek to an earlier one lasts only until a commit fails or the partition moves.
+        """
+        self._check_open()
+        if partition not in self._owned.partitions:
+            raise ValueError(f"this member does not own partition {partition}")
+        offset = (await resolve_offsets(self._requests, self._stream, {partition: start}))[partition]
+        self._owned.seek(partition, offset)
+        self._restart_reading()
+        return offset
+
+    async def leave(self) -> None:
+        """Gives the partitions to the other members at once. With `auto_commit`, it commits first."""
+        try:
+            await self._commit_and_close()
+        finally:
+            request = GroupRequest(group=self._config.group, leave=self._session.latest.member)
+            try:
+                await self._requests.group(request, "done")
+            except NotAttemptedError as error:
+                if error.reason not in (Reason.UNKNOWN_MEMBER, Reason.UNKNOWN_GROUP):
+                    raise
+
+    def close(self) -> None:
+        """Stops without leaving or committing. The partitions wait for the session timeout or the instance."""
+        self._is_closed = True
+        for task in self._background:
+            task.cancel()
+        self._restart_reading()
+        self._ready.notify()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        if failure is not None:
+            # The last poll may not have been processed, so it must not be committed.
+            self._owned.is_commit_pending = True
+        try:
+            await (self.leave() if self._config.instance is None else self._commit_and_close())
+        except KoreError as error:
+            if failure is None:
+                raise
+            log.warning("a member did not leave group %s cleanly: %s", self._config.group, error)
+
+    async def _commit_and_close(self) -> None:
+        try:
+            if not self._is_closed:
+                self._finish_polled()
+                await self._committer.flush()
+        finally:
+            self.close()
+
+    async def _commit(self, batch: Batch, commits: list[Commit], id: RequestId | None, *, rewinds: bool) -> Receipt:
+        offsets = offset_commit(self._config, self.member, commits, exact=True) if commits else None
+        self._owned.is_commit_pending = rewinds
+        receipt = await self._requests.commit(batch, id, offsets)
+        self._owned.mark_committed(commits)
+        return receipt
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise NotAttemptedError(Reason.CLOSED, "the consumer is closed")
+
+    def _set_paused(self, partitions: Iterable[int], is_paused: bool) -> None:
+        for partition in partitions:
+            if owned := self._owned.partitions.get(partition):
+                owned.is_paused = is_paused
+        self._restart_reading()
+
+    def _finish_polled(self) -> None:
+        if self._owned.is_commit_pending:
+            self.rewind()
+        elif self._config.auto_commit is not None:
+            self._enqueue_polled()
+
+    def _enqueue_polled(self) -> None:
+        self._committer.enqueue(self.member, self._owned.mark_committed(self._owned.uncommitted.values()))
+
+    def _fill_buffer(self) -> bool:
+        """Handles whatever has happened, and returns whether there are events to deliver."""
+        self._check_open()
+        if self._session.error:
+            raise self._session.error
+        # A new assignment comes before any event, or a busy member would never release a partition.
+        if self._session.latest is not self._applied:
+            self._apply_latest()
+        if self._fetch and self._fetch.done():
+            self._requests.router.check_open()
+            committed = self._fetch.result()
+            if not isinstance(committed, KoreError):
+                self._owned.initialize(committed)
+            self._restart_reading()
+            if isinstance(committed, KoreError):
+                raise committed
+        if not self._buffered and self._tail:
+            try:
+                self._buffered = self._tail._take()
+            except KoreError:
+                self._restart_reading()
+                raise
+        return bool(self._buffered)
+
+    def _apply_latest(self) -> None:
+        latest = self._session.latest
+        if latest.member != self._applied.member:
+            self._owned.assign({})
+        self._applied = latest
+        self._owned.assign(latest.partitions)
+        self._restart_reading()
+        self._committer.note_applied(latest)
+
+    def _restart_reading(self) -> None:
+        """Discards all that has not been delivered, and reads on from the positions."""
+        if self._tail:
+            self._tail.close()
+        if self._fetch:
+            self._fetch.cancel()
+        self._tail, self._fetch, self._buffered = None, None, []
+        if self._is_closed:
+            return
+        if positions := self._owned.positions():
+            self._tail = AsyncTail(self._requests, self._stream, positions, self._ready)
+        if generations := self._owned.uninitialized():
+            self._fetch = self._requests.router.spawn(self._keep_fetching(generations))
+            self._fetch.add_done_callback(lambda _: self._ready.notify())
+
+    async def _keep_fetching(self, generations: Mapping[int, int]) -> dict[int, int] | KoreError:
+        while True:
+            try:
+                return await self._fetch_start_offsets(generations)
+            except KoreError as error:
+                if not is_outage(error) and not isinstance(error, AbortedError):
+                    return error
+            await asyncio.sleep(RETRY_DELAY)
+
+    async def _fetch_start_offsets(self, generations: Mapping[int, int]) -> dict[int, int]:
+        """Where there is no committed offset, it commits the configured start.
+
+        Otherwise the next owner could resolve that start to a later offset, and skip events.
+        """
+        config, requests = self._config, self._requests
+        committed = await requests.committed_offsets(config.group, config.stream, generations)
+        fresh = {it: config.start for it in generations if it not in committed}
+        if config.start == Start.OLDEST or not fresh:
+            return committed
+        offsets = await resolve_offsets(requests, self._stream, fresh)
+        commits = [Commit(partition, generations[partition], 0, it) for partition, it in offsets.items()]
+        for at in range(0, len(commits), COMMITS_MAX):
+            chunk = offset_commit(config, self.member, commits[at : at + COMMITS_MAX], exact=True)
+            await requests.commit(Batch(), None, chunk)
+        return committed | offsets

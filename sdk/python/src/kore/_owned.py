@@ -1,0 +1,128 @@
+"""One member's partitions, and its position in each. It does no IO.
+
+A delivered event stays uncommitted until its offset is known to have committed, even if the member loses
+the partition meanwhile. So a batch that has an event's effects always has its offset too, and the cluster
+aborts that batch if another member has processed the event.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from ._config import GroupConfig
+from ._values import Record, Start
+from .v1.batch_pb2 import OffsetCommit
+
+# The most offsets that one batch can commit.
+COMMITS_MAX = 4096
+
+
+class Commit(NamedTuple):
+    partition: int
+    generation: int
+    expected: int
+    offset: int
+
+
+def offset_commit(config: GroupConfig, member: str, commits: Iterable[Commit], *, exact: bool) -> OffsetCommit:
+    """An exact commit requires the committed offsets to be the expected ones."""
+    message = OffsetCommit(group=config.group, member=member, stream=config.stream)
+    # In order, so that a batch that is sent again under its ID is the same batch.
+    for partition, generation, expected, offset in sorted(commits):
+        message.partitions.add(
+            partition=partition, generation=generation, expected=expected if exact else None, offset=offset
+        )
+    return message
+
+
+@dataclass(slots=True)
+class Owned:
+    generation: int
+    is_initialized: bool = False
+    """Whether the group's committed offset has been fetched."""
+    committed: int = 0
+    next: int | None = None
+    """None for the oldest event."""
+    is_paused: bool = False
+    deferred_seek: int | None = None
+
+
+class OwnedPartitions:
+    def __init__(self) -> None:
+        self.partitions: dict[int, Owned] = {}
+        self.uncommitted: dict[int, Commit] = {}
+        self.is_commit_pending = False
+        """A batch was sent with the uncommitted offsets, and is not known to have committed."""
+
+    def assign(self, generations: Mapping[int, int]) -> None:
+        """A partition with a new generation may have had other owners, so it must be initialized again."""
+        kept = {p: it for p, it in self.partitions.items() if generations.get(p) == it.generation}
+        self.partitions = {p: kept.get(p) or Owned(generation) for p, generation in generations.items()}
+
+    def uninitialized(self) -> dict[int, int]:
+        return {p: it.generation for p, it in self.partitions.items() if not it.is_initialized}
+
+    def initialize(self, committed: Mapping[int, int]) -> None:
+        """Takes offsets that were fetched after `uninitialized` was last called."""
+        for partition, owned in self.partitions.items():
+            if not owned.is_initialized:
+                owned.is_initialized, owned.next = True, committed.get(partition)
+                owned.committed = owned.next or 0
+                if (offset := owned.deferred_seek) is not None:
+                    owned.deferred_seek = None
+                    self.seek(partition, offset)
+
+    def positions(self) -> dict[int, Start]:
+        return {
+            partition: Start.OLDEST if it.next is None else Start.at_offset(it.next)
+            for partition, it in self.partitions.items()
+            if it.is_initialized and not it.is_paused
+        }
+
+    def deliver(self, partition: int, offset: int) -> None:
+        """The application has been given the partition's events before the offset."""
+        owned = self.partitions[partition]
+        owned.next = offset
+        old = self.uncommitted.get(partition) or Commit(partition, owned.generation, owned.committed, 0)
+        # After a seek, the position can be behind the committed offset.
+        offset = max(old.offset, offset, owned.committed)
+        self.uncommitted[partition] = Commit(partition, old.generation, old.expected, offset)
+
+    def seek(self, partition: int, offset: int) -> None:
+        owned, commit = self.partitions[partition], self.uncommitted.get(partition)
+        if not owned.is_initialized or self.is_commit_pending and commit:
+            owned.is_initialized, owned.deferred_seek = False, offset
+            return
+        # An offset from an earlier generation stays, so that its events' batch is fenced.
+        if commit and commit.generation == owned.generation:
+            del self.uncommitted[partition]
+        self.deliver(partition, offset)
+
+    def commits_for(self, records: Iterable[Record]) -> list[Commit]:
+        """The commits for only these records, which must be the next uncommitted ones of their partitions."""
+        ends = {it.partition: it.offset + 1 for it in records}
+        whole = [self.uncommitted[partition] for partition in ends]
+        return [it._replace(offset=max(ends[it.partition], it.expected)) for it in whole]
+
+    def mark_committed(self, commits: Iterable[Commit]) -> list[Commit]:
+        """Returns those of the commits whose partitions the member still owns."""
+        self.is_commit_pending = False
+        still_owned = []
+        for commit in list(commits):
+            rest = self.uncommitted.pop(commit.partition, None)
+            if rest and rest.offset > commit.offset:
+                self.uncommitted[commit.partition] = rest._replace(expected=commit.offset)
+            owned = self.partitions.get(commit.partition)
+            if owned and owned.generation == commit.generation:
+                owned.committed = commit.offset
+                still_owned.append(commit)
+        return still_owned
+
+    def rewind(self, partitions: Iterable[int]) -> None:
+        """Goes back to the group's committed offsets."""
+        for partition in list(partitions):
+            self.uncommitted.pop(partition, None)
+            if owned := self.partitions.get(partition):
+                owned.is_initialized = False

@@ -1,0 +1,95 @@
+"""The calls in flight on one connection. Each copy that it accepts gets exactly one result."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from ._codec import call_frame, frame
+from ._connection import PIPELINE_OPENING, Connection
+from ._errors import Reason
+from .v1.call_pb2 import Call, CallResponse
+from .v1.cluster_pb2 import DescribeRequest
+
+# The bound on the calls that wait for a stalled socket. Further calls are busy.
+_UNSENT_BYTES_MAX = 64 << 20
+
+
+def describe_frame(known_version: int) -> bytes:
+    return frame(Call(describe=DescribeRequest(known_version=known_version)).SerializeToString())
+
+
+@dataclass(slots=True)
+class Attempt:
+    """One copy of a request. Its result is a response, or else the reason why none came."""
+
+    group: int
+    due: float
+    """From when a response is expected. Only a long poll's is later than its sending."""
+    deadline: float
+    result: asyncio.Future[CallResponse | Reason]
+
+
+class Pipeline:
+    def __init__(self, connection: Connection, learn: Callable[[CallResponse], None]) -> None:
+        """`learn` gets each response that answers no copy."""
+        self.connection = connection
+        self.in_flight: dict[int, Attempt] = {}
+        self._learn = learn
+        self._loop = asyncio.get_running_loop()
+        self._last_id = 0
+        self._unsent: list[bytes] = []
+        self._unsent_bytes = 0
+        # When the first call since the node last sent anything was made. It outlives that call, so that
+        # calls with short timeouts still show a silence.
+        self._due_since = 0.0
+        connection.on_frame = self._receive
+        self.write(PIPELINE_OPENING)
+
+    def is_full(self) -> bool:
+        return self._unsent_bytes > _UNSENT_BYTES_MAX
+
+    def send(self, attempt: Attempt, now: float, timeout_ms: int, body: bytes) -> int:
+        if attempt.due == now and self._due_since <= self.connection.last_heard:
+            self._due_since = now
+        self._last_id += 1
+        self.write(call_frame(self._last_id, timeout_ms, body))
+        self.in_flight[self._last_id] = attempt
+        return self._last_id
+
+    def write(self, data: bytes) -> None:
+        """All the calls of one turn of the event loop share a system call."""
+        if not self._unsent:
+            self._loop.call_soon(self._flush)
+        self._unsent.append(data)
+        self._unsent_bytes += len(data)
+
+    def _flush(self) -> None:
+        if self.connection.failure is None:
+            self.connection.transport.write(b"".join(self._unsent))
+        self._unsent.clear()
+        self.count_unsent()
+
+    def count_unsent(self) -> None:
+        if not self._unsent and self.connection.failure is None:
+            self._unsent_bytes = self.connection.transport.get_write_buffer_size()
+
+    def finish(self, correlation_id: int, result: CallResponse | Reason) -> bool:
+        attempt = self.in_flight.pop(correlation_id, None)
+        if attempt and not attempt.result.done():
+            attempt.result.set_result(result)
+        return attempt is not None
+
+    def _receive(self, message: bytes) -> None:
+        response = CallResponse.FromString(message)
+        if not self.finish(response.correlation_id, response):
+            self._learn(response)
+
+    def silent_since(self) -> float | None:
+        """Since when the node has owed a response and sent nothing."""
+        heard = self.connection.last_heard
+        dues = [it.due for it in self.in_flight.values()]
+        if self._due_since > heard:
+            dues.append(self._due_since)
+        return max(min(dues), heard) if dues else None

@@ -1,0 +1,98 @@
+"""Reads a stream without a group."""
+
+from __future__ import annotations
+
+from collections.abc import AsyncIterator, Mapping
+from time import monotonic
+from typing import Self
+
+from ._errors import DamagedPageError, unavailable
+from ._records import decode_page
+from ._requests import Requests
+from ._subscriptions import Subscriptions
+from ._values import Duration, Record, Start, to_seconds
+from ._waiting import Signal, gather
+from .v1.cluster_pb2 import StreamInfo
+
+
+class AsyncTail:
+    """Reads events as they commit. It follows failovers, and resumes at exactly the next offset.
+
+    Order holds within a partition, and not between them. Use it from one task at a time.
+    """
+
+    def __init__(
+        self, requests: Requests, stream: StreamInfo, starts: Mapping[int, Start], ready: Signal | None = None
+    ) -> None:
+        self._ready = ready or Signal()
+        self._subscriptions = Subscriptions(requests, stream, starts, self._ready)
+        self._damage: DamagedPageError | None = None
+
+    async def poll(self, timeout: Duration | None = None) -> list[Record]:
+        """Waits for events through any outage, and returns those that have arrived, or none at the timeout.
+
+        Cancelling it loses no event. An error ends the tail.
+        """
+        deadline = None if timeout is None else monotonic() + to_seconds(timeout)
+        records = self._take()
+        while not records:
+            # Even a timeout of 0 waits once, so that a loop of such polls lets the sockets be read.
+            await self._ready.wait(None if deadline is None else deadline - monotonic())
+            records = self._take()
+            if deadline is not None and monotonic() >= deadline:
+                break
+        return records
+
+    def _take(self) -> list[Record]:
+        records: list[Record] = []
+        if self._damage is None:
+            try:
+                for page in self._subscriptions.take():
+                    records += decode_page(page)
+            except DamagedPageError as damage:
+                self._damage = damage
+                self.close()
+        if self._damage and not records:
+            raise self._damage
+        return records
+
+    def close(self) -> None:
+        self._subscriptions.close()
+
+    async def __aiter__(self) -> AsyncIterator[Record]:
+        """Leaving the loop discards the rest of the last poll."""
+        while True:
+            for record in await self.poll():
+                yield record
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+
+async def resolve_ends(requests: Requests, stream: str, starts: Mapping[int, Start]) -> dict[int, Start]:
+    """Replaces each end with its offset, so that no later event can be missed."""
+    ends = [partition for partition, start in starts.items() if start.kind == "end"]
+    offsets = await gather(requests.end_offset(stream, it) for it in ends)
+    return {**starts, **dict(zip(ends, map(Start.at_offset, offsets), strict=True))}
+
+
+async def resolve_offsets(requests: Requests, stream: StreamInfo, starts: Mapping[int, Start]) -> dict[int, int]:
+    """Turns starts into offsets. A time is resolved by its partition's first page."""
+    deadline = monotonic() + requests.timeout
+    starts = await resolve_ends(requests, stream.name, starts)
+    offsets = {partition: it.value for partition, it in starts.items() if it.kind == "offset"}
+    ready = Signal()
+    times = Subscriptions(requests, stream, {p: it for p, it in starts.items() if p not in offsets}, ready)
+    try:
+        while len(offsets) < len(starts):
+            if monotonic() >= deadline:
+                raise unavailable("no leader responded in time")
+            await ready.wait(deadline - monotonic())
+            for page in times.take():
+                offsets.setdefault(page.partition, page.first_offset)
+    finally:
+        times.close()
+    return offsets
