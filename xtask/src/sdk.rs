@@ -8,6 +8,8 @@ use xshell::{Shell, cmd};
 
 use crate::tools;
 
+mod python;
+
 /// Builds a library and installs what it needs. Returns the command that starts its driver.
 type Build = fn(&Shell) -> Result<Vec<String>>;
 /// Runs a library's own tests. `KORE_BIN` names the `kore` program, for those that need a cluster.
@@ -17,6 +19,8 @@ type Test = fn(&Shell) -> Result<()>;
 const LIBRARIES: &[(&str, Build, Test)] = &[
     // One line for each.
     ("go", build_go, test_go),
+    ("python", python::build, python::test),
+    ("python-blocking", python::build_blocking, |_| Ok(())),
 ];
 
 /// Test the client libraries, and run the conformance suite on all of them at once

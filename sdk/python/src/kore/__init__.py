@@ -8,6 +8,53 @@ from ._consumer import AsyncConsumer
 from ._errors import AbortedError, DamagedPageError, KoreError, NotAttemptedError, Reason, UnknownOutcomeError
 from ._processor import DeadLetter, TemporaryFailure
 from ._tail import AsyncTail
-from ._values import Change, ChosenId, Entry, EventOffset, GeneratedId, Key, Receipt, Record, RequestId, Row, Start, TableSize, WriteResult
+from ._values import (
+    Change,
+    ChosenId,
+    Entry,
+    EventOffset,
+    GeneratedId,
+    Key,
+    Receipt,
+    Record,
+    RequestId,
+    Row,
+    Start,
+    TableSize,
+    WriteResult,
+)
 
-__all__ = ['AbortedError', 'AsyncClient', 'AsyncConsumer', 'AsyncTail', 'Batch', 'Change', 'ChosenId', 'Client', 'Config', 'Consumer', 'DamagedPageError', 'DeadLetter', 'Entry', 'EventOffset', 'GeneratedId', 'GroupConfig', 'Key', 'KoreError', 'NotAttemptedError', 'Reason', 'Receipt', 'Record', 'RequestId', 'RetryPolicy', 'Row', 'Start', 'TableSize', 'Tail', 'TemporaryFailure', 'UnknownOutcomeError', 'WriteResult', 'trust_file']
+__all__ = [
+    "AbortedError",
+    "AsyncClient",
+    "AsyncConsumer",
+    "AsyncTail",
+    "Batch",
+    "Change",
+    "ChosenId",
+    "Client",
+    "Config",
+    "Consumer",
+    "DamagedPageError",
+    "DeadLetter",
+    "Entry",
+    "EventOffset",
+    "GeneratedId",
+    "GroupConfig",
+    "Key",
+    "KoreError",
+    "NotAttemptedError",
+    "Reason",
+    "Receipt",
+    "Record",
+    "RequestId",
+    "RetryPolicy",
+    "Row",
+    "Start",
+    "TableSize",
+    "Tail",
+    "TemporaryFailure",
+    "UnknownOutcomeError",
+    "WriteResult",
+    "trust_file",
+]

@@ -76,13 +76,7 @@ class Batch:
         return self._write(key, pb.Write(delete=pb.Unit()))
 
     def add(
-        self,
-        key: Key,
-        delta: int,
-        *,
-        floor: int | None = None,
-        ceiling: int | None = None,
-        escrow: bool = False,
+        self, key: Key, delta: int, *, floor: int | None = None, ceiling: int | None = None, escrow: bool = False
     ) -> Self:
         """Adds to a counter, and aborts the batch if the sum would pass a bound.
 

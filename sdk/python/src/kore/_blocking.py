@@ -165,9 +165,7 @@ class Client:
     def create_table(self, name: str, *, exist_ok: bool = False) -> None:
         self._loop.run(self._client.create_table(name, exist_ok=exist_ok))
 
-    def create_table_with_changes(
-        self, name: str, stream: str, *, retention: Duration = DEFAULT_RETENTION
-    ) -> None:
+    def create_table_with_changes(self, name: str, stream: str, *, retention: Duration = DEFAULT_RETENTION) -> None:
         self._loop.run(self._client.create_table_with_changes(name, stream, retention=retention))
 
     def create_stream(

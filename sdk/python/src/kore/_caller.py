@@ -37,13 +37,7 @@ class Caller:
         self.budget = RetryBudget()
 
     async def call(
-        self,
-        request: Call,
-        route: Route,
-        *,
-        id: RequestId | None = None,
-        hold: float = 0,
-        timeout: float | None = None,
+        self, request: Call, route: Route, *, id: RequestId | None = None, hold: float = 0, timeout: float | None = None
     ) -> CallResponse:
         """Returns a response that is neither `not_attempted` nor `unknown`.
 

@@ -233,8 +233,7 @@ class AsyncClient:
         detail = Scan.DETAIL_KEYS if keys_only else Scan.DETAIL_ROWS
         async for page in self._scan_pages(table, prefix, routing_key, detail):
             yield [
-                Entry(Key(table, it.key, it.routing_key or None), row_of(it.row), it.value_bytes)
-                for it in page.rows
+                Entry(Key(table, it.key, it.routing_key or None), row_of(it.row), it.value_bytes) for it in page.rows
             ]
 
     async def _scan_pages(

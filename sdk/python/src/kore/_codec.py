@@ -51,9 +51,7 @@ def set_id(message: batch_pb2.RequestId, id: RequestId) -> None:
         generated.high, generated.low = id.high, id.low
     else:
         name, routing_key = to_bytes(id.name), to_optional_bytes(id.routing_key)
-        message.chosen.CopyFrom(
-            batch_pb2.ChosenId(name=name, keep_ms=to_millis(id.keep), routing_key=routing_key)
-        )
+        message.chosen.CopyFrom(batch_pb2.ChosenId(name=name, keep_ms=to_millis(id.keep), routing_key=routing_key))
 
 
 def row_of(row: outcome_pb2.Row) -> Row:

@@ -101,9 +101,7 @@ class NotAttemptedError(KoreError):
 
     _summary = "not attempted"
 
-    def __init__(
-        self, reason: Reason, detail: str = "", *, retryable: bool = False, retry_after: float = 0
-    ) -> None:
+    def __init__(self, reason: Reason, detail: str = "", *, retryable: bool = False, retry_after: float = 0) -> None:
         super().__init__(reason, detail)
         self.retryable = retryable
         self.retry_after = retry_after

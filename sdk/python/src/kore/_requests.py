@@ -10,14 +10,7 @@ from time import monotonic
 from ._batch import Batch
 from ._caller import Caller
 from ._codec import batch_call, receipt_of, set_id
-from ._errors import (
-    KoreError,
-    NotAttemptedError,
-    Reason,
-    UnknownOutcomeError,
-    is_outage,
-    unexpected_response,
-)
+from ._errors import KoreError, NotAttemptedError, Reason, UnknownOutcomeError, is_outage, unexpected_response
 from ._values import GeneratedId, Receipt, RequestId
 from ._waiting import SILENCE_TIMEOUT
 from .v1 import batch_pb2

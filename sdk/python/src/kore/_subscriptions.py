@@ -39,9 +39,7 @@ def tail_opening(stream: StreamInfo, starts: Mapping[int, Start], is_follower: b
     request = TailRequest(stream=stream.name, stream_id=stream.id, direct=True, follower_read=is_follower)
     for partition, start in starts.items():
         # The field's name is a keyword in Python.
-        getattr(request, "from").add(
-            partition=partition, **{start.kind: {} if start.kind == "end" else start.value}
-        )
+        getattr(request, "from").add(partition=partition, **{start.kind: {} if start.kind == "end" else start.value})
     return TAIL_OPENING + frame(request.SerializeToString())
 
 

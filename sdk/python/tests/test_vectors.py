@@ -1,0 +1,88 @@
+import json
+from pathlib import Path
+
+import pytest
+from contract import Json, batch_from, error_json, id_from, receipt_json, record_json
+
+import kore
+from kore._cluster_map import ClusterMap, murmur2, partition_of
+from kore._codec import batch_call, call_frame, receipt_of, refusal_of, unknown_reason
+from kore._connection import PIPELINE_OPENING, Connection, destination, login
+from kore._records import decode_page
+from kore._subscriptions import tail_opening
+from kore.v1.call_pb2 import CallResponse
+from kore.v1.cluster_pb2 import StreamInfo
+from kore.v1.stream_pb2 import Page
+
+VECTORS = json.loads((Path(__file__).parents[2] / "vectors.json").read_text())
+
+
+def response_in(frame: str) -> CallResponse:
+    return CallResponse.FromString(bytes.fromhex(frame)[4:])
+
+
+def test_hashes() -> None:
+    for it in VECTORS["hashes"]:
+        data = bytes.fromhex(it["bytes"])
+        assert murmur2(data) == it["murmur2"]
+        assert {count: partition_of(data, int(count)) for count in it["partition"]} == it["partition"]
+
+
+def test_generated_ids() -> None:
+    for it in VECTORS["generated_ids"]:
+        id = kore.GeneratedId.of(it["time_ms"], it["partition"], int(it["random"], 16))
+        assert str(id) == it["text"] and kore.GeneratedId.parse(it["text"]) == id
+
+
+def test_openings() -> None:
+    it = VECTORS["openings"]
+    stream = StreamInfo(name=it["tail"]["stream"], id=it["tail"]["stream_id"])
+    starts = dict(enumerate([kore.Start.OLDEST, kore.Start.at_offset(300), kore.Start.END]))
+    assert {name: opening["bytes"] for name, opening in it.items()} == {
+        "destination": destination(int(it["destination"]["cluster"], 16), it["destination"]["node"]).hex(),
+        "login": login(it["login"]["token"]).hex(),
+        "pipeline": PIPELINE_OPENING.hex(),
+        "tail": tail_opening(stream, starts, False).hex(),
+    }
+
+
+@pytest.mark.parametrize("it", VECTORS["batches"])
+def test_batches(it: Json) -> None:
+    call = batch_call(batch_from(it["batch"])._message, id_from(it["batch"].get("id")))
+    assert call_frame(1, 4500, call.SerializeToString()).hex() == it["frame"]
+    assert ClusterMap(response_in(VECTORS["description"]["frame"]).description.map).home(call.batch) == it["home"]
+
+
+@pytest.mark.parametrize("it", VECTORS["responses"])
+def test_responses(it: Json) -> None:
+    response = response_in(it["frame"])
+    try:
+        if response.HasField("not_attempted"):
+            raise refusal_of(response.not_attempted)
+        if response.HasField("unknown"):
+            raise kore.UnknownOutcomeError(unknown_reason(response.unknown))
+        assert it["ok"].items() <= receipt_json(receipt_of(response, None, None)).items()
+    except kore.KoreError as error:
+        assert it["error"].items() <= error_json(error).items()
+
+
+@pytest.mark.parametrize("it", VECTORS["pages"], ids=lambda it: it["name"])
+def test_pages(it: Json) -> None:
+    page = Page(batches=bytes.fromhex(it["batches"]), first_offset=it["first_offset"], next_offset=it["next_offset"])
+    if it.get("damaged"):
+        with pytest.raises(kore.DamagedPageError):
+            decode_page(page)
+    else:
+        assert [record_json(record) for record in decode_page(page)] == it["records"]
+
+
+def test_frames_may_arrive_in_any_pieces() -> None:
+    frames = [bytes.fromhex(it["frame"]) for it in VECTORS["responses"]] + [bytes(4)]
+    data = b"".join(frames)
+    for size in range(1, 70):
+        got: list[bytes] = []
+        connection = Connection()
+        connection.on_frame = got.append
+        for at in range(0, len(data), size):
+            connection.data_received(data[at : at + size])
+        assert got == [it[4:] for it in frames]
