@@ -222,3 +222,16 @@ def test_closing_a_client_ends_its_polls_and_leaves_no_task(client: Client, name
         assert len(asyncio.all_tasks()) == 1
 
     asyncio.run(run())
+
+
+def test_a_commit_that_is_cancelled_before_it_starts_rewinds(client: Client, name: str) -> None:
+    async def run() -> None:
+        async with await kore.AsyncClient.connect(kore.Config.from_env(timeout=TIMEOUT)) as other:
+            async with await other.join(GroupConfig(name, name)) as consumer:
+                records = await consumer.poll(TIMEOUT)
+                with pytest.raises(TimeoutError):
+                    await asyncio.wait_for(consumer.commit(), 0)
+                assert await consumer.poll(TIMEOUT) == records != []
+
+    client.append(name, "a")
+    asyncio.run(run())

@@ -26,7 +26,8 @@ async def scripted(
     script: Iterable[CallResponse | None], behind_ms: int = 0
 ) -> AsyncIterator[tuple[kore.AsyncClient, list[Batch]]]:
     """Yields a client, and the batches that the node has got. None closes the connection."""
-    responses, batches = iter(script), []
+    responses = iter(script)
+    batches: list[Batch] = []
 
     async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with suppress(EOFError, OSError):

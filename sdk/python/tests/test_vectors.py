@@ -1,6 +1,7 @@
 import json
 from pathlib import Path
 
+import google_crc32c
 import pytest
 from contract import Json, batch_from, error_json, id_from, receipt_json, record_json
 
@@ -61,9 +62,10 @@ def test_responses(it: Json) -> None:
             raise refusal_of(response.not_attempted)
         if response.HasField("unknown"):
             raise kore.UnknownOutcomeError(unknown_reason(response.unknown))
-        assert it["ok"].items() <= receipt_json(receipt_of(response, None, None)).items()
+        expected, got = "ok", receipt_json(receipt_of(response, None, None))
     except kore.KoreError as error:
-        assert it["error"].items() <= error_json(error).items()
+        expected, got = "error", error_json(error)
+    assert it[expected].items() <= got.items()
 
 
 @pytest.mark.parametrize("it", VECTORS["pages"], ids=lambda it: it["name"])
@@ -74,6 +76,20 @@ def test_pages(it: Json) -> None:
             decode_page(page)
     else:
         assert [record_json(record) for record in decode_page(page)] == it["records"]
+
+
+def test_only_a_compacted_record_batch_may_lack_offsets() -> None:
+    def offsets(marker: int) -> list[int]:
+        # The first record batch has offsets 10 to 12. This one covers 10 to 19.
+        data = bytearray.fromhex(VECTORS["pages"][0]["batches"])
+        del data[12 + int.from_bytes(data[8:12]) :]
+        data[23:27], data[43:51] = (9).to_bytes(4), marker.to_bytes(8, signed=True)
+        data[17:21] = google_crc32c.value(bytes(data[21:])).to_bytes(4)
+        return [it.offset for it in decode_page(Page(batches=bytes(data), first_offset=11, next_offset=20))]
+
+    assert offsets(-2) == [11, 12]
+    with pytest.raises(kore.DamagedPageError):
+        offsets(-1)
 
 
 def test_frames_may_arrive_in_any_pieces() -> None:

@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Iterable, Mapping
+from collections.abc import Coroutine, Iterable, Mapping
 from time import monotonic
-from typing import Self
+from typing import Any, Self
 
 from ._batch import Batch
 from ._config import GroupConfig
@@ -79,18 +79,17 @@ class AsyncConsumer:
             self._owned.deliver(partition, offset + 1)
         return records
 
-    async def commit(self, batch: Batch | None = None, *, id: RequestId | None = None) -> Receipt:
+    def commit(self, batch: Batch | None = None, *, id: RequestId | None = None) -> Coroutine[Any, Any, Receipt]:
         """Commits the batch together with the offsets of all that has been polled, exactly once.
 
         After any error, the next poll goes back to the group's committed offsets. So exactly the events that
         did not take effect come again, here or to another member. `FENCED` and `OFFSET_MOVED` are ordinary
         after a rebalance or a failover: just poll again.
         """
-        self._check_open()
-        batch, commits = batch or Batch(), list(self._owned.uncommitted.values())
-        if not commits and batch._message.ByteSize() == 0:
-            return Receipt([], [], [])
-        return await self._commit(batch, commits, id, rewinds=True)
+        # Set before the coroutine starts, because it may be cancelled first. The next commit would then have
+        # these events' offsets without their effects.
+        self._owned.is_commit_pending = True
+        return self._commit(batch or Batch(), list(self._owned.uncommitted.values()), id)
 
     async def commit_offsets(self) -> None:
         """Commits the offsets of all that has been polled, for at-least-once processing."""
@@ -168,10 +167,12 @@ class AsyncConsumer:
         finally:
             self.close()
 
-    async def _commit(self, batch: Batch, commits: list[Commit], id: RequestId | None, *, rewinds: bool) -> Receipt:
-        offsets = offset_commit(self._config, self.member, commits, exact=True) if commits else None
-        self._owned.is_commit_pending = rewinds
-        receipt = await self._requests.commit(batch, id, offsets)
+    async def _commit(self, batch: Batch, commits: list[Commit], id: RequestId | None = None) -> Receipt:
+        self._check_open()
+        receipt = Receipt([], [], [])
+        if commits or batch._message.ByteSize():
+            offsets = offset_commit(self._config, self.member, commits, exact=True) if commits else None
+            receipt = await self._requests.commit(batch, id, offsets)
         self._owned.mark_committed(commits)
         return receipt
 

@@ -102,7 +102,7 @@ class Processor:
 
     async def _commit(self, records: list[Record], batch: Batch | None) -> None:
         commits = self._consumer._owned.commits_for(records)
-        await self._consumer._commit(batch or Batch(), commits, None, rewinds=False)
+        await self._consumer._commit(batch or Batch(), commits)
 
     async def _fail(self, record: Record, cause: Exception) -> bool:
         """Counts an attempt. It commits the event's dead letter, or else holds its partition and says so."""
