@@ -1,0 +1,80 @@
+package dev.kore.client;
+
+
+import dev.kore.proto.v1.Append;
+import dev.kore.proto.v1.CallOptions;
+import dev.kore.proto.v1.CallResponse;
+import dev.kore.proto.v1.OffsetCommit;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+
+/** Commits a batch. Every copy has the same request ID, unless no copy has run under it. */
+final class BatchCall extends Call<Receipt> {
+  /** The most parts and headers that a node decodes. More would close the connection. */
+  private static final int ELEMENTS_MAX = 139_264;
+  /** A thread's default seed comes from the clock, so two processes could share it. This cannot be shared. */
+  private static final ThreadLocal<SplittableRandom> RANDOM = ThreadLocal.withInitial(() -> new SplittableRandom(new SecureRandom().nextLong()));
+
+  private dev.kore.proto.v1.Batch batch;
+  private boolean mayRenewId;
+
+  BatchCall(Router router, dev.kore.proto.v1.Batch batch) {
+    super(router);
+    this.batch = batch;
+    if (batch.hasId()) {
+      id = new RequestId(batch.getId());
+    } else if (batch.getWritesCount() + batch.getEventsCount() + batch.getOffsetCommitsCount() > 0) {
+      renewId();
+      mayRenewId = true;
+    }
+  }
+
+  static long random() { return RANDOM.get().nextLong(); }
+
+  static RequestId generateId(Router router, dev.kore.proto.v1.Batch batch) {
+    int home;
+    try { home = router.map.home(batch); } catch (NotAttemptedException notKnownYet) {
+      // Any partition can remember the ID. The home is only the cheapest.
+      home = 0;
+    }
+    return RequestId.generated(router.clock.idTimeMs(Time.now(), System.currentTimeMillis()), home, random());
+  }
+
+  /** Returns the receipt in a response, or throws what the response means. */
+  static Receipt outcome(CallResponse response, dev.kore.proto.v1.Batch batch, RequestId id) {
+    return switch (response.getResponseCase()) {
+      case COMMITTED -> Receipt.from(response.getCommitted(), id, response.getReplayed());
+      case ABORTED -> throw AbortedException.from(response.getAborted(), batch, response.getReplayed());
+      case NO_OUTCOME -> throw new UnknownOutcomeException(Reason.NO_OUTCOME, id, "");
+      default -> throw new UnknownOutcomeException(Reason.INTERRUPTED, id, "the response was of an unexpected kind");
+    };
+  }
+
+  @Override boolean mayRenewId() { return mayRenewId; }
+
+  @Override void renewId() {
+    mayRenewId = false;
+    id = generateId(router, batch);
+    batch = batch.toBuilder().setId(id.message).build();
+  }
+
+  @Override int route(ClusterMap map) {
+    int count = batch.getConditionsCount() + batch.getReadsCount() + batch.getWritesCount() + 2;
+    for (Append append : batch.getEventsList()) { count += 2 + append.getEvent().getHeadersCount(); }
+    for (OffsetCommit commit : batch.getOffsetCommitsList()) { count += commit.getPartitionsCount(); }
+    if (count > ELEMENTS_MAX) { throw NotAttemptedException.invalid(Reason.TOO_LARGE, "the batch has about " + count + " parts and headers"); }
+    return map.home(batch);
+  }
+
+  @Override int coordinator(ClusterMap map, int home, long now) { return router.hotHomes.coordinator(map, home, batch, now); }
+
+  @Override dev.kore.proto.v1.Call.Builder request(CallOptions options) { return dev.kore.proto.v1.Call.newBuilder().setOptions(options).setBatch(batch); }
+
+  @Override Receipt decode(CallResponse response) {
+    Receipt receipt = outcome(response, batch, id);
+    if (receipt.reads().size() != batch.getReadsCount() || receipt.writes().size() != batch.getWritesCount() || receipt.events().size() != batch.getEventsCount()) {
+      throw unexpected();
+    }
+    return receipt;
+  }
+}

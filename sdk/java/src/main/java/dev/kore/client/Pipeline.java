@@ -1,0 +1,147 @@
+package dev.kore.client;
+
+
+import dev.kore.proto.v1.CallResponse;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+
+/**
+ * One logged-in connection for calls, with a thread that writes and one that reads. It never reconnects.
+ * Each copy that it accepts ends exactly once, and never under a lock.
+ */
+final class Pipeline {
+  /** Bounds the calls that wait for a stalled socket. Further calls are busy. */
+  private static final int UNSENT_BYTES_MAX = 64 << 20;
+
+  /**
+   * One copy of a request, in flight.
+   *
+   * @param due from when a response is expected; only a long poll's is later than its sending
+   */
+  record Copy(Call<?> call, int group, long due, long deadline) {}
+
+  private final Connection connection;
+  private final Executor background;
+  private final AtomicLong lastCorrelationId = new AtomicLong();
+  private final Thread writer = Threads.create("writer", this::write);
+
+  private final Map<Long, Copy> inFlight = new HashMap<>();
+  private List<byte[]> unsent = new ArrayList<>();
+  private int unsentBytes;
+  private boolean isClosed;
+  private long lastHeard = Time.now();
+  /**
+   * When the first call since the node last sent anything was made, or 0. It outlives that call, so that
+   * calls with short timeouts still show a silence.
+   */
+  private long dueSince;
+
+  Pipeline(Connection connection, Executor background) {
+    this.connection = connection;
+    this.background = background;
+  }
+
+  /** Queues a copy and returns null, or returns why it did not. */
+  Reason send(Copy copy, long now, dev.kore.proto.v1.Call.Builder request) {
+    long correlationId = lastCorrelationId.incrementAndGet();
+    dev.kore.proto.v1.Call message = request.setCorrelationId(correlationId).build();
+    // The node would close the connection, which other calls share.
+    if (message.getSerializedSize() > Connection.MESSAGE_BYTES_MAX) { return Reason.TOO_LARGE; }
+    byte[] frame = Connection.frame(message);
+    boolean isFirst;
+    synchronized (this) {
+      if (isClosed) { return Reason.NOT_LEADER; }
+      if (unsentBytes > UNSENT_BYTES_MAX) { return Reason.BUSY; }
+      if (dueSince == 0 && copy.due == now) { dueSince = now; }
+      inFlight.put(correlationId, copy);
+      isFirst = unsent.isEmpty();
+      unsent.add(frame);
+      unsentBytes += frame.length;
+    }
+    if (isFirst) { LockSupport.unpark(writer); }
+    return null;
+  }
+
+  /** Asks for the node's view of the cluster. The response goes to the router. */
+  synchronized void describe(long knownVersion) {
+    unsent.add(Connection.describe(knownVersion));
+    LockSupport.unpark(writer);
+  }
+
+  /** Ends each copy for which the check gives a reason. Returns since when the node has owed a response and sent nothing, or 0. */
+  synchronized long review(Function<Copy, Reason> check) {
+    long silentSince = dueSince;
+    for (var copies = inFlight.values().iterator(); copies.hasNext(); ) {
+      Copy copy = copies.next();
+      long since = Math.max(copy.due, lastHeard);
+      silentSince = silentSince == 0 ? since : Math.min(silentSince, since);
+      Reason lost = check.apply(copy);
+      if (lost != null) {
+        copies.remove();
+        background.execute(() -> copy.call.onLost(lost));
+      }
+    }
+    return silentSince;
+  }
+
+  synchronized boolean hasCalls() { return !inFlight.isEmpty(); }
+
+  synchronized void close() {
+    connection.close();
+    isClosed = true;
+    LockSupport.unpark(writer);
+    review(copy -> Reason.INTERRUPTED);
+  }
+
+  /** Passes each response to the router and then to its call, until the connection fails. */
+  void run(Runnable onBytes, java.util.function.Consumer<CallResponse> learn) throws IOException {
+    connection.onBytes = () -> {
+      synchronized (this) {
+        lastHeard = Time.now();
+        dueSince = 0;
+      }
+      onBytes.run();
+    };
+    writer.start();
+    while (true) {
+      var response = CallResponse.parseFrom(connection.read());
+      learn.accept(response);
+      Copy copy;
+      synchronized (this) { copy = inFlight.remove(response.getCorrelationId()); }
+      if (copy != null) { copy.call.onResponse(response); }
+    }
+  }
+
+  /** Sends all the calls that are ready together, and never waits for more. */
+  private void write() {
+    List<byte[]> sending = new ArrayList<>();
+    try {
+      connection.out.write(Connection.PIPELINE);
+      while (true) {
+        synchronized (this) {
+          if (isClosed) { return; }
+          List<byte[]> spare = sending;
+          sending = unsent;
+          unsent = spare;
+          unsentBytes = 0;
+        }
+        if (sending.isEmpty()) {
+          LockSupport.park(this);
+          continue;
+        }
+        for (byte[] frame : sending) { connection.out.write(frame); }
+        connection.out.flush();
+        sending.clear();
+      }
+    } catch (IOException e) {
+      close();
+    }
+  }
+}

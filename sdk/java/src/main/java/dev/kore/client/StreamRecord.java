@@ -1,0 +1,11 @@
+package dev.kore.client;
+
+
+import java.time.Instant;
+
+/**
+ * An event as a reader gets it.
+ *
+ * @param time when the event committed
+ */
+public record StreamRecord(int partition, long offset, Instant time, Event event) {}
