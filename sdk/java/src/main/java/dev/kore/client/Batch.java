@@ -98,7 +98,7 @@ public final class Batch {
    * a balance that many batches change at once.
    */
   public Batch addEscrow(Key key, long delta, Bounds bounds) {
-    return write(key, Write.newBuilder().setAdd(bounded(delta, bounds).setEscrow(true)));
+    return write(key, Write.newBuilder().setAdd(bounded(delta, bounds)/*ESCROW*/));
   }
 
   /** Publishes an event on the stream partition of its key. */

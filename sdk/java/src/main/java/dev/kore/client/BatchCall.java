@@ -12,8 +12,10 @@ import java.util.SplittableRandom;
 final class BatchCall extends Call<Receipt> {
   /** The most parts and headers that a node decodes. More would close the connection. */
   private static final int ELEMENTS_MAX = 139_264;
-  /** A thread's default seed comes from the clock, so two processes could share it. This cannot be shared. */
-  private static final ThreadLocal<SplittableRandom> RANDOM = ThreadLocal.withInitial(() -> new SplittableRandom(new SecureRandom().nextLong()));
+  /** The default seeds come from the clock, so two processes could generate the same IDs. */
+  private static final SecureRandom SEEDS = new SecureRandom();
+
+  private static final ThreadLocal<SplittableRandom> RANDOM = ThreadLocal.withInitial(() -> new SplittableRandom(SEEDS.nextLong()));
 
   private dev.kore.proto.v1.Batch batch;
   private boolean mayRenewId;
@@ -37,7 +39,7 @@ final class BatchCall extends Call<Receipt> {
       // Any partition can remember the ID. The home is only the cheapest.
       home = 0;
     }
-    return RequestId.generated(router.clock.idTimeMs(Time.now(), System.currentTimeMillis()), home, random());
+    return RequestId.generated(router.clock.idTimeMs(), home, random());
   }
 
   /** Returns the receipt in a response, or throws what the response means. */

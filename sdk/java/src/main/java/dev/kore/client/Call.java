@@ -42,6 +42,7 @@ abstract class Call<T> {
   private long retryCutoff;
   private int copies;
   private int sentTo;
+  private int sentFor;
   private int coordinator;
   private boolean needsHome;
   /** Exempts the call from the retry budget, because such a backlog is finite. */
@@ -140,6 +141,7 @@ abstract class Call<T> {
     }
     copies++;
     sentTo = leader.id;
+    sentFor = group;
     // Once the pipeline has accepted the copy, another thread may take the next step.
     Reason refused = pipeline.send(new Pipeline.Copy(this, group, now + hold, deadline), now, request(options.build()));
     if (refused == null) {
@@ -199,6 +201,8 @@ abstract class Call<T> {
       var hint = refusal.getNotLeader();
       int group = hint.hasPartition() ? hint.getPartition() : ClusterMap.CONTROL;
       if (coordinator != ClusterMap.NO_GROUP && group != coordinator) { needsHome = true; } else { router.redirect(sentTo, group, hint.getLeader()); }
+      // A stream may have more partitions in the node's map than in ours.
+      if (group != sentFor && coordinator == ClusterMap.NO_GROUP) { router.requestRefreshFrom(sentTo); }
     }
     onRefusal(NotAttemptedException.from(refusal));
   }

@@ -1,4 +1,5 @@
 package dev.kore.client;
+import java.util.function.LongSupplier;
 
 
 
@@ -12,15 +13,17 @@ final class ClusterClock {
 
   private record Reading(long clusterMs, long at) {}
 
+  volatile LongSupplier wall = System::currentTimeMillis;
   private volatile Reading reading;
   private volatile boolean isWallFast;
   private volatile long wallLeadMs;
   private volatile long lastTimely;
 
-  void observe(long clusterMs, long askedAt, long now, long wallMs) {
+  void observe(long clusterMs, long askedAt) {
+    long now = Time.now();
     reading = new Reading(clusterMs, now);
     if (now - askedAt <= TIMELY) {
-      if (isWallFast) { wallLeadMs = Math.max(wallMs - clusterMs, 0); }
+      if (isWallFast) { wallLeadMs = Math.max(wall.getAsLong() - clusterMs, 0); }
       lastTimely = now;
     }
   }
@@ -29,8 +32,9 @@ final class ClusterClock {
 
   boolean hasReadingSince(long time) { return lastTimely > time; }
 
-  long idTimeMs(long now, long wallMs) {
+  long idTimeMs() {
+    long wallMs = wall.getAsLong();
     Reading last = reading;
-    return last == null ? wallMs : Math.max(wallMs - wallLeadMs, last.clusterMs + (now - last.at) / Time.MS);
+    return last == null ? wallMs : Math.max(wallMs - wallLeadMs, last.clusterMs + (Time.now() - last.at) / Time.MS);
   }
 }

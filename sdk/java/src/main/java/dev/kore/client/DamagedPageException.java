@@ -6,5 +6,5 @@ package dev.kore.client;
 public final class DamagedPageException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  DamagedPageException(int partition, long offset, String what) { super("partition " + partition + ", offset " + offset + ": " + what); }
+  DamagedPageException(int partition, long offset, String what) { super("partition " + partition + ", the page at offset " + offset + ": " + what); }
 }

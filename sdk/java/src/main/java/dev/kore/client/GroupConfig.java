@@ -3,6 +3,7 @@ package dev.kore.client;
 
 import dev.kore.proto.v1.OffsetCommit;
 import dev.kore.proto.v1.PartitionCommit;
+import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -21,7 +22,7 @@ public final class GroupConfig implements Cloneable {
   Duration sessionTimeout = Duration.ofSeconds(10);
   Duration releaseTimeout = Duration.ofSeconds(30);
   Duration autoCommit;
-  java.util.function.Consumer<? super KoreException> onCommitError;
+  Consumer<? super KoreException> onCommitError;
   int maxPollRecords = 1000;
 
   public GroupConfig(String group, String stream) {
@@ -80,7 +81,7 @@ public final class GroupConfig implements Cloneable {
   }
 
   /** Is called, on another thread, when an automatic commit fails. The next one retries. The default logs a warning. */
-  public GroupConfig onCommitError(java.util.function.Consumer<? super KoreException> listener) {
+  public GroupConfig onCommitError(Consumer<? super KoreException> listener) {
     onCommitError = Objects.requireNonNull(listener);
     return this;
   }

@@ -65,6 +65,7 @@ public final class GroupConsumer implements AutoCloseable {
    * @throws DamagedPageException if a node sent damaged events
    */
   public List<StreamRecord> poll(Duration timeout) throws InterruptedException {
+    Threads.checkInterrupt();
     long deadline = Time.now() + Time.nanos(timeout);
     checkOpen();
     finishPolled();

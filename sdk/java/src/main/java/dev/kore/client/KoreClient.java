@@ -165,7 +165,7 @@ public final class KoreClient implements AutoCloseable {
   /** Returns how many partitions the stream has. */
   public int partitions(String stream) { return Metadata.stream(router, stream, timeout).getPartitions(); }
 
-  /** Reads every partition of the stream. */
+  /** Reads every partition that the stream has now. */
   public Tail tail(String stream, Start start) {
     StreamInfo info = Metadata.stream(router, stream, timeout);
     return tail(info, IntStream.range(0, info.getPartitions()).boxed().collect(Collectors.toMap(it -> it, it -> start)));

@@ -15,7 +15,7 @@ final class Pages {
 
   private Pages() {}
 
-  /** Adds the page's records. It fails unless the page has exactly its offsets, and then adds nothing. */
+  /** Adds the page's records. It fails unless the page has exactly its offsets, less any that compaction has removed, and then adds nothing. */
   static void decode(Page page, List<StreamRecord> records) {
     int before = records.size();
     ByteBuffer rest = ByteBuffer.wrap(page.getBatches().toByteArray());
@@ -28,9 +28,8 @@ final class Pages {
         next = decodeBatch(batch, page, next, records);
       }
     } catch (IllegalArgumentException | IndexOutOfBoundsException | BufferUnderflowException e) {
-      long offset = page.getFirstOffset() + records.size() - before;
       records.subList(before, records.size()).clear();
-      throw new DamagedPageException(page.getPartition(), offset, e instanceof IllegalArgumentException ? e.getMessage() : "the page is cut short");
+      throw new DamagedPageException(page.getPartition(), page.getFirstOffset(), e instanceof IllegalArgumentException ? e.getMessage() : "the page is cut short");
     }
   }
 
@@ -40,6 +39,8 @@ final class Pages {
     checksum.update(batch.array(), batch.arrayOffset() + 21, batch.limit() - 21);
     require((int) checksum.getValue() == batch.getInt(17), "a record batch does not match its checksum");
     long first = batch.getLong(0);
+    long covered = first + batch.getInt(23) + 1;
+    boolean isCompacted = batch.getLong(43) < -1 && first <= next;
     Instant committed = Instant.ofEpochMilli(batch.getLong(27));
     batch.position(HEADER_BYTES);
     for (int left = batch.getInt(57); left > 0 && next < page.getNextOffset(); left--) {
@@ -56,12 +57,13 @@ final class Pages {
         require(name != null, "a header has no name");
         headers.add(new Event.Header(Bytes.text(name), bytes(batch)));
       }
+      if (isCompacted && offset < covered) { next = Math.max(next, offset); }
       require(batch.position() == end && offset <= next, "a record is malformed or missing");
-      if (offset == next) {
+      if (offset == next && next < page.getNextOffset()) {
         records.add(new StreamRecord(page.getPartition(), next++, committed, new Event(key, value, headers, created)));
       }
     }
-    return next;
+    return isCompacted ? Math.max(next, covered) : next;
   }
 
   private static long varint(ByteBuffer in) {

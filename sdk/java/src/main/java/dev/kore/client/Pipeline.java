@@ -2,6 +2,7 @@ package dev.kore.client;
 
 
 import dev.kore.proto.v1.CallResponse;
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -101,7 +102,7 @@ final class Pipeline {
   }
 
   /** Passes each response to the router and then to its call, until the connection fails. */
-  void run(Runnable onBytes, java.util.function.Consumer<CallResponse> learn) throws IOException {
+  void run(Runnable onBytes, Consumer<CallResponse> learn) throws IOException {
     connection.onBytes = () -> {
       synchronized (this) {
         lastHeard = Time.now();

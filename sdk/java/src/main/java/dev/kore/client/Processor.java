@@ -40,12 +40,11 @@ final class Processor {
 
   void run() throws InterruptedException {
     for (int interruptions = 0; ; ) {
-      checkInterrupt();
       try {
         process(poll());
         interruptions = 0;
       } catch (KoreException | Handler.TemporaryException e) {
-        checkInterrupt();
+        Threads.checkInterrupt();
         if (!isTransient(e)) { throw e; }
         warn("Events of " + config.group + " will be processed again: " + e.getMessage());
         consumer.rewind();
@@ -90,7 +89,7 @@ final class Processor {
       } catch (InterruptedException e) {
         throw e;
       } catch (Exception e) {
-        checkInterrupt();
+        Threads.checkInterrupt();
         if (e instanceof RuntimeException unchecked && (isTransient(e) || isFatal(e))) { throw unchecked; }
         if (run.size() > 1) {
           runs.push(run.subList(run.size() / 2, run.size()));
@@ -158,10 +157,6 @@ final class Processor {
 
   private static boolean isFatal(Exception failure) {
     return failure instanceof KoreException e && (e instanceof AbortedException ? e.reason() == Reason.DROPPED : !OF_AN_EVENT.contains(e.reason()));
-  }
-
-  private static void checkInterrupt() throws InterruptedException {
-    if (Thread.interrupted()) { throw new InterruptedException(); }
   }
 
   private static void warn(String message) { GroupConfig.LOG.log(System.Logger.Level.WARNING, message); }

@@ -9,15 +9,16 @@ import dev.kore.proto.v1.ScanPage;
 import dev.kore.proto.v1.StreamPartitionRef;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /** A call that is safe to repeat: a read, or a request to a group's coordinator. */
 final class Query<T> extends Call<T> {
-  private final java.util.function.ToIntFunction<ClusterMap> route;
+  private final ToIntFunction<ClusterMap> route;
   private final Function<CallOptions, dev.kore.proto.v1.Call.Builder> request;
   /** Returns null for a response of another kind. */
   private final Function<CallResponse, T> decode;
 
-  private Query(Router router, java.util.function.ToIntFunction<ClusterMap> route, Function<CallOptions, dev.kore.proto.v1.Call.Builder> request, Function<CallResponse, T> decode) {
+  private Query(Router router, ToIntFunction<ClusterMap> route, Function<CallOptions, dev.kore.proto.v1.Call.Builder> request, Function<CallResponse, T> decode) {
     super(router);
     this.route = route;
     this.request = request;

@@ -170,6 +170,8 @@ final class Router {
     if (!isAnyHealthy) { nodes.keySet().forEach(monitor::request); }
   }
 
+  synchronized void requestRefreshFrom(int node) { monitor.request(node); }
+
   /** Helps a client that reaches its seed, but not the addresses that the nodes advertise. */
   NotAttemptedException unavailable() {
     Exception last = lastFailure;
@@ -288,7 +290,7 @@ final class Router {
   private void apply(ClusterDescription description, long askedAt) {
     if (description.getCluster() != map.message.getCluster()) { return; }
     if (description.getMap().getVersion() > map.version()) { setMap(new ClusterMap(description.getMap())); }
-    if (description.hasTimeMs()) { clock.observe(description.getTimeMs(), askedAt, Time.now(), System.currentTimeMillis()); }
+    if (description.hasTimeMs()) { clock.observe(description.getTimeMs(), askedAt); }
     for (Leadership it : description.getLeadersList()) {
       Route known = route(groupOf(it));
       if (known == null) { continue; }

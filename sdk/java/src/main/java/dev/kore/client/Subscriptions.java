@@ -97,6 +97,7 @@ final class Subscriptions {
     queued = new ArrayList<>();
     queuedBytes = 0;
     notifyAll();
+    if (failure != null) { ready.raise(); }
     return pages;
   }
 
@@ -275,5 +276,5 @@ final class Subscriptions {
     cursors.values().stream().filter(it -> it.subscription == subscription).forEach(this::release);
   }
 
-  private int group(Cursor cursor) { return router.map.groupOf(stream, cursor.partition); }
+  private int group(Cursor cursor) { return (stream.getFirst() + cursor.partition) % router.map.partitions; }
 }

@@ -32,6 +32,7 @@ public final class Tail implements AutoCloseable {
    * @throws DamagedPageException if a node sent damaged events
    */
   public List<StreamRecord> poll(Duration timeout) throws InterruptedException {
+    Threads.checkInterrupt();
     long deadline = Time.now() + Time.nanos(timeout);
     var records = new ArrayList<StreamRecord>();
     do {

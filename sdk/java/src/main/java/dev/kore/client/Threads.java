@@ -12,6 +12,10 @@ final class Threads {
     return thread;
   }
 
+  static void checkInterrupt() throws InterruptedException {
+    if (Thread.interrupted()) { throw new InterruptedException(); }
+  }
+
   static Thread start(String name, Runnable task) {
     Thread thread = create(name, task);
     thread.start();
