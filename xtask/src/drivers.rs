@@ -28,9 +28,6 @@ fn franz_go(sh: &Shell) -> Result<()> {
 }
 
 fn java(sh: &Shell) -> Result<()> {
-    if cmd!(sh, "javac --version").ignore_stderr().read().is_err() {
-        tools::debian(sh, &["default-jdk-headless"]).context("install Java 17 or later")?;
-    }
     let jars = tools::jars(
         sh,
         "crates/testing/kafka-clients/drivers/java",

@@ -21,6 +21,7 @@ const LIBRARIES: &[(&str, Build, Test)] = &[
     ("go", build_go, test_go),
     ("python", python::build, python::test),
     ("python-blocking", python::build_blocking, |_| Ok(())),
+    ("java", build_java, test_java),
 ];
 
 /// Test the client libraries, and run the conformance suite on all of them at once
@@ -66,6 +67,21 @@ impl Args {
         let command = if bench { "bench" } else { "conformance" };
         Ok(cmd!(sh, "{suite} {command} --kore {kore} {drivers...} {flags...}").run()?)
     }
+}
+
+fn build_java(sh: &Shell) -> Result<Vec<String>> {
+    tools::java(sh)?;
+    cmd!(sh, "mvn -q -B -f sdk/java test-compile").run()?;
+    let built = sh.current_dir().join("sdk/java/target");
+    let parts = ["classes", "test-classes", "dependency/*"].map(|part| built.join(part));
+    let class_path = std::env::join_paths(parts)?.to_string_lossy().into_owned();
+    // A parallel collector waits for all its threads, which is slow on a machine that is shared.
+    let command = ["java", "-XX:+UseSerialGC", "-cp", &class_path, "dev.kore.driver.Driver"];
+    Ok(command.map(String::from).into())
+}
+
+fn test_java(sh: &Shell) -> Result<()> {
+    Ok(cmd!(sh, "mvn -B --no-transfer-progress -f sdk/java surefire:test").run()?)
 }
 
 fn build_go(sh: &Shell) -> Result<Vec<String>> {

@@ -67,11 +67,19 @@ pub fn go_build(sh: &Shell, module: &str, package: &str, program: &Path) -> Resu
     Ok(program)
 }
 
+/// And Maven.
+pub fn java(sh: &Shell) -> Result<()> {
+    for (program, package) in [("javac", "default-jdk-headless"), ("mvn", "maven")] {
+        if cmd!(sh, "{program} --version").ignore_stderr().read().is_err() {
+            debian(sh, &[package]).context("install Java 17 or later, and Maven")?;
+        }
+    }
+    Ok(())
+}
+
 /// Fetches all that the Maven project depends on into `jars`, and leaves nothing else there.
 pub fn jars(sh: &Shell, project: &str, jars: PathBuf) -> Result<PathBuf> {
-    if cmd!(sh, "mvn --version").ignore_stderr().read().is_err() {
-        debian(sh, &["maven"]).context("install Maven, and Java 17 or later")?;
-    }
+    java(sh)?;
     // Or two versions of a jar would be on the class path, after an upgrade.
     sh.remove_path(&jars)?;
     let maven = cmd!(sh, "mvn -q -B -f {project} dependency:copy-dependencies");

@@ -1,4 +1,3 @@
-
 import dev.kore.client.Batch;
 import dev.kore.client.GroupConfig;
 import dev.kore.client.Handler;
@@ -12,9 +11,10 @@ import java.util.HashMap;
 import java.util.List;
 
 /**
- * Folds payments into balances exactly once, however its processes and the cluster's nodes are killed or paused. A
- * payment is an event whose key is an account, and whose value is a signed amount. Any other event goes to a
- * dead-letter stream. Run any number of these, as ../README.md says, and then:
+ * Folds payments into balances exactly once, however its processes and the cluster's nodes are
+ * killed or paused. A payment is an event whose key is an account, and whose value is a signed
+ * amount. Any other event goes to a dead-letter stream. Run any number of these, as ../README.md
+ * says, and then:
  *
  * <pre>
  * kore stream append ledger 1250 --key merchant/3
@@ -33,8 +33,8 @@ public final class Ledger {
   }
 
   /**
-   * The sums commit together with the payments' offsets, or not at all. If they do not, the payments come again, to
-   * this process or another. So there is nothing here to retry or undo.
+   * The sums commit together with the payments' offsets, or not at all. If they do not, the
+   * payments come again, to this process or another. So there is nothing here to retry or undo.
    */
   static Batch post(List<StreamRecord> payments) {
     var sums = new HashMap<String, Long>();
@@ -42,7 +42,10 @@ public final class Ledger {
       String account = payment.event().keyText();
       String amount = payment.event().text();
       // With 14 digits, one poll's sum cannot overflow.
-      if (account == null || account.isEmpty() || amount == null || !amount.matches("-?[0-9]{1,14}")) {
+      if (account == null
+          || account.isEmpty()
+          || amount == null
+          || !amount.matches("-?[0-9]{1,14}")) {
         throw new Handler.DeadLetterException("it is not a payment");
       }
       sums.merge(account, Long.parseLong(amount), Long::sum);

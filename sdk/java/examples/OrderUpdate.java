@@ -16,8 +16,8 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * Makes one order update, as a payments gateway does: it claims the idempotency key, moves the order's status on
- * and publishes the event, all in one commit. ../README.md says how to run it.
+ * Makes one order update, as a payments gateway does: it claims the idempotency key, moves the
+ * order's status on and publishes the event, all in one commit. ../README.md says how to run it.
  */
 public final class OrderUpdate {
   private static final Duration CLAIM_TTL = Duration.ofDays(1);
@@ -40,24 +40,32 @@ public final class OrderUpdate {
     }
   }
 
-  /** Even after an exception with an unknown outcome, the shopper may try again: a commit holds the claim. */
+  /**
+   * Even after an exception with an unknown outcome, the shopper may try again: a commit holds the
+   * claim.
+   */
   static String pay(KoreClient client, String idempotencyKey, String order) {
     Key claim = Key.of("claims", idempotencyKey);
     Key status = Key.of("orders", order);
     while (true) {
       Optional<Row> seen = client.get(status);
       try {
-        Receipt receipt = client.commit(new Batch()
-            .expectAbsent(claim)
-            .expectUnchanged(status, seen)
-            .put(claim, "paid", CLAIM_TTL)
-            .put(status, "paid")
-            .append("payments", Event.of("merchant/3", order + " is paid")));
+        Receipt receipt =
+            client.commit(
+                new Batch()
+                    .expectAbsent(claim)
+                    .expectUnchanged(status, seen)
+                    .put(claim, "paid", CLAIM_TTL)
+                    .put(status, "paid")
+                    .append("payments", Event.of("merchant/3", order + " is paid")));
         return "paid: " + receipt.events().get(0);
       } catch (AbortedException e) {
-        if (e.reason() != Reason.CONDITION_FAILED) { throw e; }
+        if (e.reason() != Reason.CONDITION_FAILED) {
+          throw e;
+        }
         if (e.key().equals(Optional.of(claim))) {
-          return "a repeat of a request that was " + new String(e.foundValue().orElseThrow(), UTF_8);
+          return "a repeat of a request that was "
+              + new String(e.foundValue().orElseThrow(), UTF_8);
         }
         // The order changed after it was read. Nothing was applied, so read it again.
       }

@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.AbortReason;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -24,7 +23,9 @@ public final class AbortedException extends KoreException {
     int index = indexOf(abort);
     dev.kore.proto.v1.Key key = null;
     if (abort.hasConditionFailed()) {
-      if (index < batch.getConditionsCount() && batch.getConditions(index).hasKey()) { key = batch.getConditions(index).getKey().getKey(); }
+      if (index < batch.getConditionsCount() && batch.getConditions(index).hasKey()) {
+        key = batch.getConditions(index).getKey().getKey();
+      }
     } else if (index >= 0 && index < batch.getWritesCount()) {
       key = batch.getWrites(index).getKey();
     }
@@ -41,16 +42,25 @@ public final class AbortedException extends KoreException {
     };
   }
 
-  /** Returns the index of the condition or the add at fault, among the batch's conditions or writes, or -1. */
-  public int index() { return indexOf(abort); }
+  /**
+   * Returns the index of the condition or the add at fault, among the batch's conditions or writes,
+   * or -1.
+   */
+  public int index() {
+    return indexOf(abort);
+  }
 
   /** Returns the key of that condition or add. */
-  public Optional<Key> key() { return Optional.ofNullable(key).map(Key::new); }
+  public Optional<Key> key() {
+    return Optional.ofNullable(key).map(Key::new);
+  }
 
   /** Returns the version that a failed condition found, or nothing if its key is absent. */
   public OptionalLong foundVersion() {
     var failed = abort.getConditionFailed();
-    return failed.hasPresent() ? OptionalLong.of(failed.getPresent().getVersion()) : OptionalLong.empty();
+    return failed.hasPresent()
+        ? OptionalLong.of(failed.getPresent().getVersion())
+        : OptionalLong.empty();
   }
 
   /** Returns the value of a key that was expected to be absent, if it has at most 64 KiB. */
@@ -67,12 +77,21 @@ public final class AbortedException extends KoreException {
 
   /** Returns the counter's value, for {@link Reason#OUT_OF_BOUNDS} and {@link Reason#OVERFLOW}. */
   public OptionalLong current() {
-    if (abort.hasOutOfBounds()) { return OptionalLong.of(abort.getOutOfBounds().getCurrent()); }
-    return abort.hasOverflow() ? OptionalLong.of(abort.getOverflow().getCurrent()) : OptionalLong.empty();
+    if (abort.hasOutOfBounds()) {
+      return OptionalLong.of(abort.getOutOfBounds().getCurrent());
+    }
+    return abort.hasOverflow()
+        ? OptionalLong.of(abort.getOverflow().getCurrent())
+        : OptionalLong.empty();
   }
 
   /** Returns whether an earlier copy with this request ID had been aborted already. */
-  public boolean replayed() { return replayed; }
+  public boolean replayed() {
+    return replayed;
+  }
 
-  @Override public boolean isRetryable() { return false; }
+  @Override
+  public boolean isRetryable() {
+    return false;
+  }
 }

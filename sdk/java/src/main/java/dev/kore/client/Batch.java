@@ -14,8 +14,8 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * Kore's transaction: conditions, reads, writes and events that commit atomically, across any tables,
- * streams and partitions. Its conditions and reads see the state before its own writes.
+ * Kore's transaction: conditions, reads, writes and events that commit atomically, across any
+ * tables, streams and partitions. Its conditions and reads see the state before its own writes.
  *
  * <p>Each method adds to the batch and returns it. A batch may write each key once. It copies the
  * arrays that it is given, and is not safe for concurrent use.
@@ -35,18 +35,28 @@ public final class Batch {
   }
 
   /** Aborts the batch if the key exists. */
-  public Batch expectAbsent(Key key) { return expect(key, KeyCondition.newBuilder().setAbsent(UNIT)); }
+  public Batch expectAbsent(Key key) {
+    return expect(key, KeyCondition.newBuilder().setAbsent(UNIT));
+  }
 
   /** Aborts the batch unless the key exists. */
-  public Batch expectPresent(Key key) { return expect(key, KeyCondition.newBuilder().setPresent(UNIT)); }
+  public Batch expectPresent(Key key) {
+    return expect(key, KeyCondition.newBuilder().setPresent(UNIT));
+  }
 
   /** Aborts the batch unless the key has this version. */
-  public Batch expectVersion(Key key, long version) { return expect(key, KeyCondition.newBuilder().setVersion(version)); }
+  public Batch expectVersion(Key key, long version) {
+    return expect(key, KeyCondition.newBuilder().setVersion(version));
+  }
 
   /** Aborts the batch unless the key has this value. */
-  public Batch expectValue(Key key, byte[] value) { return expect(key, KeyCondition.newBuilder().setValue(ByteString.copyFrom(value))); }
+  public Batch expectValue(Key key, byte[] value) {
+    return expect(key, KeyCondition.newBuilder().setValue(ByteString.copyFrom(value)));
+  }
 
-  public Batch expectValue(Key key, String value) { return expectValue(key, value.getBytes(UTF_8)); }
+  public Batch expectValue(Key key, String value) {
+    return expectValue(key, value.getBytes(UTF_8));
+  }
 
   /** Aborts the batch unless the key is still as {@link KoreClient#get} found it. */
   public Batch expectUnchanged(Key key, Optional<Row> seen) {
@@ -55,7 +65,11 @@ public final class Batch {
 
   /** Aborts the batch unless the partition's next event would get this offset. */
   public Batch expectNextOffset(String stream, int partition, long offset) {
-    var condition = NextOffsetCondition.newBuilder().setStream(stream).setPartition(partition).setOffset(offset);
+    var condition =
+        NextOffsetCondition.newBuilder()
+            .setStream(stream)
+            .setPartition(partition)
+            .setOffset(offset);
     message.addConditions(dev.kore.proto.v1.Condition.newBuilder().setNextOffset(condition));
     return this;
   }
@@ -68,10 +82,13 @@ public final class Batch {
 
   /** Sets the key's value, and removes any TTL that it had. */
   public Batch put(Key key, byte[] value) {
-    return write(key, Write.newBuilder().setPut(Put.newBuilder().setValue(ByteString.copyFrom(value))));
+    return write(
+        key, Write.newBuilder().setPut(Put.newBuilder().setValue(ByteString.copyFrom(value))));
   }
 
-  public Batch put(Key key, String value) { return put(key, value.getBytes(UTF_8)); }
+  public Batch put(Key key, String value) {
+    return put(key, value.getBytes(UTF_8));
+  }
 
   /** Sets the key's value. The key lives at least this long, and is removed soon after. */
   public Batch put(Key key, byte[] value, Duration ttl) {
@@ -79,26 +96,34 @@ public final class Batch {
     return write(key, Write.newBuilder().setPut(put));
   }
 
-  public Batch put(Key key, String value, Duration ttl) { return put(key, value.getBytes(UTF_8), ttl); }
+  public Batch put(Key key, String value, Duration ttl) {
+    return put(key, value.getBytes(UTF_8), ttl);
+  }
 
   /** Removes the key, if it exists. */
-  public Batch delete(Key key) { return write(key, Write.newBuilder().setDelete(UNIT)); }
+  public Batch delete(Key key) {
+    return write(key, Write.newBuilder().setDelete(UNIT));
+  }
 
   /**
-   * Adds to a counter, which is a decimal integer, or 0 if the key is absent. It runs concurrently with
-   * other such adds, and so returns no sum.
+   * Adds to a counter, which is a decimal integer, or 0 if the key is absent. It runs concurrently
+   * with other such adds, and so returns no sum.
    */
-  public Batch add(Key key, long delta) { return add(key, delta, Bounds.NONE); }
+  public Batch add(Key key, long delta) {
+    return add(key, delta, Bounds.NONE);
+  }
 
   /** Adds to a counter and returns the sum. It aborts the batch if the sum is out of bounds. */
-  public Batch add(Key key, long delta, Bounds bounds) { return write(key, Write.newBuilder().setAdd(bounded(delta, bounds))); }
+  public Batch add(Key key, long delta, Bounds bounds) {
+    return write(key, Write.newBuilder().setAdd(bounded(delta, bounds)));
+  }
 
   /**
-   * Adds to a counter within bounds, but runs concurrently with other adds and returns no sum. It suits
-   * a balance that many batches change at once.
+   * Adds to a counter within bounds, but runs concurrently with other adds and returns no sum. It
+   * suits a balance that many batches change at once.
    */
   public Batch addEscrow(Key key, long delta, Bounds bounds) {
-    return write(key, Write.newBuilder().setAdd(bounded(delta, bounds)/*ESCROW*/));
+    return write(key, Write.newBuilder().setAdd(bounded(delta, bounds) /*ESCROW*/));
   }
 
   /** Publishes an event on the stream partition of its key. */
@@ -109,11 +134,14 @@ public final class Batch {
 
   /** Publishes an event on the given partition. */
   public Batch append(String stream, int partition, Event event) {
-    message.addEvents(Append.newBuilder().setStream(stream).setPartition(partition).setEvent(event.message()));
+    message.addEvents(
+        Append.newBuilder().setStream(stream).setPartition(partition).setEvent(event.message()));
     return this;
   }
 
-  dev.kore.proto.v1.Batch message() { return message.build(); }
+  dev.kore.proto.v1.Batch message() {
+    return message.build();
+  }
 
   private static Add.Builder bounded(long delta, Bounds bounds) {
     var add = Add.newBuilder().setDelta(delta);
@@ -123,7 +151,8 @@ public final class Batch {
   }
 
   private Batch expect(Key key, KeyCondition.Builder condition) {
-    message.addConditions(dev.kore.proto.v1.Condition.newBuilder().setKey(condition.setKey(key.message)));
+    message.addConditions(
+        dev.kore.proto.v1.Condition.newBuilder().setKey(condition.setKey(key.message)));
     return this;
   }
 

@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.Append;
 import dev.kore.proto.v1.CallOptions;
 import dev.kore.proto.v1.CallResponse;
@@ -12,10 +11,12 @@ import java.util.SplittableRandom;
 final class BatchCall extends Call<Receipt> {
   /** The most parts and headers that a node decodes. More would close the connection. */
   private static final int ELEMENTS_MAX = 139_264;
+
   /** The default seeds come from the clock, so two processes could generate the same IDs. */
   private static final SecureRandom SEEDS = new SecureRandom();
 
-  private static final ThreadLocal<SplittableRandom> RANDOM = ThreadLocal.withInitial(() -> new SplittableRandom(SEEDS.nextLong()));
+  private static final ThreadLocal<SplittableRandom> RANDOM =
+      ThreadLocal.withInitial(() -> new SplittableRandom(SEEDS.nextLong()));
 
   private dev.kore.proto.v1.Batch batch;
   private boolean mayRenewId;
@@ -25,17 +26,22 @@ final class BatchCall extends Call<Receipt> {
     this.batch = batch;
     if (batch.hasId()) {
       id = new RequestId(batch.getId());
-    } else if (batch.getWritesCount() + batch.getEventsCount() + batch.getOffsetCommitsCount() > 0) {
+    } else if (batch.getWritesCount() + batch.getEventsCount() + batch.getOffsetCommitsCount()
+        > 0) {
       renewId();
       mayRenewId = true;
     }
   }
 
-  static long random() { return RANDOM.get().nextLong(); }
+  static long random() {
+    return RANDOM.get().nextLong();
+  }
 
   static RequestId generateId(Router router, dev.kore.proto.v1.Batch batch) {
     int home;
-    try { home = router.map.home(batch); } catch (NotAttemptedException notKnownYet) {
+    try {
+      home = router.map.home(batch);
+    } catch (NotAttemptedException notKnownYet) {
       // Any partition can remember the ID. The home is only the cheapest.
       home = 0;
     }
@@ -46,35 +52,59 @@ final class BatchCall extends Call<Receipt> {
   static Receipt outcome(CallResponse response, dev.kore.proto.v1.Batch batch, RequestId id) {
     return switch (response.getResponseCase()) {
       case COMMITTED -> Receipt.from(response.getCommitted(), id, response.getReplayed());
-      case ABORTED -> throw AbortedException.from(response.getAborted(), batch, response.getReplayed());
+      case ABORTED ->
+          throw AbortedException.from(response.getAborted(), batch, response.getReplayed());
       case NO_OUTCOME -> throw new UnknownOutcomeException(Reason.NO_OUTCOME, id, "");
-      default -> throw new UnknownOutcomeException(Reason.INTERRUPTED, id, "the response was of an unexpected kind");
+      default ->
+          throw new UnknownOutcomeException(
+              Reason.INTERRUPTED, id, "the response was of an unexpected kind");
     };
   }
 
-  @Override boolean mayRenewId() { return mayRenewId; }
+  @Override
+  boolean mayRenewId() {
+    return mayRenewId;
+  }
 
-  @Override void renewId() {
+  @Override
+  void renewId() {
     mayRenewId = false;
     id = generateId(router, batch);
     batch = batch.toBuilder().setId(id.message).build();
   }
 
-  @Override int route(ClusterMap map) {
+  @Override
+  int route(ClusterMap map) {
     int count = batch.getConditionsCount() + batch.getReadsCount() + batch.getWritesCount() + 2;
-    for (Append append : batch.getEventsList()) { count += 2 + append.getEvent().getHeadersCount(); }
-    for (OffsetCommit commit : batch.getOffsetCommitsList()) { count += commit.getPartitionsCount(); }
-    if (count > ELEMENTS_MAX) { throw NotAttemptedException.invalid(Reason.TOO_LARGE, "the batch has about " + count + " parts and headers"); }
+    for (Append append : batch.getEventsList()) {
+      count += 2 + append.getEvent().getHeadersCount();
+    }
+    for (OffsetCommit commit : batch.getOffsetCommitsList()) {
+      count += commit.getPartitionsCount();
+    }
+    if (count > ELEMENTS_MAX) {
+      throw NotAttemptedException.invalid(
+          Reason.TOO_LARGE, "the batch has about " + count + " parts and headers");
+    }
     return map.home(batch);
   }
 
-  @Override int coordinator(ClusterMap map, int home, long now) { return router.hotHomes.coordinator(map, home, batch, now); }
+  @Override
+  int coordinator(ClusterMap map, int home, long now) {
+    return router.hotHomes.coordinator(map, home, batch, now);
+  }
 
-  @Override dev.kore.proto.v1.Call.Builder request(CallOptions options) { return dev.kore.proto.v1.Call.newBuilder().setOptions(options).setBatch(batch); }
+  @Override
+  dev.kore.proto.v1.Call.Builder request(CallOptions options) {
+    return dev.kore.proto.v1.Call.newBuilder().setOptions(options).setBatch(batch);
+  }
 
-  @Override Receipt decode(CallResponse response) {
+  @Override
+  Receipt decode(CallResponse response) {
     Receipt receipt = outcome(response, batch, id);
-    if (receipt.reads().size() != batch.getReadsCount() || receipt.writes().size() != batch.getWritesCount() || receipt.events().size() != batch.getEventsCount()) {
+    if (receipt.reads().size() != batch.getReadsCount()
+        || receipt.writes().size() != batch.getWritesCount()
+        || receipt.events().size() != batch.getEventsCount()) {
       throw unexpected();
     }
     return receipt;

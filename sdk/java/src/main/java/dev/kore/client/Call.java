@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.CallOptions;
 import dev.kore.proto.v1.CallResponse;
 import dev.kore.proto.v1.NotAttempted;
@@ -13,8 +12,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 
 /**
- * One request across all its copies. Its steps run one after another, on whichever thread ends the step
- * before, and none of them blocks.
+ * One request across all its copies. Its steps run one after another, on whichever thread ends the
+ * step before, and none of them blocks.
  *
  * <ul>
  *   <li>It has one copy in flight, and every copy is the same but for its options.
@@ -24,36 +23,56 @@ import java.util.concurrent.RejectedExecutionException;
 abstract class Call<T> {
   /** Completes a future on the thread that ends the call. */
   static final Executor DIRECT = Runnable::run;
-  /** How many retries after a leader change have no backoff. A batch can meet two transfers in a row. */
+
+  /**
+   * How many retries after a leader change have no backoff. A batch can meet two transfers in a
+   * row.
+   */
   private static final int IMMEDIATE_RETRIES = 2;
+
   /** The longest that a node works on a request. */
   private static final long NODE_TIMEOUT_MS_MAX = 60_000;
 
   final Router router;
+
   /** The request ID that an unknown outcome names, or null. */
   volatile RequestId id;
+
   /** How long the node may delay the response on purpose. */
   long hold;
+
   long deadline;
 
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private Executor executor;
-  /** When the last retry may start. A later one would probably turn "not attempted" into "unknown". */
+
+  /**
+   * When the last retry may start. A later one would probably turn "not attempted" into "unknown".
+   */
   private long retryCutoff;
+
   private int copies;
   private int sentTo;
   private int sentFor;
   private int coordinator;
   private boolean needsHome;
+
   /** Exempts the call from the retry budget, because such a backlog is finite. */
   private boolean hasLostLeader;
+
   /** Set once any copy may have run. */
   private Reason unknown;
+
   private NotAttemptedException lastRefusal;
 
-  Call(Router router) { this.router = router; }
+  Call(Router router) {
+    this.router = router;
+  }
 
-  /** Returns the group to send to, or throws a refusal. It runs for each copy, because the map may change. */
+  /**
+   * Returns the group to send to, or throws a refusal. It runs for each copy, because the map may
+   * change.
+   */
   abstract int route(ClusterMap map);
 
   abstract dev.kore.proto.v1.Call.Builder request(CallOptions options);
@@ -62,21 +81,37 @@ abstract class Call<T> {
   abstract T decode(CallResponse response);
 
   /** Returns the group that should coordinate in place of the routed one, or {@code NO_GROUP}. */
-  int coordinator(ClusterMap map, int home, long now) { return ClusterMap.NO_GROUP; }
+  int coordinator(ClusterMap map, int home, long now) {
+    return ClusterMap.NO_GROUP;
+  }
 
-  /** A read's caller has no use for the knowledge that an earlier copy ran, and needs to know why the last was invalid. */
-  boolean isRepeatable() { return false; }
+  /**
+   * A read's caller has no use for the knowledge that an earlier copy ran, and needs to know why
+   * the last was invalid.
+   */
+  boolean isRepeatable() {
+    return false;
+  }
 
   /** Returns whether a refusal for an unknown name is authoritative. */
-  boolean isAboutNames() { return false; }
+  boolean isAboutNames() {
+    return false;
+  }
 
-  /** Returns whether {@link #renewId} may be called, after a refusal of an ID under which nothing has run. */
-  boolean mayRenewId() { return false; }
+  /**
+   * Returns whether {@link #renewId} may be called, after a refusal of an ID under which nothing
+   * has run.
+   */
+  boolean mayRenewId() {
+    return false;
+  }
 
   void renewId() {}
 
   /** Returns the failure as the caller should see it. */
-  RuntimeException report(RuntimeException failure) { return failure; }
+  RuntimeException report(RuntimeException failure) {
+    return failure;
+  }
 
   /** Starts the call. Cancelling the future stops its retries. */
   final CompletableFuture<T> start(long timeout, Executor executor) {
@@ -89,27 +124,37 @@ abstract class Call<T> {
   }
 
   /** Runs the call and waits for it. */
-  final T await(long timeout) { return await(start(timeout, DIRECT), this); }
+  final T await(long timeout) {
+    return await(start(timeout, DIRECT), this);
+  }
 
-  /** An interrupt ends the wait, but not a request that has been sent. So its outcome is unknown. */
+  /**
+   * An interrupt ends the wait, but not a request that has been sent. So its outcome is unknown.
+   */
   static <T> T await(CompletableFuture<T> future, Call<?> call) {
     try {
       return future.get();
     } catch (InterruptedException e) {
       future.cancel(false);
       Thread.currentThread().interrupt();
-      throw new UnknownOutcomeException(Reason.INTERRUPTED, call == null ? null : call.id, "the thread was interrupted");
+      throw new UnknownOutcomeException(
+          Reason.INTERRUPTED, call == null ? null : call.id, "the thread was interrupted");
     } catch (ExecutionException e) {
       if (e.getCause() instanceof KoreException failure) {
         // The stack of a connection's thread would tell the caller nothing.
         failure.fillInStackTrace();
       }
-      throw e.getCause() instanceof RuntimeException failure ? failure : new CompletionException(e.getCause());
+      throw e.getCause() instanceof RuntimeException failure
+          ? failure
+          : new CompletionException(e.getCause());
     }
   }
 
   /** The failure for a success of the wrong kind, or of a kind that this version does not know. */
-  final UnknownOutcomeException unexpected() { return new UnknownOutcomeException(Reason.INTERRUPTED, id, "the response was of an unexpected kind"); }
+  final UnknownOutcomeException unexpected() {
+    return new UnknownOutcomeException(
+        Reason.INTERRUPTED, id, "the response was of an unexpected kind");
+  }
 
   private void attempt() {
     long now = Time.now();
@@ -126,8 +171,13 @@ abstract class Call<T> {
       onInvalid(refusal, true);
       return;
     }
-    var options = CallOptions.newBuilder().setDirect(true)
-        .setTimeoutMs((int) Math.min(Math.max((deadline - now) / 10 * 9 / Time.MS, 1), NODE_TIMEOUT_MS_MAX));
+    var options =
+        CallOptions.newBuilder()
+            .setDirect(true)
+            .setTimeoutMs(
+                (int)
+                    Math.min(
+                        Math.max((deadline - now) / 10 * 9 / Time.MS, 1), NODE_TIMEOUT_MS_MAX));
     if (coordinator != ClusterMap.NO_GROUP) {
       group = coordinator;
       options.setCoordinator(coordinator);
@@ -136,14 +186,20 @@ abstract class Call<T> {
     Pipeline pipeline = leader == null ? null : leader.pipeline;
     if (pipeline == null) {
       hasLostLeader |= leader == null;
-      try { router.seek(group, deadline, this::attempt); } catch (NotAttemptedException refusal) { refuse(refusal); }
+      try {
+        router.seek(group, deadline, this::attempt);
+      } catch (NotAttemptedException refusal) {
+        refuse(refusal);
+      }
       return;
     }
     copies++;
     sentTo = leader.id;
     sentFor = group;
     // Once the pipeline has accepted the copy, another thread may take the next step.
-    Reason refused = pipeline.send(new Pipeline.Copy(this, group, now + hold, deadline), now, request(options.build()));
+    Reason refused =
+        pipeline.send(
+            new Pipeline.Copy(this, group, now + hold, deadline), now, request(options.build()));
     if (refused == null) {
       router.monitor.activate();
     } else if (refused == Reason.TOO_LARGE) {
@@ -169,7 +225,9 @@ abstract class Call<T> {
       }
     } else {
       T value;
-      try { value = decode(response); } catch (RuntimeException failure) {
+      try {
+        value = decode(response);
+      } catch (RuntimeException failure) {
         fail(failure);
         return;
       }
@@ -200,9 +258,15 @@ abstract class Call<T> {
     if (refusal.hasNotLeader()) {
       var hint = refusal.getNotLeader();
       int group = hint.hasPartition() ? hint.getPartition() : ClusterMap.CONTROL;
-      if (coordinator != ClusterMap.NO_GROUP && group != coordinator) { needsHome = true; } else { router.redirect(sentTo, group, hint.getLeader()); }
+      if (coordinator != ClusterMap.NO_GROUP && group != coordinator) {
+        needsHome = true;
+      } else {
+        router.redirect(sentTo, group, hint.getLeader());
+      }
       // A stream may have more partitions in the node's map than in ours.
-      if (group != sentFor && coordinator == ClusterMap.NO_GROUP) { router.requestRefreshFrom(sentTo); }
+      if (group != sentFor && coordinator == ClusterMap.NO_GROUP) {
+        router.requestRefreshFrom(sentTo);
+      }
     }
     onRefusal(NotAttemptedException.from(refusal));
   }
@@ -221,20 +285,37 @@ abstract class Call<T> {
   /** A retry is free if it follows a leader change, which adds no load to an overloaded node. */
   private void retry(boolean isFree, long pause) {
     hasLostLeader |= isFree;
-    if (!isFree || copies > IMMEDIATE_RETRIES) { pause += Time.backoff(copies - 1); }
-    if (Time.now() + pause >= retryCutoff || router.isClosed || !(hasLostLeader || router.budget.spend())) { giveUp(); } else { router.after(pause, this::attempt); }
+    if (!isFree || copies > IMMEDIATE_RETRIES) {
+      pause += Time.backoff(copies - 1);
+    }
+    if (Time.now() + pause >= retryCutoff
+        || router.isClosed
+        || !(hasLostLeader || router.budget.spend())) {
+      giveUp();
+    } else {
+      router.after(pause, this::attempt);
+    }
   }
 
   /** Fails for a mistake in the request, unless it was only that of a stale map or a fast clock. */
   private void onInvalid(NotAttemptedException refusal, boolean isFromOwnMap) {
     Reason reason = refusal.reason();
-    boolean isMissing = reason == Reason.UNKNOWN_TABLE || reason == Reason.UNKNOWN_STREAM || isFromOwnMap && reason == Reason.UNKNOWN_PARTITION;
+    boolean isMissing =
+        reason == Reason.UNKNOWN_TABLE
+            || reason == Reason.UNKNOWN_STREAM
+            || isFromOwnMap && reason == Reason.UNKNOWN_PARTITION;
     if (reason == Reason.ID_FROM_FUTURE) {
       correctClock(refusal);
     } else if (isMissing && !isAboutNames()) {
-      Metadata.latestMap(router, deadline - Time.now()).whenComplete((map, failure) -> {
-        if (map == null) { giveUp(); } else { checkName(refusal, isFromOwnMap, map); }
-      });
+      Metadata.latestMap(router, deadline - Time.now())
+          .whenComplete(
+              (map, failure) -> {
+                if (map == null) {
+                  giveUp();
+                } else {
+                  checkName(refusal, isFromOwnMap, map);
+                }
+              });
     } else {
       refuse(refusal);
     }
@@ -249,10 +330,13 @@ abstract class Call<T> {
     }
     long since = Time.now();
     lastRefusal = refusal;
-    router.refreshUntil(() -> router.clock.hasReadingSince(since), deadline, () -> {
-      renewId();
-      attempt();
-    });
+    router.refreshUntil(
+        () -> router.clock.hasReadingSince(since),
+        deadline,
+        () -> {
+          renewId();
+          attempt();
+        });
   }
 
   /** A name is reported as unknown only if it is missing from a map that is as new as a barrier. */
@@ -263,7 +347,8 @@ abstract class Call<T> {
       refuse(still);
       return;
     }
-    Set<String> names = refusal.reason() == Reason.UNKNOWN_TABLE ? latest.tables : latest.streams.keySet();
+    Set<String> names =
+        refusal.reason() == Reason.UNKNOWN_TABLE ? latest.tables : latest.streams.keySet();
     if (isFromOwnMap || names.contains(refusal.detail)) {
       router.after(isFromOwnMap ? 0 : Time.backoff(copies - 1), this::attempt);
     } else {
@@ -283,13 +368,20 @@ abstract class Call<T> {
   /** Fails with the refusal, unless an earlier copy may have run. */
   private void refuse(NotAttemptedException refusal) {
     boolean isCertain = unknown == null || isRepeatable();
-    fail(isCertain ? refusal : new UnknownOutcomeException(unknown, id, "a later copy was " + refusal.getMessage()));
+    fail(
+        isCertain
+            ? refusal
+            : new UnknownOutcomeException(unknown, id, "a later copy was " + refusal.getMessage()));
   }
 
-  private void fail(RuntimeException failure) { deliver(() -> result.completeExceptionally(report(failure))); }
+  private void fail(RuntimeException failure) {
+    deliver(() -> result.completeExceptionally(report(failure)));
+  }
 
   private void deliver(Runnable completion) {
-    try { executor.execute(completion); } catch (RejectedExecutionException e) {
+    try {
+      executor.execute(completion);
+    } catch (RejectedExecutionException e) {
       // A future must complete, even if the application has shut its executor down.
       completion.run();
     }

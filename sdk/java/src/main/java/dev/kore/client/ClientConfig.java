@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -17,7 +16,10 @@ import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/** The settings of a {@link KoreClient}. Each method changes one and returns this object. A client takes a copy. */
+/**
+ * The settings of a {@link KoreClient}. Each method changes one and returns this object. A client
+ * takes a copy.
+ */
 public final class ClientConfig {
   List<String> servers = List.of("127.0.0.1:7420");
   SSLContext tls;
@@ -29,20 +31,28 @@ public final class ClientConfig {
   public ClientConfig() {}
 
   /**
-   * Reads the same variables as the {@code kore} command: {@code KORE_SERVERS}, {@code KORE_CA}, and
-   * {@code KORE_TOKEN} or {@code KORE_TOKEN_FILE}. Any of them may be unset.
+   * Reads the same variables as the {@code kore} command: {@code KORE_SERVERS}, {@code KORE_CA},
+   * and {@code KORE_TOKEN} or {@code KORE_TOKEN_FILE}. Any of them may be unset.
    */
   public static ClientConfig fromEnvironment() {
     var config = new ClientConfig();
     variable("KORE_SERVERS").ifPresent(it -> config.servers(it.split(",")));
     variable("KORE_CA").ifPresent(it -> config.trust(Path.of(it)));
-    variable("KORE_TOKEN").ifPresentOrElse(config::token, () -> variable("KORE_TOKEN_FILE").ifPresent(it -> config.tokenFile(Path.of(it))));
+    variable("KORE_TOKEN")
+        .ifPresentOrElse(
+            config::token,
+            () -> variable("KORE_TOKEN_FILE").ifPresent(it -> config.tokenFile(Path.of(it))));
     return config;
   }
 
-  /** Sets the {@code host:port} addresses of some of the cluster's nodes. The client learns of the others. */
+  /**
+   * Sets the {@code host:port} addresses of some of the cluster's nodes. The client learns of the
+   * others.
+   */
   public ClientConfig servers(String... addresses) {
-    if (addresses.length == 0) { throw new IllegalArgumentException("a client needs a server"); }
+    if (addresses.length == 0) {
+      throw new IllegalArgumentException("a client needs a server");
+    }
     servers = Arrays.stream(addresses).map(String::strip).toList();
     return this;
   }
@@ -53,7 +63,10 @@ public final class ClientConfig {
     return this;
   }
 
-  /** Uses TLS, and trusts only the certificate authorities in a PEM file, such as the cluster's {@code ca.crt}. */
+  /**
+   * Uses TLS, and trusts only the certificate authorities in a PEM file, such as the cluster's
+   * {@code ca.crt}.
+   */
   public ClientConfig trust(Path pem) {
     try (InputStream in = Files.newInputStream(pem)) {
       var roots = KeyStore.getInstance("PKCS12");
@@ -61,7 +74,9 @@ public final class ClientConfig {
       for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
         roots.setCertificateEntry("ca" + roots.size(), certificate);
       }
-      if (roots.size() == 0) { throw new IllegalArgumentException(pem + " has no certificate"); }
+      if (roots.size() == 0) {
+        throw new IllegalArgumentException(pem + " has no certificate");
+      }
       var trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(roots);
       var context = SSLContext.getInstance("TLSv1.3");
@@ -81,25 +96,33 @@ public final class ClientConfig {
   }
 
   public ClientConfig tokenFile(Path file) {
-    try { return token(Files.readString(file)); } catch (IOException e) { throw new UncheckedIOException("read the token in " + file, e); }
+    try {
+      return token(Files.readString(file));
+    } catch (IOException e) {
+      throw new UncheckedIOException("read the token in " + file, e);
+    }
   }
 
   /** Bounds each call, with its retries. The default is 5 seconds. */
   public ClientConfig timeout(Duration timeout) {
-    if (timeout.isNegative() || timeout.isZero()) { throw new IllegalArgumentException("the timeout must be positive"); }
+    if (timeout.isNegative() || timeout.isZero()) {
+      throw new IllegalArgumentException("the timeout must be positive");
+    }
     this.timeout = timeout;
     return this;
   }
 
   /**
-   * Sets where the futures of asynchronous calls are completed, and so where their callbacks run. The
-   * default is a pool of the client's own. {@code Runnable::run} saves a thread switch, but runs them on
-   * a connection's thread, so they must then never block.
+   * Sets where the futures of asynchronous calls are completed, and so where their callbacks run.
+   * The default is a pool of the client's own. {@code Runnable::run} saves a thread switch, but
+   * runs them on a connection's thread, so they must then never block.
    */
   public ClientConfig executor(Executor executor) {
     this.executor = executor;
     return this;
   }
 
-  private static Optional<String> variable(String name) { return Optional.ofNullable(System.getenv(name)).filter(it -> !it.isEmpty()); }
+  private static Optional<String> variable(String name) {
+    return Optional.ofNullable(System.getenv(name)).filter(it -> !it.isEmpty());
+  }
 }

@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.PartitionCommit;
 import java.time.Duration;
 import java.util.HashMap;
@@ -11,8 +10,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Commits offsets by themselves, outside any batch of the application's. These commits only move an offset
- * forward, so a copy that arrives late does no harm.
+ * Commits offsets by themselves, outside any batch of the application's. These commits only move an
+ * offset forward, so a copy that arrives late does no harm.
  */
 final class Committer {
   /** The most offsets that one batch can commit. */
@@ -24,8 +23,10 @@ final class Committer {
   private final Session session;
   private final Thread thread = Threads.create("committer", this::run);
   private final Signal wake = new Signal();
+
   /** The latest membership that the consumer has applied and that is not yet acknowledged. */
   private final AtomicReference<Session.Membership> applied = new AtomicReference<>();
+
   /** Held for a whole flush, so that no partition is released during its commit. */
   private final ReentrantLock flushing = new ReentrantLock();
 
@@ -39,9 +40,13 @@ final class Committer {
     this.session = session;
   }
 
-  void start() { thread.start(); }
+  void start() {
+    thread.start();
+  }
 
-  void stop() { thread.interrupt(); }
+  void stop() {
+    thread.interrupt();
+  }
 
   synchronized void enqueue(String member, List<PartitionCommit> commits) {
     if (!this.member.equals(member)) {
@@ -71,7 +76,9 @@ final class Committer {
         forget(commits);
       } catch (AbortedException e) {
         // Only a member that has been removed is fenced here, and it owns no partitions.
-        if (e.reason() == Reason.FENCED) { forget(commits); }
+        if (e.reason() == Reason.FENCED) {
+          forget(commits);
+        }
         throw e;
       }
     } finally {
@@ -82,23 +89,38 @@ final class Committer {
   /** Commits these offsets now, in as many batches as it takes. */
   void commit(String owner, List<PartitionCommit> commits) {
     for (int at = 0; at < commits.size(); at += BATCH_PARTS_MAX) {
-      var offsets = config.offsetCommit(owner, commits.subList(at, Math.min(at + BATCH_PARTS_MAX, commits.size())));
-      new BatchCall(router, dev.kore.proto.v1.Batch.newBuilder().addOffsetCommits(offsets).build()).await(timeout);
+      var offsets =
+          config.offsetCommit(
+              owner, commits.subList(at, Math.min(at + BATCH_PARTS_MAX, commits.size())));
+      new BatchCall(router, dev.kore.proto.v1.Batch.newBuilder().addOffsetCommits(offsets).build())
+          .await(timeout);
     }
   }
 
-  private synchronized void forget(List<PartitionCommit> commits) { commits.forEach(it -> pending.remove(it.getPartition(), it)); }
+  private synchronized void forget(List<PartitionCommit> commits) {
+    commits.forEach(it -> pending.remove(it.getPartition(), it));
+  }
 
-  /** Flushes periodically, and before it acknowledges an assignment. If that fails, the next owner gets some events again. */
+  /**
+   * Flushes periodically, and before it acknowledges an assignment. If that fails, the next owner
+   * gets some events again.
+   */
   private void run() {
     // Without automatic commits, it wakes only to see if the client has been closed.
-    long interval = Time.nanos(Objects.requireNonNullElse(config.autoCommit, Duration.ofSeconds(30)));
+    long interval =
+        Time.nanos(Objects.requireNonNullElse(config.autoCommit, Duration.ofSeconds(30)));
     try {
       while (!router.isClosed && !thread.isInterrupted()) {
         wake.await(Time.now() + interval);
         Session.Membership membership = applied.getAndSet(null);
-        try { flush(); } catch (KoreException e) { report(e); }
-        if (membership != null) { release(membership); }
+        try {
+          flush();
+        } catch (KoreException e) {
+          report(e);
+        }
+        if (membership != null) {
+          release(membership);
+        }
       }
     } catch (InterruptedException stopped) {
       // The consumer has been closed.
@@ -107,7 +129,9 @@ final class Committer {
 
   private void report(KoreException failure) {
     try {
-      if (!thread.isInterrupted()) { config.onCommitError.accept(failure); }
+      if (!thread.isInterrupted()) {
+        config.onCommitError.accept(failure);
+      }
     } catch (RuntimeException e) {
       GroupConfig.LOG.log(System.Logger.Level.ERROR, "A listener for commit errors failed", e);
     }
@@ -117,7 +141,12 @@ final class Committer {
     flushing.lock();
     try {
       synchronized (this) {
-        pending.values().removeIf(it -> !membership.partitions().containsKey(it.getPartition()) && it.getGeneration() <= membership.generation());
+        pending
+            .values()
+            .removeIf(
+                it ->
+                    !membership.partitions().containsKey(it.getPartition())
+                        && it.getGeneration() <= membership.generation());
       }
       session.acknowledge(membership);
     } finally {

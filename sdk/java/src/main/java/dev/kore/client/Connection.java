@@ -20,18 +20,25 @@ import java.nio.ByteBuffer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 
-/** One socket to a node, with the protocol's openings and frames. Any thread may close it, at any time. */
+/**
+ * One socket to a node, with the protocol's openings and frames. Any thread may close it, at any
+ * time.
+ */
 final class Connection {
   static final int MESSAGE_BYTES_MAX = 16 << 20;
   static final byte[] PIPELINE = "\0kore1".getBytes(US_ASCII);
   static final byte[] TAIL = "\1tail1".getBytes(US_ASCII);
   private static final byte[] LOGIN = "\3login1".getBytes(US_ASCII);
+
   /** Long enough for one lost SYN. */
   private static final int CONNECT_TIMEOUT_MS = 1500;
+
   /** For each of TLS and the login. A node is slow at both when all its clients connect. */
   private static final int LOGIN_TIMEOUT_MS = 5000;
+
   /** Several times the length of any token. */
   private static final int TOKEN_BYTES_MAX = 1 << 10;
+
   private static final int BUFFER_BYTES = 32 << 10;
 
   /** A null context means no TLS. */
@@ -40,16 +47,19 @@ final class Connection {
   private final Socket tcp = new Socket();
   private DataInputStream in;
   OutputStream out;
+
   /** Runs whenever bytes arrive, so that a large frame on a slow link is not taken for silence. */
   Runnable onBytes = () -> {};
 
   /**
-   * Connects and logs in. The destination is empty for a seed, where any node will do. A refused login is
-   * a {@link NotAttemptedException}.
+   * Connects and logs in. The destination is empty for a seed, where any node will do. A refused
+   * login is a {@link NotAttemptedException}.
    */
   void open(Credentials credentials, String address, byte[] destination) throws IOException {
     int colon = address == null ? -1 : address.lastIndexOf(':');
-    if (colon < 0) { throw new IOException("the address is not host:port: " + address); }
+    if (colon < 0) {
+      throw new IOException("the address is not host:port: " + address);
+    }
     String host = address.substring(0, colon).replaceAll("^\\[|]$", "");
     int port = Integer.parseInt(address.substring(colon + 1));
     tcp.setTcpNoDelay(true);
@@ -57,22 +67,31 @@ final class Connection {
     tcp.setSoTimeout(LOGIN_TIMEOUT_MS);
     Socket socket = credentials.tls == null ? tcp : secure(credentials.tls, host, port);
     out = new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES);
-    InputStream watched = new FilterInputStream(socket.getInputStream()) {
-      @Override public int read(byte[] buffer, int at, int length) throws IOException {
-        int count = super.read(buffer, at, length);
-        if (count > 0) { onBytes.run(); }
-        return count;
-      }
+    InputStream watched =
+        new FilterInputStream(socket.getInputStream()) {
+          @Override
+          public int read(byte[] buffer, int at, int length) throws IOException {
+            int count = super.read(buffer, at, length);
+            if (count > 0) {
+              onBytes.run();
+            }
+            return count;
+          }
 
-      /** Spares the buffer a system call. */
-      @Override public int available() { return 0; }
-    };
+          /** Spares the buffer a system call. */
+          @Override
+          public int available() {
+            return 0;
+          }
+        };
     in = new DataInputStream(new BufferedInputStream(watched, BUFFER_BYTES));
     out.write(destination);
     if (credentials.tls != null) {
       send(login(credentials.token));
       var response = CallResponse.parseFrom(read());
-      if (response.hasNotAttempted()) { throw NotAttemptedException.from(response.getNotAttempted()); }
+      if (response.hasNotAttempted()) {
+        throw NotAttemptedException.from(response.getNotAttempted());
+      }
     }
     setReadTimeout(0);
   }
@@ -87,45 +106,70 @@ final class Connection {
     return socket;
   }
 
-  void setReadTimeout(int ms) throws IOException { tcp.setSoTimeout(ms); }
+  void setReadTimeout(int ms) throws IOException {
+    tcp.setSoTimeout(ms);
+  }
 
   void send(byte[]... parts) throws IOException {
-    for (byte[] part : parts) { out.write(part); }
+    for (byte[] part : parts) {
+      out.write(part);
+    }
     out.flush();
   }
 
   /** Returns the next frame's message. */
   byte[] read() throws IOException {
     int size = in.readInt();
-    if (size < 0 || size > MESSAGE_BYTES_MAX) { throw new IOException("the peer sent a message over 16 MiB, so it may not be a Kore node, or may need TLS"); }
+    if (size < 0 || size > MESSAGE_BYTES_MAX) {
+      throw new IOException(
+          "the peer sent a message over 16 MiB, so it may not be a Kore node, or may need TLS");
+    }
     var message = new byte[size];
     in.readFully(message);
     return message;
   }
 
-  /** Sends no closing alert for TLS, whose write could wait for a frozen node. No frame can be truncated unnoticed. */
+  /**
+   * Sends no closing alert for TLS, whose write could wait for a frozen node. No frame can be
+   * truncated unnoticed.
+   */
   void close() {
-    try { tcp.close(); } catch (IOException ignored) {
+    try {
+      tcp.close();
+    } catch (IOException ignored) {
       // The socket is of no more use either way.
     }
   }
 
-  static byte[] destination(long cluster, int node) { return ByteBuffer.allocate(13).put((byte) 2).putLong(cluster).putInt(node).array(); }
+  static byte[] destination(long cluster, int node) {
+    return ByteBuffer.allocate(13).put((byte) 2).putLong(cluster).putInt(node).array();
+  }
 
   static byte[] login(String token) {
     byte[] bytes = token.getBytes(UTF_8);
     int size = Math.min(bytes.length, TOKEN_BYTES_MAX);
-    return ByteBuffer.allocate(LOGIN.length + 2 + size).put(LOGIN).putShort((short) size).put(bytes, 0, size).array();
+    return ByteBuffer.allocate(LOGIN.length + 2 + size)
+        .put(LOGIN)
+        .putShort((short) size)
+        .put(bytes, 0, size)
+        .array();
   }
 
   static byte[] frame(MessageLite message) {
     int size = message.getSerializedSize();
     byte[] frame = ByteBuffer.allocate(4 + size).putInt(size).array();
-    try { message.writeTo(CodedOutputStream.newInstance(frame, 4, size)); } catch (IOException e) { throw new AssertionError("a message has the size that it says", e); }
+    try {
+      message.writeTo(CodedOutputStream.newInstance(frame, 4, size));
+    } catch (IOException e) {
+      throw new AssertionError("a message has the size that it says", e);
+    }
     return frame;
   }
 
   static byte[] describe(long knownVersion) {
-    return frame(dev.kore.proto.v1.Call.newBuilder().setDescribe(DescribeRequest.newBuilder().setKnownVersion(knownVersion)).build());
+    return frame(
+        dev.kore.proto.v1.Call.newBuilder()
+            .setDescribe(DescribeRequest.newBuilder().setKnownVersion(knownVersion))
+            .build());
   }
 }

@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -19,23 +18,37 @@ import java.util.Optional;
 public record Event(byte[] key, byte[] value, List<Header> headers, Instant created) {
   /** A name and a value, which may be null. Names may repeat. */
   public record Header(String name, byte[] value) {
-    public static Header of(String name, String value) { return new Header(name, Bytes.of(value)); }
+    public static Header of(String name, String value) {
+      return new Header(name, Bytes.of(value));
+    }
 
     /** Returns the value as UTF-8 text, or null. */
-    public String text() { return Bytes.text(value); }
+    public String text() {
+      return Bytes.text(value);
+    }
 
-    @Override public boolean equals(Object other) {
+    @Override
+    public boolean equals(Object other) {
       return other instanceof Header it && name.equals(it.name) && Arrays.equals(value, it.value);
     }
 
-    @Override public int hashCode() { return 31 * name.hashCode() + Arrays.hashCode(value); }
+    @Override
+    public int hashCode() {
+      return 31 * name.hashCode() + Arrays.hashCode(value);
+    }
   }
 
-  public Event { headers = List.copyOf(headers); }
+  public Event {
+    headers = List.copyOf(headers);
+  }
 
-  public static Event of(byte[] key, byte[] value) { return new Event(key, value, List.of(), null); }
+  public static Event of(byte[] key, byte[] value) {
+    return new Event(key, value, List.of(), null);
+  }
 
-  public static Event of(String key, String value) { return of(Bytes.of(key), Bytes.of(value)); }
+  public static Event of(String key, String value) {
+    return of(Bytes.of(key), Bytes.of(value));
+  }
 
   /** Returns a copy with one more header. */
   public Event withHeader(String name, String text) {
@@ -50,26 +63,45 @@ public record Event(byte[] key, byte[] value, List<Header> headers, Instant crea
   }
 
   /** Returns the key as UTF-8 text, or null. */
-  public String keyText() { return Bytes.text(key); }
-
-  /** Returns the value as UTF-8 text, or null. */
-  public String text() { return Bytes.text(value); }
-
-  @Override public boolean equals(Object other) {
-    return other instanceof Event it && Arrays.equals(key, it.key) && Arrays.equals(value, it.value)
-        && headers.equals(it.headers) && Objects.equals(created, it.created);
+  public String keyText() {
+    return Bytes.text(key);
   }
 
-  @Override public int hashCode() { return Objects.hash(Arrays.hashCode(key), Arrays.hashCode(value), headers, created); }
+  /** Returns the value as UTF-8 text, or null. */
+  public String text() {
+    return Bytes.text(value);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Event it
+        && Arrays.equals(key, it.key)
+        && Arrays.equals(value, it.value)
+        && headers.equals(it.headers)
+        && Objects.equals(created, it.created);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(Arrays.hashCode(key), Arrays.hashCode(value), headers, created);
+  }
 
   dev.kore.proto.v1.Event message() {
     var message = dev.kore.proto.v1.Event.newBuilder();
-    if (key != null) { message.setKey(ByteString.copyFrom(key)); }
-    if (value != null) { message.setValue(ByteString.copyFrom(value)); }
-    if (created != null) { message.setCreatedMs(created.toEpochMilli()); }
+    if (key != null) {
+      message.setKey(ByteString.copyFrom(key));
+    }
+    if (value != null) {
+      message.setValue(ByteString.copyFrom(value));
+    }
+    if (created != null) {
+      message.setCreatedMs(created.toEpochMilli());
+    }
     for (Header header : headers) {
       var encoded = dev.kore.proto.v1.Header.newBuilder().setName(header.name());
-      if (header.value() != null) { encoded.setValue(ByteString.copyFrom(header.value())); }
+      if (header.value() != null) {
+        encoded.setValue(ByteString.copyFrom(header.value()));
+      }
       message.addHeaders(encoded);
     }
     return message.build();

@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.GroupRequest;
 import dev.kore.proto.v1.GroupResponse;
 import dev.kore.proto.v1.Page;
@@ -18,30 +17,40 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One member of a consumer group. It is not safe for concurrent use. To end a poll early, interrupt its thread.
+ * One member of a consumer group. It is not safe for concurrent use. To end a poll early, interrupt
+ * its thread.
  *
- * <p>Its partitions change only inside {@link #poll}. So between polls the application can commit what it was
- * given, and no other member gets the same events.
+ * <p>Its partitions change only inside {@link #poll}. So between polls the application can commit
+ * what it was given, and no other member gets the same events.
  */
 public final class GroupConsumer implements AutoCloseable {
   private final Router router;
   private final GroupConfig config;
   private final StreamInfo stream;
   private final long timeout;
+
   /** Is raised by a new assignment, by fetched offsets and by pages. */
   private final Signal ready = new Signal();
+
   private final Session session;
   private final Committer committer;
 
   final OwnedPartitions owned = new OwnedPartitions();
   private Session.Membership applied;
   private boolean isClosed;
+
   /** Reads the initialized partitions, if there are any. */
   private Subscriptions subscriptions;
-  /** What has been read. The first {@link #delivered} of it have been polled, and any damage comes after it. */
+
+  /**
+   * What has been read. The first {@link #delivered} of it have been polled, and any damage comes
+   * after it.
+   */
   private final List<StreamRecord> buffered = new ArrayList<>();
+
   private int delivered;
   private DamagedPageException damage;
+
   /** Gets the committed offsets of the other partitions. */
   private CompletableFuture<Map<Integer, Long>> starts;
 
@@ -58,10 +67,11 @@ public final class GroupConsumer implements AutoCloseable {
   }
 
   /**
-   * Returns the next events, those of each partition in order, as soon as there are any, or none after the
-   * timeout. An outage only delays them.
+   * Returns the next events, those of each partition in order, as soon as there are any, or none
+   * after the timeout. An outage only delays them.
    *
-   * @throws NotAttemptedException if the member cannot go on, as when another process has its instance
+   * @throws NotAttemptedException if the member cannot go on, as when another process has its
+   *     instance
    * @throws DamagedPageException if a node sent damaged events
    */
   public List<StreamRecord> poll(Duration timeout) throws InterruptedException {
@@ -71,22 +81,31 @@ public final class GroupConsumer implements AutoCloseable {
     finishPolled();
     do {
       checkOpen();
-      if (session.failure != null) { throw session.failure; }
+      if (session.failure != null) {
+        throw session.failure;
+      }
       // A new assignment comes before any event, or a busy member would never release a partition.
-      if (session.latest != applied) { apply(session.latest); }
-      if (delivered == buffered.size()) { fill(); }
-      if (delivered < buffered.size()) { return deliver(); }
+      if (session.latest != applied) {
+        apply(session.latest);
+      }
+      if (delivered == buffered.size()) {
+        fill();
+      }
+      if (delivered < buffered.size()) {
+        return deliver();
+      }
     } while (ready.await(deadline));
     return List.of();
   }
 
   /**
-   * Commits the batch together with the offsets of everything that has been polled, which gives exactly-once
-   * processing.
+   * Commits the batch together with the offsets of everything that has been polled, which gives
+   * exactly-once processing.
    *
-   * <p>After any exception, the next poll goes back to the group's committed offsets. So exactly the events that
-   * did not take effect are delivered again, here or to another member. {@link Reason#FENCED} and {@link
-   * Reason#OFFSET_MOVED} are ordinary after a rebalance or a failover: just poll again.
+   * <p>After any exception, the next poll goes back to the group's committed offsets. So exactly
+   * the events that did not take effect are delivered again, here or to another member. {@link
+   * Reason#FENCED} and {@link Reason#OFFSET_MOVED} are ordinary after a rebalance or a failover:
+   * just poll again.
    */
   public Receipt commit(Batch batch) {
     checkOpen();
@@ -101,17 +120,21 @@ public final class GroupConsumer implements AutoCloseable {
 
   Receipt commit(Batch batch, Collection<PartitionCommit> commits) {
     var whole = batch.message().toBuilder();
-    if (!commits.isEmpty()) { whole.addOffsetCommits(config.offsetCommit(member(), commits)); }
+    if (!commits.isEmpty()) {
+      whole.addOffsetCommits(config.offsetCommit(member(), commits));
+    }
     return new BatchCall(router, whole.build()).await(timeout);
   }
 
   /**
-   * Commits the offsets of everything that has been polled, for at-least-once processing. It leaves out the
-   * events of a {@link #commit} that has failed.
+   * Commits the offsets of everything that has been polled, for at-least-once processing. It leaves
+   * out the events of a {@link #commit} that has failed.
    */
   public void commitOffsets() {
     checkOpen();
-    if (owned.rewind()) { restartReading(); }
+    if (owned.rewind()) {
+      restartReading();
+    }
     committer.enqueue(member(), owned.markCommitted());
     committer.flush();
   }
@@ -123,38 +146,49 @@ public final class GroupConsumer implements AutoCloseable {
   }
 
   /**
-   * Stops the delivery of these partitions, and keeps them. Go on polling, so that rebalances can proceed. A
-   * pause ends when its partition moves to another member.
+   * Stops the delivery of these partitions, and keeps them. Go on polling, so that rebalances can
+   * proceed. A pause ends when its partition moves to another member.
    */
-  public void pause(Collection<Integer> partitions) { setPaused(partitions, true); }
+  public void pause(Collection<Integer> partitions) {
+    setPaused(partitions, true);
+  }
 
   /** Continues each partition from the event after the last that a poll returned. */
-  public void resume(Collection<Integer> partitions) { setPaused(partitions, false); }
+  public void resume(Collection<Integer> partitions) {
+    setPaused(partitions, false);
+  }
 
   /**
-   * Makes the next poll read an owned partition from {@code start}, and returns that offset. The events before
-   * it count as processed at the next commit.
+   * Makes the next poll read an owned partition from {@code start}, and returns that offset. The
+   * events before it count as processed at the next commit.
    *
-   * <p>A member cannot move its group's committed offset back. So a seek to an earlier offset lasts only until a
-   * commit fails or the partition moves.
+   * <p>A member cannot move its group's committed offset back. So a seek to an earlier offset lasts
+   * only until a commit fails or the partition moves.
    */
   public long seek(int partition, Start start) throws InterruptedException {
-    if (!owned.partitions.containsKey(partition)) { throw new IllegalStateException("this member does not own partition " + partition); }
-    long offset = Tail.resolveOffsets(router, stream, Map.of(partition, start), timeout).get(partition);
+    if (!owned.partitions.containsKey(partition)) {
+      throw new IllegalStateException("this member does not own partition " + partition);
+    }
+    long offset =
+        Tail.resolveOffsets(router, stream, Map.of(partition, start), timeout).get(partition);
     owned.seek(partition, offset);
     restartReading();
     return offset;
   }
 
   /** Returns the member's ID, which changes if it is removed and joins again. */
-  public String member() { return applied.member(); }
+  public String member() {
+    return applied.member();
+  }
 
   /** Returns the partitions that the member owned at its last poll, in order. */
-  public List<Integer> partitions() { return owned.partitions.keySet().stream().sorted().toList(); }
+  public List<Integer> partitions() {
+    return owned.partitions.keySet().stream().sorted().toList();
+  }
 
   /**
-   * Leaves the group, even as a static member, so that the others get its partitions at once. With automatic
-   * commits, it first commits everything that has been polled.
+   * Leaves the group, even as a static member, so that the others get its partitions at once. With
+   * automatic commits, it first commits everything that has been polled.
    */
   public void leave() {
     if (!isClosed) {
@@ -164,11 +198,15 @@ public final class GroupConsumer implements AutoCloseable {
   }
 
   /**
-   * Stops the member, and leaves the group unless the member is static. Unlike {@link #leave}, it does not
-   * commit the last poll's events, because an exception may have cut their processing short.
+   * Stops the member, and leaves the group unless the member is static. Unlike {@link #leave}, it
+   * does not commit the last poll's events, because an exception may have cut their processing
+   * short.
    */
-  @Override public void close() {
-    if (!isClosed) { stop(config.instance == null); }
+  @Override
+  public void close() {
+    if (!isClosed) {
+      stop(config.instance == null);
+    }
   }
 
   private void stop(boolean leaves) {
@@ -181,23 +219,38 @@ public final class GroupConsumer implements AutoCloseable {
     } finally {
       committer.stop();
       session.stop();
-      if (leaves) { sendLeave(); }
-      if (wasInterrupted) { Thread.currentThread().interrupt(); }
+      if (leaves) {
+        sendLeave();
+      }
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 
   private void sendLeave() {
     try {
-      Query.group(router, GroupRequest.newBuilder().setGroup(config.group).setLeave(session.latest.member()), GroupResponse.ResponseCase.DONE).await(timeout);
+      Query.group(
+              router,
+              GroupRequest.newBuilder().setGroup(config.group).setLeave(session.latest.member()),
+              GroupResponse.ResponseCase.DONE)
+          .await(timeout);
     } catch (KoreException e) {
       if (e.reason() != Reason.UNKNOWN_MEMBER) {
-        GroupConfig.LOG.log(System.Logger.Level.WARNING, "A member could not leave " + config.group + ", so its session will time out: " + e.getMessage());
+        GroupConfig.LOG.log(
+            System.Logger.Level.WARNING,
+            "A member could not leave "
+                + config.group
+                + ", so its session will time out: "
+                + e.getMessage());
       }
     }
   }
 
   private void checkOpen() {
-    if (isClosed || router.isClosed) { throw NotAttemptedException.closed(); }
+    if (isClosed || router.isClosed) {
+      throw NotAttemptedException.closed();
+    }
   }
 
   private void setPaused(Collection<Integer> partitions, boolean isPaused) {
@@ -209,7 +262,9 @@ public final class GroupConsumer implements AutoCloseable {
         isChanged = true;
       }
     }
-    if (isChanged) { restartReading(); }
+    if (isChanged) {
+      restartReading();
+    }
   }
 
   /** Takes fetched offsets and pages, without waiting for either. */
@@ -218,7 +273,9 @@ public final class GroupConsumer implements AutoCloseable {
     delivered = 0;
     List<Page> pages;
     try {
-      if (damage != null) { throw damage; }
+      if (damage != null) {
+        throw damage;
+      }
       if (starts != null && starts.isDone()) {
         owned.initialize(Call.await(starts, null));
         restartReading();
@@ -229,7 +286,9 @@ public final class GroupConsumer implements AutoCloseable {
       throw e;
     }
     try {
-      for (Page page : pages) { Pages.decode(page, buffered); }
+      for (Page page : pages) {
+        Pages.decode(page, buffered);
+      }
     } catch (DamagedPageException e) {
       damage = e;
       ready.raise();
@@ -242,7 +301,9 @@ public final class GroupConsumer implements AutoCloseable {
     delivered += count;
     for (int i = 0; i < count; i++) {
       StreamRecord it = records.get(i);
-      if (i + 1 == count || records.get(i + 1).partition() != it.partition()) { owned.deliver(it.partition(), it.offset() + 1); }
+      if (i + 1 == count || records.get(i + 1).partition() != it.partition()) {
+        owned.deliver(it.partition(), it.offset() + 1);
+      }
     }
     return records;
   }
@@ -257,7 +318,9 @@ public final class GroupConsumer implements AutoCloseable {
   }
 
   private void apply(Session.Membership latest) {
-    if (applied != null && !member().equals(latest.member())) { owned.assign(Map.of()); }
+    if (applied != null && !member().equals(latest.member())) {
+      owned.assign(Map.of());
+    }
     applied = latest;
     owned.assign(latest.partitions());
     restartReading();
@@ -265,8 +328,12 @@ public final class GroupConsumer implements AutoCloseable {
   }
 
   private void stopReading() {
-    if (subscriptions != null) { subscriptions.close(); }
-    if (starts != null) { starts.cancel(false); }
+    if (subscriptions != null) {
+      subscriptions.close();
+    }
+    if (starts != null) {
+      starts.cancel(false);
+    }
     subscriptions = null;
     starts = null;
     damage = null;
@@ -277,9 +344,13 @@ public final class GroupConsumer implements AutoCloseable {
   /** Discards all that has not been delivered, and reads on from the positions. */
   private void restartReading() {
     stopReading();
-    if (isClosed) { return; }
+    if (isClosed) {
+      return;
+    }
     Map<Integer, Start> from = owned.positions();
-    if (!from.isEmpty()) { subscriptions = new Subscriptions(router, stream, from, ready); }
+    if (!from.isEmpty()) {
+      subscriptions = new Subscriptions(router, stream, from, ready);
+    }
     Map<Integer, Integer> generations = owned.uninitialized();
     if (!generations.isEmpty()) {
       var result = new CompletableFuture<Map<Integer, Long>>();
@@ -289,13 +360,18 @@ public final class GroupConsumer implements AutoCloseable {
     }
   }
 
-  private void fetchUntilDone(String member, Map<Integer, Integer> generations, CompletableFuture<Map<Integer, Long>> result) {
+  private void fetchUntilDone(
+      String member,
+      Map<Integer, Integer> generations,
+      CompletableFuture<Map<Integer, Long>> result) {
     try {
       while (!result.isDone()) {
         try {
           result.complete(fetchStarts(member, generations));
         } catch (KoreException e) {
-          if (!e.isRetryable() && !(e instanceof AbortedException)) { throw e; }
+          if (!e.isRetryable() && !(e instanceof AbortedException)) {
+            throw e;
+          }
           Thread.sleep(Session.RETRY_DELAY_MS);
         }
       }
@@ -306,31 +382,55 @@ public final class GroupConsumer implements AutoCloseable {
   }
 
   /**
-   * Fetches the partitions' committed offsets. Where there is none, it commits the configured start. Otherwise
-   * the next owner could resolve that start to a later offset, and skip events.
+   * Fetches the partitions' committed offsets. Where there is none, it commits the configured
+   * start. Otherwise the next owner could resolve that start to a later offset, and skip events.
    */
-  private Map<Integer, Long> fetchStarts(String member, Map<Integer, Integer> generations) throws InterruptedException {
-    Map<Integer, Long> committed = fetchOffsets(router, config.group, config.stream, generations.keySet(), timeout);
-    if (config.start == Start.OLDEST) { return committed; }
+  private Map<Integer, Long> fetchStarts(String member, Map<Integer, Integer> generations)
+      throws InterruptedException {
+    Map<Integer, Long> committed =
+        fetchOffsets(router, config.group, config.stream, generations.keySet(), timeout);
+    if (config.start == Start.OLDEST) {
+      return committed;
+    }
     var fresh = new HashMap<Integer, Start>();
-    generations.keySet().stream().filter(it -> !committed.containsKey(it)).forEach(it -> fresh.put(it, config.start));
+    generations.keySet().stream()
+        .filter(it -> !committed.containsKey(it))
+        .forEach(it -> fresh.put(it, config.start));
     var commits = new ArrayList<PartitionCommit>();
-    Tail.resolveOffsets(router, stream, fresh, timeout).forEach((partition, offset) -> {
-      commits.add(PartitionCommit.newBuilder().setPartition(partition).setGeneration(generations.get(partition)).setExpected(0).setOffset(offset).build());
-      committed.put(partition, offset);
-    });
+    Tail.resolveOffsets(router, stream, fresh, timeout)
+        .forEach(
+            (partition, offset) -> {
+              commits.add(
+                  PartitionCommit.newBuilder()
+                      .setPartition(partition)
+                      .setGeneration(generations.get(partition))
+                      .setExpected(0)
+                      .setOffset(offset)
+                      .build());
+              committed.put(partition, offset);
+            });
     committer.commit(member, commits);
     return committed;
   }
 
   /** With no partitions, it fetches all. */
-  static Map<Integer, Long> fetchOffsets(Router router, String group, String stream, Set<Integer> partitions, long timeout) {
+  static Map<Integer, Long> fetchOffsets(
+      Router router, String group, String stream, Set<Integer> partitions, long timeout) {
     var wanted = GroupRequest.Partitions.newBuilder();
-    partitions.forEach(it -> wanted.addPartitions(StreamPartitionRef.newBuilder().setStream(stream).setPartition(it)));
+    partitions.forEach(
+        it ->
+            wanted.addPartitions(
+                StreamPartitionRef.newBuilder().setStream(stream).setPartition(it)));
     var request = GroupRequest.newBuilder().setGroup(group).setFetchOffsets(wanted);
     var offsets = new TreeMap<Integer, Long>();
-    for (var entry : Query.group(router, request, GroupResponse.ResponseCase.OFFSETS).await(timeout).getOffsets().getOffsetsList()) {
-      if (entry.getPartition().getStream().equals(stream)) { offsets.put(entry.getPartition().getPartition(), entry.getOffset()); }
+    for (var entry :
+        Query.group(router, request, GroupResponse.ResponseCase.OFFSETS)
+            .await(timeout)
+            .getOffsets()
+            .getOffsetsList()) {
+      if (entry.getPartition().getStream().equals(stream)) {
+        offsets.put(entry.getPartition().getPartition(), entry.getOffset());
+      }
     }
     return offsets;
   }

@@ -9,12 +9,18 @@ import java.util.Optional;
 public final class Key {
   final dev.kore.proto.v1.Key message;
 
-  Key(dev.kore.proto.v1.Key message) { this.message = message; }
+  Key(dev.kore.proto.v1.Key message) {
+    this.message = message;
+  }
 
   /** Returns the key whose bytes are the name in UTF-8. */
-  public static Key of(String table, String name) { return of(table, ByteString.copyFromUtf8(name)); }
+  public static Key of(String table, String name) {
+    return of(table, ByteString.copyFromUtf8(name));
+  }
 
-  public static Key of(String table, byte[] bytes) { return of(table, ByteString.copyFrom(bytes)); }
+  public static Key of(String table, byte[] bytes) {
+    return of(table, ByteString.copyFrom(bytes));
+  }
 
   private static Key of(String table, ByteString bytes) {
     return new Key(dev.kore.proto.v1.Key.newBuilder().setTable(table).setBytes(bytes).build());
@@ -28,22 +34,41 @@ public final class Key {
     return new Key(message.toBuilder().setRoutingKey(ByteString.copyFrom(routingKey)).build());
   }
 
-  public Key routedBy(String routingKey) { return routedBy(routingKey.getBytes(UTF_8)); }
-
-  public String table() { return message.getTable(); }
-
-  public byte[] bytes() { return message.getBytes().toByteArray(); }
-
-  /** Returns the bytes as UTF-8 text. */
-  public String name() { return message.getBytes().toStringUtf8(); }
-
-  public Optional<byte[]> routingKey() {
-    return message.hasRoutingKey() ? Optional.of(message.getRoutingKey().toByteArray()) : Optional.empty();
+  public Key routedBy(String routingKey) {
+    return routedBy(routingKey.getBytes(UTF_8));
   }
 
-  @Override public boolean equals(Object other) { return other instanceof Key key && message.equals(key.message); }
+  public String table() {
+    return message.getTable();
+  }
 
-  @Override public int hashCode() { return message.hashCode(); }
+  public byte[] bytes() {
+    return message.getBytes().toByteArray();
+  }
 
-  @Override public String toString() { return table() + ":" + name(); }
+  /** Returns the bytes as UTF-8 text. */
+  public String name() {
+    return message.getBytes().toStringUtf8();
+  }
+
+  public Optional<byte[]> routingKey() {
+    return message.hasRoutingKey()
+        ? Optional.of(message.getRoutingKey().toByteArray())
+        : Optional.empty();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Key key && message.equals(key.message);
+  }
+
+  @Override
+  public int hashCode() {
+    return message.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return table() + ":" + name();
+  }
 }

@@ -20,12 +20,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A connection to a cluster. It is safe for concurrent use, and one is enough for a process: concurrent calls
- * share its connections, which it opens when it first needs them.
+ * A connection to a cluster. It is safe for concurrent use, and one is enough for a process:
+ * concurrent calls share its connections, which it opens when it first needs them.
  *
- * <p>A call that does not succeed throws a {@link KoreException}, or completes its future with one. Interrupting
- * a call or cancelling its future ends the wait and the retries, but not a batch that has been sent. To be able
- * to ask about a batch whose future you may cancel, give it an ID first.
+ * <p>A call that does not succeed throws a {@link KoreException}, or completes its future with one.
+ * Interrupting a call or cancelling its future ends the wait and the retries, but not a batch that
+ * has been sent. To be able to ask about a batch whose future you may cancel, give it an ID first.
  */
 public final class KoreClient implements AutoCloseable {
   final Router router;
@@ -39,7 +39,9 @@ public final class KoreClient implements AutoCloseable {
   }
 
   /** Connects with {@link ClientConfig#fromEnvironment}. */
-  public static KoreClient connect() { return connect(ClientConfig.fromEnvironment()); }
+  public static KoreClient connect() {
+    return connect(ClientConfig.fromEnvironment());
+  }
 
   /**
    * Gets the cluster's map from any one of the servers.
@@ -48,23 +50,43 @@ public final class KoreClient implements AutoCloseable {
    */
   public static KoreClient connect(ClientConfig config) {
     if (!config.token.isEmpty() && config.tls == null) {
-      throw new IllegalArgumentException("a token is never sent without TLS, so call trust() or set KORE_CA");
+      throw new IllegalArgumentException(
+          "a token is never sent without TLS, so call trust() or set KORE_CA");
     }
     var credentials = new Connection.Credentials(config.tls, config.token);
     Seeds.Reply seed = Seeds.describeAny(credentials, config.servers, config.timeout);
     var router = new Router(credentials, seed.description(), seed.askedAt());
     router.monitor.start();
-    // This pool adds a thread while a callback waits for another call, and its idle threads end by themselves.
-    Executor executor = Objects.requireNonNullElseGet(config.executor,
-        () -> new ForkJoinPool(Runtime.getRuntime().availableProcessors(), ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true));
+    // This pool adds a thread while a callback waits for another call, and its idle threads end by
+    // themselves.
+    Executor executor =
+        Objects.requireNonNullElseGet(
+            config.executor,
+            () ->
+                new ForkJoinPool(
+                    Runtime.getRuntime().availableProcessors(),
+                    ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+                    null,
+                    true));
     return new KoreClient(router, Time.nanos(config.timeout), executor);
   }
 
-  /** Returns a view of this client with another timeout. It shares the connections, so closing either closes both. */
-  public KoreClient withTimeout(Duration timeout) { return new KoreClient(router, Time.nanos(timeout), executor); }
+  /**
+   * Returns a view of this client with another timeout. It shares the connections, so closing
+   * either closes both.
+   */
+  public KoreClient withTimeout(Duration timeout) {
+    return new KoreClient(router, Time.nanos(timeout), executor);
+  }
 
-  /** Ends the client's connections, tails and calls. Close its consumers first, so that they can leave their groups. */
-  @Override public void close() { router.close(); }
+  /**
+   * Ends the client's connections, tails and calls. Close its consumers first, so that they can
+   * leave their groups.
+   */
+  @Override
+  public void close() {
+    router.close();
+  }
 
   /**
    * Applies the batch atomically and at most once. It returns only if the batch committed.
@@ -73,37 +95,59 @@ public final class KoreClient implements AutoCloseable {
    * @throws NotAttemptedException if this call changed nothing
    * @throws UnknownOutcomeException if it may have committed, or may still commit
    */
-  public Receipt commit(Batch batch) { return new BatchCall(router, batch.message()).await(timeout); }
+  public Receipt commit(Batch batch) {
+    return new BatchCall(router, batch.message()).await(timeout);
+  }
 
   /** Like {@link #commit}. Concurrent calls may commit in any order. */
-  public CompletableFuture<Receipt> commitAsync(Batch batch) { return new BatchCall(router, batch.message()).start(timeout, executor); }
+  public CompletableFuture<Receipt> commitAsync(Batch batch) {
+    return new BatchCall(router, batch.message()).start(timeout, executor);
+  }
 
   /**
-   * Returns a new ID for {@link Batch#withId}, for a caller that wants to record it before the commit. The cluster
-   * remembers such an ID for its ID window, 60 seconds by default.
+   * Returns a new ID for {@link Batch#withId}, for a caller that wants to record it before the
+   * commit. The cluster remembers such an ID for its ID window, 60 seconds by default.
    */
-  public RequestId generateId(Batch batch) { return BatchCall.generateId(router, batch.message()); }
+  public RequestId generateId(Batch batch) {
+    return BatchCall.generateId(router, batch.message());
+  }
 
-  /** Reads one key, linearizably. To read several at one instant, commit a batch of {@link Batch#read}s. */
-  public Optional<Row> get(Key key) { return Query.get(router, key).await(timeout); }
+  /**
+   * Reads one key, linearizably. To read several at one instant, commit a batch of {@link
+   * Batch#read}s.
+   */
+  public Optional<Row> get(Key key) {
+    return Query.get(router, key).await(timeout);
+  }
 
-  public CompletableFuture<Optional<Row>> getAsync(Key key) { return Query.get(router, key).start(timeout, executor); }
+  public CompletableFuture<Optional<Row>> getAsync(Key key) {
+    return Query.get(router, key).start(timeout, executor);
+  }
 
   /** Sets one key, and returns its new version. */
-  public long put(Key key, byte[] value) { return commit(new Batch().put(key, value)).writes().get(0).version().orElseThrow(); }
+  public long put(Key key, byte[] value) {
+    return commit(new Batch().put(key, value)).writes().get(0).version().orElseThrow();
+  }
 
-  public long put(Key key, String value) { return put(key, value.getBytes(UTF_8)); }
+  public long put(Key key, String value) {
+    return put(key, value.getBytes(UTF_8));
+  }
 
   /** Removes one key. It succeeds if the key is absent. */
-  public void delete(Key key) { commit(new Batch().delete(key)); }
+  public void delete(Key key) {
+    commit(new Batch().delete(key));
+  }
 
   /** Publishes one event. */
-  public Receipt.EventOffset append(String stream, Event event) { return commit(new Batch().append(stream, event)).events().get(0); }
+  public Receipt.EventOffset append(String stream, Event event) {
+    return commit(new Batch().append(stream, event)).events().get(0);
+  }
 
   /**
-   * Does a read-modify-write. It reads the keys at one instant, and commits the batch that {@code decide} makes of
-   * their rows, on the condition that none has changed. If one has, it starts again, until the timeout. The batch
-   * must have no request ID, because each attempt is another batch.
+   * Does a read-modify-write. It reads the keys at one instant, and commits the batch that {@code
+   * decide} makes of their rows, on the condition that none has changed. If one has, it starts
+   * again, until the timeout. The batch must have no request ID, because each attempt is another
+   * batch.
    */
   public Receipt update(List<Key> keys, Function<List<Optional<Row>>, Batch> decide) {
     long deadline = Time.now() + timeout;
@@ -111,19 +155,30 @@ public final class KoreClient implements AutoCloseable {
     keys.forEach(reads::read);
     for (int conflicts = 0; ; conflicts++) {
       List<Optional<Row>> rows;
-      try { rows = commit(reads).reads(); } catch (UnknownOutcomeException e) {
+      try {
+        rows = commit(reads).reads();
+      } catch (UnknownOutcomeException e) {
         // Only the read is in doubt, and nothing has been written.
         throw router.unavailable();
       }
       dev.kore.proto.v1.Batch decided = decide.apply(rows).message();
-      if (decided.hasId()) { throw new IllegalArgumentException("an update's batch must have no request ID"); }
+      if (decided.hasId()) {
+        throw new IllegalArgumentException("an update's batch must have no request ID");
+      }
       var unchanged = new Batch();
-      for (int i = 0; i < keys.size(); i++) { unchanged.expectUnchanged(keys.get(i), rows.get(i)); }
+      for (int i = 0; i < keys.size(); i++) {
+        unchanged.expectUnchanged(keys.get(i), rows.get(i));
+      }
       try {
-        return new BatchCall(router, decided.toBuilder().mergeFrom(unchanged.message()).build()).await(timeout);
+        return new BatchCall(router, decided.toBuilder().mergeFrom(unchanged.message()).build())
+            .await(timeout);
       } catch (AbortedException e) {
         long pause = Time.backoff(conflicts);
-        if (e.reason() != Reason.CONDITION_FAILED || e.index() < decided.getConditionsCount() || Time.now() + pause >= deadline) { throw e; }
+        if (e.reason() != Reason.CONDITION_FAILED
+            || e.index() < decided.getConditionsCount()
+            || Time.now() + pause >= deadline) {
+          throw e;
+        }
         LockSupport.parkNanos(pause);
       }
     }
@@ -133,47 +188,74 @@ public final class KoreClient implements AutoCloseable {
    * Answers "did this batch commit?", and changes nothing. It returns only if the batch committed.
    *
    * @throws AbortedException if the batch was aborted
-   * @throws UnknownOutcomeException with {@link Reason#NO_OUTCOME} if a copy of the batch may still arrive, with
-   *     {@link Reason#TOO_OLD} if the ID has been forgotten, or with why the lookup failed
+   * @throws UnknownOutcomeException with {@link Reason#NO_OUTCOME} if a copy of the batch may still
+   *     arrive, with {@link Reason#TOO_OLD} if the ID has been forgotten, or with why the lookup
+   *     failed
    */
-  public Receipt inspect(RequestId id) { return new OutcomeCall(router, id, false).await(timeout); }
+  public Receipt inspect(RequestId id) {
+    return new OutcomeCall(router, id, false).await(timeout);
+  }
 
-  public CompletableFuture<Receipt> inspectAsync(RequestId id) { return new OutcomeCall(router, id, false).start(timeout, executor); }
+  public CompletableFuture<Receipt> inspectAsync(RequestId id) {
+    return new OutcomeCall(router, id, false).start(timeout, executor);
+  }
 
   /**
-   * Like {@link #inspect}, but gives a final answer: an ID with no outcome is aborted as {@link Reason#CANCELLED}, so
-   * that its batch can never commit. A batch that has committed stays committed. It is safe to retry.
+   * Like {@link #inspect}, but gives a final answer: an ID with no outcome is aborted as {@link
+   * Reason#CANCELLED}, so that its batch can never commit. A batch that has committed stays
+   * committed. It is safe to retry.
    */
-  public Receipt cancel(RequestId id) { return new OutcomeCall(router, id, true).await(timeout); }
+  public Receipt cancel(RequestId id) {
+    return new OutcomeCall(router, id, true).await(timeout);
+  }
 
-  public CompletableFuture<Receipt> cancelAsync(RequestId id) { return new OutcomeCall(router, id, true).start(timeout, executor); }
+  public CompletableFuture<Receipt> cancelAsync(RequestId id) {
+    return new OutcomeCall(router, id, true).start(timeout, executor);
+  }
 
   /**
-   * Returns the selected rows, and fetches their pages as the stream is consumed. A key that exists throughout comes
-   * exactly once, across any failover. A scan is not a snapshot, and keys are in order only within a partition.
+   * Returns the selected rows, and fetches their pages as the stream is consumed. A key that exists
+   * throughout comes exactly once, across any failover. A scan is not a snapshot, and keys are in
+   * order only within a partition.
    */
-  public Stream<Scan.Entry> scan(Scan scan) { return scan.entries(router, timeout); }
+  public Stream<Scan.Entry> scan(Scan scan) {
+    return scan.entries(router, timeout);
+  }
 
   /** Counts the selected rows. For a whole table it reads none. */
-  public Scan.Size count(Scan scan) { return scan.size(router, timeout); }
+  public Scan.Size count(Scan scan) {
+    return scan.size(router, timeout);
+  }
 
   /** Returns the offset that the partition's next event will get. It is linearizable. */
-  public long endOffset(String stream, int partition) { return Query.endOffset(router, stream, partition).await(timeout); }
+  public long endOffset(String stream, int partition) {
+    return Query.endOffset(router, stream, partition).await(timeout);
+  }
 
-  public CompletableFuture<Long> endOffsetAsync(String stream, int partition) { return Query.endOffset(router, stream, partition).start(timeout, executor); }
+  public CompletableFuture<Long> endOffsetAsync(String stream, int partition) {
+    return Query.endOffset(router, stream, partition).start(timeout, executor);
+  }
 
   /** Returns how many partitions the stream has. */
-  public int partitions(String stream) { return Metadata.stream(router, stream, timeout).getPartitions(); }
+  public int partitions(String stream) {
+    return Metadata.stream(router, stream, timeout).getPartitions();
+  }
 
   /** Reads every partition that the stream has now. */
   public Tail tail(String stream, Start start) {
     StreamInfo info = Metadata.stream(router, stream, timeout);
-    return tail(info, IntStream.range(0, info.getPartitions()).boxed().collect(Collectors.toMap(it -> it, it -> start)));
+    return tail(
+        info,
+        IntStream.range(0, info.getPartitions())
+            .boxed()
+            .collect(Collectors.toMap(it -> it, it -> start)));
   }
 
   /** Reads the given partitions, each from its own start. */
   public Tail tail(String stream, Map<Integer, Start> from) {
-    if (from.isEmpty()) { throw new IllegalArgumentException("a tail needs a partition"); }
+    if (from.isEmpty()) {
+      throw new IllegalArgumentException("a tail needs a partition");
+    }
     return tail(Metadata.stream(router, stream, timeout), from);
   }
 
@@ -184,64 +266,92 @@ public final class KoreClient implements AutoCloseable {
   }
 
   /** Joins a consumer group. */
-  public GroupConsumer join(GroupConfig config) { return new GroupConsumer(router, config.copy(), timeout); }
+  public GroupConsumer join(GroupConfig config) {
+    return new GroupConsumer(router, config.copy(), timeout);
+  }
 
   /**
-   * Joins a group, and processes each of its events exactly once until the thread is interrupted. It leaves the
-   * group as it ends, unless the member is static.
+   * Joins a group, and processes each of its events exactly once until the thread is interrupted.
+   * It leaves the group as it ends, unless the member is static.
    *
-   * <p>If the handler fails or its batch is aborted, each half of the events is tried by itself, until the event at
-   * fault is found. That event holds up only its own partition. After the policy's last attempt it is appended to the
-   * dead-letter stream, in the same commit as its offset. An outage or a rebalance never counts as an attempt.
-   * Failures are logged with {@link System.Logger}.
+   * <p>If the handler fails or its batch is aborted, each half of the events is tried by itself,
+   * until the event at fault is found. That event holds up only its own partition. After the
+   * policy's last attempt it is appended to the dead-letter stream, in the same commit as its
+   * offset. An outage or a rebalance never counts as an attempt. Failures are logged with {@link
+   * System.Logger}.
    *
-   * @throws KoreException for a failure that every event would meet, such as a missing table or right
+   * @throws KoreException for a failure that every event would meet, such as a missing table or
+   *     right
    */
-  public void process(GroupConfig config, RetryPolicy policy, Handler handler) throws InterruptedException {
+  public void process(GroupConfig config, RetryPolicy policy, Handler handler)
+      throws InterruptedException {
     if (policy.deadLetters().equals(config.stream) || config.autoCommit != null) {
-      throw new IllegalArgumentException("a processor needs another stream for its dead letters, and no automatic commits");
+      throw new IllegalArgumentException(
+          "a processor needs another stream for its dead letters, and no automatic commits");
     }
     Metadata.stream(router, policy.deadLetters(), timeout);
-    try (GroupConsumer consumer = join(config)) { new Processor(consumer, config, policy, handler).run(); }
+    try (GroupConsumer consumer = join(config)) {
+      new Processor(consumer, config, policy, handler).run();
+    }
   }
 
   /** Returns a group's committed offset in each partition of the stream that has one. */
-  public Map<Integer, Long> committedOffsets(String group, String stream) { return GroupConsumer.fetchOffsets(router, group, stream, Set.of(), timeout); }
+  public Map<Integer, Long> committedOffsets(String group, String stream) {
+    return GroupConsumer.fetchOffsets(router, group, stream, Set.of(), timeout);
+  }
 
   /** Returns false, and changes nothing, if there is a table of that name already. */
-  public boolean createTable(String name) { return create(AlterClusterRequest.newBuilder().setCreateTable(name)); }
+  public boolean createTable(String name) {
+    return create(AlterClusterRequest.newBuilder().setCreateTable(name));
+  }
 
   /**
-   * Creates a table together with a stream that gets a {@link Change} for each put, add, delete and expiry, in the
-   * same commit. The stream spans all partitions. Returns false, and changes nothing, if either name is taken.
+   * Creates a table together with a stream that gets a {@link Change} for each put, add, delete and
+   * expiry, in the same commit. The stream spans all partitions. Returns false, and changes
+   * nothing, if either name is taken.
    */
   public boolean createTableWithChanges(String table, String stream, StreamConfig config) {
-    if (config.partitions().isPresent()) { throw new IllegalArgumentException("a change stream has the cluster's number of partitions"); }
-    var create = AlterClusterRequest.CreateTableWithChanges.newBuilder().setTable(table).setStream(stream).setRetention(config.message());
+    if (config.partitions().isPresent()) {
+      throw new IllegalArgumentException("a change stream has the cluster's number of partitions");
+    }
+    var create =
+        AlterClusterRequest.CreateTableWithChanges.newBuilder()
+            .setTable(table)
+            .setStream(stream)
+            .setRetention(config.message());
     return create(AlterClusterRequest.newBuilder().setCreateTableWithChanges(create));
   }
 
   /** Returns false, and changes nothing, if there is a stream of that name already. */
   public boolean createStream(String name, StreamConfig config) {
-    var create = AlterClusterRequest.CreateStream.newBuilder().setName(name).setRetention(config.message());
+    var create =
+        AlterClusterRequest.CreateStream.newBuilder().setName(name).setRetention(config.message());
     config.partitions().ifPresent(create::setPartitions);
     return create(AlterClusterRequest.newBuilder().setCreateStream(create));
   }
 
-  public boolean createStream(String name) { return createStream(name, StreamConfig.DEFAULT); }
+  public boolean createStream(String name) {
+    return createStream(name, StreamConfig.DEFAULT);
+  }
 
   /** Removes a table and its rows. */
-  public void dropTable(String name) { Metadata.change(router, AlterClusterRequest.newBuilder().setDropTable(name), timeout); }
+  public void dropTable(String name) {
+    Metadata.change(router, AlterClusterRequest.newBuilder().setDropTable(name), timeout);
+  }
 
   /** Removes a stream, its events and its groups' offsets. */
-  public void dropStream(String name) { Metadata.change(router, AlterClusterRequest.newBuilder().setDropStream(name), timeout); }
+  public void dropStream(String name) {
+    Metadata.change(router, AlterClusterRequest.newBuilder().setDropStream(name), timeout);
+  }
 
   private boolean create(AlterClusterRequest.Builder change) {
     try {
       Metadata.change(router, change, timeout);
       return true;
     } catch (NotAttemptedException e) {
-      if (e.reason() != Reason.ALREADY_EXISTS) { throw e; }
+      if (e.reason() != Reason.ALREADY_EXISTS) {
+        throw e;
+      }
       return false;
     }
   }

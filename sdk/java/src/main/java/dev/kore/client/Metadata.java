@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.AlterClusterRequest;
 import dev.kore.proto.v1.CallOptions;
 import dev.kore.proto.v1.CallResponse;
@@ -17,50 +16,85 @@ final class Metadata extends Call<Long> {
     this.change = change.setChangeId(BatchCall.random() | 1);
   }
 
-  /** Makes a change, and waits briefly for the map that has it. A later call refreshes a stale map again. */
+  /**
+   * Makes a change, and waits briefly for the map that has it. A later call refreshes a stale map
+   * again.
+   */
   static void change(Router router, AlterClusterRequest.Builder change, long timeout) {
     long version = new Metadata(router, change).await(timeout);
-    await(awaitMap(router, version, Time.now() + Monitor.SILENCE_TIMEOUT).exceptionally(late -> null), null);
+    await(
+        awaitMap(router, version, Time.now() + Monitor.SILENCE_TIMEOUT).exceptionally(late -> null),
+        null);
   }
 
   /** Returns a map that has every change that was made before the call. */
   static CompletableFuture<ClusterMap> latestMap(Router router, long timeout) {
-    var barrier = new Metadata(router, AlterClusterRequest.newBuilder().setBarrier(Unit.getDefaultInstance()));
-    return barrier.start(timeout, DIRECT).thenCompose(version -> awaitMap(router, version, barrier.deadline));
+    var barrier =
+        new Metadata(
+            router, AlterClusterRequest.newBuilder().setBarrier(Unit.getDefaultInstance()));
+    return barrier
+        .start(timeout, DIRECT)
+        .thenCompose(version -> awaitMap(router, version, barrier.deadline));
   }
 
   /**
-   * Looks a stream up in the latest map, because a cached one could have a stream that has been dropped and
-   * created again. The cached map serves while the control group has no quorum.
+   * Looks a stream up in the latest map, because a cached one could have a stream that has been
+   * dropped and created again. The cached map serves while the control group has no quorum.
    */
   static StreamInfo stream(Router router, String name, long timeout) {
     StreamInfo cached = router.map.streams.get(name);
     ClusterMap latest;
     try {
-      latest = await(latestMap(router, cached == null ? timeout : Math.min(timeout, Monitor.SILENCE_TIMEOUT)), null);
+      latest =
+          await(
+              latestMap(
+                  router, cached == null ? timeout : Math.min(timeout, Monitor.SILENCE_TIMEOUT)),
+              null);
     } catch (KoreException e) {
-      if (cached == null || !e.isRetryable()) { throw e; }
+      if (cached == null || !e.isRetryable()) {
+        throw e;
+      }
       return cached;
     }
     return latest.stream(name);
   }
 
-  private static CompletableFuture<ClusterMap> awaitMap(Router router, long version, long deadline) {
+  private static CompletableFuture<ClusterMap> awaitMap(
+      Router router, long version, long deadline) {
     var found = new CompletableFuture<ClusterMap>();
-    router.refreshUntil(() -> router.map.version() >= version, deadline, () -> {
-      if (router.map.version() >= version) { found.complete(router.map); } else { found.completeExceptionally(router.unavailable()); }
-    });
+    router.refreshUntil(
+        () -> router.map.version() >= version,
+        deadline,
+        () -> {
+          if (router.map.version() >= version) {
+            found.complete(router.map);
+          } else {
+            found.completeExceptionally(router.unavailable());
+          }
+        });
     return found;
   }
 
-  @Override int route(ClusterMap map) { return ClusterMap.CONTROL; }
+  @Override
+  int route(ClusterMap map) {
+    return ClusterMap.CONTROL;
+  }
 
-  @Override dev.kore.proto.v1.Call.Builder request(CallOptions options) { return dev.kore.proto.v1.Call.newBuilder().setAlterCluster(change.setOptions(options)); }
+  @Override
+  dev.kore.proto.v1.Call.Builder request(CallOptions options) {
+    return dev.kore.proto.v1.Call.newBuilder().setAlterCluster(change.setOptions(options));
+  }
 
-  @Override Long decode(CallResponse response) {
-    if (!response.hasMapVersion()) { throw unexpected(); }
+  @Override
+  Long decode(CallResponse response) {
+    if (!response.hasMapVersion()) {
+      throw unexpected();
+    }
     return response.getMapVersion();
   }
 
-  @Override boolean isAboutNames() { return true; }
+  @Override
+  boolean isAboutNames() {
+    return true;
+  }
 }

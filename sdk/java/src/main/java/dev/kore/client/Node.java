@@ -1,24 +1,35 @@
 package dev.kore.client;
 
-
-
-/** The client's view of one member. The router's lock guards every write, and the reads of what is not volatile. */
+/**
+ * The client's view of one member. The router's lock guards every write, and the reads of what is
+ * not volatile.
+ */
 final class Node {
   final int id;
+
   /** Set from when the node goes silent or its connection fails, until it responds. */
   volatile boolean isSuspect;
+
   volatile Pipeline pipeline;
+
   /** Set from the start of a dial, so that closing the client can end it. */
   Connection connection;
+
   /** It is 0 unless a dial is under way. */
   long dialingSince;
+
   /** It is 0 unless a refresh is under way. */
   long refreshingSince;
+
   long lastAsked;
 
-  Node(int id) { this.id = id; }
+  Node(int id) {
+    this.id = id;
+  }
 
   void disconnect() {
-    if (connection != null) { connection.close(); }
+    if (connection != null) {
+      connection.close();
+    }
   }
 }

@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.PartitionCommit;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,63 +12,88 @@ import java.util.TreeMap;
 /**
  * One member's partitions, and its position in each.
  *
- * <p>A delivered event stays uncommitted until its offset is known to have committed, even if the member
- * loses the partition meanwhile. So a batch that has an event's effects always has its offset too, and the
- * cluster aborts that batch if another member has processed the event.
+ * <p>A delivered event stays uncommitted until its offset is known to have committed, even if the
+ * member loses the partition meanwhile. So a batch that has an event's effects always has its
+ * offset too, and the cluster aborts that batch if another member has processed the event.
  */
 final class OwnedPartitions {
   static final class Owned {
     final int generation;
+
     /** Set once the group's committed offset has been fetched. */
     boolean isInitialized;
+
     long committed;
     Start next;
     boolean isPaused;
+
     /** Takes effect once the partition has been initialized. */
     Long deferredSeek;
 
-    Owned(int generation) { this.generation = generation; }
+    Owned(int generation) {
+      this.generation = generation;
+    }
   }
 
   final Map<Integer, Owned> partitions = new HashMap<>();
+
   /** It is in order, so that a batch that is sent again under its ID is the same batch. */
   final Map<Integer, PartitionCommit> uncommitted = new TreeMap<>();
+
   /** Set if a batch was sent with the uncommitted offsets, and is not known to have committed. */
   boolean isCommitPending;
 
-  /** A partition that was assigned again in a later generation may have had other owners, so it starts afresh. */
+  /**
+   * A partition that was assigned again in a later generation may have had other owners, so it
+   * starts afresh.
+   */
   void assign(Map<Integer, Integer> generations) {
-    partitions.entrySet().removeIf(it -> !Objects.equals(generations.get(it.getKey()), it.getValue().generation));
-    generations.forEach((partition, generation) -> partitions.putIfAbsent(partition, new Owned(generation)));
+    partitions
+        .entrySet()
+        .removeIf(it -> !Objects.equals(generations.get(it.getKey()), it.getValue().generation));
+    generations.forEach(
+        (partition, generation) -> partitions.putIfAbsent(partition, new Owned(generation)));
   }
 
   /** Returns the generation of each partition whose committed offset must be fetched. */
   Map<Integer, Integer> uninitialized() {
     var generations = new HashMap<Integer, Integer>();
-    partitions.forEach((partition, owned) -> {
-      if (!owned.isInitialized) { generations.put(partition, owned.generation); }
-    });
+    partitions.forEach(
+        (partition, owned) -> {
+          if (!owned.isInitialized) {
+            generations.put(partition, owned.generation);
+          }
+        });
     return generations;
   }
 
   /** Takes offsets that were fetched after {@link #uninitialized} was last called. */
   void initialize(Map<Integer, Long> committed) {
-    partitions.forEach((partition, owned) -> {
-      if (owned.isInitialized) { return; }
-      owned.isInitialized = true;
-      owned.committed = committed.getOrDefault(partition, 0L);
-      owned.next = committed.containsKey(partition) ? Start.atOffset(owned.committed) : Start.OLDEST;
-      Long sought = owned.deferredSeek;
-      owned.deferredSeek = null;
-      if (sought != null) { seek(partition, sought); }
-    });
+    partitions.forEach(
+        (partition, owned) -> {
+          if (owned.isInitialized) {
+            return;
+          }
+          owned.isInitialized = true;
+          owned.committed = committed.getOrDefault(partition, 0L);
+          owned.next =
+              committed.containsKey(partition) ? Start.atOffset(owned.committed) : Start.OLDEST;
+          Long sought = owned.deferredSeek;
+          owned.deferredSeek = null;
+          if (sought != null) {
+            seek(partition, sought);
+          }
+        });
   }
 
   Map<Integer, Start> positions() {
     var positions = new HashMap<Integer, Start>();
-    partitions.forEach((partition, owned) -> {
-      if (owned.isInitialized && !owned.isPaused) { positions.put(partition, owned.next); }
-    });
+    partitions.forEach(
+        (partition, owned) -> {
+          if (owned.isInitialized && !owned.isPaused) {
+            positions.put(partition, owned.next);
+          }
+        });
     return positions;
   }
 
@@ -78,10 +102,17 @@ final class OwnedPartitions {
     Owned owned = partitions.get(partition);
     owned.next = Start.atOffset(offset);
     PartitionCommit earlier = uncommitted.get(partition);
-    var commit = earlier != null ? earlier.toBuilder()
-        : PartitionCommit.newBuilder().setPartition(partition).setGeneration(owned.generation).setExpected(owned.committed);
+    var commit =
+        earlier != null
+            ? earlier.toBuilder()
+            : PartitionCommit.newBuilder()
+                .setPartition(partition)
+                .setGeneration(owned.generation)
+                .setExpected(owned.committed);
     // After a seek, the position can be behind the committed offset.
-    uncommitted.put(partition, commit.setOffset(Math.max(commit.getOffset(), Math.max(offset, owned.committed))).build());
+    uncommitted.put(
+        partition,
+        commit.setOffset(Math.max(commit.getOffset(), Math.max(offset, owned.committed))).build());
   }
 
   /** Moves the position in an owned partition, and with it the offset that the next commit has. */
@@ -94,25 +125,39 @@ final class OwnedPartitions {
       return;
     }
     // An offset from an earlier generation stays, so that its events' batch is fenced.
-    if (commit != null && commit.getGeneration() == owned.generation) { uncommitted.remove(partition); }
+    if (commit != null && commit.getGeneration() == owned.generation) {
+      uncommitted.remove(partition);
+    }
     deliver(partition, offset);
   }
 
-  /** Returns the commits for only these records, which must be the next uncommitted ones of their partitions. */
+  /**
+   * Returns the commits for only these records, which must be the next uncommitted ones of their
+   * partitions.
+   */
   Collection<PartitionCommit> commitsFor(List<StreamRecord> records) {
     var last = new TreeMap<Integer, Long>();
     records.forEach(it -> last.put(it.partition(), it.offset()));
-    return last.entrySet().stream().map(it -> {
-      PartitionCommit whole = uncommitted.get(it.getKey());
-      return whole.toBuilder().setOffset(Math.max(it.getValue() + 1, whole.getExpected())).build();
-    }).toList();
+    return last.entrySet().stream()
+        .map(
+            it -> {
+              PartitionCommit whole = uncommitted.get(it.getKey());
+              return whole.toBuilder()
+                  .setOffset(Math.max(it.getValue() + 1, whole.getExpected()))
+                  .build();
+            })
+        .toList();
   }
 
   /** Records that a batch has committed with the result of {@link #commitsFor}. */
   void markPartlyCommitted(Collection<PartitionCommit> commits) {
     for (PartitionCommit commit : commits) {
-      uncommitted.computeIfPresent(commit.getPartition(),
-          (partition, rest) -> rest.getOffset() > commit.getOffset() ? rest.toBuilder().setExpected(commit.getOffset()).build() : null);
+      uncommitted.computeIfPresent(
+          commit.getPartition(),
+          (partition, rest) ->
+              rest.getOffset() > commit.getOffset()
+                  ? rest.toBuilder().setExpected(commit.getOffset()).build()
+                  : null);
       advance(commit);
     }
   }
@@ -122,7 +167,9 @@ final class OwnedPartitions {
     isCommitPending = false;
     var commits = new ArrayList<PartitionCommit>(uncommitted.size());
     for (PartitionCommit commit : uncommitted.values()) {
-      if (advance(commit)) { commits.add(commit); }
+      if (advance(commit)) {
+        commits.add(commit);
+      }
     }
     uncommitted.clear();
     return commits;
@@ -131,13 +178,20 @@ final class OwnedPartitions {
   private boolean advance(PartitionCommit commit) {
     Owned owned = partitions.get(commit.getPartition());
     boolean isOwned = owned != null && owned.generation == commit.getGeneration();
-    if (isOwned) { owned.committed = commit.getOffset(); }
+    if (isOwned) {
+      owned.committed = commit.getOffset();
+    }
     return isOwned;
   }
 
-  /** Goes back to the group's committed offsets, if a commit is not known to have succeeded. Returns whether it did. */
+  /**
+   * Goes back to the group's committed offsets, if a commit is not known to have succeeded. Returns
+   * whether it did.
+   */
   boolean rewind() {
-    if (!isCommitPending) { return false; }
+    if (!isCommitPending) {
+      return false;
+    }
     isCommitPending = false;
     List.copyOf(uncommitted.keySet()).forEach(this::rewind);
     return true;
@@ -147,6 +201,8 @@ final class OwnedPartitions {
   void rewind(int partition) {
     uncommitted.remove(partition);
     Owned owned = partitions.get(partition);
-    if (owned != null) { owned.isInitialized = false; }
+    if (owned != null) {
+      owned.isInitialized = false;
+    }
   }
 }

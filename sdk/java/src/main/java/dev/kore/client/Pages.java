@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.Page;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -15,7 +14,10 @@ final class Pages {
 
   private Pages() {}
 
-  /** Adds the page's records. It fails unless the page has exactly its offsets, less any that compaction has removed, and then adds nothing. */
+  /**
+   * Adds the page's records. It fails unless the page has exactly its offsets, less any that
+   * compaction has removed, and then adds nothing.
+   */
   static void decode(Page page, List<StreamRecord> records) {
     int before = records.size();
     ByteBuffer rest = ByteBuffer.wrap(page.getBatches().toByteArray());
@@ -29,15 +31,21 @@ final class Pages {
       }
     } catch (IllegalArgumentException | IndexOutOfBoundsException | BufferUnderflowException e) {
       records.subList(before, records.size()).clear();
-      throw new DamagedPageException(page.getPartition(), page.getFirstOffset(), e instanceof IllegalArgumentException ? e.getMessage() : "the page is cut short");
+      throw new DamagedPageException(
+          page.getPartition(),
+          page.getFirstOffset(),
+          e instanceof IllegalArgumentException ? e.getMessage() : "the page is cut short");
     }
   }
 
-  private static long decodeBatch(ByteBuffer batch, Page page, long next, List<StreamRecord> records) {
+  private static long decodeBatch(
+      ByteBuffer batch, Page page, long next, List<StreamRecord> records) {
     require(batch.get(16) == 2 && batch.getShort(21) == 0, "a record batch has an unknown format");
     var checksum = new CRC32C();
     checksum.update(batch.array(), batch.arrayOffset() + 21, batch.limit() - 21);
-    require((int) checksum.getValue() == batch.getInt(17), "a record batch does not match its checksum");
+    require(
+        (int) checksum.getValue() == batch.getInt(17),
+        "a record batch does not match its checksum");
     long first = batch.getLong(0);
     long covered = first + batch.getInt(23) + 1;
     boolean isCompacted = batch.getLong(43) < -1 && first <= next;
@@ -57,10 +65,14 @@ final class Pages {
         require(name != null, "a header has no name");
         headers.add(new Event.Header(Bytes.text(name), bytes(batch)));
       }
-      if (isCompacted && offset < covered) { next = Math.max(next, offset); }
+      if (isCompacted && offset < covered) {
+        next = Math.max(next, offset);
+      }
       require(batch.position() == end && offset <= next, "a record is malformed or missing");
       if (offset == next && next < page.getNextOffset()) {
-        records.add(new StreamRecord(page.getPartition(), next++, committed, new Event(key, value, headers, created)));
+        records.add(
+            new StreamRecord(
+                page.getPartition(), next++, committed, new Event(key, value, headers, created)));
       }
     }
     return isCompacted ? Math.max(next, covered) : next;
@@ -71,14 +83,18 @@ final class Pages {
     for (int shift = 0; shift < 64; shift += 7) {
       byte next = in.get();
       zigzag |= (next & 0x7fL) << shift;
-      if (next >= 0) { return zigzag >>> 1 ^ -(zigzag & 1); }
+      if (next >= 0) {
+        return zigzag >>> 1 ^ -(zigzag & 1);
+      }
     }
     throw new IllegalArgumentException("a varint is too long");
   }
 
   private static byte[] bytes(ByteBuffer in) {
     long size = varint(in);
-    if (size == -1) { return null; }
+    if (size == -1) {
+      return null;
+    }
     require(size >= 0 && size <= in.remaining(), "a record is cut short");
     var bytes = new byte[(int) size];
     in.get(bytes);
@@ -86,6 +102,8 @@ final class Pages {
   }
 
   private static void require(boolean holds, String otherwise) {
-    if (!holds) { throw new IllegalArgumentException(otherwise); }
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
+    }
   }
 }

@@ -1,8 +1,6 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.CallResponse;
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,11 +9,12 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * One logged-in connection for calls, with a thread that writes and one that reads. It never reconnects.
- * Each copy that it accepts ends exactly once, and never under a lock.
+ * One logged-in connection for calls, with a thread that writes and one that reads. It never
+ * reconnects. Each copy that it accepts ends exactly once, and never under a lock.
  */
 final class Pipeline {
   /** Bounds the calls that wait for a stalled socket. Further calls are busy. */
@@ -38,9 +37,10 @@ final class Pipeline {
   private int unsentBytes;
   private boolean isClosed;
   private long lastHeard = Time.now();
+
   /**
-   * When the first call since the node last sent anything was made, or 0. It outlives that call, so that
-   * calls with short timeouts still show a silence.
+   * When the first call since the node last sent anything was made, or 0. It outlives that call, so
+   * that calls with short timeouts still show a silence.
    */
   private long dueSince;
 
@@ -54,19 +54,29 @@ final class Pipeline {
     long correlationId = lastCorrelationId.incrementAndGet();
     dev.kore.proto.v1.Call message = request.setCorrelationId(correlationId).build();
     // The node would close the connection, which other calls share.
-    if (message.getSerializedSize() > Connection.MESSAGE_BYTES_MAX) { return Reason.TOO_LARGE; }
+    if (message.getSerializedSize() > Connection.MESSAGE_BYTES_MAX) {
+      return Reason.TOO_LARGE;
+    }
     byte[] frame = Connection.frame(message);
     boolean isFirst;
     synchronized (this) {
-      if (isClosed) { return Reason.NOT_LEADER; }
-      if (unsentBytes > UNSENT_BYTES_MAX) { return Reason.BUSY; }
-      if (dueSince == 0 && copy.due == now) { dueSince = now; }
+      if (isClosed) {
+        return Reason.NOT_LEADER;
+      }
+      if (unsentBytes > UNSENT_BYTES_MAX) {
+        return Reason.BUSY;
+      }
+      if (dueSince == 0 && copy.due == now) {
+        dueSince = now;
+      }
       inFlight.put(correlationId, copy);
       isFirst = unsent.isEmpty();
       unsent.add(frame);
       unsentBytes += frame.length;
     }
-    if (isFirst) { LockSupport.unpark(writer); }
+    if (isFirst) {
+      LockSupport.unpark(writer);
+    }
     return null;
   }
 
@@ -76,7 +86,10 @@ final class Pipeline {
     LockSupport.unpark(writer);
   }
 
-  /** Ends each copy for which the check gives a reason. Returns since when the node has owed a response and sent nothing, or 0. */
+  /**
+   * Ends each copy for which the check gives a reason. Returns since when the node has owed a
+   * response and sent nothing, or 0.
+   */
   synchronized long review(Function<Copy, Reason> check) {
     long silentSince = dueSince;
     for (var copies = inFlight.values().iterator(); copies.hasNext(); ) {
@@ -92,7 +105,9 @@ final class Pipeline {
     return silentSince;
   }
 
-  synchronized boolean hasCalls() { return !inFlight.isEmpty(); }
+  synchronized boolean hasCalls() {
+    return !inFlight.isEmpty();
+  }
 
   synchronized void close() {
     connection.close();
@@ -103,20 +118,25 @@ final class Pipeline {
 
   /** Passes each response to the router and then to its call, until the connection fails. */
   void run(Runnable onBytes, Consumer<CallResponse> learn) throws IOException {
-    connection.onBytes = () -> {
-      synchronized (this) {
-        lastHeard = Time.now();
-        dueSince = 0;
-      }
-      onBytes.run();
-    };
+    connection.onBytes =
+        () -> {
+          synchronized (this) {
+            lastHeard = Time.now();
+            dueSince = 0;
+          }
+          onBytes.run();
+        };
     writer.start();
     while (true) {
       var response = CallResponse.parseFrom(connection.read());
       learn.accept(response);
       Copy copy;
-      synchronized (this) { copy = inFlight.remove(response.getCorrelationId()); }
-      if (copy != null) { copy.call.onResponse(response); }
+      synchronized (this) {
+        copy = inFlight.remove(response.getCorrelationId());
+      }
+      if (copy != null) {
+        copy.call.onResponse(response);
+      }
     }
   }
 
@@ -127,7 +147,9 @@ final class Pipeline {
       connection.out.write(Connection.PIPELINE);
       while (true) {
         synchronized (this) {
-          if (isClosed) { return; }
+          if (isClosed) {
+            return;
+          }
           List<byte[]> spare = sending;
           sending = unsent;
           unsent = spare;
@@ -137,7 +159,9 @@ final class Pipeline {
           LockSupport.park(this);
           continue;
         }
-        for (byte[] frame : sending) { connection.out.write(frame); }
+        for (byte[] frame : sending) {
+          connection.out.write(frame);
+        }
         connection.out.flush();
         sending.clear();
       }

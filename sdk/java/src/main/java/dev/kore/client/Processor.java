@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.PartitionCommit;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,16 +17,21 @@ final class Processor {
   private static final int EVENT_BYTES_MAX = 1 << 20;
   private static final int EVENT_HEADERS_MAX = 128;
   private static final int ERROR_CHARACTERS_MAX = 1000;
-  /** The refusals that one event can cause. Every event would meet any other. */
-  private static final Set<Reason> OF_AN_EVENT = Set.of(Reason.TOO_LARGE, Reason.MALFORMED, Reason.UNKNOWN_PARTITION, Reason.ID_REUSED);
 
-  /** @param retryAt when its paused partition resumes, or 0 once it has */
+  /** The refusals that one event can cause. Every event would meet any other. */
+  private static final Set<Reason> OF_AN_EVENT =
+      Set.of(Reason.TOO_LARGE, Reason.MALFORMED, Reason.UNKNOWN_PARTITION, Reason.ID_REUSED);
+
+  /**
+   * @param retryAt when its paused partition resumes, or 0 once it has
+   */
   private record Failed(long offset, int attempts, long retryAt) {}
 
   private final GroupConsumer consumer;
   private final GroupConfig config;
   private final RetryPolicy policy;
   private final Handler handler;
+
   /** The last event that failed in each partition. */
   private final Map<Integer, Failed> failed = new HashMap<>();
 
@@ -45,10 +49,14 @@ final class Processor {
         interruptions = 0;
       } catch (KoreException | Handler.TemporaryException e) {
         Threads.checkInterrupt();
-        if (!isTransient(e)) { throw e; }
+        if (!isTransient(e)) {
+          throw e;
+        }
         warn("Events of " + config.group + " will be processed again: " + e.getMessage());
         consumer.rewind();
-        TimeUnit.NANOSECONDS.sleep(Math.min(10 * Time.MS << Math.min(interruptions++, 9), Time.nanos(policy.backoffMax())));
+        TimeUnit.NANOSECONDS.sleep(
+            Math.min(
+                10 * Time.MS << Math.min(interruptions++, 9), Time.nanos(policy.backoffMax())));
       }
     }
   }
@@ -71,26 +79,38 @@ final class Processor {
     return consumer.poll(Duration.ofNanos(wait));
   }
 
-  /** Commits the events of one poll, in as many batches as it takes. After an exception, some may be left uncommitted. */
+  /**
+   * Commits the events of one poll, in as many batches as it takes. After an exception, some may be
+   * left uncommitted.
+   */
   private void process(List<StreamRecord> records) throws InterruptedException {
     // An event that has failed before is the first of its partition, and is tried first, by itself.
     var runs = new ArrayDeque<List<StreamRecord>>();
     var rest = new ArrayList<StreamRecord>();
     var seen = new HashSet<Integer>();
     for (StreamRecord it : records) {
-      if (seen.add(it.partition()) && attemptsAt(it) > 0) { runs.add(List.of(it)); } else { rest.add(it); }
+      if (seen.add(it.partition()) && attemptsAt(it) > 0) {
+        runs.add(List.of(it));
+      } else {
+        rest.add(it);
+      }
     }
     runs.add(rest);
     var held = new HashSet<Integer>();
     while (!runs.isEmpty()) {
-      List<StreamRecord> run = runs.pop().stream().filter(it -> !held.contains(it.partition())).toList();
+      List<StreamRecord> run =
+          runs.pop().stream().filter(it -> !held.contains(it.partition())).toList();
       try {
-        if (!run.isEmpty()) { commit(run, handler.handle(run)); }
+        if (!run.isEmpty()) {
+          commit(run, handler.handle(run));
+        }
       } catch (InterruptedException e) {
         throw e;
       } catch (Exception e) {
         Threads.checkInterrupt();
-        if (e instanceof RuntimeException unchecked && (isTransient(e) || isFatal(e))) { throw unchecked; }
+        if (e instanceof RuntimeException unchecked && (isTransient(e) || isFatal(e))) {
+          throw unchecked;
+        }
         if (run.size() > 1) {
           runs.push(run.subList(run.size() / 2, run.size()));
           runs.push(run.subList(0, run.size() / 2));
@@ -116,10 +136,23 @@ final class Processor {
   private boolean countAttempt(StreamRecord record, Exception cause) {
     int attempts = attemptsAt(record) + 1;
     boolean isDead = attempts >= policy.attempts() || cause instanceof Handler.DeadLetterException;
-    failed.put(record.partition(), new Failed(record.offset(), attempts, isDead ? 0 : Time.now() + policy.pauseAfter(attempts)));
-    warn("Attempt %d at %s %d@%d failed%s: %s".formatted(attempts, config.stream, record.partition(), record.offset(), isDead ? ", so it is a dead letter" : "", cause));
+    failed.put(
+        record.partition(),
+        new Failed(
+            record.offset(), attempts, isDead ? 0 : Time.now() + policy.pauseAfter(attempts)));
+    warn(
+        "Attempt %d at %s %d@%d failed%s: %s"
+            .formatted(
+                attempts,
+                config.stream,
+                record.partition(),
+                record.offset(),
+                isDead ? ", so it is a dead letter" : "",
+                cause));
     if (isDead) {
-      commit(List.of(record), new Batch().append(policy.deadLetters(), deadLetter(record, attempts, cause)));
+      commit(
+          List.of(record),
+          new Batch().append(policy.deadLetters(), deadLetter(record, attempts, cause)));
     } else {
       consumer.owned.rewind(record.partition());
       consumer.pause(List.of(record.partition()));
@@ -129,35 +162,55 @@ final class Processor {
 
   /** It has the format that {@code kore stream replay} reads. */
   private Event deadLetter(StreamRecord record, int attempts, Exception cause) {
-    String error = cause instanceof Handler.DeadLetterException && cause.getMessage() != null ? cause.getMessage() : cause.toString();
-    var own = List.of(
-        Event.Header.of("kore.dead.stream", config.stream),
-        Event.Header.of("kore.dead.partition", Integer.toString(record.partition())),
-        Event.Header.of("kore.dead.offset", Long.toString(record.offset())),
-        Event.Header.of("kore.dead.group", config.group),
-        Event.Header.of("kore.dead.attempts", Integer.toString(attempts)),
-        Event.Header.of("kore.dead.error", error.substring(0, Math.min(error.length(), ERROR_CHARACTERS_MAX))));
+    String error =
+        cause instanceof Handler.DeadLetterException && cause.getMessage() != null
+            ? cause.getMessage()
+            : cause.toString();
+    var own =
+        List.of(
+            Event.Header.of("kore.dead.stream", config.stream),
+            Event.Header.of("kore.dead.partition", Integer.toString(record.partition())),
+            Event.Header.of("kore.dead.offset", Long.toString(record.offset())),
+            Event.Header.of("kore.dead.group", config.group),
+            Event.Header.of("kore.dead.attempts", Integer.toString(attempts)),
+            Event.Header.of(
+                "kore.dead.error",
+                error.substring(0, Math.min(error.length(), ERROR_CHARACTERS_MAX))));
     Event event = record.event();
     var headers = new ArrayList<>(event.headers());
     headers.addAll(own);
     int bytes = size(event.key()) + size(event.value());
-    for (Event.Header header : headers) { bytes += size(Bytes.of(header.name())) + size(header.value()); }
-    if (bytes > EVENT_BYTES_MAX || headers.size() > EVENT_HEADERS_MAX) { return new Event(null, null, own, null).withHeader("kore.dead.omitted", ""); }
+    for (Event.Header header : headers) {
+      bytes += size(Bytes.of(header.name())) + size(header.value());
+    }
+    if (bytes > EVENT_BYTES_MAX || headers.size() > EVENT_HEADERS_MAX) {
+      return new Event(null, null, own, null).withHeader("kore.dead.omitted", "");
+    }
     return new Event(event.key(), event.value(), headers, event.created());
   }
 
-  private static int size(byte[] bytes) { return bytes == null ? 0 : bytes.length; }
+  private static int size(byte[] bytes) {
+    return bytes == null ? 0 : bytes.length;
+  }
 
   private static boolean isTransient(Exception failure) {
     if (failure instanceof KoreException e) {
-      return e.isRetryable() || e.reason() == Reason.TOO_OLD || e.reason() == Reason.FENCED || e.reason() == Reason.OFFSET_MOVED;
+      return e.isRetryable()
+          || e.reason() == Reason.TOO_OLD
+          || e.reason() == Reason.FENCED
+          || e.reason() == Reason.OFFSET_MOVED;
     }
     return failure instanceof Handler.TemporaryException;
   }
 
   private static boolean isFatal(Exception failure) {
-    return failure instanceof KoreException e && (e instanceof AbortedException ? e.reason() == Reason.DROPPED : !OF_AN_EVENT.contains(e.reason()));
+    return failure instanceof KoreException e
+        && (e instanceof AbortedException
+            ? e.reason() == Reason.DROPPED
+            : !OF_AN_EVENT.contains(e.reason()));
   }
 
-  private static void warn(String message) { GroupConfig.LOG.log(System.Logger.Level.WARNING, message); }
+  private static void warn(String message) {
+    GroupConfig.LOG.log(System.Logger.Level.WARNING, message);
+  }
 }

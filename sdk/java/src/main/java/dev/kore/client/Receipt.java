@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,10 +12,15 @@ import java.util.function.Function;
  * batch's order.
  *
  * @param id the batch's request ID; a batch that only reads needs none
- * @param replayed whether an earlier copy with this ID had committed already, so that this one changed
- *     nothing; that copy may have been sent by this same call
+ * @param replayed whether an earlier copy with this ID had committed already, so that this one
+ *     changed nothing; that copy may have been sent by this same call
  */
-public record Receipt(Optional<RequestId> id, boolean replayed, List<Optional<Row>> reads, List<WriteResult> writes, List<EventOffset> events) {
+public record Receipt(
+    Optional<RequestId> id,
+    boolean replayed,
+    List<Optional<Row>> reads,
+    List<WriteResult> writes,
+    List<EventOffset> events) {
   /**
    * The result of one write. A concurrent add has neither field.
    *
@@ -29,7 +33,9 @@ public record Receipt(Optional<RequestId> id, boolean replayed, List<Optional<Ro
   public record EventOffset(int partition, long offset) {}
 
   static Receipt from(dev.kore.proto.v1.Receipt receipt, RequestId id, boolean replayed) {
-    return new Receipt(Optional.ofNullable(id), replayed,
+    return new Receipt(
+        Optional.ofNullable(id),
+        replayed,
         each(receipt.getReadsList(), Row::from),
         each(receipt.getWritesList(), Receipt::writeResult),
         each(receipt.getEventsList(), it -> new EventOffset(it.getPartition(), it.getOffset())));
@@ -38,14 +44,19 @@ public record Receipt(Optional<RequestId> id, boolean replayed, List<Optional<Ro
   private static WriteResult writeResult(dev.kore.proto.v1.WriteResult write) {
     return switch (write.getKindCase()) {
       case VERSION -> new WriteResult(OptionalLong.of(write.getVersion()), OptionalLong.empty());
-      case COUNTER -> new WriteResult(OptionalLong.of(write.getCounter().getVersion()), OptionalLong.of(write.getCounter().getValue()));
+      case COUNTER ->
+          new WriteResult(
+              OptionalLong.of(write.getCounter().getVersion()),
+              OptionalLong.of(write.getCounter().getValue()));
       default -> new WriteResult(OptionalLong.empty(), OptionalLong.empty());
     };
   }
 
   private static <A, B> List<B> each(List<A> items, Function<A, B> convert) {
     var converted = new ArrayList<B>(items.size());
-    for (A item : items) { converted.add(convert.apply(item)); }
+    for (A item : items) {
+      converted.add(convert.apply(item));
+    }
     return Collections.unmodifiableList(converted);
   }
 }

@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import com.google.protobuf.ByteString;
 import dev.kore.proto.v1.ChosenId;
 import dev.kore.proto.v1.GeneratedId;
@@ -17,13 +16,17 @@ public final class RequestId implements Serializable {
 
   final dev.kore.proto.v1.RequestId message;
 
-  RequestId(dev.kore.proto.v1.RequestId message) { this.message = message; }
+  RequestId(dev.kore.proto.v1.RequestId message) {
+    this.message = message;
+  }
 
   /**
    * Returns an ID that the application picks, like an idempotency key. The cluster remembers it for
    * {@code keep}, after which the same batch would be applied again.
    */
-  public static RequestId chosen(String name, Duration keep) { return of(named(name, keep)); }
+  public static RequestId chosen(String name, Duration keep) {
+    return of(named(name, keep));
+  }
 
   /** Returns a chosen ID on the partition of a routing key, which is part of the ID. */
   public static RequestId chosen(String name, Duration keep, String routingKey) {
@@ -32,29 +35,50 @@ public final class RequestId implements Serializable {
 
   /** Reads the text of an ID that a client generated: 32 hex digits. */
   public static RequestId parse(String text) {
-    if (text.length() != 32) { throw new IllegalArgumentException("a generated ID has 32 hex digits: " + text); }
-    return of(HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));
+    if (text.length() != 32) {
+      throw new IllegalArgumentException("a generated ID has 32 hex digits: " + text);
+    }
+    return of(
+        HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));
   }
 
-  static RequestId generated(long timeMs, int home, long random) { return of((timeMs << 16 | home) & Long.MAX_VALUE, random); }
+  static RequestId generated(long timeMs, int home, long random) {
+    return of((timeMs << 16 | home) & Long.MAX_VALUE, random);
+  }
 
   private static ChosenId.Builder named(String name, Duration keep) {
-    return ChosenId.newBuilder().setName(ByteString.copyFromUtf8(name)).setKeepMs(Time.millis(keep));
+    return ChosenId.newBuilder()
+        .setName(ByteString.copyFromUtf8(name))
+        .setKeepMs(Time.millis(keep));
   }
 
-  private static RequestId of(ChosenId.Builder chosen) { return new RequestId(dev.kore.proto.v1.RequestId.newBuilder().setChosen(chosen).build()); }
+  private static RequestId of(ChosenId.Builder chosen) {
+    return new RequestId(dev.kore.proto.v1.RequestId.newBuilder().setChosen(chosen).build());
+  }
 
   private static RequestId of(long high, long low) {
-    return new RequestId(dev.kore.proto.v1.RequestId.newBuilder().setGenerated(GeneratedId.newBuilder().setHigh(high).setLow(low)).build());
+    return new RequestId(
+        dev.kore.proto.v1.RequestId.newBuilder()
+            .setGenerated(GeneratedId.newBuilder().setHigh(high).setLow(low))
+            .build());
   }
 
-  @Override public boolean equals(Object other) { return other instanceof RequestId id && message.equals(id.message); }
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof RequestId id && message.equals(id.message);
+  }
 
-  @Override public int hashCode() { return message.hashCode(); }
+  @Override
+  public int hashCode() {
+    return message.hashCode();
+  }
 
   /** Returns a generated ID's hex digits, or a chosen ID's name. */
-  @Override public String toString() {
-    if (message.hasChosen()) { return message.getChosen().getName().toStringUtf8(); }
+  @Override
+  public String toString() {
+    if (message.hasChosen()) {
+      return message.getChosen().getName().toStringUtf8();
+    }
     GeneratedId id = message.getGenerated();
     return HexFormat.of().toHexDigits(id.getHigh()) + HexFormat.of().toHexDigits(id.getLow());
   }

@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.CallResponse;
 import dev.kore.proto.v1.ClusterDescription;
 import dev.kore.proto.v1.LeaderUpdates;
@@ -18,15 +17,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * Caches the map and each Raft group's leader, and owns the pipelines. Any of its beliefs may be stale. A
- * wrong one costs a refusal or a wait, but never a wrong result.
+ * Caches the map and each Raft group's leader, and owns the pipelines. Any of its beliefs may be
+ * stale. A wrong one costs a refusal or a wait, but never a wrong result.
  *
- * <p>Its lock is taken after a tail's, and before a pipeline's. A call to a healthy leader does not take it.
+ * <p>Its lock is taken after a tail's, and before a pipeline's. A call to a healthy leader does not
+ * take it.
  */
 final class Router {
   private static final class Route {
     /** It is 0 if none is known. */
     volatile int leader;
+
     /** The highest in which a leader is known. */
     long term;
   }
@@ -34,8 +35,13 @@ final class Router {
   private record Waiter(long deadline, Runnable wake) {}
 
   final Connection.Credentials credentials;
-  /** Runs retries, and other short tasks that never block. It outlives the client, to end its calls. */
-  final ScheduledThreadPoolExecutor background = new ScheduledThreadPoolExecutor(1, task -> Threads.create("timer", task));
+
+  /**
+   * Runs retries, and other short tasks that never block. It outlives the client, to end its calls.
+   */
+  final ScheduledThreadPoolExecutor background =
+      new ScheduledThreadPoolExecutor(1, task -> Threads.create("timer", task));
+
   final Monitor monitor = new Monitor(this);
   final ClusterClock clock = new ClusterClock();
   final HotHomes hotHomes = new HotHomes();
@@ -46,9 +52,12 @@ final class Router {
 
   /** The control group, and then each partition. */
   private volatile Route[] routes = {};
+
   private final List<Waiter> waiters = new ArrayList<>();
+
   /** The nodes that have refused the token since any node last accepted it. */
   private final Set<Integer> refusedBy = new HashSet<>();
+
   /** Why a node last could not be reached. It only explains errors. */
   private volatile Exception lastFailure;
 
@@ -67,7 +76,9 @@ final class Router {
     broadcast();
   }
 
-  void after(long nanos, Runnable task) { background.schedule(task, nanos, TimeUnit.NANOSECONDS); }
+  void after(long nanos, Runnable task) {
+    background.schedule(task, nanos, TimeUnit.NANOSECONDS);
+  }
 
   /** Returns null if the group's leader is unknown, retired or suspected. */
   Node leader(int group) {
@@ -81,7 +92,10 @@ final class Router {
     return group >= ClusterMap.CONTROL && group + 1 < all.length ? all[group + 1] : null;
   }
 
-  /** Like {@link #leader}, but requests a refresh if there is none, and fails if the token has been refused. */
+  /**
+   * Like {@link #leader}, but requests a refresh if there is none, and fails if the token has been
+   * refused.
+   */
   synchronized Node findLeader(int group) {
     Node leader = leader(group);
     if (leader == null) {
@@ -91,7 +105,10 @@ final class Router {
     return leader;
   }
 
-  /** Sets about finding and connecting to the group's leader. It wakes the caller when another look is worthwhile. */
+  /**
+   * Sets about finding and connecting to the group's leader. It wakes the caller when another look
+   * is worthwhile.
+   */
   synchronized void seek(int group, long deadline, Runnable wake) {
     Node leader = findLeader(group);
     if (isClosed || leader != null && leader.pipeline != null) {
@@ -106,7 +123,10 @@ final class Router {
     monitor.activate();
   }
 
-  /** Refreshes until the condition holds, the deadline passes or the client closes, and then runs the task. */
+  /**
+   * Refreshes until the condition holds, the deadline passes or the client closes, and then runs
+   * the task.
+   */
   synchronized void refreshUntil(BooleanSupplier holds, long deadline, Runnable task) {
     if (isClosed || holds.getAsBoolean() || Time.now() >= deadline) {
       background.execute(task);
@@ -125,7 +145,10 @@ final class Router {
     }
   }
 
-  /** Handles a node's response that it does not lead. Leaderships tend to move together, so it refreshes too. */
+  /**
+   * Handles a node's response that it does not lead. Leaderships tend to move together, so it
+   * refreshes too.
+   */
   synchronized void redirect(int from, int group, int hint) {
     Route route = route(group);
     if (route != null && route.leader == from) {
@@ -144,19 +167,23 @@ final class Router {
     }
   }
 
-  /** Returns a follower that is not suspected, or 0. The leader's preference spreads readers evenly. */
+  /**
+   * Returns a follower that is not suspected, or 0. The leader's preference spreads readers evenly.
+   */
   int chooseFollower(int group, int leader, int preferred) {
     int chosen = 0;
     for (int id : map.replicas(group)) {
       Node node = nodes.get(id);
-      if (node != null && id != leader && !node.isSuspect && (chosen == 0 || id == preferred)) { chosen = id; }
+      if (node != null && id != leader && !node.isSuspect && (chosen == 0 || id == preferred)) {
+        chosen = id;
+      }
     }
     return chosen;
   }
 
   /**
-   * Makes the group's replicas candidates for the next round of refreshes, or all nodes if every replica
-   * is suspected. A caller that still needs a refresh after that round asks again.
+   * Makes the group's replicas candidates for the next round of refreshes, or all nodes if every
+   * replica is suspected. A caller that still needs a refresh after that round asks again.
    */
   synchronized void requestRefresh(int group) {
     boolean isAnyHealthy = false;
@@ -167,19 +194,29 @@ final class Router {
         isAnyHealthy |= !node.isSuspect;
       }
     }
-    if (!isAnyHealthy) { nodes.keySet().forEach(monitor::request); }
+    if (!isAnyHealthy) {
+      nodes.keySet().forEach(monitor::request);
+    }
   }
 
-  synchronized void requestRefreshFrom(int node) { monitor.request(node); }
+  synchronized void requestRefreshFrom(int node) {
+    monitor.request(node);
+  }
 
   /** Helps a client that reaches its seed, but not the addresses that the nodes advertise. */
   NotAttemptedException unavailable() {
     Exception last = lastFailure;
-    return isClosed ? NotAttemptedException.closed() : NotAttemptedException.passing(Reason.UNAVAILABLE,
-        "no leader responded in time" + (last == null ? "" : ", and the last connection failed: " + last));
+    return isClosed
+        ? NotAttemptedException.closed()
+        : NotAttemptedException.passing(
+            Reason.UNAVAILABLE,
+            "no leader responded in time"
+                + (last == null ? "" : ", and the last connection failed: " + last));
   }
 
-  synchronized void broadcast() { wakeWaiters(Long.MAX_VALUE); }
+  synchronized void broadcast() {
+    wakeWaiters(Long.MAX_VALUE);
+  }
 
   /** Wakes the waiters whose deadlines are at or before this time. Returns whether any is left. */
   synchronized boolean wakeWaiters(long time) {
@@ -212,7 +249,10 @@ final class Router {
   }
 
   void open(Connection connection, int node) throws IOException {
-    connection.open(credentials, map.addresses.get(node), Connection.destination(map.message.getCluster(), node));
+    connection.open(
+        credentials,
+        map.addresses.get(node),
+        Connection.destination(map.message.getCluster(), node));
   }
 
   /** Connects to the node, and reads its pipeline for as long as that lasts. */
@@ -238,7 +278,9 @@ final class Router {
         node.connection = null;
         node.dialingSince = node.refreshingSince = 0;
         lastFailure = failure;
-        if (failure instanceof KoreException e && e.reason() == Reason.UNAUTHENTICATED) { refusedBy.add(node.id); }
+        if (failure instanceof KoreException e && e.reason() == Reason.UNAUTHENTICATED) {
+          refusedBy.add(node.id);
+        }
         broadcast();
       }
       // The node is suspected by now, so the lost calls look for another.
@@ -256,7 +298,9 @@ final class Router {
   }
 
   private void learn(Node from, CallResponse response) {
-    if (!response.hasDescription() && !response.hasLeaderUpdates() && !response.hasMapVersion()) { return; }
+    if (!response.hasDescription() && !response.hasLeaderUpdates() && !response.hasMapVersion()) {
+      return;
+    }
     synchronized (this) {
       if (response.hasDescription()) {
         apply(response.getDescription(), from.refreshingSince);
@@ -271,7 +315,9 @@ final class Router {
     }
   }
 
-  private static int groupOf(Leadership it) { return it.hasPartition() ? it.getPartition() : ClusterMap.CONTROL; }
+  private static int groupOf(Leadership it) {
+    return it.hasPartition() ? it.getPartition() : ClusterMap.CONTROL;
+  }
 
   private void apply(LeaderUpdates updates) {
     hotHomes.learn(updates.getHotPartitionsList());
@@ -282,19 +328,30 @@ final class Router {
         known.term = it.getTerm();
         // A node that has just won an election is alive.
         Node node = nodes.get(it.getLeader());
-        if (node != null) { node.isSuspect = false; }
+        if (node != null) {
+          node.isSuspect = false;
+        }
       }
     }
   }
 
   private void apply(ClusterDescription description, long askedAt) {
-    if (description.getCluster() != map.message.getCluster()) { return; }
-    if (description.getMap().getVersion() > map.version()) { setMap(new ClusterMap(description.getMap())); }
-    if (description.hasTimeMs()) { clock.observe(description.getTimeMs(), askedAt); }
+    if (description.getCluster() != map.message.getCluster()) {
+      return;
+    }
+    if (description.getMap().getVersion() > map.version()) {
+      setMap(new ClusterMap(description.getMap()));
+    }
+    if (description.hasTimeMs()) {
+      clock.observe(description.getTimeMs(), askedAt);
+    }
     for (Leadership it : description.getLeadersList()) {
       Route known = route(groupOf(it));
-      if (known == null) { continue; }
-      // A follower's report counts only for a newer term, because it may not know that its leader has
+      if (known == null) {
+        continue;
+      }
+      // A follower's report counts only for a newer term, because it may not know that its leader
+      // has
       // died. A node's report about itself counts unless a better candidate is known.
       boolean isOwnClaim = it.getLeader() == description.getNode() && leader(groupOf(it)) == null;
       if (it.hasLeader() && it.getTerm() > known.term || isOwnClaim) {
@@ -307,7 +364,8 @@ final class Router {
   }
 
   private void setMap(ClusterMap next) {
-    Route[] grown = Arrays.copyOf(routes, Math.max(routes.length, next.message.getPartitionsCount() + 1));
+    Route[] grown =
+        Arrays.copyOf(routes, Math.max(routes.length, next.message.getPartitionsCount() + 1));
     for (int i = routes.length; i < grown.length; i++) {
       grown[i] = new Route();
       grown[i].leader = next.replicas(i - 1).stream().findFirst().orElse(0);

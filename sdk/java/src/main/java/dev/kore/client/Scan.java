@@ -24,51 +24,89 @@ public final class Scan {
 
   private final dev.kore.proto.v1.Scan message;
 
-  private Scan(dev.kore.proto.v1.Scan.Builder message) { this.message = message.build(); }
+  private Scan(dev.kore.proto.v1.Scan.Builder message) {
+    this.message = message.build();
+  }
 
   /** Selects the whole table. */
-  public static Scan of(String table) { return new Scan(dev.kore.proto.v1.Scan.newBuilder().setTable(table)); }
+  public static Scan of(String table) {
+    return new Scan(dev.kore.proto.v1.Scan.newBuilder().setTable(table));
+  }
 
   /** Selects the keys that begin with the prefix. */
-  public Scan withPrefix(byte[] prefix) { return new Scan(message.toBuilder().setPrefix(ByteString.copyFrom(prefix))); }
+  public Scan withPrefix(byte[] prefix) {
+    return new Scan(message.toBuilder().setPrefix(ByteString.copyFrom(prefix)));
+  }
 
-  public Scan withPrefix(String prefix) { return withPrefix(prefix.getBytes(UTF_8)); }
+  public Scan withPrefix(String prefix) {
+    return withPrefix(prefix.getBytes(UTF_8));
+  }
 
   /** Selects the keys that have this routing key. They are on one partition, and so in order. */
-  public Scan routedBy(byte[] routingKey) { return new Scan(message.toBuilder().setRoutingKey(ByteString.copyFrom(routingKey))); }
+  public Scan routedBy(byte[] routingKey) {
+    return new Scan(message.toBuilder().setRoutingKey(ByteString.copyFrom(routingKey)));
+  }
 
-  public Scan routedBy(String routingKey) { return routedBy(routingKey.getBytes(UTF_8)); }
+  public Scan routedBy(String routingKey) {
+    return routedBy(routingKey.getBytes(UTF_8));
+  }
 
   /** Leaves the values out. */
-  public Scan keysOnly() { return new Scan(message.toBuilder().setDetail(dev.kore.proto.v1.Scan.Detail.DETAIL_KEYS)); }
+  public Scan keysOnly() {
+    return new Scan(message.toBuilder().setDetail(dev.kore.proto.v1.Scan.Detail.DETAIL_KEYS));
+  }
 
   Stream<Entry> entries(Router router, long timeout) {
-    return pages(router, message.toBuilder(), timeout).flatMap(page -> page.getRowsList().stream()).map(it -> {
-      var key = dev.kore.proto.v1.Key.newBuilder().setTable(message.getTable()).setBytes(it.getKey());
-      if (it.hasRoutingKey()) { key.setRoutingKey(it.getRoutingKey()); }
-      return new Entry(new Key(key.build()), new Row(it.getRow()), it.getValueBytes());
-    });
+    return pages(router, message.toBuilder(), timeout)
+        .flatMap(page -> page.getRowsList().stream())
+        .map(
+            it -> {
+              var key =
+                  dev.kore.proto.v1.Key.newBuilder()
+                      .setTable(message.getTable())
+                      .setBytes(it.getKey());
+              if (it.hasRoutingKey()) {
+                key.setRoutingKey(it.getRoutingKey());
+              }
+              return new Entry(new Key(key.build()), new Row(it.getRow()), it.getValueBytes());
+            });
   }
 
   Size size(Router router, long timeout) {
-    return pages(router, message.toBuilder().setDetail(dev.kore.proto.v1.Scan.Detail.DETAIL_COUNT), timeout)
+    return pages(
+            router,
+            message.toBuilder().setDetail(dev.kore.proto.v1.Scan.Detail.DETAIL_COUNT),
+            timeout)
         .map(page -> new Size(page.getCount(), page.getStoredBytes()))
         .reduce(new Size(0, 0), (a, b) -> new Size(a.rows + b.rows, a.storedBytes + b.storedBytes));
   }
 
   /** Walks the partitions one at a time. A page may be empty and not the last. */
-  private static Stream<ScanPage> pages(Router router, dev.kore.proto.v1.Scan.Builder next, long timeout) {
-    if (next.hasRoutingKey()) { next.setPartition(router.map.groupOf(next.getRoutingKey())); }
+  private static Stream<ScanPage> pages(
+      Router router, dev.kore.proto.v1.Scan.Builder next, long timeout) {
+    if (next.hasRoutingKey()) {
+      next.setPartition(router.map.groupOf(next.getRoutingKey()));
+    }
     int end = next.hasRoutingKey() ? next.getPartition() + 1 : router.map.partitions;
-    var pages = new Iterator<ScanPage>() {
-      @Override public boolean hasNext() { return next.getPartition() < end; }
+    var pages =
+        new Iterator<ScanPage>() {
+          @Override
+          public boolean hasNext() {
+            return next.getPartition() < end;
+          }
 
-      @Override public ScanPage next() {
-        ScanPage page = Query.scan(router, next.build()).await(timeout);
-        if (page.getDone()) { next.setPartition(next.getPartition() + 1).clearCursor(); } else { next.setCursor(page.getCursor()); }
-        return page;
-      }
-    };
-    return StreamSupport.stream(Spliterators.spliteratorUnknownSize(pages, Spliterator.ORDERED), false);
+          @Override
+          public ScanPage next() {
+            ScanPage page = Query.scan(router, next.build()).await(timeout);
+            if (page.getDone()) {
+              next.setPartition(next.getPartition() + 1).clearCursor();
+            } else {
+              next.setCursor(page.getCursor());
+            }
+            return page;
+          }
+        };
+    return StreamSupport.stream(
+        Spliterators.spliteratorUnknownSize(pages, Spliterator.ORDERED), false);
   }
 }

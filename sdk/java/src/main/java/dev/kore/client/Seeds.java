@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.CallResponse;
 import dev.kore.proto.v1.ClusterDescription;
 import java.io.IOException;
@@ -22,7 +21,8 @@ final class Seeds {
 
   private Seeds() {}
 
-  static Reply describeAny(Connection.Credentials credentials, List<String> servers, Duration timeout) {
+  static Reply describeAny(
+      Connection.Credentials credentials, List<String> servers, Duration timeout) {
     var untried = new ArrayList<>(servers);
     Collections.shuffle(untried);
     var replies = new LinkedBlockingQueue<Reply>();
@@ -34,11 +34,16 @@ final class Seeds {
           String address = untried.remove(untried.size() - 1);
           var connection = new Connection();
           connections.add(connection);
-          Threads.start("seed", () -> replies.add(describe(connection, credentials, address, timeout)));
+          Threads.start(
+              "seed", () -> replies.add(describe(connection, credentials, address, timeout)));
         }
         Reply reply = replies.poll(NEXT_SEED_DELAY_MS, TimeUnit.MILLISECONDS);
-        if (reply != null && reply.failure == null) { return reply; }
-        if (reply != null) { failures.add(reply); }
+        if (reply != null && reply.failure == null) {
+          return reply;
+        }
+        if (reply != null) {
+          failures.add(reply);
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -46,25 +51,39 @@ final class Seeds {
     } finally {
       connections.forEach(Connection::close);
     }
-    if (failures.stream().anyMatch(it -> it.failure instanceof KoreException e && e.reason() == Reason.UNAUTHENTICATED)) {
+    if (failures.stream()
+        .anyMatch(
+            it -> it.failure instanceof KoreException e && e.reason() == Reason.UNAUTHENTICATED)) {
       throw NotAttemptedException.unauthenticated();
     }
-    String each = failures.stream().map(it -> it.address + ": " + it.failure).collect(Collectors.joining("; "));
+    String each =
+        failures.stream()
+            .map(it -> it.address + ": " + it.failure)
+            .collect(Collectors.joining("; "));
     String hint = credentials.tls() == null ? " (a secured cluster needs TLS)" : "";
-    throw NotAttemptedException.passing(Reason.UNAVAILABLE, "no server responded" + hint + ": " + each);
+    throw NotAttemptedException.passing(
+        Reason.UNAVAILABLE, "no server responded" + hint + ": " + each);
   }
 
-  private static Reply describe(Connection connection, Connection.Credentials credentials, String address, Duration timeout) {
+  private static Reply describe(
+      Connection connection, Connection.Credentials credentials, String address, Duration timeout) {
     try {
       connection.open(credentials, address, new byte[0]);
-      connection.setReadTimeout((int) Math.min(Time.nanos(timeout) / Time.MS + 1, Integer.MAX_VALUE));
+      connection.setReadTimeout(
+          (int) Math.min(Time.nanos(timeout) / Time.MS + 1, Integer.MAX_VALUE));
       long askedAt = Time.now();
       connection.send(Connection.PIPELINE, Connection.describe(0));
       while (true) {
         var response = CallResponse.parseFrom(connection.read());
-        if (response.hasNotAttempted()) { throw NotAttemptedException.from(response.getNotAttempted()); }
-        if (response.getDescription().hasMap()) { return new Reply(address, response.getDescription(), askedAt, null); }
-        if (response.hasDescription()) { throw new IOException("the node has not joined a cluster yet"); }
+        if (response.hasNotAttempted()) {
+          throw NotAttemptedException.from(response.getNotAttempted());
+        }
+        if (response.getDescription().hasMap()) {
+          return new Reply(address, response.getDescription(), askedAt, null);
+        }
+        if (response.hasDescription()) {
+          throw new IOException("the node has not joined a cluster yet");
+        }
       }
     } catch (IOException | RuntimeException e) {
       return new Reply(address, null, 0, e);

@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.ClientInfo;
 import dev.kore.proto.v1.GroupHeartbeat;
 import dev.kore.proto.v1.GroupRequest;
@@ -13,11 +12,12 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Sends the heartbeats that keep a consumer in its group, whatever the application is doing. A member that
- * has been removed joins again with a new ID, so that its earlier requests are fenced.
+ * Sends the heartbeats that keep a consumer in its group, whatever the application is doing. A
+ * member that has been removed joins again with a new ID, so that its earlier requests are fenced.
  */
 final class Session {
   static final long RETRY_DELAY_MS = 50;
+
   /** The longest that a coordinator delays a heartbeat's response. */
   private static final long HOLD_MAX = 1000 * Time.MS;
 
@@ -27,7 +27,9 @@ final class Session {
    * @param partitions the generation in which each partition was assigned
    */
   record Membership(String member, int generation, Map<Integer, Integer> partitions) {
-    static Membership fresh() { return new Membership(HexFormat.of().toHexDigits(BatchCall.random()), 0, Map.of()); }
+    static Membership fresh() {
+      return new Membership(HexFormat.of().toHexDigits(BatchCall.random()), 0, Map.of());
+    }
   }
 
   private final Router router;
@@ -37,10 +39,13 @@ final class Session {
   private final Thread thread = Threads.create("heartbeat", this::run);
 
   volatile Membership latest = Membership.fresh();
+
   /** Set once the session has ended for a reason that a retry cannot fix. */
   volatile KoreException failure;
+
   /** The latest membership that the consumer has applied. */
   private Membership acked = latest;
+
   private CompletableFuture<GroupResponse> inFlight;
 
   Session(Router router, GroupConfig config, long timeout, Signal changed) {
@@ -55,7 +60,9 @@ final class Session {
     thread.start();
   }
 
-  void stop() { thread.interrupt(); }
+  void stop() {
+    thread.interrupt();
+  }
 
   /** Lets the coordinator give away the partitions that are not in the membership. */
   synchronized void acknowledge(Membership applied) {
@@ -67,7 +74,9 @@ final class Session {
   private void run() {
     try {
       while (failure == null && !Thread.currentThread().isInterrupted()) {
-        if (!beat()) { Thread.sleep(RETRY_DELAY_MS); }
+        if (!beat()) {
+          Thread.sleep(RETRY_DELAY_MS);
+        }
       }
     } catch (InterruptedException stopped) {
       // The consumer has been closed.
@@ -87,24 +96,43 @@ final class Session {
     } catch (CancellationException acknowledged) {
       return true;
     } catch (KoreException e) {
-      if (e.isRetryable()) { return false; }
-      if (e.reason() == Reason.UNKNOWN_MEMBER) { latest = Membership.fresh(); } else { failure = e; }
+      if (e.isRetryable()) {
+        return false;
+      }
+      if (e.reason() == Reason.UNKNOWN_MEMBER) {
+        latest = Membership.fresh();
+      } else {
+        failure = e;
+      }
     }
     changed.raise();
     return true;
   }
 
   private Membership heartbeat(Membership known) {
-    var heartbeat = GroupHeartbeat.newBuilder().setMember(known.member)
-        .setClient(ClientInfo.newBuilder().setId(config.name).setHost(Objects.requireNonNullElse(System.getenv("HOSTNAME"), "")))
-        .setStream(config.stream).addAllPartitions(config.partitions)
-        .setSessionTimeoutMs(millis(config.sessionTimeout)).setReleaseTimeoutMs(millis(config.releaseTimeout))
-        .setKnownGeneration(known.generation);
-    if (config.instance != null) { heartbeat.setInstance(config.instance); }
+    var heartbeat =
+        GroupHeartbeat.newBuilder()
+            .setMember(known.member)
+            .setClient(
+                ClientInfo.newBuilder()
+                    .setId(config.name)
+                    .setHost(Objects.requireNonNullElse(System.getenv("HOSTNAME"), "")))
+            .setStream(config.stream)
+            .addAllPartitions(config.partitions)
+            .setSessionTimeoutMs(millis(config.sessionTimeout))
+            .setReleaseTimeoutMs(millis(config.releaseTimeout))
+            .setKnownGeneration(known.generation);
+    if (config.instance != null) {
+      heartbeat.setInstance(config.instance);
+    }
     CompletableFuture<GroupResponse> response;
     synchronized (this) {
       heartbeat.setAckedGeneration(acked.member.equals(known.member) ? acked.generation : 0);
-      var call = Query.group(router, GroupRequest.newBuilder().setGroup(config.group).setHeartbeat(heartbeat), GroupResponse.ResponseCase.ASSIGNED);
+      var call =
+          Query.group(
+              router,
+              GroupRequest.newBuilder().setGroup(config.group).setHeartbeat(heartbeat),
+              GroupResponse.ResponseCase.ASSIGNED);
       call.hold = Math.min(Time.nanos(config.sessionTimeout) / 4, HOLD_MAX);
       response = inFlight = call.start(timeout, Call.DIRECT);
     }
@@ -112,5 +140,7 @@ final class Session {
     return new Membership(known.member, assigned.getGeneration(), assigned.getPartitionsMap());
   }
 
-  private static int millis(Duration duration) { return (int) Math.min(Time.nanos(duration) / Time.MS, Integer.MAX_VALUE); }
+  private static int millis(Duration duration) {
+    return (int) Math.min(Time.nanos(duration) / Time.MS, Integer.MAX_VALUE);
+  }
 }

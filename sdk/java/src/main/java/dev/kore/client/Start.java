@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.ReadPosition;
 import dev.kore.proto.v1.Unit;
 import java.time.Instant;
@@ -9,6 +8,7 @@ import java.time.Instant;
 public final class Start {
   /** The oldest event that is still retained. */
   public static final Start OLDEST = new Start(ReadPosition.StartCase.TIME_MS, 0);
+
   /** After every event that has committed when the reader is opened. */
   public static final Start END = new Start(ReadPosition.StartCase.END, 0);
 
@@ -20,16 +20,25 @@ public final class Start {
     this.value = value;
   }
 
-  /** Starts at an offset. If retention has removed it, reading fails with {@link Reason#OFFSET_DROPPED}. */
+  /**
+   * Starts at an offset. If retention has removed it, reading fails with {@link
+   * Reason#OFFSET_DROPPED}.
+   */
   public static Start atOffset(long offset) {
-    if (offset < 0) { throw new IllegalArgumentException("an offset is negative: " + offset); }
+    if (offset < 0) {
+      throw new IllegalArgumentException("an offset is negative: " + offset);
+    }
     return new Start(ReadPosition.StartCase.OFFSET, offset);
   }
 
   /** Starts at the first event that committed at or after the time. */
-  public static Start atTime(Instant time) { return new Start(ReadPosition.StartCase.TIME_MS, Math.max(time.toEpochMilli(), 0)); }
+  public static Start atTime(Instant time) {
+    return new Start(ReadPosition.StartCase.TIME_MS, Math.max(time.toEpochMilli(), 0));
+  }
 
-  boolean isOffset() { return kind == ReadPosition.StartCase.OFFSET; }
+  boolean isOffset() {
+    return kind == ReadPosition.StartCase.OFFSET;
+  }
 
   ReadPosition position(int partition) {
     var position = ReadPosition.newBuilder().setPartition(partition);

@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import java.time.Instant;
 
 /**

@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-
 import dev.kore.proto.v1.NotAttempted;
 import dev.kore.proto.v1.Page;
 import dev.kore.proto.v1.PartitionStop;
@@ -16,26 +15,38 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Keeps one reader's partitions subscribed to their leaders, or to the followers that the leaders redirect
- * them to, and queues their pages. Each subscription has a thread, and this object's lock guards all state.
+ * Keeps one reader's partitions subscribed to their leaders, or to the followers that the leaders
+ * redirect them to, and queues their pages. Each subscription has a thread, and this object's lock
+ * guards all state.
  *
  * <ul>
- *   <li>A page is accepted only from its partition's current subscription, and only if it begins where the
- *       previous page ended. So no failover can skip or repeat an event.
+ *   <li>A page is accepted only from its partition's current subscription, and only if it begins
+ *       where the previous page ended. So no failover can skip or repeat an event.
  *   <li>A silent leader may only be slow. It loses a partition only once another node leads it.
  * </ul>
  */
 final class Subscriptions {
   /** How often partitions that lack a subscription are given one, and silence is looked for. */
   private static final long ASSIGN_PERIOD = 20 * Time.MS;
-  /** A subscription that has missed a keep-alive loses the partitions that have another leader already. */
+
+  /**
+   * A subscription that has missed a keep-alive loses the partitions that have another leader
+   * already.
+   */
   private static final long QUIET_AFTER = 150 * Time.MS;
+
   /** When a silent connection is closed as dead. */
   private static final long DEAD_AFTER = 10_000 * Time.MS;
-  /** Partitions that move to a node get a new subscription, so as not to disturb the others. Beyond this many, they are merged. */
+
+  /**
+   * Partitions that move to a node get a new subscription, so as not to disturb the others. Beyond
+   * this many, they are merged.
+   */
   private static final int PER_NODE_MAX = 4;
+
   /** Bounds what is read ahead of the application, but for each subscription's last push. */
   private static final int QUEUED_BYTES_MAX = 1 << 20;
+
   /** About the memory of a page without its events. */
   private static final int PAGE_OVERHEAD_BYTES = 128;
 
@@ -45,6 +56,7 @@ final class Subscriptions {
     int partition;
     Start next;
     Subscription subscription;
+
     /** The node to try next in place of the leader, or 0. */
     int follower;
   }
@@ -54,6 +66,7 @@ final class Subscriptions {
     Server server;
     int partitions;
     boolean isSilent;
+
     /** When its thread began to wait for the node, or 0 while it waits for the application. */
     volatile long waitingSince = Time.now();
   }
@@ -67,6 +80,7 @@ final class Subscriptions {
   private int queuedBytes;
   private NotAttemptedException failure;
   private boolean isCheckingName;
+
   /** When the JVM's last pause ended. Silence before it does not count against a node. */
   private long awakeSince;
 
@@ -75,29 +89,35 @@ final class Subscriptions {
     this.router = router;
     this.stream = stream;
     this.ready = ready;
-    from.forEach((partition, start) -> {
-      var cursor = new Cursor();
-      cursor.partition = partition;
-      cursor.next = start;
-      cursors.put(partition, cursor);
-    });
+    from.forEach(
+        (partition, start) -> {
+          var cursor = new Cursor();
+          cursor.partition = partition;
+          cursor.next = start;
+          cursors.put(partition, cursor);
+        });
     schedule(0);
   }
 
   /**
-   * Returns all the queued pages, which may be none, or else throws the failure. A push may have one event,
-   * so a reader that took only a few pushes for each of its commits could never catch up.
+   * Returns all the queued pages, which may be none, or else throws the failure. A push may have
+   * one event, so a reader that took only a few pushes for each of its commits could never catch
+   * up.
    */
   synchronized List<Page> take() {
     if (queued.isEmpty()) {
-      if (failure != null) { throw failure; }
+      if (failure != null) {
+        throw failure;
+      }
       return List.of();
     }
     List<Page> pages = queued;
     queued = new ArrayList<>();
     queuedBytes = 0;
     notifyAll();
-    if (failure != null) { ready.raise(); }
+    if (failure != null) {
+      ready.raise();
+    }
     return pages;
   }
 
@@ -107,7 +127,9 @@ final class Subscriptions {
   }
 
   private void end(NotAttemptedException cause) {
-    if (failure == null) { failure = cause; }
+    if (failure == null) {
+      failure = cause;
+    }
     List.copyOf(open).forEach(this::drop);
     ready.raise();
   }
@@ -118,10 +140,16 @@ final class Subscriptions {
   }
 
   private synchronized void tick(long due) {
-    if (router.isClosed) { close(); }
-    if (failure != null) { return; }
+    if (router.isClosed) {
+      close();
+    }
+    if (failure != null) {
+      return;
+    }
     long now = Time.now();
-    if (now - due > Monitor.STALL_THRESHOLD) { awakeSince = now; }
+    if (now - due > Monitor.STALL_THRESHOLD) {
+      awakeSince = now;
+    }
     try {
       checkSilence(now);
       assign(now);
@@ -143,7 +171,9 @@ final class Subscriptions {
         it.isSilent = true;
         router.suspect(it.server.node);
       }
-      if (it.isSilent && it.server.isFollower || silence >= DEAD_AFTER) { drop(it); }
+      if (it.isSilent && it.server.isFollower || silence >= DEAD_AFTER) {
+        drop(it);
+      }
     }
   }
 
@@ -169,7 +199,9 @@ final class Subscriptions {
     arrivals.forEach(this::subscribe);
   }
 
-  private static Server serverOf(Node leader) { return leader == null ? null : new Server(leader.id, false); }
+  private static Server serverOf(Node leader) {
+    return leader == null ? null : new Server(leader.id, false);
+  }
 
   private void subscribe(Server target, List<Cursor> moving) {
     if (open.stream().filter(it -> it.server.equals(target)).count() >= PER_NODE_MAX) {
@@ -184,7 +216,12 @@ final class Subscriptions {
     subscription.server = target;
     subscription.partitions = moving.size();
     open.add(subscription);
-    var request = TailRequest.newBuilder().setStream(stream.getName()).setStreamId(stream.getId()).setDirect(true).setFollowerRead(target.isFollower);
+    var request =
+        TailRequest.newBuilder()
+            .setStream(stream.getName())
+            .setStreamId(stream.getId())
+            .setDirect(true)
+            .setFollowerRead(target.isFollower);
     for (Cursor cursor : moving) {
       cursor.subscription = subscription;
       request.addFrom(cursor.next.position(cursor.partition));
@@ -198,7 +235,9 @@ final class Subscriptions {
     try {
       router.open(connection, subscription.server.node);
       connection.send(Connection.TAIL, Connection.frame(request));
-      while (receive(subscription, Push.parseFrom(connection.read()))) { subscription.waitingSince = Time.now(); }
+      while (receive(subscription, Push.parseFrom(connection.read()))) {
+        subscription.waitingSince = Time.now();
+      }
     } catch (IOException | InterruptedException | RuntimeException lost) {
       // Its partitions are subscribed again. If the token is at fault, the router finds that out.
     } finally {
@@ -217,8 +256,11 @@ final class Subscriptions {
     from.isSilent = false;
     for (Page page : push.getPagesList()) {
       Cursor cursor = cursors.get(page.getPartition());
-      if (cursor == null || cursor.subscription != from) { continue; }
-      if (cursor.next.isOffset() && cursor.next.value != page.getFirstOffset() || page.getNextOffset() < page.getFirstOffset()) {
+      if (cursor == null || cursor.subscription != from) {
+        continue;
+      }
+      if (cursor.next.isOffset() && cursor.next.value != page.getFirstOffset()
+          || page.getNextOffset() < page.getFirstOffset()) {
         drop(from);
       } else {
         cursor.next = Start.atOffset(page.getNextOffset());
@@ -226,19 +268,26 @@ final class Subscriptions {
         queuedBytes += page.getBatches().size() + PAGE_OVERHEAD_BYTES;
       }
     }
-    if (!queued.isEmpty()) { ready.raise(); }
+    if (!queued.isEmpty()) {
+      ready.raise();
+    }
     push.getStopsList().forEach(stop -> stop(from, stop));
-    while (queuedBytes >= QUEUED_BYTES_MAX && open.contains(from)) { wait(); }
+    while (queuedBytes >= QUEUED_BYTES_MAX && open.contains(from)) {
+      wait();
+    }
     return open.contains(from);
   }
 
   private void stop(Subscription from, PartitionStop stop) {
     Cursor cursor = cursors.get(stop.getPartition());
-    if (cursor == null || cursor.subscription != from) { return; }
+    if (cursor == null || cursor.subscription != from) {
+      return;
+    }
     release(cursor);
     NotAttempted reason = stop.getReason();
     if (reason.hasBusy() && !from.server.isFollower) {
-      cursor.follower = router.chooseFollower(group(cursor), from.server.node, stop.getPreferredFollower());
+      cursor.follower =
+          router.chooseFollower(group(cursor), from.server.node, stop.getPreferredFollower());
     } else if (reason.hasNotLeader()) {
       router.redirect(from.server.node, group(cursor), reason.getNotLeader().getLeader());
     } else if (reason.getInvalid().hasUnknownStream()) {
@@ -250,15 +299,21 @@ final class Subscriptions {
 
   /** Either the stream has been dropped, or a node's map does not have it yet. */
   private void checkName() {
-    if (isCheckingName) { return; }
+    if (isCheckingName) {
+      return;
+    }
     isCheckingName = true;
-    Metadata.latestMap(router, DEAD_AFTER).whenComplete((map, unavailable) -> {
-      synchronized (this) {
-        isCheckingName = false;
-        StreamInfo latest = map == null ? stream : map.streams.get(stream.getName());
-        if (latest == null || latest.getId() != stream.getId()) { end(NotAttemptedException.invalid(Reason.UNKNOWN_STREAM, stream.getName())); }
-      }
-    });
+    Metadata.latestMap(router, DEAD_AFTER)
+        .whenComplete(
+            (map, unavailable) -> {
+              synchronized (this) {
+                isCheckingName = false;
+                StreamInfo latest = map == null ? stream : map.streams.get(stream.getName());
+                if (latest == null || latest.getId() != stream.getId()) {
+                  end(NotAttemptedException.invalid(Reason.UNKNOWN_STREAM, stream.getName()));
+                }
+              }
+            });
   }
 
   /** Takes a partition from its subscription, and ends a subscription that has no other. */
@@ -276,5 +331,7 @@ final class Subscriptions {
     cursors.values().stream().filter(it -> it.subscription == subscription).forEach(this::release);
   }
 
-  private int group(Cursor cursor) { return (stream.getFirst() + cursor.partition) % router.map.partitions; }
+  private int group(Cursor cursor) {
+    return (stream.getFirst() + cursor.partition) % router.map.partitions;
+  }
 }

@@ -1,7 +1,5 @@
 package dev.kore.client;
 
-
-
 /** The library's threads are daemons, so that an open client does not keep a process alive. */
 final class Threads {
   private Threads() {}
@@ -13,7 +11,9 @@ final class Threads {
   }
 
   static void checkInterrupt() throws InterruptedException {
-    if (Thread.interrupted()) { throw new InterruptedException(); }
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
   }
 
   static Thread start(String name, Runnable task) {

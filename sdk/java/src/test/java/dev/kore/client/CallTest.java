@@ -30,55 +30,99 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Checks the rules for retries against a node that gives scripted responses, in orders that a real one rarely does. */
+/**
+ * Checks the rules for retries against a node that gives scripted responses, in orders that a real
+ * one rarely does.
+ */
 @Timeout(120)
 class CallTest {
   private static final Unit UNIT = Unit.getDefaultInstance();
-  private static final CallResponse.Builder INTERRUPTED = CallResponse.newBuilder().setUnknown(UnknownOutcome.UNKNOWN_OUTCOME_INTERRUPTED);
-  private static final CallResponse.Builder BUSY = CallResponse.newBuilder().setNotAttempted(NotAttempted.newBuilder().setBusy(NotAttempted.Busy.getDefaultInstance()));
-  private static final CallResponse.Builder MALFORMED = invalid(Invalid.newBuilder().setMalformed("no"));
-  private static final CallResponse.Builder COMMITTED = CallResponse.newBuilder().setCommitted(dev.kore.proto.v1.Receipt.newBuilder().addWrites(dev.kore.proto.v1.WriteResult.newBuilder().setVersion(7)));
+  private static final CallResponse.Builder INTERRUPTED =
+      CallResponse.newBuilder().setUnknown(UnknownOutcome.UNKNOWN_OUTCOME_INTERRUPTED);
+  private static final CallResponse.Builder BUSY =
+      CallResponse.newBuilder()
+          .setNotAttempted(
+              NotAttempted.newBuilder().setBusy(NotAttempted.Busy.getDefaultInstance()));
+  private static final CallResponse.Builder MALFORMED =
+      invalid(Invalid.newBuilder().setMalformed("no"));
+  private static final CallResponse.Builder COMMITTED =
+      CallResponse.newBuilder()
+          .setCommitted(
+              dev.kore.proto.v1.Receipt.newBuilder()
+                  .addWrites(dev.kore.proto.v1.WriteResult.newBuilder().setVersion(7)));
 
   private final Batch batch = new Batch().put(Key.of("t", "k"), "v");
-  /** The responses to the next calls. The last is repeated, and with none the node does not respond. */
+
+  /**
+   * The responses to the next calls. The last is repeated, and with none the node does not respond.
+   */
   private final Deque<CallResponse.Builder> script = new ArrayDeque<>();
+
   private final BlockingQueue<dev.kore.proto.v1.Call> calls = new LinkedBlockingQueue<>();
   private ServerSocket listener;
   private KoreClient client;
 
-  private static CallResponse.Builder invalid(Invalid.Builder mistake) { return CallResponse.newBuilder().setNotAttempted(NotAttempted.newBuilder().setInvalid(mistake)); }
-
-  @BeforeEach void start() throws IOException {
-    listener = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"));
-    Threads.start("test-node", () -> {
-      try {
-        while (true) {
-          Socket socket = listener.accept();
-          Threads.start("test-connection", () -> serve(socket));
-        }
-      } catch (IOException closed) {
-        // The test has ended.
-      }
-    });
-    client = KoreClient.connect(new ClientConfig().servers("127.0.0.1:" + listener.getLocalPort()).timeout(Duration.ofSeconds(60)));
+  private static CallResponse.Builder invalid(Invalid.Builder mistake) {
+    return CallResponse.newBuilder().setNotAttempted(NotAttempted.newBuilder().setInvalid(mistake));
   }
 
-  @AfterEach void stop() throws IOException {
+  @BeforeEach
+  void start() throws IOException {
+    listener = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"));
+    Threads.start(
+        "test-node",
+        () -> {
+          try {
+            while (true) {
+              Socket socket = listener.accept();
+              Threads.start("test-connection", () -> serve(socket));
+            }
+          } catch (IOException closed) {
+            // The test has ended.
+          }
+        });
+    client =
+        KoreClient.connect(
+            new ClientConfig()
+                .servers("127.0.0.1:" + listener.getLocalPort())
+                .timeout(Duration.ofSeconds(60)));
+  }
+
+  @AfterEach
+  void stop() throws IOException {
     client.close();
     listener.close();
   }
 
   private void serve(Socket socket) {
     var placement = Placement.newBuilder().addReplicas(1);
-    var map = dev.kore.proto.v1.ClusterMap.newBuilder().setVersion(1).setControl(placement).addPartitions(placement)
-        .addMembers(dev.kore.proto.v1.Member.newBuilder().setNode(1).setAddress("127.0.0.1:" + listener.getLocalPort()));
+    var map =
+        dev.kore.proto.v1.ClusterMap.newBuilder()
+            .setVersion(1)
+            .setControl(placement)
+            .addPartitions(placement)
+            .addMembers(
+                dev.kore.proto.v1.Member.newBuilder()
+                    .setNode(1)
+                    .setAddress("127.0.0.1:" + listener.getLocalPort()));
     try (socket) {
       var in = new DataInputStream(socket.getInputStream());
-      in.skipNBytes(in.read() == 2 ? 12 + Connection.PIPELINE.length : Connection.PIPELINE.length - 1);
+      in.skipNBytes(
+          in.read() == 2 ? 12 + Connection.PIPELINE.length : Connection.PIPELINE.length - 1);
       while (true) {
         var call = dev.kore.proto.v1.Call.parseFrom(in.readNBytes(in.readInt()));
-        var response = call.hasDescribe() ? CallResponse.newBuilder().setDescription(ClusterDescription.newBuilder().setNode(1).setMap(map)) : next(call);
-        if (response != null) { socket.getOutputStream().write(Connection.frame(response.clone().setCorrelationId(call.getCorrelationId()).build())); }
+        var response =
+            call.hasDescribe()
+                ? CallResponse.newBuilder()
+                    .setDescription(ClusterDescription.newBuilder().setNode(1).setMap(map))
+                : next(call);
+        if (response != null) {
+          socket
+              .getOutputStream()
+              .write(
+                  Connection.frame(
+                      response.clone().setCorrelationId(call.getCorrelationId()).build()));
+        }
       }
     } catch (IOException closed) {
       // The client has gone.
@@ -90,9 +134,12 @@ class CallTest {
     return script.size() > 1 ? script.poll() : script.peek();
   }
 
-  private synchronized void respondWith(CallResponse.Builder... responses) { script.addAll(List.of(responses)); }
+  private synchronized void respondWith(CallResponse.Builder... responses) {
+    script.addAll(List.of(responses));
+  }
 
-  @Test void everyCopyIsTheSameBatch() {
+  @Test
+  void everyCopyIsTheSameBatch() {
     respondWith(INTERRUPTED, BUSY, CallResponse.newBuilder(), COMMITTED);
     Receipt receipt = client.commit(batch);
     assertTrue(calls.size() >= 4);
@@ -100,54 +147,70 @@ class CallTest {
     calls.forEach(call -> assertEquals(expected, call.getBatch()));
   }
 
-  @Test void aRefusalAfterALostCopyIsUnknown() {
+  @Test
+  void aRefusalAfterALostCopyIsUnknown() {
     respondWith(INTERRUPTED, MALFORMED);
     var unknown = assertThrows(UnknownOutcomeException.class, () -> client.commit(batch));
     assertEquals(calls.peek().getBatch().getId(), unknown.id().orElseThrow().message);
   }
 
-  @Test void anIdIsNotRenewedAfterALostCopy() {
+  @Test
+  void anIdIsNotRenewedAfterALostCopy() {
     respondWith(INTERRUPTED, invalid(Invalid.newBuilder().setIdFromFuture(UNIT)), COMMITTED);
     assertThrows(UnknownOutcomeException.class, () -> client.commit(batch));
   }
 
-  @Test void aSuccessOfAnotherKindIsUnknown() {
+  @Test
+  void aSuccessOfAnotherKindIsUnknown() {
     respondWith(CallResponse.newBuilder().setEndOffset(1));
     assertThrows(UnknownOutcomeException.class, () -> client.commit(batch));
   }
 
-  @Test void aFailedLookupIsNeverNotAttempted() {
+  @Test
+  void aFailedLookupIsNeverNotAttempted() {
     respondWith(MALFORMED);
     assertThrows(UnknownOutcomeException.class, () -> client.inspect(client.generateId(batch)));
   }
 
-  @Test void theBudgetBoundsRetries() {
+  @Test
+  void anEmptyBudgetStopsRetriesButNotThoseAfterAnElection() {
     // This connects first, because a call that has waited for a leader is exempt.
-    respondWith(COMMITTED, BUSY);
+    respondWith(COMMITTED, BUSY, INTERRUPTED, BUSY, COMMITTED);
     client.commit(batch);
-    calls.clear();
-    var futures = Stream.generate(() -> client.commitAsync(batch)).limit(200).toList();
-    for (var future : futures) {
-      assertEquals(Reason.BUSY, ((KoreException) assertThrows(CompletionException.class, future::join).getCause()).reason());
-    }
-    assertTrue(calls.size() > 200 && calls.size() <= 200 + 50 + 20, calls.size() + " copies");
+    assertEquals(
+        50, Stream.generate(client.router.budget::spend).takeWhile(isPaid -> isPaid).count());
+    assertEquals(
+        Reason.BUSY,
+        assertThrows(NotAttemptedException.class, () -> client.commit(batch)).reason());
+    client.commit(batch);
+    assertEquals(5, calls.size());
   }
 
-  @Test void closingEndsACallInFlightAsUnknown() throws InterruptedException {
+  @Test
+  void closingEndsACallInFlightAsUnknown() throws InterruptedException {
     var future = client.commitAsync(batch);
     calls.take();
     client.close();
-    assertInstanceOf(UnknownOutcomeException.class, assertThrows(CompletionException.class, future::join).getCause());
-    assertEquals(Reason.CLOSED, assertThrows(NotAttemptedException.class, () -> client.commit(batch)).reason());
+    assertInstanceOf(
+        UnknownOutcomeException.class,
+        assertThrows(CompletionException.class, future::join).getCause());
+    assertEquals(
+        Reason.CLOSED,
+        assertThrows(NotAttemptedException.class, () -> client.commit(batch)).reason());
   }
 
-  @Test void anInterruptIsUnknownAndNamesTheId() {
+  @Test
+  void anInterruptIsUnknownAndNamesTheId() {
     Thread.currentThread().interrupt();
-    assertTrue(assertThrows(UnknownOutcomeException.class, () -> client.commit(batch)).id().isPresent());
+    assertTrue(
+        assertThrows(UnknownOutcomeException.class, () -> client.commit(batch)).id().isPresent());
     assertTrue(Thread.interrupted());
   }
 
-  @Test void aTokenNeedsTls() {
-    assertThrows(IllegalArgumentException.class, () -> KoreClient.connect(new ClientConfig().token("secret")));
+  @Test
+  void aTokenNeedsTls() {
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> KoreClient.connect(new ClientConfig().token("secret")));
   }
 }

@@ -30,17 +30,22 @@ class ClusterTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private KoreClient client;
+
   /** Names a new table, and a new stream with two partitions. */
   private String name;
 
-  @BeforeEach void connect(TestInfo test) {
+  @BeforeEach
+  void connect(TestInfo test) {
     client = LocalCluster.connect();
     name = test.getTestMethod().orElseThrow().getName();
     assertTrue(client.createTable(name));
     assertTrue(client.createStream(name, StreamConfig.DEFAULT.withPartitions(2)));
   }
 
-  @AfterEach void close() { client.close(); }
+  @AfterEach
+  void close() {
+    client.close();
+  }
 
   private void publish(int partition, String... values) {
     var batch = new Batch();
@@ -50,94 +55,149 @@ class ClusterTest {
 
   private static List<String> take(GroupConsumer consumer, int count) throws InterruptedException {
     var values = new ArrayList<String>();
-    while (values.size() < count) { consumer.poll(PATIENCE).forEach(it -> values.add(it.event().text())); }
+    while (values.size() < count) {
+      consumer.poll(PATIENCE).forEach(it -> values.add(it.event().text()));
+    }
     return values;
   }
 
-  @Test void concurrentUpdatesLoseNothing() {
+  @Test
+  void concurrentUpdatesLoseNothing() {
     Key key = Key.of(name, "count");
-    IntStream.range(0, 12).parallel().forEach(i -> client.update(List.of(key),
-        rows -> new Batch().put(key, Long.toString(rows.get(0).map(it -> Long.parseLong(it.text())).orElse(0L) + 1))));
+    IntStream.range(0, 12)
+        .parallel()
+        .forEach(
+            i ->
+                client.update(
+                    List.of(key),
+                    rows ->
+                        new Batch()
+                            .put(
+                                key,
+                                Long.toString(
+                                    rows.get(0).map(it -> Long.parseLong(it.text())).orElse(0L)
+                                        + 1))));
     assertEquals("12", client.get(key).orElseThrow().text());
     assertFalse(client.createTable(name));
   }
 
-  @Test void aCallbackMayBlock() {
+  @Test
+  void aCallbackMayBlock() {
     Key key = Key.of(name, "k");
     var read = client.commitAsync(new Batch().put(key, "v")).thenApply(receipt -> client.get(key));
     assertEquals("v", read.join().orElseThrow().text());
   }
 
-  @Test void escrowAddsKeepTheFloor() {
+  @Test
+  void escrowAddsKeepTheFloor() {
     Key balance = Key.of(name, "balance");
     client.put(balance, "10");
     var debit = new Batch().addEscrow(balance, -1, Bounds.atLeast(0));
     var debits = Stream.generate(() -> client.commitAsync(debit)).limit(10).toList();
     debits.forEach(it -> assertTrue(it.join().writes().get(0).sum().isEmpty()));
-    assertEquals(Reason.OUT_OF_BOUNDS, assertThrows(AbortedException.class, () -> client.commit(debit)).reason());
+    assertEquals(
+        Reason.OUT_OF_BOUNDS,
+        assertThrows(AbortedException.class, () -> client.commit(debit)).reason());
     assertEquals("0", client.get(balance).orElseThrow().text());
   }
 
-  @Test void aFastOrSlowClockStillCommits() {
+  @Test
+  void aFastOrSlowClockStillCommits() {
     for (long skew : new long[] {-86_400_000, 86_400_000}) {
       try (KoreClient skewed = LocalCluster.connect()) {
         skewed.router.clock.wall = () -> System.currentTimeMillis() + skew;
-        LocalCluster.eventually("the client knows cluster time", () -> {
-          skewed.router.requestRefresh(ClusterMap.CONTROL);
-          return skewed.router.clock.hasReadingSince(0);
-        });
+        LocalCluster.eventually(
+            "the client knows cluster time",
+            () -> {
+              skewed.router.requestRefresh(ClusterMap.CONTROL);
+              return skewed.router.clock.hasReadingSince(0);
+            });
         skewed.commit(new Batch().add(Key.of(name, "count"), 1));
       }
     }
     assertEquals("2", client.get(Key.of(name, "count")).orElseThrow().text());
   }
 
-  @Test void aHotHomeLosesAndRepeatsNothing() {
+  @Test
+  void aHotHomeLosesAndRepeatsNothing() {
     var offsets = new HashSet<Long>();
-    LocalCluster.eventually("a batch has a remote coordinator", () -> {
-      var batches = IntStream.range(0, 50).mapToObj(i -> new Batch().put(Key.of(name, "k" + i), "v").append(name, 0, Event.of(null, "e"))).toList();
-      ClusterMap map = client.router.map;
-      boolean isRemote = batches.stream().map(Batch::message).anyMatch(it -> client.router.hotHomes.coordinator(map, map.home(it), it, Time.now()) >= 0);
-      batches.stream().map(client::commitAsync).toList().forEach(it -> assertTrue(offsets.add(it.join().events().get(0).offset())));
-      return isRemote;
-    });
+    LocalCluster.eventually(
+        "a batch has a remote coordinator",
+        () -> {
+          var batches =
+              IntStream.range(0, 50)
+                  .mapToObj(
+                      i ->
+                          new Batch()
+                              .put(Key.of(name, "k" + i), "v")
+                              .append(name, 0, Event.of(null, "e")))
+                  .toList();
+          ClusterMap map = client.router.map;
+          boolean isRemote =
+              batches.stream()
+                  .map(Batch::message)
+                  .anyMatch(
+                      it ->
+                          client.router.hotHomes.coordinator(map, map.home(it), it, Time.now())
+                              >= 0);
+          batches.stream()
+              .map(client::commitAsync)
+              .toList()
+              .forEach(it -> assertTrue(offsets.add(it.join().events().get(0).offset())));
+          return isRemote;
+        });
     assertEquals(offsets.size(), client.endOffset(name, 0));
   }
 
-  @Test void aStaleClientFollowsAStreamThatGrows() throws InterruptedException {
-    try (KoreClient admin = LocalCluster.connect(); GroupConsumer consumer = client.join(new GroupConfig(name, name))) {
+  @Test
+  void aStaleClientFollowsAStreamThatGrows() throws InterruptedException {
+    try (KoreClient admin = LocalCluster.connect();
+        GroupConsumer consumer = client.join(new GroupConfig(name, name))) {
       var grow = AlterClusterRequest.AlterStream.newBuilder().setName(name).setPartitions(7);
-      Metadata.change(admin.router, AlterClusterRequest.newBuilder().setAlterStream(grow), PATIENCE.toNanos());
+      Metadata.change(
+          admin.router, AlterClusterRequest.newBuilder().setAlterStream(grow), PATIENCE.toNanos());
       IntStream.range(0, 30).forEach(i -> client.append(name, Event.of("k" + i, "v")));
       publish(6, "last");
       assertTrue(take(consumer, 31).contains("last"));
     }
   }
 
-  @Test void scansCrossPagesAndPartitions() {
+  @Test
+  void scansCrossPagesAndPartitions() {
     var batch = new Batch().put(Key.of(name, "other"), "v");
-    IntStream.range(0, 1500).forEach(i -> batch.put(Key.of(name, "a/%04d".formatted(i)).routedBy("r"), "v"));
+    IntStream.range(0, 1500)
+        .forEach(i -> batch.put(Key.of(name, "a/%04d".formatted(i)).routedBy("r"), "v"));
     client.commit(batch);
     var keys = client.scan(Scan.of(name).routedBy("r").keysOnly()).map(Scan.Entry::key).toList();
-    assertEquals(IntStream.range(0, 1500).mapToObj(i -> Key.of(name, "a/%04d".formatted(i)).routedBy("r")).toList(), keys);
+    assertEquals(
+        IntStream.range(0, 1500)
+            .mapToObj(i -> Key.of(name, "a/%04d".formatted(i)).routedBy("r"))
+            .toList(),
+        keys);
     assertEquals(1501, client.count(Scan.of(name)).rows());
     assertEquals(1, client.scan(Scan.of(name).withPrefix("o")).count());
   }
 
-  @Test void aTimerFiresOnTheChangeStream() throws InterruptedException {
+  @Test
+  void aTimerFiresOnTheChangeStream() throws InterruptedException {
     client.createTableWithChanges("timers", "timers.changes", StreamConfig.DEFAULT);
     Key timer = Key.of("timers", "hold/1").routedBy("merchant/3");
     client.commit(new Batch().put(timer, "held", Duration.ofMillis(1)));
     var changes = new ArrayList<Change>();
     try (Tail tail = client.tail("timers.changes", Start.OLDEST)) {
-      while (changes.size() < 2) { tail.poll(PATIENCE).forEach(it -> changes.add(Change.parse("timers", it.event()).orElseThrow())); }
+      while (changes.size() < 2) {
+        tail.poll(PATIENCE)
+            .forEach(it -> changes.add(Change.parse("timers", it.event()).orElseThrow()));
+      }
     }
-    assertEquals(List.of(Change.Op.PUT, Change.Op.EXPIRE), changes.stream().map(Change::op).toList());
+    assertEquals(
+        List.of(Change.Op.PUT, Change.Op.EXPIRE), changes.stream().map(Change::op).toList());
     assertEquals(timer, changes.get(1).key());
     assertEquals("held", changes.get(1).row().text());
   }
 
-  @Test void pauseResumeAndSeek() throws InterruptedException {
+  @Test
+  void pauseResumeAndSeek() throws InterruptedException {
     publish(0, "a", "b");
     try (GroupConsumer consumer = client.join(new GroupConfig(name, name))) {
       assertEquals(List.of("a", "b"), take(consumer, 2));
@@ -157,53 +217,82 @@ class ClusterTest {
     }
   }
 
-  @Test void closingDoesNotCommitTheLastPoll() throws InterruptedException {
+  @Test
+  void closingDoesNotCommitTheLastPoll() throws InterruptedException {
     publish(0, "a", "b");
     var config = new GroupConfig(name, name).autoCommit(Duration.ofHours(1)).maxPollRecords(1);
-    try (GroupConsumer consumer = client.join(config)) { take(consumer, 2); }
+    try (GroupConsumer consumer = client.join(config)) {
+      take(consumer, 2);
+    }
     GroupConsumer next = client.join(config);
     assertEquals(List.of("b"), take(next, 1));
     next.leave();
     assertEquals(Map.of(0, 2L), client.committedOffsets(name, name));
   }
 
-  @Test void aGroupMayStartAtTheEnd() throws InterruptedException {
+  @Test
+  void aGroupMayStartAtTheEnd() throws InterruptedException {
     publish(0, "old");
     try (GroupConsumer consumer = client.join(new GroupConfig(name, name).start(Start.END))) {
-      while (!client.committedOffsets(name, name).containsKey(0)) { assertEquals(List.of(), consumer.poll(Duration.ofMillis(20))); }
+      while (!client.committedOffsets(name, name).containsKey(0)) {
+        assertEquals(List.of(), consumer.poll(Duration.ofMillis(20)));
+      }
       publish(0, "new");
       assertEquals(List.of("new"), take(consumer, 1));
     }
   }
 
-  @Test void aStaticMemberReplacesAndFencesItsPredecessor() throws InterruptedException {
+  @Test
+  void aStaticMemberReplacesAndFencesItsPredecessor() throws InterruptedException {
     publish(0, "a");
-    var config = new GroupConfig(name, name).instance("host-1").sessionTimeout(Duration.ofMinutes(20));
+    var config =
+        new GroupConfig(name, name).instance("host-1").sessionTimeout(Duration.ofMinutes(20));
     try (GroupConsumer old = client.join(config)) {
       take(old, 1);
       try (GroupConsumer next = client.join(config)) {
         assertEquals(List.of("a"), take(next, 1));
-        assertEquals(Reason.FENCED, assertThrows(AbortedException.class, () -> old.commit(new Batch())).reason());
-        assertEquals(Reason.INSTANCE_REPLACED, assertThrows(NotAttemptedException.class, () -> take(old, 99)).reason());
+        assertEquals(
+            Reason.FENCED,
+            assertThrows(AbortedException.class, () -> old.commit(new Batch())).reason());
+        assertEquals(
+            Reason.INSTANCE_REPLACED,
+            assertThrows(NotAttemptedException.class, () -> take(old, 99)).reason());
       }
     }
   }
 
-  @Test void anEventThatKeepsFailingBecomesADeadLetter() throws Exception {
+  @Test
+  void anEventThatKeepsFailingBecomesADeadLetter() throws Exception {
     client.createStream(name + ".dead", StreamConfig.DEFAULT.withPartitions(1));
     publish(0, "1", "bad", "2");
     publish(1, "4", "8");
     Key sum = Key.of(name, "sum");
-    var policy = RetryPolicy.deadLettersTo(name + ".dead").withAttempts(3).withBackoff(Duration.ofMillis(5), Duration.ofMillis(20));
+    var policy =
+        RetryPolicy.deadLettersTo(name + ".dead")
+            .withAttempts(3)
+            .withBackoff(Duration.ofMillis(5), Duration.ofMillis(20));
     var ended = new CompletableFuture<Exception>();
-    Thread processor = Threads.start("test-processor", () -> {
-      try {
-        client.process(new GroupConfig(name, name), policy, records -> new Batch().add(sum, records.stream().mapToLong(it -> Long.parseLong(it.event().text())).sum()));
-      } catch (InterruptedException | RuntimeException e) {
-        ended.complete(e);
-      }
-    });
-    LocalCluster.eventually("all is processed", () -> client.committedOffsets(name, name).equals(Map.of(0, 3L, 1, 2L)));
+    Thread processor =
+        Threads.start(
+            "test-processor",
+            () -> {
+              try {
+                client.process(
+                    new GroupConfig(name, name),
+                    policy,
+                    records ->
+                        new Batch()
+                            .add(
+                                sum,
+                                records.stream()
+                                    .mapToLong(it -> Long.parseLong(it.event().text()))
+                                    .sum()));
+              } catch (InterruptedException | RuntimeException e) {
+                ended.complete(e);
+              }
+            });
+    LocalCluster.eventually(
+        "all is processed", () -> client.committedOffsets(name, name).equals(Map.of(0, 3L, 1, 2L)));
     processor.interrupt();
     assertInstanceOf(InterruptedException.class, ended.get());
     assertEquals("15", client.get(sum).orElseThrow().text());
@@ -211,7 +300,9 @@ class ClusterTest {
     try (Tail tail = client.tail(name + ".dead", Start.OLDEST)) {
       Event letter = tail.poll(PATIENCE).get(0).event();
       assertEquals("bad", letter.text());
-      assertEquals(List.of(name, "0", "1", name, "3"), letter.headers().stream().limit(5).map(Event.Header::text).toList());
+      assertEquals(
+          List.of(name, "0", "1", name, "3"),
+          letter.headers().stream().limit(5).map(Event.Header::text).toList());
     }
   }
 }

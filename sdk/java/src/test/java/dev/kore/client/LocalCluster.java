@@ -15,7 +15,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
-/** Three real nodes, which all the tests share. Their partitions are hot at a low rate, to reach remote coordinators. */
+/**
+ * Three real nodes, which all the tests share. Their partitions are hot at a low rate, to reach
+ * remote coordinators.
+ */
 final class LocalCluster {
   /** It is for a small, busy machine. No test asserts a speed. */
   static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -33,9 +36,23 @@ final class LocalCluster {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(nodes, directory)));
       for (int i = 0; i < servers.size(); i++) {
         listeners.get(i).close();
-        nodes.add(command(System.getenv("KORE_BIN"), "serve", "--listen", servers.get(i), "--seeds", String.join(",", servers),
-            "--data-dir", directory.resolve("node" + i).toString(), "--partitions=8", "--shards=1", "--hot-partition-rate=10", "--kafka-listen=off", "--http-listen=off")
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD).start());
+        nodes.add(
+            command(
+                    System.getenv("KORE_BIN"),
+                    "serve",
+                    "--listen",
+                    servers.get(i),
+                    "--seeds",
+                    String.join(",", servers),
+                    "--data-dir",
+                    directory.resolve("node" + i).toString(),
+                    "--partitions=8",
+                    "--shards=1",
+                    "--hot-partition-rate=10",
+                    "--kafka-listen=off",
+                    "--http-listen=off")
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start());
       }
       return servers;
     } catch (IOException e) {
@@ -61,17 +78,25 @@ final class LocalCluster {
 
   static KoreClient connect() {
     var connected = new AtomicReference<KoreClient>();
-    eventually("the cluster responds", () -> {
-      try { connected.set(KoreClient.connect(new ClientConfig().servers(SERVERS.toArray(String[]::new)).timeout(PATIENCE))); } catch (NotAttemptedException starting) {
-        return false;
-      }
-      return true;
-    });
+    eventually(
+        "the cluster responds",
+        () -> {
+          try {
+            connected.set(
+                KoreClient.connect(
+                    new ClientConfig().servers(SERVERS.toArray(String[]::new)).timeout(PATIENCE)));
+          } catch (NotAttemptedException starting) {
+            return false;
+          }
+          return true;
+        });
     return connected.get();
   }
 
   static void eventually(String what, BooleanSupplier holds) {
-    for (long deadline = Time.now() + PATIENCE.toNanos(); !holds.getAsBoolean(); LockSupport.parkNanos(20 * Time.MS)) {
+    for (long deadline = Time.now() + PATIENCE.toNanos();
+        !holds.getAsBoolean();
+        LockSupport.parkNanos(20 * Time.MS)) {
       assertTrue(Time.now() < deadline, "gave up waiting until " + what);
     }
   }

@@ -27,16 +27,21 @@ import java.util.concurrent.Executors;
 
 /** Lets the conformance suite make calls through this library. sdk/README.md has its contract. */
 public final class Driver {
-  private static final PrintStream OUT = new PrintStream(new FileOutputStream(FileDescriptor.out), false, UTF_8);
+  private static final PrintStream OUT =
+      new PrintStream(new FileOutputStream(FileDescriptor.out), false, UTF_8);
 
   private final KoreClient client;
   private final Map<String, AutoCloseable> readers = new ConcurrentHashMap<>();
 
-  private Driver(KoreClient client) { this.client = client; }
+  private Driver(KoreClient client) {
+    this.client = client;
+  }
 
   public static void main(String[] arguments) throws IOException {
     Driver driver;
-    try { driver = new Driver(KoreClient.connect()); } catch (RuntimeException e) {
+    try {
+      driver = new Driver(KoreClient.connect());
+    } catch (RuntimeException e) {
       respond(0, "error", Values.of(e));
       return;
     }
@@ -46,45 +51,69 @@ public final class Driver {
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       JsonObject request = JsonParser.parseString(line).getAsJsonObject();
       long tag = Values.number(request, "tag");
-      threads.execute(() -> {
-        try { respond(tag, "ok", driver.serve(request)); } catch (Exception e) {
-          respond(tag, "error", Values.of(e instanceof CompletionException ? e.getCause() : e));
-        }
-      });
+      threads.execute(
+          () -> {
+            try {
+              respond(tag, "ok", driver.serve(request));
+            } catch (Exception e) {
+              respond(tag, "error", Values.of(e instanceof CompletionException ? e.getCause() : e));
+            }
+          });
     }
     System.exit(0);
   }
 
   private static void respond(long tag, String field, Object value) {
-    OUT.writeBytes((Values.GSON.toJson(Values.object("tag", tag, field, value)) + "\n").getBytes(UTF_8));
+    OUT.writeBytes(
+        (Values.GSON.toJson(Values.object("tag", tag, field, value)) + "\n").getBytes(UTF_8));
   }
 
   private Object serve(JsonObject request) throws Exception {
     String name = Values.text(request, "reader");
     String stream = Values.text(request, "stream");
     AutoCloseable reader = name == null ? null : readers.get(name);
-    Batch batch = Values.has(request, "batch") ? Values.batch(request.getAsJsonObject("batch")) : null;
+    Batch batch =
+        Values.has(request, "batch") ? Values.batch(request.getAsJsonObject("batch")) : null;
     // Half of the calls are asynchronous, so that the suite checks both forms.
     boolean isAsync = Values.number(request, "tag") % 2 == 0;
     return switch (Values.text(request, "op")) {
       case "get" -> {
         Key key = Values.key(request.getAsJsonObject("key"));
-        yield Values.object("row", Values.of(isAsync ? client.getAsync(key).join() : client.get(key)));
+        yield Values.object(
+            "row", Values.of(isAsync ? client.getAsync(key).join() : client.get(key)));
       }
-      case "end_offset" -> Values.object("offset", client.endOffset(stream, (int) Values.number(request, "partition")));
+      case "end_offset" ->
+          Values.object(
+              "offset", client.endOffset(stream, (int) Values.number(request, "partition")));
       case "generate_id" -> Values.object("id", client.generateId(batch).toString());
-      case "commit" -> Values.of(reader instanceof GroupConsumer it ? it.commit(batch) : isAsync ? client.commitAsync(batch).join() : client.commit(batch));
+      case "commit" ->
+          Values.of(
+              reader instanceof GroupConsumer it
+                  ? it.commit(batch)
+                  : isAsync ? client.commitAsync(batch).join() : client.commit(batch));
       case "inspect" -> Values.of(client.inspect(Values.id(request.getAsJsonObject("id"))));
       case "cancel" -> Values.of(client.cancel(Values.id(request.getAsJsonObject("id"))));
       case "scan" -> {
-        var entries = client.scan(Scan.of(Values.text(request, "table")).withPrefix(Values.text(request, "prefix")));
-        yield Values.object("rows", entries.map(it -> Values.object("key", it.key().name(), "value", it.row().text())).toList());
+        var entries =
+            client.scan(
+                Scan.of(Values.text(request, "table")).withPrefix(Values.text(request, "prefix")));
+        yield Values.object(
+            "rows",
+            entries
+                .map(it -> Values.object("key", it.key().name(), "value", it.row().text()))
+                .toList());
       }
       case "tail" -> open(name, client.tail(stream, Start.OLDEST));
-      case "join" -> open(name, client.join(new GroupConfig(Values.text(request, "group"), stream).sessionTimeout(Values.millis(request, "session_timeout_ms"))));
+      case "join" ->
+          open(
+              name,
+              client.join(
+                  new GroupConfig(Values.text(request, "group"), stream)
+                      .sessionTimeout(Values.millis(request, "session_timeout_ms"))));
       case "poll" -> {
         Duration wait = Values.millis(request, "wait_ms");
-        var records = reader instanceof Tail tail ? tail.poll(wait) : ((GroupConsumer) reader).poll(wait);
+        var records =
+            reader instanceof Tail tail ? tail.poll(wait) : ((GroupConsumer) reader).poll(wait);
         yield Values.object("records", records.stream().map(Values::of).toList());
       }
       case "close" -> {

@@ -27,7 +27,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
-/** The main job in a closed loop, as sdk/README.md defines it. Each worker is a chain of futures. */
+/**
+ * The main job in a closed loop, as sdk/README.md defines it. Each worker is a chain of futures.
+ */
 final class Orders {
   private static final int ORDERS_PER_WORKER = 16;
   private static final int STATES = 4;
@@ -39,6 +41,7 @@ final class Orders {
   private final String table;
   private final String stream;
   private final long origin = System.nanoTime();
+
   /** How many events were committed, once that is known. */
   private volatile long total = Long.MAX_VALUE;
 
@@ -54,16 +57,23 @@ final class Orders {
     try {
       var members = new ArrayList<Future<Tally>>();
       for (int group = 0; group < Values.number(request, "groups"); group++) {
-        GroupConsumer consumer = client.join(new GroupConfig(stream + "-" + group, stream).autoCommit(Duration.ofSeconds(1)));
+        GroupConsumer consumer =
+            client.join(
+                new GroupConfig(stream + "-" + group, stream).autoCommit(Duration.ofSeconds(1)));
         members.add(threads.submit(() -> consume(consumer)));
       }
       Thread.sleep(1000);
 
       long beganUs = nowUs();
       long endUs = beganUs + 1000 * Values.number(request, "duration_ms");
-      var workers = Stream.generate(() -> new Worker(endUs)).limit(Values.number(request, "workers")).toList();
+      var workers =
+          Stream.generate(() -> new Worker(endUs))
+              .limit(Values.number(request, "workers"))
+              .toList();
       workers.forEach(Worker::next);
-      for (Worker worker : workers) { worker.done.get(); }
+      for (Worker worker : workers) {
+        worker.done.get();
+      }
       long elapsedUs = nowUs() - beganUs;
       var sent = new Tally();
       workers.forEach(worker -> sent.merge(worker.tally));
@@ -72,10 +82,22 @@ final class Orders {
       var delivered = new Tally();
       for (Future<Tally> member : members) {
         Tally got = member.get(DRAIN_SECONDS, TimeUnit.SECONDS);
-        check(got.events == sent.events && got.digest == sent.digest, "a group got other events than were sent");
+        check(
+            got.events == sent.events && got.digest == sent.digest,
+            "a group got other events than were sent");
         delivered.merge(got);
       }
-      return Values.object("updates", sent.events, "elapsed_us", elapsedUs, "p50_us", sent.quantile(0.5), "p99_us", sent.quantile(0.99), "delivery_p99_us", delivered.quantile(0.99));
+      return Values.object(
+          "updates",
+          sent.events,
+          "elapsed_us",
+          elapsedUs,
+          "p50_us",
+          sent.quantile(0.5),
+          "p99_us",
+          sent.quantile(0.99),
+          "delivery_p99_us",
+          delivered.quantile(0.99));
     } finally {
       threads.shutdownNow();
     }
@@ -91,7 +113,9 @@ final class Orders {
         for (StreamRecord it : records) {
           check(it.offset() == next[it.partition()]++, "a member's offsets skipped or went back");
           tally.add(it.event().value(), it.partition(), it.offset());
-          if (tally.events % 16 == 0) { tally.note(nowUs - ByteBuffer.wrap(it.event().value()).getLong()); }
+          if (tally.events % 16 == 0) {
+            tally.note(nowUs - ByteBuffer.wrap(it.event().value()).getLong());
+          }
         }
       }
       consumer.leave();
@@ -108,7 +132,10 @@ final class Orders {
 
     Order() {
       var random = ThreadLocalRandom.current();
-      merchant = ("merchant-" + (random.nextDouble() < 0.3 ? 0 : (int) Math.pow(100_000, random.nextDouble()))).getBytes(UTF_8);
+      merchant =
+          ("merchant-"
+                  + (random.nextDouble() < 0.3 ? 0 : (int) Math.pow(100_000, random.nextDouble())))
+              .getBytes(UTF_8);
     }
   }
 
@@ -118,7 +145,9 @@ final class Orders {
     final Order[] orders = new Order[ORDERS_PER_WORKER];
     final long endUs;
 
-    Worker(long endUs) { this.endUs = endUs; }
+    Worker(long endUs) {
+      this.endUs = endUs;
+    }
 
     void next() {
       long beganUs = nowUs();
@@ -127,31 +156,66 @@ final class Orders {
         return;
       }
       int slot = (int) (tally.events % ORDERS_PER_WORKER);
-      if (orders[slot] == null || orders[slot].state == STATES) { orders[slot] = new Order(); }
+      if (orders[slot] == null || orders[slot].state == STATES) {
+        orders[slot] = new Order();
+      }
       Order order = orders[slot];
-      client.getAsync(order.key).thenCompose(found -> update(order, found, beganUs)).whenComplete((ignored, failure) -> {
-        if (failure == null) { next(); } else { done.completeExceptionally(failure); }
-      });
+      client
+          .getAsync(order.key)
+          .thenCompose(found -> update(order, found, beganUs))
+          .whenComplete(
+              (ignored, failure) -> {
+                if (failure == null) {
+                  next();
+                } else {
+                  done.completeExceptionally(failure);
+                }
+              });
     }
 
     CompletableFuture<Void> update(Order order, Optional<Row> found, long beganUs) {
-      check(found.map(it -> it.version() == order.version && Arrays.equals(it.value(), order.status)).orElse(order.status == null), "a get did not find the order's last commit");
+      check(
+          found
+              .map(it -> it.version() == order.version && Arrays.equals(it.value(), order.status))
+              .orElse(order.status == null),
+          "a get did not find the order's last commit");
       Key claim = Key.of(table, randomBytes(40));
       byte[] event = ByteBuffer.wrap(randomBytes(300)).putLong(beganUs).array();
       order.status = randomBytes(200);
-      var batch = new Batch().expectAbsent(claim).expectUnchanged(order.key, found).put(claim, randomBytes(60), TTL);
-      if (++order.state == STATES) { batch.put(order.key, order.status, TTL); } else { batch.put(order.key, order.status); }
+      var batch =
+          new Batch()
+              .expectAbsent(claim)
+              .expectUnchanged(order.key, found)
+              .put(claim, randomBytes(60), TTL);
+      if (++order.state == STATES) {
+        batch.put(order.key, order.status, TTL);
+      } else {
+        batch.put(order.key, order.status);
+      }
       batch.append(stream, Event.of(order.merchant, event));
       boolean isRepeated = ThreadLocalRandom.current().nextInt(100) == 0;
-      if (isRepeated) { batch.withId(client.generateId(batch)); }
-      return client.commitAsync(batch).thenCompose(first -> {
-        tally.add(event, first.events().get(0).partition(), first.events().get(0).offset());
-        tally.note(nowUs() - beganUs);
-        order.version = first.writes().get(1).version().orElseThrow();
-        if (!isRepeated) { return CompletableFuture.completedFuture(null); }
-        return client.commitAsync(batch).thenAccept(second ->
-            check(first.writes().equals(second.writes()) && first.events().equals(second.events()), "a batch that was sent again got another receipt"));
-      });
+      if (isRepeated) {
+        batch.withId(client.generateId(batch));
+      }
+      return client
+          .commitAsync(batch)
+          .thenCompose(
+              first -> {
+                tally.add(event, first.events().get(0).partition(), first.events().get(0).offset());
+                tally.note(nowUs() - beganUs);
+                order.version = first.writes().get(1).version().orElseThrow();
+                if (!isRepeated) {
+                  return CompletableFuture.completedFuture(null);
+                }
+                return client
+                    .commitAsync(batch)
+                    .thenAccept(
+                        second ->
+                            check(
+                                first.writes().equals(second.writes())
+                                    && first.events().equals(second.events()),
+                                "a batch that was sent again got another receipt"));
+              });
     }
   }
 
@@ -168,7 +232,9 @@ final class Orders {
       digest += (checksum.getValue() + partition) * (offset + 1);
     }
 
-    void note(long latencyUs) { latenciesUs.add(latencyUs); }
+    void note(long latencyUs) {
+      latenciesUs.add(latencyUs);
+    }
 
     void merge(Tally other) {
       events += other.events;
@@ -182,7 +248,9 @@ final class Orders {
     }
   }
 
-  private long nowUs() { return (System.nanoTime() - origin) / 1000; }
+  private long nowUs() {
+    return (System.nanoTime() - origin) / 1000;
+  }
 
   private static byte[] randomBytes(int count) {
     var bytes = new byte[count];
@@ -191,6 +259,8 @@ final class Orders {
   }
 
   private static void check(boolean holds, String otherwise) {
-    if (!holds) { throw new IllegalStateException(otherwise); }
+    if (!holds) {
+      throw new IllegalStateException(otherwise);
+    }
   }
 }

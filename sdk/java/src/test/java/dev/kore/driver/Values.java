@@ -32,22 +32,34 @@ public final class Values {
 
   private Values() {}
 
-  static boolean has(JsonObject object, String field) { return object.has(field) && !object.get(field).isJsonNull(); }
+  static boolean has(JsonObject object, String field) {
+    return object.has(field) && !object.get(field).isJsonNull();
+  }
 
-  static String text(JsonObject object, String field) { return has(object, field) ? object.get(field).getAsString() : null; }
+  static String text(JsonObject object, String field) {
+    return has(object, field) ? object.get(field).getAsString() : null;
+  }
 
-  static long number(JsonObject object, String field) { return object.get(field).getAsLong(); }
+  static long number(JsonObject object, String field) {
+    return object.get(field).getAsLong();
+  }
 
-  static Duration millis(JsonObject object, String field) { return Duration.ofMillis(number(object, field)); }
+  static Duration millis(JsonObject object, String field) {
+    return Duration.ofMillis(number(object, field));
+  }
 
   public static List<JsonObject> list(JsonObject object, String field) {
-    return has(object, field) ? object.getAsJsonArray(field).asList().stream().map(JsonElement::getAsJsonObject).toList() : List.of();
+    return has(object, field)
+        ? object.getAsJsonArray(field).asList().stream().map(JsonElement::getAsJsonObject).toList()
+        : List.of();
   }
 
   /** Takes names and values in turn. A null value is left out. */
   static Map<String, Object> object(Object... pairs) {
     var object = new HashMap<String, Object>();
-    for (int i = 0; i < pairs.length; i += 2) { object.put((String) pairs[i], pairs[i + 1]); }
+    for (int i = 0; i < pairs.length; i += 2) {
+      object.put((String) pairs[i], pairs[i + 1]);
+    }
     return object;
   }
 
@@ -57,12 +69,16 @@ public final class Values {
   }
 
   static RequestId id(JsonObject json) {
-    return has(json, "generated") ? RequestId.parse(text(json, "generated")) : RequestId.chosen(text(json, "chosen"), millis(json, "keep_ms"));
+    return has(json, "generated")
+        ? RequestId.parse(text(json, "generated"))
+        : RequestId.chosen(text(json, "chosen"), millis(json, "keep_ms"));
   }
 
   public static Batch batch(JsonObject json) {
     var batch = new Batch();
-    if (has(json, "id")) { batch.withId(id(json.getAsJsonObject("id"))); }
+    if (has(json, "id")) {
+      batch.withId(id(json.getAsJsonObject("id")));
+    }
     for (JsonObject it : list(json, "conditions")) {
       Key key = has(it, "key") ? key(it.getAsJsonObject("key")) : null;
       switch (text(it, "kind")) {
@@ -70,15 +86,23 @@ public final class Values {
         case "present" -> batch.expectPresent(key);
         case "version" -> batch.expectVersion(key, number(it, "version"));
         case "value" -> batch.expectValue(key, text(it, "value"));
-        default -> batch.expectNextOffset(text(it, "stream"), (int) number(it, "partition"), number(it, "offset"));
+        default ->
+            batch.expectNextOffset(
+                text(it, "stream"), (int) number(it, "partition"), number(it, "offset"));
       }
     }
     list(json, "reads").forEach(it -> batch.read(key(it)));
     list(json, "writes").forEach(it -> write(batch, it));
     for (JsonObject it : list(json, "events")) {
       Event event = Event.of(text(it, "key"), text(it, "value"));
-      for (JsonObject header : list(it, "headers")) { event = event.withHeader(text(header, "name"), text(header, "value")); }
-      if (has(it, "partition")) { batch.append(text(it, "stream"), (int) number(it, "partition"), event); } else { batch.append(text(it, "stream"), event); }
+      for (JsonObject header : list(it, "headers")) {
+        event = event.withHeader(text(header, "name"), text(header, "value"));
+      }
+      if (has(it, "partition")) {
+        batch.append(text(it, "stream"), (int) number(it, "partition"), event);
+      } else {
+        batch.append(text(it, "stream"), event);
+      }
     }
     return batch;
   }
@@ -87,43 +111,105 @@ public final class Values {
     Key key = key(it.getAsJsonObject("key"));
     var bounds = new Bounds(bound(it, "floor"), bound(it, "ceiling"));
     return switch (text(it, "kind")) {
-      case "put" -> has(it, "ttl_ms") ? batch.put(key, text(it, "value"), millis(it, "ttl_ms")) : batch.put(key, text(it, "value"));
+      case "put" ->
+          has(it, "ttl_ms")
+              ? batch.put(key, text(it, "value"), millis(it, "ttl_ms"))
+              : batch.put(key, text(it, "value"));
       case "delete" -> batch.delete(key);
-      default -> has(it, "escrow") && it.get("escrow").getAsBoolean() ? batch.addEscrow(key, number(it, "delta"), bounds) : batch.add(key, number(it, "delta"), bounds);
+      default ->
+          has(it, "escrow") && it.get("escrow").getAsBoolean()
+              ? batch.addEscrow(key, number(it, "delta"), bounds)
+              : batch.add(key, number(it, "delta"), bounds);
     };
   }
 
-  private static OptionalLong bound(JsonObject json, String field) { return has(json, field) ? OptionalLong.of(number(json, field)) : OptionalLong.empty(); }
+  private static OptionalLong bound(JsonObject json, String field) {
+    return has(json, field) ? OptionalLong.of(number(json, field)) : OptionalLong.empty();
+  }
 
-  private static Long orNull(OptionalLong number) { return number.isPresent() ? number.getAsLong() : null; }
+  private static Long orNull(OptionalLong number) {
+    return number.isPresent() ? number.getAsLong() : null;
+  }
 
-  static Object of(Optional<Row> row) { return row.map(it -> object("value", it.text(), "version", it.version())).orElse(null); }
+  static Object of(Optional<Row> row) {
+    return row.map(it -> object("value", it.text(), "version", it.version())).orElse(null);
+  }
 
   public static Object of(Receipt receipt) {
-    return object("replayed", receipt.replayed() ? true : null,
-        "reads", receipt.reads().stream().map(Values::of).toList(),
-        "writes", receipt.writes().stream().map(it -> object("version", orNull(it.version()), "sum", orNull(it.sum()))).toList(),
-        "events", receipt.events().stream().map(it -> object("partition", it.partition(), "offset", it.offset())).toList());
+    return object(
+        "replayed",
+        receipt.replayed() ? true : null,
+        "reads",
+        receipt.reads().stream().map(Values::of).toList(),
+        "writes",
+        receipt.writes().stream()
+            .map(it -> object("version", orNull(it.version()), "sum", orNull(it.sum())))
+            .toList(),
+        "events",
+        receipt.events().stream()
+            .map(it -> object("partition", it.partition(), "offset", it.offset()))
+            .toList());
   }
 
   public static Object of(StreamRecord record) {
     Event event = record.event();
-    return object("partition", record.partition(), "offset", record.offset(), "time_ms", record.time().toEpochMilli(),
-        "key", event.keyText(), "value", event.text(),
-        "headers", event.headers().stream().map(it -> object("name", it.name(), "value", it.text())).toList());
+    return object(
+        "partition",
+        record.partition(),
+        "offset",
+        record.offset(),
+        "time_ms",
+        record.time().toEpochMilli(),
+        "key",
+        event.keyText(),
+        "value",
+        event.text(),
+        "headers",
+        event.headers().stream().map(it -> object("name", it.name(), "value", it.text())).toList());
   }
 
   public static Object of(Throwable failure) {
     if (!(failure instanceof KoreException known)) {
-      return object("kind", failure instanceof UnsupportedOperationException ? "unsupported" : "other", "reason", "error", "message", failure.toString());
+      return object(
+          "kind",
+          failure instanceof UnsupportedOperationException ? "unsupported" : "other",
+          "reason",
+          "error",
+          "message",
+          failure.toString());
     }
-    var error = object("reason", known.reason().name().toLowerCase(Locale.ROOT), "message", known.getMessage());
-    error.put("kind", known instanceof AbortedException ? "aborted" : known instanceof NotAttemptedException ? "not_attempted" : "unknown");
+    var error =
+        object(
+            "reason",
+            known.reason().name().toLowerCase(Locale.ROOT),
+            "message",
+            known.getMessage());
+    error.put(
+        "kind",
+        known instanceof AbortedException
+            ? "aborted"
+            : known instanceof NotAttemptedException ? "not_attempted" : "unknown");
     if (known instanceof AbortedException it) {
-      error.putAll(object("index", it.index() < 0 ? null : it.index(), "current", orNull(it.current()), "version", orNull(it.foundVersion()),
-          "offset", orNull(it.foundNextOffset()), "value", it.foundValue().map(value -> new String(value, UTF_8)).orElse(null), "replayed", it.replayed() ? true : null));
+      error.putAll(
+          object(
+              "index",
+              it.index() < 0 ? null : it.index(),
+              "current",
+              orNull(it.current()),
+              "version",
+              orNull(it.foundVersion()),
+              "offset",
+              orNull(it.foundNextOffset()),
+              "value",
+              it.foundValue().map(value -> new String(value, UTF_8)).orElse(null),
+              "replayed",
+              it.replayed() ? true : null));
       if (it.reason() == Reason.CONDITION_FAILED) {
-        error.put("found", it.foundNextOffset().isPresent() ? "next_offset" : it.foundVersion().isPresent() ? "present" : "absent");
+        error.put(
+            "found",
+            it.foundNextOffset().isPresent()
+                ? "next_offset"
+                : it.foundVersion().isPresent() ? "present" : "absent");
       }
     }
     return error;
