@@ -282,6 +282,7 @@ public final class GroupConsumer implements AutoCloseable {
       }
       pages = subscriptions == null ? List.of() : subscriptions.take();
     } catch (RuntimeException e) {
+      stopReading();
       restartReading();
       throw e;
     }
@@ -327,29 +328,43 @@ public final class GroupConsumer implements AutoCloseable {
     committer.noteApplied(latest);
   }
 
+  private void stopFetching() {
+    if (starts != null) {
+      starts.cancel(false);
+    }
+    starts = null;
+  }
+
   private void stopReading() {
     if (subscriptions != null) {
       subscriptions.close();
     }
-    if (starts != null) {
-      starts.cancel(false);
-    }
+    stopFetching();
     subscriptions = null;
-    starts = null;
     damage = null;
     buffered.clear();
     delivered = 0;
   }
 
-  /** Discards all that has not been delivered, and reads on from the positions. */
+  /**
+   * Reads on from the positions. It discards what has been read ahead only of the partitions that
+   * have changed.
+   */
   private void restartReading() {
-    stopReading();
     if (isClosed) {
       return;
     }
+    Set<Integer> kept = owned.revalidate();
     Map<Integer, Start> from = owned.positions();
-    if (!from.isEmpty()) {
-      subscriptions = new Subscriptions(router, stream, from, ready);
+    if (!kept.isEmpty()
+        && damage == null
+        && subscriptions != null
+        && subscriptions.update(kept, from)) {
+      buffered.subList(delivered, buffered.size()).removeIf(it -> !kept.contains(it.partition()));
+      stopFetching();
+    } else {
+      stopReading();
+      subscriptions = from.isEmpty() ? null : new Subscriptions(router, stream, from, ready);
     }
     Map<Integer, Integer> generations = owned.uninitialized();
     if (!generations.isEmpty()) {

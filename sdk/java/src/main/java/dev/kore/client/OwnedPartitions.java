@@ -4,9 +4,11 @@ import dev.kore.proto.v1.PartitionCommit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -26,6 +28,9 @@ final class OwnedPartitions {
     long committed;
     Start next;
     boolean isPaused;
+
+    /** Set while what has been read ahead continues from {@link #next}. */
+    boolean isReadAheadValid;
 
     /** Takes effect once the partition has been initialized. */
     Long deferredSeek;
@@ -75,6 +80,7 @@ final class OwnedPartitions {
             return;
           }
           owned.isInitialized = true;
+          owned.isReadAheadValid = false;
           owned.committed = committed.getOrDefault(partition, 0L);
           owned.next =
               committed.containsKey(partition) ? Start.atOffset(owned.committed) : Start.OLDEST;
@@ -95,6 +101,23 @@ final class OwnedPartitions {
           }
         });
     return positions;
+  }
+
+  /**
+   * Returns the partitions whose read-ahead may be kept. The caller then reads the other {@link
+   * #positions} anew.
+   */
+  Set<Integer> revalidate() {
+    var kept = new HashSet<Integer>();
+    partitions.forEach(
+        (partition, owned) -> {
+          boolean isWanted = owned.isInitialized && !owned.isPaused;
+          if (isWanted && owned.isReadAheadValid) {
+            kept.add(partition);
+          }
+          owned.isReadAheadValid = isWanted;
+        });
+    return kept;
   }
 
   /** Records that the application has been given the partition's events before the offset. */
@@ -118,6 +141,7 @@ final class OwnedPartitions {
   /** Moves the position in an owned partition, and with it the offset that the next commit has. */
   void seek(int partition, long offset) {
     Owned owned = partitions.get(partition);
+    owned.isReadAheadValid = false;
     PartitionCommit commit = uncommitted.get(partition);
     if (!owned.isInitialized || isCommitPending && commit != null) {
       owned.isInitialized = false;

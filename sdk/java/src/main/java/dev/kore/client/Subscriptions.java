@@ -89,14 +89,41 @@ final class Subscriptions {
     this.router = router;
     this.stream = stream;
     this.ready = ready;
-    from.forEach(
-        (partition, start) -> {
-          var cursor = new Cursor();
-          cursor.partition = partition;
-          cursor.next = start;
-          cursors.put(partition, cursor);
-        });
+    from.forEach(this::add);
     schedule(0);
+  }
+
+  /**
+   * Keeps the cursors and pages of some partitions, and starts the other partitions of {@code from}
+   * anew. Returns false, and does nothing, if it has failed.
+   */
+  synchronized boolean update(Set<Integer> kept, Map<Integer, Start> from) {
+    if (failure != null) {
+      return false;
+    }
+    for (Cursor cursor : cursors.values()) {
+      // A node cannot be told to stop one partition, so its others are subscribed again.
+      if (!kept.contains(cursor.partition) && cursor.subscription != null) {
+        drop(cursor.subscription);
+      }
+    }
+    cursors.keySet().retainAll(kept);
+    queued.removeIf(page -> !kept.contains(page.getPartition()));
+    queuedBytes = queued.stream().mapToInt(Subscriptions::size).sum();
+    notifyAll();
+    from.forEach(this::add);
+    return true;
+  }
+
+  private void add(int partition, Start start) {
+    var cursor = new Cursor();
+    cursor.partition = partition;
+    cursor.next = start;
+    cursors.putIfAbsent(partition, cursor);
+  }
+
+  private static int size(Page page) {
+    return page.getBatches().size() + PAGE_OVERHEAD_BYTES;
   }
 
   /**
@@ -265,7 +292,7 @@ final class Subscriptions {
       } else {
         cursor.next = Start.atOffset(page.getNextOffset());
         queued.add(page);
-        queuedBytes += page.getBatches().size() + PAGE_OVERHEAD_BYTES;
+        queuedBytes += size(page);
       }
     }
     if (!queued.isEmpty()) {

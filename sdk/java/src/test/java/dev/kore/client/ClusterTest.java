@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -214,6 +215,47 @@ class ClusterTest {
       consumer.commit(new Batch());
       assertEquals(3, client.committedOffsets(name, name).get(0));
       assertEquals(0, client.committedOffsets(name, name).getOrDefault(1, 0L));
+    }
+  }
+
+  /**
+   * Small polls leave events read ahead, which a change to one partition must neither lose nor
+   * repeat in another.
+   */
+  @Test
+  void randomPausesAndSeeksKeepEveryPosition() throws InterruptedException {
+    int count = 400;
+    var values = IntStream.range(0, count).mapToObj(Integer::toString).toArray(String[]::new);
+    publish(0, values);
+    publish(1, values);
+    var random = new Random(1);
+    var next = new long[2];
+    var isPaused = new boolean[2];
+    try (GroupConsumer consumer = client.join(new GroupConfig(name, name).maxPollRecords(7))) {
+      for (int step = 0; step < 150; step++) {
+        int partition = random.nextInt(2);
+        boolean hasMore = IntStream.range(0, 2).anyMatch(it -> !isPaused[it] && next[it] < count);
+        switch (consumer.partitions().size() < 2 ? -1 : random.nextInt(8)) {
+          case 0 -> {
+            consumer.pause(List.of(partition));
+            isPaused[partition] = true;
+          }
+          case 1, 2 -> {
+            consumer.resume(List.of(partition));
+            isPaused[partition] = false;
+          }
+          case 3 ->
+              next[partition] = consumer.seek(partition, Start.atOffset(random.nextInt(count)));
+          default -> {
+            var records = consumer.poll(hasMore ? PATIENCE : Duration.ZERO);
+            assertEquals(hasMore, !records.isEmpty());
+            for (StreamRecord it : records) {
+              assertFalse(isPaused[it.partition()]);
+              assertEquals(next[it.partition()]++, it.offset());
+            }
+          }
+        }
+      }
     }
   }
 

@@ -201,9 +201,7 @@ public final class Values {
               "offset",
               orNull(it.foundNextOffset()),
               "value",
-              it.foundValue().map(value -> new String(value, UTF_8)).orElse(null),
-              "replayed",
-              it.replayed() ? true : null));
+              it.foundValue().map(value -> new String(value, UTF_8)).orElse(null)));
       if (it.reason() == Reason.CONDITION_FAILED) {
         error.put(
             "found",
