@@ -123,7 +123,7 @@ public final class Batch {
    * suits a balance that many batches change at once.
    */
   public Batch addEscrow(Key key, long delta, Bounds bounds) {
-    return write(key, Write.newBuilder().setAdd(bounded(delta, bounds) /*ESCROW*/));
+    return write(key, Write.newBuilder().setAdd(bounded(delta, bounds).setEscrow(true)));
   }
 
   /** Publishes an event on the stream partition of its key. */
