@@ -28,7 +28,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 @EnabledIfEnvironmentVariable(named = "KORE_BIN", matches = ".+")
 @Timeout(240)
 class ClusterTest {
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private KoreClient client;
 
@@ -57,7 +57,7 @@ class ClusterTest {
   private static List<String> take(GroupConsumer consumer, int count) throws InterruptedException {
     var values = new ArrayList<String>();
     while (values.size() < count) {
-      consumer.poll(PATIENCE).forEach(it -> values.add(it.event().text()));
+      consumer.poll(TIMEOUT).forEach(it -> values.add(it.event().text()));
     }
     return values;
   }
@@ -156,7 +156,7 @@ class ClusterTest {
         GroupConsumer consumer = client.join(new GroupConfig(name, name))) {
       var grow = AlterClusterRequest.AlterStream.newBuilder().setName(name).setPartitions(7);
       Metadata.change(
-          admin.router, AlterClusterRequest.newBuilder().setAlterStream(grow), PATIENCE.toNanos());
+          admin.router, AlterClusterRequest.newBuilder().setAlterStream(grow), TIMEOUT.toNanos());
       IntStream.range(0, 30).forEach(i -> client.append(name, Event.of("k" + i, "v")));
       publish(6, "last");
       assertTrue(take(consumer, 31).contains("last"));
@@ -187,7 +187,7 @@ class ClusterTest {
     var changes = new ArrayList<Change>();
     try (Tail tail = client.tail("timers.changes", Start.OLDEST)) {
       while (changes.size() < 2) {
-        tail.poll(PATIENCE)
+        tail.poll(TIMEOUT)
             .forEach(it -> changes.add(Change.parse("timers", it.event()).orElseThrow()));
       }
     }
@@ -247,7 +247,7 @@ class ClusterTest {
           case 3 ->
               next[partition] = consumer.seek(partition, Start.atOffset(random.nextInt(count)));
           default -> {
-            var records = consumer.poll(hasMore ? PATIENCE : Duration.ZERO);
+            var records = consumer.poll(hasMore ? TIMEOUT : Duration.ZERO);
             assertEquals(hasMore, !records.isEmpty());
             for (StreamRecord it : records) {
               assertFalse(isPaused[it.partition()]);
@@ -340,7 +340,7 @@ class ClusterTest {
     assertEquals("15", client.get(sum).orElseThrow().text());
     assertEquals(1, client.endOffset(name + ".dead", 0));
     try (Tail tail = client.tail(name + ".dead", Start.OLDEST)) {
-      Event letter = tail.poll(PATIENCE).get(0).event();
+      Event letter = tail.poll(TIMEOUT).get(0).event();
       assertEquals("bad", letter.text());
       assertEquals(
           List.of(name, "0", "1", name, "3"),

@@ -21,7 +21,7 @@ import java.util.function.BooleanSupplier;
  */
 final class LocalCluster {
   /** It is for a small, busy machine. No test asserts a speed. */
-  static final Duration PATIENCE = Duration.ofMinutes(1);
+  static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   static final List<String> SERVERS = start();
 
@@ -84,7 +84,7 @@ final class LocalCluster {
           try {
             connected.set(
                 KoreClient.connect(
-                    new ClientConfig().servers(SERVERS.toArray(String[]::new)).timeout(PATIENCE)));
+                    new ClientConfig().servers(SERVERS.toArray(String[]::new)).timeout(TIMEOUT)));
           } catch (NotAttemptedException starting) {
             return false;
           }
@@ -94,7 +94,7 @@ final class LocalCluster {
   }
 
   static void eventually(String what, BooleanSupplier holds) {
-    for (long deadline = Time.now() + PATIENCE.toNanos();
+    for (long deadline = Time.now() + TIMEOUT.toNanos();
         !holds.getAsBoolean();
         LockSupport.parkNanos(20 * Time.MS)) {
       assertTrue(Time.now() < deadline, "gave up waiting until " + what);
