@@ -1,0 +1,232 @@
+//! The faults. Each stays within what `docs/guarantees.md` assumes: at most one node has forgotten
+//! anything at a time. After each, the cluster must become healthy with no operator.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use clap::ValueEnum;
+use kore_client::Client;
+use rand::seq::SliceRandom;
+use rand::{Rng, rngs::StdRng};
+
+use crate::cluster::{Cluster, NODES, SPARE};
+use crate::history::{Outage, SECOND, now};
+use crate::load::Load;
+use crate::readback::replicas;
+use crate::recorder::STREAM;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Fault {
+    Kill,
+    KillAll,
+    /// Kills two or three nodes, so that some partitions have no majority.
+    KillMajority,
+    Pause,
+    /// Pauses nodes in turn, each for about an election timeout.
+    Stutter,
+    /// Cuts one or two nodes off from their peers, but not from clients.
+    Cut,
+    OneWayCut,
+    /// Resets connections in the middle of their traffic, and drops packets.
+    Resets,
+    NewAddress,
+    /// Stops and starts two nodes cleanly while a third is dead.
+    StopWhileDown,
+    OldDisk,
+    /// Gives a node an old disk while one replica is behind and the other is dead.
+    OldDiskTrap,
+    /// The same with a disk from a clean stop, on which peers rely more.
+    CleanDiskTrap,
+    EmptyDisk,
+    Clone,
+    /// Starts a clone while the original is cut off with another node, and still serves clients.
+    CloneAcrossCut,
+}
+
+pub struct Stage<'a> {
+    pub cluster: &'a mut Cluster,
+    pub admin: &'a Client,
+    pub load: &'a Load,
+    pub random: StdRng,
+}
+
+impl Stage<'_> {
+    pub async fn play(&mut self, fault: Fault) -> Result<()> {
+        let hosts = self.victims()?;
+        println!(
+            "{} {fault:?} {hosts:?}",
+            humantime::format_rfc3339_millis(std::time::SystemTime::now())
+        );
+        self.load.recorder.0.lock().faults.push((now(), format!("{fault:?}")));
+        self.inject(fault, &hosts).await?;
+        self.cluster.heal()?;
+        (0..NODES).try_for_each(|host| self.cluster.start(host))?;
+        await_health(self.admin).await?;
+        self.wait(300..1200).await;
+        for host in 0..NODES {
+            ensure!(self.cluster.is_running(host), "host {host} stopped by itself");
+        }
+        Ok(())
+    }
+
+    /// All hosts in a random order. The first three hold one partition, which as often as not is
+    /// the hot one.
+    fn victims(&mut self) -> Result<Vec<usize>> {
+        let partition = self.random.random_range(0..2 * self.load.partitions);
+        let mut hosts = self.holders(partition.saturating_sub(self.load.partitions))?;
+        hosts.shuffle(&mut self.random);
+        hosts.extend(Vec::from_iter((0..NODES).filter(|it| !hosts.contains(it))));
+        Ok(hosts)
+    }
+
+    fn holders(&self, partition: u32) -> Result<Vec<usize>> {
+        let (map, nodes) = (self.admin.map(), replicas(self.admin, STREAM, partition)?);
+        let node = |host| map.node_at(&self.cluster.address(host));
+        Ok((0..NODES).filter(|it| node(*it).is_some_and(|it| nodes.contains(&it))).collect())
+    }
+
+    async fn wait(&mut self, millis: std::ops::Range<u64>) {
+        tokio::time::sleep(Duration::from_millis(self.random.random_range(millis))).await;
+    }
+
+    async fn inject(&mut self, fault: Fault, hosts: &[usize]) -> Result<()> {
+        let (a, b, c) = (hosts[0], hosts[1], hosts[2]);
+        let old = self.cluster.dir.join("old-disk");
+        match fault {
+            Fault::Kill => self.cluster.kill(&[a]),
+            Fault::KillAll => self.cluster.kill(hosts),
+            Fault::KillMajority => {
+                let count = self.random.random_range(2..=3);
+                self.outage(&hosts[..count]).await?;
+            }
+            Fault::Pause => self.pause(a, 1500..4000).await?,
+            Fault::Stutter => {
+                for &host in hosts.iter().cycle().take(8) {
+                    self.pause(host, 100..900).await?;
+                }
+            }
+            Fault::Cut => {
+                self.cluster.isolate(&hosts[..self.random.random_range(1..=2)])?;
+                self.wait(1500..3000).await;
+            }
+            Fault::OneWayCut => {
+                self.cluster.block(a, b)?;
+                self.cluster.block(a, c)?;
+                self.cluster.block(hosts[3], a)?;
+                self.wait(1500..3000).await;
+            }
+            Fault::Resets => {
+                let some = "tcp flags & psh != 0 numgen random mod 300";
+                for &host in hosts {
+                    self.cluster.filter(host, &format!("{some} < 1 reject with tcp reset"))?;
+                    self.cluster.filter(host, &format!("{some} < 6 drop"))?;
+                }
+                self.wait(2000..4000).await;
+            }
+            Fault::NewAddress => {
+                self.cluster.stop(a).await?;
+                self.cluster.change_address(a);
+            }
+            Fault::StopWhileDown => self.stop_while_down(a, &[b, c]).await?,
+            Fault::OldDisk => {
+                self.cluster.snapshot(a, &old)?;
+                self.wait(500..2000).await;
+                self.cluster.kill(&[a]);
+                self.cluster.replace_disk(a, Some(&old))?;
+            }
+            Fault::OldDiskTrap | Fault::CleanDiskTrap => self.trap(fault, [a, b, c]).await?,
+            Fault::EmptyDisk => {
+                self.cluster.kill(&[a]);
+                self.cluster.replace_disk(a, None)?;
+            }
+            Fault::Clone | Fault::CloneAcrossCut => {
+                self.cluster.snapshot(a, &self.cluster.disk(SPARE))?;
+                if fault == Fault::CloneAcrossCut {
+                    self.cluster.isolate(&[a, b])?;
+                }
+                self.cluster.start(SPARE)?;
+                self.wait(4000..6000).await;
+                self.cluster.heal()?;
+                self.wait(1000..2000).await;
+                // If the clone took over, the original's disk is now an old copy.
+                self.cluster.kill(&[SPARE, a]);
+            }
+        }
+        self.wait(0..1500).await;
+        Ok(())
+    }
+
+    async fn pause(&mut self, host: usize, millis: std::ops::Range<u64>) -> Result<()> {
+        self.cluster.signal(host, "STOP")?;
+        self.wait(millis).await;
+        self.cluster.signal(host, "CONT")
+    }
+
+    async fn outage(&mut self, dead: &[usize]) -> Result<()> {
+        let mut partitions = Vec::new();
+        for partition in 0..self.load.partitions {
+            if self.holders(partition)?.iter().filter(|it| dead.contains(it)).count() >= 2 {
+                partitions.push(partition);
+            }
+        }
+        self.cluster.kill(dead);
+        let start = now();
+        self.wait(3000..4000).await;
+        self.load.recorder.0.lock().outages.push(Outage { start, end: now(), partitions });
+        Ok(())
+    }
+
+    /// Every partition must serve again while the dead node is still dead.
+    async fn stop_while_down(&mut self, dead: usize, others: &[usize]) -> Result<()> {
+        self.cluster.kill(&[dead]);
+        self.wait(2000..3000).await;
+        for &host in others {
+            self.cluster.stop(host).await?;
+            self.cluster.start(host)?;
+            let patient = self.admin.with_timeout(Duration::from_secs(30));
+            for partition in (0..self.load.partitions).map(kore_client::StreamPartition) {
+                if let Err(error) = patient.end_offset(STREAM, partition).await {
+                    bail!("partition {partition} waits after host {host}'s clean stop: {error}");
+                }
+            }
+            self.wait(1000..2000).await;
+        }
+        Ok(())
+    }
+
+    /// `behind` misses writes that only `forgetful` and `witness` have. Then the first two are a
+    /// majority that lacks them, and must not serve.
+    async fn trap(&mut self, fault: Fault, [forgetful, behind, witness]: [usize; 3]) -> Result<()> {
+        let old = self.cluster.dir.join("old-disk");
+        if fault == Fault::CleanDiskTrap {
+            self.cluster.isolate(&[behind])?;
+            self.wait(1000..1500).await;
+            self.cluster.stop(forgetful).await?;
+            crate::cluster::shell(&format!("cp -a {:?} {old:?}", self.cluster.disk(forgetful)))?;
+            self.cluster.start(forgetful)?;
+            self.wait(4000..5000).await;
+        } else {
+            self.cluster.snapshot(forgetful, &old)?;
+            self.cluster.isolate(&[behind])?;
+            self.wait(2000..3000).await;
+        }
+        self.cluster.kill(&[forgetful, witness]);
+        self.cluster.replace_disk(forgetful, Some(&old))?;
+        self.cluster.heal()?;
+        self.cluster.start(forgetful)?;
+        self.wait(4000..5000).await;
+        Ok(())
+    }
+}
+
+/// Waits until the cluster has said three times running that any node may be stopped.
+pub async fn await_health(admin: &Client) -> Result<()> {
+    let (deadline, mut streak) = (now() + 90 * SECOND, 0);
+    while streak < 3 {
+        let health = admin.status().await.health();
+        streak = if health.can_stop_any_node() { streak + 1 } else { 0 };
+        ensure!(streak > 0 || now() < deadline, "unhealthy after 90 s: {:?}", health.problems);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    Ok(())
+}
