@@ -8,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use kore_disk_faults::PowerCuts;
 use tokio::time::sleep;
 
 pub const NODES: usize = 5;
@@ -28,6 +29,8 @@ struct Host {
     process: Option<Child>,
     /// Each host has two addresses, and listens on one.
     uses_second_address: bool,
+    /// What it has synced, if a kill is to lose the rest.
+    power_cuts: Option<PowerCuts>,
 }
 
 pub fn shell(script: &str) -> Result<String> {
@@ -68,6 +71,13 @@ impl Cluster {
         Ok(Self { kore: kore.into(), dir: dir.into(), is_secured, flags, hosts, is_founded: false })
     }
 
+    pub fn lose_unsynced_writes(&mut self) -> Result<()> {
+        for host in &mut self.hosts {
+            host.power_cuts = Some(PowerCuts::new()?);
+        }
+        Ok(())
+    }
+
     pub fn found(&mut self) -> Result<()> {
         (0..NODES).try_for_each(|host| self.start(host))?;
         self.is_founded = true;
@@ -103,6 +113,7 @@ impl Cluster {
         command.arg(format!("--shards={}", rand::random_range(1..=3)));
         command.arg(format!("--fsync-delay={}ms", [0, 0, 1, 15][rand::random_range(0..4)]));
         command.args(self.is_founded.then_some("--join-only"));
+        command.envs(self.hosts[host].power_cuts.iter().flat_map(PowerCuts::env));
         match self.is_secured {
             true => command.arg("--certs").arg(self.dir.join("certs").join(ip(host, false))),
             false => command.arg("--insecure"),
@@ -126,6 +137,11 @@ impl Cluster {
             Vec::from_iter(hosts.iter().filter_map(|it| self.hosts[*it].process.take()));
         killed.iter_mut().for_each(|it| _ = it.kill());
         killed.iter_mut().for_each(|it| _ = it.wait());
+        for &host in hosts.iter().filter(|it| self.disk(**it).exists()) {
+            if let Some(power_cuts) = &self.hosts[host].power_cuts {
+                power_cuts.cut(&self.disk(host)).expect("the records of syncs can be read");
+            }
+        }
     }
 
     pub async fn stop(&mut self, host: usize) -> Result<()> {

@@ -43,6 +43,13 @@ pub enum Fault {
     CloneAcrossCut,
 }
 
+impl Fault {
+    pub fn swaps_a_disk(self) -> bool {
+        use Fault::*;
+        matches!(self, OldDisk | OldDiskTrap | CleanDiskTrap | EmptyDisk | Clone | CloneAcrossCut)
+    }
+}
+
 pub struct Stage<'a> {
     pub cluster: &'a mut Cluster,
     pub admin: &'a Client,

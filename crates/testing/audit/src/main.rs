@@ -23,6 +23,7 @@ use kore_client::{Client, ClientBuilder};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
+use tokio::time::sleep;
 
 use crate::cluster::{Cluster, SPARE, shell};
 use crate::faults::{Fault, Stage, await_health};
@@ -75,6 +76,9 @@ struct Run {
     /// Use TLS and users, and add an intruder
     #[arg(long)]
     secured: bool,
+    /// Make every kill a power cut, and leave out the faults that copy or empty a disk
+    #[arg(long)]
+    power_cuts: bool,
     /// The nodes' flag. The default gives every partition remote coordinators
     #[arg(long, default_value_t = 5)]
     hot_partition_rate: u32,
@@ -93,7 +97,7 @@ async fn main() -> Result<()> {
         Command::Record { servers, common } => {
             let builder = Client::builder().with_env()?;
             let running = load::start(&builder, &servers, common.writers).await?;
-            tokio::time::sleep(common.duration).await;
+            sleep(common.duration).await;
             await_health(running.load.client()).await?;
             conclude(running, &common.out).await
         }
@@ -115,6 +119,9 @@ impl Run {
         );
         let flags = flags.split(' ').map(String::from).collect();
         let mut cluster = Cluster::new(&kore, &dir, self.secured, flags)?;
+        if self.power_cuts {
+            cluster.lose_unsynced_writes()?;
+        }
         cluster.found()?;
         let (admin, running) = self.start_load(&cluster).await?;
 
@@ -125,6 +132,7 @@ impl Run {
         while played.is_ok() && began.elapsed() < self.common.duration {
             if round.is_empty() {
                 round = all.to_vec();
+                round.retain(|it| !(self.power_cuts && it.swaps_a_disk()));
                 round.shuffle(&mut stage.random);
             }
             played = stage.play(round.remove(0)).await;
@@ -145,7 +153,13 @@ impl Run {
             let builder = Client::builder().timeout(Duration::from_secs(30));
             Ok(builder.with_files(file("ca.crt"), file(&format!("{user}.token")))?)
         };
-        let admin = log_in("root")?.connect(&seeds).await?.with_timeout(Duration::from_secs(3));
+        let began = Instant::now();
+        let admin = loop {
+            match log_in("root")?.connect(&seeds).await {
+                Err(_) if began.elapsed().as_secs() < 60 => sleep(Duration::from_millis(200)).await,
+                connected => break connected?.with_timeout(Duration::from_secs(3)),
+            }
+        };
         await_health(&admin).await?;
         let users = [
             ("gateway", "'admin:table:audit' --grant 'admin:stream:audit-*' --grant read:cluster"),
