@@ -15,11 +15,13 @@ pub const NODES: usize = 5;
 /// The spare host, on which a clone of a node runs.
 pub const SPARE: usize = NODES;
 
+const FLAGS: &str =
+    "--partitions=12 --log-size=16MiB --fast-gets=on --no-pinning --kafka-listen=off";
+
 pub struct Cluster {
     pub kore: PathBuf,
     pub dir: PathBuf,
     pub is_secured: bool,
-    flags: Vec<String>,
     hosts: Vec<Host>,
     is_founded: bool,
 }
@@ -44,7 +46,7 @@ fn ip(host: usize, is_second: bool) -> String {
 }
 
 impl Cluster {
-    pub fn new(kore: &Path, dir: &Path, is_secured: bool, flags: Vec<String>) -> Result<Self> {
+    pub fn new(kore: &Path, dir: &Path, is_secured: bool) -> Result<Self> {
         shell(
             "mount -t tmpfs none /run; ip link set lo up; ip link add name hub type bridge
              ip address add 10.9.9.9/16 dev hub; ip link set hub up",
@@ -68,7 +70,7 @@ impl Cluster {
             shell(&format!("{kore:?} certs create {:?} {names}", dir.join("certs")))?;
         }
         let hosts = (0..=SPARE).map(|_| Host::default()).collect();
-        Ok(Self { kore: kore.into(), dir: dir.into(), is_secured, flags, hosts, is_founded: false })
+        Ok(Self { kore: kore.into(), dir: dir.into(), is_secured, hosts, is_founded: false })
     }
 
     pub fn lose_unsynced_writes(&mut self) -> Result<()> {
@@ -109,7 +111,10 @@ impl Cluster {
         let mut command = Command::new("ip");
         command.args(["netns", "exec", &format!("host{host}")]).arg(&self.kore).arg("serve");
         command.args(["--listen", &self.address(host), "--seeds", &self.seeds().join(",")]);
-        command.arg("--data-dir").arg(self.disk(host)).args(&self.flags);
+        command.arg("--data-dir").arg(self.disk(host)).args(FLAGS.split(' '));
+        // A hot partition coordinates for no other, so not all may be hot. On most hosts only the
+        // busiest is.
+        command.arg(format!("--hot-partition-rate={}", if host < 2 { 1 } else { 60 }));
         command.arg(format!("--shards={}", rand::random_range(1..=3)));
         command.arg(format!("--fsync-delay={}ms", [0, 0, 1, 15][rand::random_range(0..4)]));
         command.args(self.is_founded.then_some("--join-only"));

@@ -20,7 +20,8 @@ use crate::history::{
 };
 use crate::recorder::{CHANGES, Recorder, STREAM, TABLE, key, published};
 
-const REGISTERS: u64 = 60;
+const REGISTERS: u64 = 300;
+const TOTALS: u64 = 8;
 /// Clients that write. As many again only read, so that they are slow to hear of a new leader.
 const CLIENTS: usize = 4;
 
@@ -58,10 +59,10 @@ pub async fn start(builder: &ClientBuilder, seeds: &[String], writers: usize) ->
     ensure!(opened.is_committed(), "the accounts were not opened: {opened:?}");
 
     let mut running = Running { load, workers: JoinSet::new(), tails: JoinSet::new() };
-    for _ in 0..writers {
-        running.repeat(async |load| load.write().await);
+    for writer in 0..writers {
+        running.repeat(move |load| async move { load.write(writer).await });
     }
-    for reader in 0..writers / 2 {
+    for reader in 0..writers / 4 {
         running.repeat(move |load| async move { load.read(CLIENTS + reader % CLIENTS).await });
     }
     running.repeat(async |load| load.send_an_earlier_batch().await);
@@ -108,11 +109,12 @@ impl Load {
         &self.clients[random_range(0..CLIENTS)]
     }
 
-    async fn write(&self) {
-        match random_range(0..100) {
-            0..45 => self.pay().await,
-            45..65 => self.overwrite().await,
-            65..92 => self.transfer().await,
+    /// Each writer keeps to one kind of batch, so that contention for one kind slows no other.
+    async fn write(&self, writer: usize) {
+        match writer % 8 {
+            0..3 => self.pay().await,
+            3..5 => self.overwrite().await,
+            5..7 => self.transfer().await,
             _ => self.set_a_timer().await,
         }
     }
@@ -123,7 +125,7 @@ impl Load {
         let Some(row) = self.recorder.get(self.client(), order).await else { return };
         let claim = Cell::Claim(now() / 1000);
         let expects = vec![(claim, None), (order, row.map(|it| it.version))];
-        let total = (Cell::Total(random_range(0..2)), Edit::Add(1));
+        let total = (Cell::Total(random_range(0..TOTALS)), Edit::Add(1));
         let writes = vec![(claim, Edit::Put), (order, Edit::Put), total];
         self.submit(Op { expects, writes, events: self.events(), ..Op::default() }).await;
     }
@@ -212,12 +214,12 @@ impl Load {
     async fn read(&self, client: usize) {
         let client = &self.clients[client];
         let reads: Vec<Cell> = match random_range(0..100) {
-            0..70 => vec![register()],
-            70..73 => vec![Cell::Total(random_range(0..2))],
-            73..75 => vec![Cell::Account(random_range(0..ACCOUNTS))],
-            75..80 => vec![Cell::Claim(now() / 1000 - random_range(0..30))],
-            80..82 => (0..ACCOUNTS).map(Cell::Account).collect(),
-            82..88 => (0..4).map(|_| register()).collect(),
+            0..76 => vec![register()],
+            76 => vec![Cell::Total(random_range(0..TOTALS))],
+            77 => vec![Cell::Account(random_range(0..ACCOUNTS))],
+            78..84 => vec![Cell::Claim(now() / 1000 - random_range(0..30))],
+            84 if random_bool(0.3) => (0..ACCOUNTS).map(Cell::Account).collect(),
+            84..88 => (0..4).map(|_| register()).collect(),
             _ => return self.read_an_end_offset(client).await,
         };
         if let [cell] = reads[..] {
@@ -266,5 +268,5 @@ impl Load {
 
 /// A few registers take much of the load.
 fn register() -> Cell {
-    Cell::Register(random_range(0..if random_bool(0.2) { 4 } else { REGISTERS }))
+    Cell::Register(random_range(0..if random_bool(0.15) { 8 } else { REGISTERS }))
 }

@@ -53,8 +53,8 @@ enum Command {
 struct Common {
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// Concurrent writers. There are half as many readers
-    #[arg(long, default_value_t = 32)]
+    /// Concurrent writers. There are a quarter as many readers
+    #[arg(long, default_value_t = 64)]
     writers: usize,
     /// Where the history and the nodes' logs go
     #[arg(long, default_value = "target/audit")]
@@ -79,9 +79,6 @@ struct Run {
     /// Make every kill a power cut, and leave out the faults that copy or empty a disk
     #[arg(long)]
     power_cuts: bool,
-    /// The nodes' flag. The default gives every partition remote coordinators
-    #[arg(long, default_value_t = 5)]
-    hot_partition_rate: u32,
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -112,13 +109,7 @@ impl Run {
         fs::create_dir_all(&dir)?;
         println!("the history and the logs go to {}", dir.display());
         let kore = self.kore.clone().unwrap_or(env::current_exe()?.with_file_name("kore"));
-        let flags = format!(
-            "--partitions=12 --log-size=16MiB --fast-gets=on --hot-partition-rate={} \
-             --no-pinning --kafka-listen=off",
-            self.hot_partition_rate
-        );
-        let flags = flags.split(' ').map(String::from).collect();
-        let mut cluster = Cluster::new(&kore, &dir, self.secured, flags)?;
+        let mut cluster = Cluster::new(&kore, &dir, self.secured)?;
         if self.power_cuts {
             cluster.lose_unsynced_writes()?;
         }
