@@ -90,6 +90,12 @@ impl Cluster {
         format!("{}:7420", ip(host, self.hosts[host].uses_second_address))
     }
 
+    /// Every address at which a node or a clone may come to listen.
+    pub fn all_addresses() -> Vec<String> {
+        let hosts = (0..=SPARE).flat_map(|host| [ip(host, false), ip(host, true)]);
+        hosts.map(|ip| format!("{ip}:7420")).collect()
+    }
+
     pub fn seeds(&self) -> Vec<String> {
         (0..NODES).map(|host| self.address(host)).collect()
     }
@@ -112,9 +118,8 @@ impl Cluster {
         command.args(["netns", "exec", &format!("host{host}")]).arg(&self.kore).arg("serve");
         command.args(["--listen", &self.address(host), "--seeds", &self.seeds().join(",")]);
         command.arg("--data-dir").arg(self.disk(host)).args(FLAGS.split(' '));
-        // A hot partition coordinates for no other, so not all may be hot. On most hosts only the
-        // busiest is.
-        command.arg(format!("--hot-partition-rate={}", if host < 2 { 1 } else { 60 }));
+        // The library has no hot partition coordinate for another, so not all may be hot.
+        command.args((host < 2).then_some("--hot-partition-rate=1"));
         command.arg(format!("--shards={}", rand::random_range(1..=3)));
         command.arg(format!("--fsync-delay={}ms", [0, 0, 1, 15][rand::random_range(0..4)]));
         command.args(self.is_founded.then_some("--join-only"));

@@ -1,6 +1,7 @@
 //! What clients sent and got back, and what the cluster held at the end.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use std::time::{Instant, SystemTime};
 
@@ -14,8 +15,12 @@ pub const TIMEOUT: Micros = 2 * SECOND;
 
 pub const ACCOUNTS: u64 = 6;
 pub const OPENING_BALANCE: i64 = 50;
-/// Every add to an account has this ceiling, and a floor of zero.
-pub const CEILING: i64 = 100;
+
+/// The bounds of an add to an account. They differ, so that one add could take the account past
+/// another's, and they go by the delta, so that the change stream shows which applied.
+pub fn bounds(delta: i64) -> RangeInclusive<i64> {
+    if delta % 2 == 0 { 0..=100 } else { 30..=70 }
+}
 
 pub fn now() -> Micros {
     static ORIGIN: LazyLock<(Instant, SystemTime)> =
@@ -97,6 +102,12 @@ pub enum Verb {
     Cancel,
     /// Another batch under the ID of one that has committed.
     Reuse,
+    /// A copy that names a remote coordinator.
+    Remote,
+    /// A copy that a node forwards.
+    Forwarded,
+    /// A get whose quorum the raw client counted.
+    FastGet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -185,6 +196,10 @@ pub struct Outage {
 }
 
 impl Answer {
+    pub fn read(row: Option<Seen>) -> Self {
+        Self::Committed { reads: vec![row], writes: Vec::new(), offsets: Vec::new() }
+    }
+
     pub fn is_committed(&self) -> bool {
         matches!(self, Self::Committed { .. })
     }
@@ -212,7 +227,10 @@ impl Op {
 
     /// When the first copy that can have run was sent.
     pub fn sent(&self) -> Option<Micros> {
-        let copies = self.calls.iter().filter(|it| matches!(it.verb, Verb::Commit | Verb::Get));
+        let copies = self
+            .calls
+            .iter()
+            .filter(|it| !matches!(it.verb, Verb::Inspect | Verb::Cancel | Verb::Reuse));
         copies.filter(|it| it.answer != Answer::Refused).map(|it| it.start).min()
     }
 }

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use kore_client::{
-    Batch, Client, ClientBuilder, Event, Inspection, RequestId, Retention, Start, StreamPartition,
-    TryStreamExt,
+    Batch, Client, ClientBuilder, Event, Inspection, Key, RequestId, Retention, Start,
+    StreamPartition, TryStreamExt,
 };
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use rand::{random_bool, random_range};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -18,17 +19,20 @@ use crate::history::{
     ACCOUNTS, Answer, Cell, Delivery, Edit, EndOffset, OPENING_BALANCE, Op, SECOND, TIMEOUT, Verb,
     now,
 };
+use crate::raw::RawClient;
 use crate::recorder::{CHANGES, Recorder, STREAM, TABLE, key, published};
 
 const REGISTERS: u64 = 300;
+const HOT_REGISTERS: u64 = 8;
 const TOTALS: u64 = 8;
 /// Clients that write. As many again only read, so that they are slow to hear of a new leader.
 const CLIENTS: usize = 4;
 
 pub struct Load {
-    pub recorder: Recorder,
+    pub recorder: Arc<Recorder>,
     pub partitions: u32,
     clients: Vec<Client>,
+    raw: Option<RawClient>,
     /// A sample of earlier batches, to be sent again much later.
     earlier: Mutex<Vec<(usize, Batch)>>,
     is_over: AtomicBool,
@@ -40,7 +44,12 @@ pub struct Running {
     tails: JoinSet<()>,
 }
 
-pub async fn start(builder: &ClientBuilder, seeds: &[String], writers: usize) -> Result<Running> {
+pub async fn start(
+    builder: &ClientBuilder,
+    seeds: &[String],
+    raw_addresses: &[String],
+    writers: usize,
+) -> Result<Running> {
     let mut clients = Vec::new();
     for _ in 0..2 * CLIENTS {
         let client = builder.clone().connect(seeds).await?;
@@ -50,8 +59,9 @@ pub async fn start(builder: &ClientBuilder, seeds: &[String], writers: usize) ->
     admin.create_table_with_changes(TABLE, CHANGES, Retention::default()).await?;
     admin.create_stream(STREAM, None, Retention::default()).await?;
     let partitions = admin.stream(&STREAM.into()).await?.partitions;
-    let (recorder, earlier, is_over) = Default::default();
-    let load = Arc::new(Load { recorder, partitions, clients, earlier, is_over });
+    let (recorder, earlier, is_over): (Arc<Recorder>, _, _) = Default::default();
+    let raw = (!raw_addresses.is_empty()).then(|| RawClient::new(raw_addresses, recorder.clone()));
+    let load = Arc::new(Load { recorder, partitions, clients, raw, earlier, is_over });
 
     let writes = (0..ACCOUNTS).map(|n| (Cell::Account(n), Edit::Add(OPENING_BALANCE))).collect();
     let (number, batch) = load.recorder.declare(Op { writes, events: vec![0], ..Op::default() });
@@ -66,6 +76,7 @@ pub async fn start(builder: &ClientBuilder, seeds: &[String], writers: usize) ->
         running.repeat(move |load| async move { load.read(CLIENTS + reader % CLIENTS).await });
     }
     running.repeat(async |load| load.send_an_earlier_batch().await);
+    running.repeat(async |load| load.ask_every_node());
     for reader in 0..2 {
         running.tails.spawn(running.load.clone().tail(reader));
     }
@@ -188,7 +199,19 @@ impl Load {
             }
             send(verb).await;
         };
-        let (mut answer, ()) = tokio::join!(send(Verb::Commit), rival);
+        let first = async {
+            match (&self.raw, random_range(0..100)) {
+                (Some(raw), 0..3) => raw.commit(number, &batch, &[]).await,
+                (Some(raw), 3..35) if batch.reads.is_empty() && batch.events.len() == 1 => {
+                    let count = random_range(1..=2);
+                    let keys = batch.keys().choose_multiple(&mut rand::rng(), count);
+                    let coordinators = Vec::from_iter(keys.iter().map(|it| self.partition(it)));
+                    raw.commit(number, &batch, &coordinators).await
+                }
+                _ => send(Verb::Commit).await,
+            }
+        };
+        let (mut answer, ()) = tokio::join!(first, rival);
         if answer == Answer::Unknown {
             answer = send([Verb::Commit, Verb::Cancel, Verb::Inspect][random_range(0..3)]).await;
         }
@@ -200,6 +223,18 @@ impl Load {
             self.recorder.send(self.client(), number, &other, Verb::Reuse).await;
         }
         answer
+    }
+
+    fn partition(&self, key: &Key) -> u32 {
+        self.clients[0].map().catalog.partition_of_row(key).0
+    }
+
+    /// Does not wait, so that a paused node has gets waiting for it when it resumes.
+    fn ask_every_node(&self) {
+        if let Some(raw) = self.raw.clone() {
+            let cell = Cell::Register(random_range(0..HOT_REGISTERS));
+            tokio::spawn(raw.get(cell, key(cell), self.partition(&key(cell))));
+        }
     }
 
     async fn send_an_earlier_batch(&self) {
@@ -268,5 +303,5 @@ impl Load {
 
 /// A few registers take much of the load.
 fn register() -> Cell {
-    Cell::Register(random_range(0..if random_bool(0.15) { 8 } else { REGISTERS }))
+    Cell::Register(random_range(0..if random_bool(0.15) { HOT_REGISTERS } else { REGISTERS }))
 }

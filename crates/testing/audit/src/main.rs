@@ -8,6 +8,7 @@ mod faults;
 mod history;
 mod load;
 mod plant;
+mod raw;
 mod readback;
 mod recorder;
 mod report;
@@ -92,8 +93,8 @@ async fn main() -> Result<()> {
             Err(unshare.args(env::args_os().skip(1)).env(IS_INSIDE, "1").exec().into())
         }
         Command::Record { servers, common } => {
-            let builder = Client::builder().with_env()?;
-            let running = load::start(&builder, &servers, common.writers).await?;
+            let builder = Client::builder();
+            let running = load::start(&builder, &servers, &servers, common.writers).await?;
             sleep(common.duration).await;
             await_health(running.load.client()).await?;
             conclude(running, &common.out).await
@@ -163,7 +164,10 @@ impl Run {
                 cluster.kore, seeds[0]
             ))?;
         }
-        let mut running = load::start(&log_in("gateway")?, &seeds, self.common.writers).await?;
+        // The raw client has no TLS.
+        let raw = if cluster.is_secured { Vec::new() } else { Cluster::all_addresses() };
+        let mut running =
+            load::start(&log_in("gateway")?, &seeds, &raw, self.common.writers).await?;
         if cluster.is_secured {
             let intruder = log_in("intruder")?.connect(&seeds).await?;
             running.intrude(intruder.with_timeout(Duration::from_secs(2)));

@@ -141,7 +141,7 @@ pub fn plant_all(history: &History) -> Result<()> {
 fn payment(history: &mut History) -> Option<&mut Op> {
     history.ops.iter_mut().skip(1000).find(|op| {
         matches!(op.expects[..], [_, (_, Some(_))])
-            && matches!(&op.calls[..], [call] if call.answer.is_committed() && !call.is_replay)
+            && matches!(&op.calls[..], [call] if call.verb == Verb::Commit && call.answer.is_committed() && !call.is_replay)
     })
 }
 

@@ -9,7 +9,7 @@ use kore_client::{
 use parking_lot::Mutex;
 
 use crate::history::{
-    Answer, CEILING, Call, Cell, Edit, History, Op, Published, Seen, Verb, Written, now,
+    Answer, Call, Cell, Edit, History, Op, Published, Seen, Verb, Written, bounds, now,
 };
 
 pub const TABLE: &str = "audit";
@@ -34,11 +34,7 @@ impl Recorder {
         let (number, _) = self.declare(Op { reads: vec![cell], ..Op::default() });
         let start = now();
         let row = client.get(key(cell)).await.ok().map(|row| row.as_ref().map(seen));
-        let answer = row.map_or(Answer::Unknown, |row| Answer::Committed {
-            reads: vec![row],
-            writes: Vec::new(),
-            offsets: Vec::new(),
-        });
+        let answer = row.map_or(Answer::Unknown, Answer::read);
         let call = Call { verb: Verb::Get, start, end: now(), answer, is_replay: false };
         self.0.lock().ops[number].calls.push(call);
         row
@@ -48,7 +44,8 @@ impl Recorder {
         let id = || batch.id.clone().expect("the workload gives an ID to each batch that writes");
         let start = now();
         let (answer, is_replay) = match verb {
-            Verb::Commit | Verb::Reuse | Verb::Get => {
+            Verb::Get | Verb::Remote | Verb::Forwarded | Verb::FastGet => unreachable!("{verb:?}"),
+            Verb::Commit | Verb::Reuse => {
                 let report = client.commit_with_report(batch.clone()).await;
                 let answer = match report.outcome {
                     Outcome::Committed(receipt) => answer(Ok(receipt)),
@@ -85,7 +82,11 @@ fn batch(number: usize, op: &Op) -> Batch {
         batch = batch.expect(key(cell), expect);
     }
     batch.reads = op.reads.iter().copied().map(key).collect();
-    let bounded = |delta| Add { delta, floor: Some(0), ceiling: Some(CEILING) };
+    let bounded = |delta| Add {
+        delta,
+        floor: Some(*bounds(delta).start()),
+        ceiling: Some(*bounds(delta).end()),
+    };
     for &(cell, edit) in &op.writes {
         let (key, value) = (key(cell), payload(number as i64));
         batch = match edit {
@@ -105,7 +106,7 @@ fn batch(number: usize, op: &Op) -> Batch {
     batch
 }
 
-fn answer(outcome: FinalOutcome) -> Answer {
+pub fn answer(outcome: FinalOutcome) -> Answer {
     let written = |result: &WriteResult| match *result {
         WriteResult::Version(version) => Written { version: Some(version.0), sum: None },
         WriteResult::Counter { version, value } => {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::tables::Chains;
 use super::{Broken, Findings, Truth};
-use crate::history::{ACCOUNTS, Answer, CEILING, Cell, Effect, History, Micros, OPENING_BALANCE};
+use crate::history::{ACCOUNTS, Answer, Cell, Effect, History, Micros, OPENING_BALANCE, bounds};
 
 /// A committed add, which took effect between two times.
 struct Addition {
@@ -36,7 +36,7 @@ pub fn check(history: &History, truth: &Truth, chains: &Chains, findings: &mut F
         let (mut sum, mut steps) = (0, Vec::new());
         for (change, _) in chains.get(cell).into_iter().flatten() {
             let value = if let Effect::Set(value) = change.effect { value } else { -1 };
-            if matches!(cell, Cell::Account(_)) && !(0..=CEILING).contains(&value) {
+            if matches!(cell, Cell::Account(_)) && !bounds(value - sum).contains(&value) {
                 findings.add(Broken::Bounds, format!("{change:?}"));
             }
             steps.push(value - std::mem::replace(&mut sum, value));
@@ -69,7 +69,7 @@ pub fn check(history: &History, truth: &Truth, chains: &Chains, findings: &mut F
             Answer::OutOfBounds { write } => {
                 let has_cause = op.writes.get(*write).and_then(|(cell, edit)| {
                     let ((least, most), delta) = (range(cell)?, edit.delta()?);
-                    Some(least + delta < 0 || most + delta > CEILING)
+                    Some([least, most].iter().any(|it| !bounds(delta).contains(&(it + delta))))
                 });
                 if has_cause != Some(true) {
                     report(Broken::FalseAbort);
