@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use kore_disk_faults::PowerCuts;
 use tokio::time::sleep;
 
@@ -137,9 +137,14 @@ impl Cluster {
         self.hosts[host].process.as_mut().is_some_and(|it| matches!(it.try_wait(), Ok(None)))
     }
 
-    pub fn signal(&self, host: usize, signal: &str) -> Result<()> {
-        let process = self.hosts[host].process.as_ref().context("the node is not running")?;
-        shell(&format!("kill -{signal} {}", process.id())).map(drop)
+    /// Does nothing if the node is not running.
+    pub fn signal(&mut self, host: usize, signal: &str) -> Result<()> {
+        if self.is_running(host)
+            && let Some(process) = &self.hosts[host].process
+        {
+            shell(&format!("kill -{signal} {}", process.id()))?;
+        }
+        Ok(())
     }
 
     pub fn kill(&mut self, hosts: &[usize]) {
@@ -158,8 +163,6 @@ impl Cluster {
         self.signal(host, "TERM")?;
         for _ in 0..600 {
             if !self.is_running(host) {
-                let status = self.hosts[host].process.take().context("no process")?.wait()?;
-                ensure!(status.success(), "host {host} ended a clean stop with {status}");
                 return Ok(());
             }
             sleep(Duration::from_millis(50)).await;
@@ -191,8 +194,8 @@ impl Cluster {
         (0..=SPARE).try_for_each(|host| flush(host).map(drop))
     }
 
-    /// Copies a running node's disk as of one instant, as a volume's snapshot does.
-    pub fn snapshot(&self, host: usize, to: &Path) -> Result<()> {
+    /// Copies a node's disk as of one instant, as a volume's snapshot does.
+    pub fn snapshot(&mut self, host: usize, to: &Path) -> Result<()> {
         self.signal(host, "STOP")?;
         shell(&format!("sleep 0.2; rm -rf {to:?}; cp -a {:?} {to:?}", self.disk(host)))?;
         self.signal(host, "CONT")

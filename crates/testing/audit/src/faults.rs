@@ -41,12 +41,19 @@ pub enum Fault {
     Clone,
     /// Starts a clone while the original is cut off with another node, and still serves clients.
     CloneAcrossCut,
+    /// Kills, stops, starts, pauses and cuts at random, with no time to recover in between.
+    Storm,
+    /// The same, while one node is also moved, cloned, and given copies of its disk from any moment.
+    DiskStorm,
 }
 
 impl Fault {
     pub fn swaps_a_disk(self) -> bool {
         use Fault::*;
-        matches!(self, OldDisk | OldDiskTrap | CleanDiskTrap | EmptyDisk | Clone | CloneAcrossCut)
+        matches!(
+            self,
+            OldDisk | OldDiskTrap | CleanDiskTrap | EmptyDisk | Clone | CloneAcrossCut | DiskStorm
+        )
     }
 }
 
@@ -142,6 +149,8 @@ impl Stage<'_> {
                 self.cluster.replace_disk(a, Some(&old))?;
             }
             Fault::OldDiskTrap | Fault::CleanDiskTrap => self.trap(fault, [a, b, c]).await?,
+            Fault::Storm => self.storm(hosts, None).await?,
+            Fault::DiskStorm => self.storm(hosts, Some(a)).await?,
             Fault::EmptyDisk => {
                 self.cluster.kill(&[a]);
                 self.cluster.replace_disk(a, None)?;
@@ -201,6 +210,56 @@ impl Stage<'_> {
         Ok(())
     }
 
+    async fn storm(&mut self, hosts: &[usize], forgetful: Option<usize>) -> Result<()> {
+        let mut has_old_disk = false;
+        for _ in 0..30 {
+            // Most of it hits the three replicas of one partition.
+            let among = if self.random.random_bool(0.8) { 3 } else { NODES };
+            let host = hosts[self.random.random_range(0..among)];
+            match self.random.random_range(0..if forgetful.is_some() { 16 } else { 11 }) {
+                0 => self.cluster.kill(&[host]),
+                1 | 2 => self.cluster.stop(host).await?,
+                3..6 => self.cluster.start(host)?,
+                6 => hosts.iter().try_for_each(|it| self.cluster.start(*it))?,
+                7 => self.pause(host, 200..1500).await?,
+                8 => self.cluster.isolate(&[host])?,
+                9 | 10 => self.cluster.heal()?,
+                _ => self.meddle(hosts[0], &mut has_old_disk).await?,
+            }
+            self.wait(0..900).await;
+        }
+        self.cluster.kill(&[SPARE]);
+        if let Some(host) = forgetful {
+            // It may have lost to its clone, and be about to stop for that reason.
+            self.cluster.kill(&[host]);
+        }
+        Ok(())
+    }
+
+    async fn meddle(&mut self, host: usize, has_old_disk: &mut bool) -> Result<()> {
+        let old = self.cluster.dir.join("old-disk");
+        let step = self.random.random_range(0..6);
+        if step == 0 {
+            self.cluster.kill(&[SPARE]);
+            self.cluster.snapshot(host, &self.cluster.disk(SPARE))?;
+            return self.cluster.start(SPARE);
+        }
+        match self.random.random_range(0..3) {
+            0 => self.cluster.kill(&[host]),
+            _ => self.cluster.stop(host).await?,
+        }
+        if step == 1 {
+            self.cluster.change_address(host);
+        } else if *has_old_disk {
+            self.cluster.replace_disk(host, Some(&old))?;
+            *has_old_disk = false;
+        } else {
+            self.cluster.snapshot(host, &old)?;
+            *has_old_disk = true;
+        }
+        self.cluster.start(host)
+    }
+
     /// `behind` misses writes that only `forgetful` and `witness` have. Then the first two are a
     /// majority that lacks them, and must not serve.
     async fn trap(&mut self, fault: Fault, [forgetful, behind, witness]: [usize; 3]) -> Result<()> {
@@ -209,7 +268,7 @@ impl Stage<'_> {
             self.cluster.isolate(&[behind])?;
             self.wait(1000..1500).await;
             self.cluster.stop(forgetful).await?;
-            crate::cluster::shell(&format!("cp -a {:?} {old:?}", self.cluster.disk(forgetful)))?;
+            self.cluster.snapshot(forgetful, &old)?;
             self.cluster.start(forgetful)?;
             self.wait(4000..5000).await;
         } else {

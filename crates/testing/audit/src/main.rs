@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, fs, process};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
 use kore_client::{Client, ClientBuilder};
 use rand::SeedableRng;
@@ -132,6 +132,8 @@ impl Run {
         // A cluster that is stuck may have broken other promises too.
         let played = played.inspect_err(|error| println!("{error:#}"));
         conclude(running, &dir).await.and(played)?;
+        let panics = shell(&format!("grep -A1 panicked {dir:?}/host*.log || true"))?;
+        ensure!(panics.is_empty(), "a node panicked: {panics}");
         let disks = Vec::from_iter((0..=SPARE).map(|host| cluster.disk(host)));
         drop(cluster);
         disks.iter().for_each(|disk| _ = fs::remove_dir_all(disk));
