@@ -124,6 +124,7 @@ Read these five first:
 | [review-of-the-defect-fixes](review-of-the-defect-fixes.md) | Are the later fixes and remote coordinators sound? | The review found no torn or repeated batch. It found five other faults, and two tests that had been weakened. | Fixed. |
 | [review-of-security](review-of-security.md) | Can a secured cluster be broken into? | The review found no way in, but several ways to crowd others out. | Fixed, but for three that it lists. |
 | [review-of-readability](review-of-readability.md) | Can a reader who knows Raft and Kafka follow the docs into the code? | Yes. The tour had left out how a killed process is noticed, and used some words before it explained them. | Fixed. |
+| [audit-of-promises](audit-of-promises.md) | Do the promises hold under a second, independent fault test? | It found none broken. It lists what it did not attack, and a planted bug that it misses. | Stands. |
 
 ## Benchmarks
 
