@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
-use kore_client::Client;
+use kore_client::{Client, NodeState};
 use rand::seq::SliceRandom;
 use rand::{Rng, rngs::StdRng};
 
@@ -45,6 +45,8 @@ pub enum Fault {
     Storm,
     /// The same, while one node is also moved, cloned, and given copies of its disk from any moment.
     DiskStorm,
+    /// Drains a node and takes it back, so that replicas move, while others are killed and paused.
+    Drain,
 }
 
 impl Fault {
@@ -149,6 +151,7 @@ impl Stage<'_> {
                 self.cluster.replace_disk(a, Some(&old))?;
             }
             Fault::OldDiskTrap | Fault::CleanDiskTrap => self.trap(fault, [a, b, c]).await?,
+            Fault::Drain => self.drain(hosts).await?,
             Fault::Storm => self.storm(hosts, None).await?,
             Fault::DiskStorm => self.storm(hosts, Some(a)).await?,
             Fault::EmptyDisk => {
@@ -208,6 +211,40 @@ impl Stage<'_> {
             self.wait(1000..2000).await;
         }
         Ok(())
+    }
+
+    async fn drain(&mut self, hosts: &[usize]) -> Result<()> {
+        let node = self.admin.map().node_at(&self.cluster.address(hosts[0])).context("no node")?;
+        for state in [NodeState::Draining, NodeState::Active] {
+            self.admin.with_timeout(Duration::from_secs(30)).set_node_state(node, state).await?;
+            for _ in 0..3 {
+                let host = hosts[self.random.random_range(0..NODES)];
+                self.wait(0..700).await;
+                if self.random.random_bool(0.5) {
+                    self.cluster.kill(&[host]);
+                    self.cluster.start(host)?;
+                } else {
+                    self.pause(host, 500..1500).await?;
+                }
+            }
+            await_health(self.admin).await?;
+            self.await_last_move().await?;
+        }
+        Ok(())
+    }
+
+    /// The other faults and the final replay take the replicas to stay where they are.
+    async fn await_last_move(&mut self) -> Result<()> {
+        let (deadline, mut version) = (now() + 120 * SECOND, 0);
+        loop {
+            let map = self.admin.describe().await?;
+            if map.version == version && map.groups().all(|(_, it)| it.leaving.is_empty()) {
+                return Ok(());
+            }
+            ensure!(now() < deadline, "replicas are still moving after two minutes");
+            version = map.version;
+            self.wait(4000..4001).await;
+        }
     }
 
     async fn storm(&mut self, hosts: &[usize], forgetful: Option<usize>) -> Result<()> {

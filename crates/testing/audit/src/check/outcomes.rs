@@ -1,7 +1,7 @@
 //! What callers were told, against what happened.
 
 use super::{Broken, Findings, Truth};
-use crate::history::{Answer, History, SECOND, TIMEOUT, Verb};
+use crate::history::{Answer, History, Outage, SECOND, TIMEOUT, Verb};
 
 /// How long a busy machine may keep the recorder itself from running.
 const LATENESS: u64 = SECOND;
@@ -34,6 +34,8 @@ pub fn check(history: &History, truth: &Truth, findings: &mut Findings) {
         {
             report(Broken::RetriesDisagree);
         }
+        let was_cancelled =
+            op.calls.iter().any(|it| it.verb == Verb::Cancel && it.start < verdict.end);
         match &verdict.answer {
             Answer::Committed { .. } if !has_committed => report(Broken::Lost),
             Answer::Committed { offsets, .. } => {
@@ -43,15 +45,11 @@ pub fn check(history: &History, truth: &Truth, findings: &mut Findings) {
                 }
             }
             _ if has_committed => report(Broken::RolledBack),
-            Answer::Cancelled => {
-                if !op.calls.iter().any(|it| it.verb == Verb::Cancel && it.start < verdict.end) {
-                    report(Broken::FalseAbort);
-                }
-            }
+            Answer::Cancelled if !was_cancelled => report(Broken::FalseAbort),
             Answer::Inexplicable(_) => report(Broken::FalseAbort),
             _ => {}
         }
-        let is_inside = |outage: &crate::history::Outage| {
+        let is_inside = |outage: &Outage| {
             op.sent() > Some(outage.start)
                 && verdict.end < outage.end
                 && op.events.iter().any(|it| outage.partitions.contains(it))
