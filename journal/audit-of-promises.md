@@ -45,11 +45,11 @@ versions. The checker first holds both to what was sent and to a final scan, and
 | Counters keep their sums and bounds. | Each step of each counter is one add, within that add's bounds. Reads conserve the total. An abort needs a possible cause. | all |
 | A change stream folds to its table. A timer fires once and not early, or is cancelled. | The fold equals a scan. | all |
 | No commit without a majority. Every call returns by its deadline. | With a second's slack for the deadline. | Two or three nodes dead for three seconds |
-| The outage ends with the accident. | The cluster is healthy within 90 s, with no operator, and no node has panicked. After a clean stop, every partition serves while another node is still dead. | New addresses; storms of thirty overlapping faults |
+| The outage ends with the accident. | The cluster is healthy within 90 s, with no operator, and no node has panicked. After a clean stop, every partition serves while another node is still dead. | New addresses; drains; storms of thirty overlapping faults |
 | Nobody gets more than their rights. | A user with one right cannot read, write, or see or cancel another's ID. | all, with `--secured` |
 
 **Not attacked here:** consumer groups, Kafka's clients, HTTP, backups, retention, drops, wrong clocks, damaged files,
-full disks, overload, `trust-disk`, `recover`, growing a cluster, how long a failover takes, and the brief's scale. The
+full disks, overload, `trust-disk`, `recover`, adding nodes, how long a failover takes, and the brief's scale. The
 only table has a change stream. The raw client has no TLS, so it is left out of secured runs.
 
 ## Testing the test
@@ -71,4 +71,4 @@ a counted run had one.
 
 ## Results
 
-RESULTS
+No promise was broken in any run. All ran on one busy machine, with unoptimized builds, at a few hundred batches a second.
