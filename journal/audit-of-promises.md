@@ -71,4 +71,4 @@ a counted run had one.
 
 ## Results
 
-No promise was broken in any run. All ran on one busy machine, with unoptimized builds, at a few hundred batches a second.
+No promise was broken in any run. All ran on one busy machine, with debug builds, at a few hundred batches a second.

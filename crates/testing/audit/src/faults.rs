@@ -297,9 +297,9 @@ impl Stage<'_> {
         self.cluster.start(host)
     }
 
-    /// `behind` misses writes that only `forgetful` and `witness` have. Then the first two are a
+    /// `behind` misses writes that only `forgetful` and `current` have. Then the first two are a
     /// majority that lacks them, and must not serve.
-    async fn trap(&mut self, fault: Fault, [forgetful, behind, witness]: [usize; 3]) -> Result<()> {
+    async fn trap(&mut self, fault: Fault, [forgetful, behind, current]: [usize; 3]) -> Result<()> {
         let old = self.cluster.dir.join("old-disk");
         if fault == Fault::CleanDiskTrap {
             self.cluster.isolate(&[behind])?;
@@ -313,7 +313,7 @@ impl Stage<'_> {
             self.cluster.isolate(&[behind])?;
             self.wait(2000..3000).await;
         }
-        self.cluster.kill(&[forgetful, witness]);
+        self.cluster.kill(&[forgetful, current]);
         self.cluster.replace_disk(forgetful, Some(&old))?;
         self.cluster.heal()?;
         self.cluster.start(forgetful)?;
