@@ -57,6 +57,11 @@ pub(super) fn plan(view: &PlannerView) -> Vec<PlacementChange> {
     urgent.iter().for_each(|&(group, _)| balancer.move_to_nearest(group));
 
     if urgent.is_empty() && view.all_holders_answer() {
+        // This drops no copy, because a replica leaves only once all that stay are complete.
+        let short = partitions().filter(|(_, it)| it.replicas.len() < size);
+        let short = short.filter(|&(group, _)| view.waits_only_for_data(group));
+        short.for_each(|(group, _)| balancer.move_to_nearest(group));
+
         let sorted = |nodes: &Vec<NodeId>| nodes.iter().copied().collect::<BTreeSet<_>>();
         let copysets: BTreeSet<_> = balancer.copysets.iter().map(sorted).collect();
         let stable = partitions().filter(|&(group, _)| view.is_stable(group));

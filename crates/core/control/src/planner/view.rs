@@ -111,6 +111,14 @@ impl<'a> PlannerView<'a> {
         self.placement(group).leaving.is_empty() && self.is_move_complete(group)
     }
 
+    /// Whether the group has a leader, and all its replicas vote but some lack data. After a
+    /// recovery that may never end, because there may be events that no replica has.
+    pub fn waits_only_for_data(&self, group: GroupId) -> bool {
+        let placement = self.placement(group);
+        let votes = |&node| self.report(node, group).is_some_and(|it| has_voters_of(it, placement));
+        placement.replicas.iter().all(votes) && self.has_leader(group) && !self.is_stable(group)
+    }
+
     /// The replicas that do not yet vote with a complete copy.
     pub fn newcomers(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
         self.placement(group).replicas.iter().copied().filter(move |&node| {
@@ -125,8 +133,9 @@ impl<'a> PlannerView<'a> {
 
 /// Whether the replica is complete, and its Raft membership is exactly the placement's.
 fn matches_placement(replica: &ReplicaReport, placement: &Placement) -> bool {
-    replica.is_complete
-        && replica.moves == placement.moves
-        && placement.is_on(&replica.voters)
-        && !replica.has_learners
+    replica.is_complete && has_voters_of(replica, placement)
+}
+
+fn has_voters_of(replica: &ReplicaReport, placement: &Placement) -> bool {
+    replica.moves == placement.moves && placement.is_on(&replica.voters) && !replica.has_learners
 }
