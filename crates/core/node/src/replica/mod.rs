@@ -524,6 +524,10 @@ impl RaftGroup {
                 continue;
             }
             if message.msg_type == MessageType::MsgAppendResponse && !message.reject {
+                // A later leader may have overwritten the entry before we ever wrote it.
+                if message.term < self.raft.term {
+                    continue;
+                }
                 self.assert_ack_is_synced(message.index);
             }
             let as_leader = matches!(

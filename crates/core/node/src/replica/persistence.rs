@@ -222,3 +222,52 @@ impl RaftGroup {
         self.unsynced.back_mut().expect("there is one now")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kore_control::GroupId;
+    use raft::eraftpb::Entry;
+
+    use super::*;
+    use crate::fixture::{NOW, worker_state};
+    use crate::replica::LogStorage;
+    use crate::{Effect, WorkerId};
+
+    /// A follower that was paused gets the appends of two leaders in one iteration.
+    #[test]
+    fn an_entry_that_was_overwritten_before_it_was_written_is_not_acknowledged() {
+        let node = &mut worker_state(WorkerId::SYSTEM);
+        let cx = &mut Context { now: NOW, state: node, effects: &mut Vec::new() };
+        let mut follower = RaftGroup::new(GroupId::Control, LogStorage::default(), LogIndex(0), cx);
+        assert!(follower.advance(cx).is_none() && follower.is_proven());
+        let to = follower.raft.id;
+        let leaders: Vec<_> = (1..=3).filter(|&node| node != to).collect();
+        let append = |term: u64, after: u64, last: u64| Message {
+            msg_type: MessageType::MsgAppend,
+            from: leaders[term as usize - 1],
+            to,
+            term,
+            index: after,
+            log_term: if after == 0 { 0 } else { term },
+            entries: (after + 1..=last)
+                .map(|index| Entry { term, index, ..Entry::default() })
+                .collect(),
+            ..Message::default()
+        };
+        follower.step(append(1, 0, 3), cx);
+        follower.step(append(2, 0, 1), cx);
+        follower.advance(cx);
+        let chunk = cx.state.wal.open_chunk();
+        cx.state.wal.close_chunk(cx.now.instant, cx.effects);
+        follower.step(append(2, 1, 3), cx);
+        follower.advance(cx);
+
+        cx.effects.clear();
+        follower.synced(chunk, cx);
+        let sent = cx.effects.iter().filter_map(|effect| match effect {
+            Effect::Send { to, .. } => Some(u64::from(to.0)),
+            _ => None,
+        });
+        assert_eq!(sent.collect::<Vec<_>>(), [leaders[1]]);
+    }
+}
