@@ -47,6 +47,8 @@ pub(crate) struct WorkerState {
     pub missed_an_incarnation: bool,
     /// How the previous incarnation stopped, if it did so cleanly while peers were absent.
     pub last_stop: Option<StopRecord>,
+    /// Damage to the WAL may have taken the node's last map, and no peer has shown otherwise yet.
+    pub may_have_lost_map: bool,
     pub is_disk_full: bool,
     pub is_at_disk_limit: bool,
     /// The nodes that are near a limit, this one included.
@@ -98,6 +100,7 @@ impl WorkerState {
             pending_attestors: Vec::new(),
             missed_an_incarnation: false,
             last_stop: None,
+            may_have_lost_map: false,
             is_disk_full: false,
             is_at_disk_limit: false,
             near_limit: BTreeMap::new(),
@@ -144,6 +147,8 @@ impl WorkerState {
             }
             LocalMessage::SlowNodes(nodes) => self.slow_nodes.clone_from(nodes),
             LocalMessage::LastStop(stop) => self.last_stop = Some(stop.clone()),
+            LocalMessage::MapInDoubt => self.may_have_lost_map = true,
+            LocalMessage::MapConfirmed => self.may_have_lost_map = false,
             LocalMessage::Halt
             | LocalMessage::Halted
             | LocalMessage::MigrationDone(_)

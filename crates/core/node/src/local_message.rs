@@ -42,6 +42,10 @@ pub(crate) enum LocalMessage {
     PendingAttestors(Vec<NodeId>),
     /// The previous incarnation stopped cleanly. This comes before the first map.
     LastStop(StopRecord),
+    /// The WAL may have lost the node's last map. This comes before the first map.
+    MapInDoubt,
+    /// The node's map is as new as that of a peer which has lost nothing.
+    MapConfirmed,
     /// Tells a shard to do nothing more after this iteration, and to answer with `Halted`.
     Halt,
     /// The node is near this limit, or is no longer near any.

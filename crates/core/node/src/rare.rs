@@ -9,6 +9,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a checkpoint was found damaged",
     "a copy joined its batch in flight",
     "a damaged log was repaired",
+    "a damaged node kept a partition that its map lacked",
     "a drop waited for intents",
     "a follower gave up on a silent leader",
     "a follower lacked what it had acknowledged",

@@ -15,6 +15,7 @@ const A: HostId = HostId(0);
 const B: HostId = HostId(1);
 const C: HostId = HostId(2);
 const A_WHILE: Duration = Duration::from_secs(3);
+const CHECKPOINT_PERIOD_MAX: Duration = Duration::from_secs(120);
 
 #[test]
 fn a_complete_survivor_loses_nothing_and_empty_nodes_join_it() -> Judgement {
@@ -224,6 +225,84 @@ fn a_group_that_has_a_leader_ignores_an_order() -> Judgement {
     world.run_for(A_WHILE)?;
     assert!(world.cluster.status(follower).iter().all(|it| it.term.0 < 1000));
     world.recover_and_judge()
+}
+
+/// Replay ends before the last map, so the node falls back on the one with which it joined.
+#[test]
+fn a_survivor_keeps_what_it_has_gained_since_the_last_map_that_it_replays() -> Judgement {
+    let (mut world, late) = world_with_a_late_member()?;
+    world.cluster.hosts().for_each(|host| world.cluster.kill(host));
+    let (copy, disk) = (world.cluster.copy_disk(late), &world.cluster[late].disk);
+    let segments = disk.files().into_iter().filter(|(path, _)| path.ends_with(".wal"));
+    let mut flips = segments.map(|(path, _)| DiskDamage::FlipBit { path, bit: 8 * 4096 });
+    flips.find(|flip| copy.clone().damaged(flip).shows_damage()).unwrap().inflict(disk);
+    world.cluster.start(late);
+    world.run_for(A_WHILE)?;
+    recover(&mut world, &nodes([1, 2]))?;
+    world.recover_and_judge()
+}
+
+/// No map is left in the log. If no block of it is left either, it passes for one that is new.
+#[test]
+fn a_node_that_has_lost_its_map_deletes_nothing_until_a_peer_confirms_one() -> Judgement {
+    for is_noticed in [false, true] {
+        let (mut world, late) = world_with_a_late_member()?;
+        let stream = (world.cluster.map().catalog.streams[STREAM].id, PartitionId(0));
+        world.cluster.hosts().for_each(|host| world.cluster.kill(host));
+        let disk = &world.cluster[late].disk;
+        for (path, size) in disk.files().into_iter().filter(|(path, _)| path.ends_with(".wal")) {
+            match is_noticed {
+                true => disk.delete(&path),
+                false => (4096..size).step_by(512).for_each(|byte| disk.flip_bit(&path, 8 * byte)),
+            }
+        }
+        // A second start must still have the doubt.
+        for _ in 0..2 {
+            world.cluster.kill(late);
+            world.cluster.start(late);
+            world.run_for(A_WHILE)?;
+            assert!(world.cluster.status(late).is_empty());
+            assert_eq!(world.cluster.stored(late, stream).1.0, 20);
+            assert_eq!(world.cluster.has_sound_log(late), !is_noticed);
+        }
+        world.recover_and_judge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_survivor_that_lacks_old_events_still_regains_three_replicas() -> Judgement {
+    let mut world = World::new(Shape { churns: true, ..Shape::plain(3, 1) }, 0)?;
+    write(&mut world, 20)?;
+    world.run_for(CHECKPOINT_PERIOD_MAX + A_WHILE)?;
+    [B, C].into_iter().for_each(|host| world.cluster.wipe_disk(host));
+    world.cluster.kill(A);
+    for (path, _) in world.cluster.event_files(A) {
+        world.cluster.damage_events(A, &DiskDamage::Delete { path });
+    }
+    [A, B, C].into_iter().for_each(|host| world.cluster.start(host));
+    world.run_for(A_WHILE)?;
+    recover(&mut world, &nodes([2, 3]))?;
+    world.run_for(3 * A_WHILE)?;
+    let stream = (world.cluster.map().catalog.streams[STREAM].id, PartitionId(0));
+    assert!(world.cluster.stored(A, stream).1.0 < 20);
+    let voters = world.cluster.status(A).into_iter().map(|it| it.voters.len());
+    assert_eq!(voters.collect::<Vec<_>>(), [3, 3]);
+    Ok(())
+}
+
+/// The third node joins after the partition is placed. Its log has since been trimmed, and its
+/// checkpoint has all the writes.
+fn world_with_a_late_member() -> Judgement<(World, HostId)> {
+    let shape = Shape { churns: true, spares: 1, ..Shape::plain(2, 1) };
+    let mut world = World::new(Shape { segment_bytes: 8 << 10, log_bytes: 64 << 10, ..shape }, 0)?;
+    let late = world.cluster.out_of_service().next().unwrap();
+    world.cluster.put_in_service(late);
+    world.cluster.start(late);
+    world.run_for(A_WHILE)?;
+    write(&mut world, 20)?;
+    world.run_for(CHECKPOINT_PERIOD_MAX + A_WHILE)?;
+    Ok((world, late))
 }
 
 fn nodes<const N: usize>(numbers: [u32; N]) -> BTreeSet<NodeId> {

@@ -67,7 +67,8 @@ pub(crate) struct Shard {
     replicas: ReplicaTable,
     /// The partitions that have left for another shard, which has yet to confirm their arrival.
     migrating: BTreeMap<PartitionId, MigratingReplica>,
-    /// The partitions that were recovered from the disk, and wait for the first map.
+    /// The partitions that were recovered from the disk, and wait for a map that says whether they
+    /// are ours.
     recovered: BTreeMap<PartitionId, RecoveredPartition>,
     /// The partitions that were discarded while a checkpoint write was still under way.
     closing: BTreeSet<PartitionId>,
@@ -292,7 +293,9 @@ impl Shard {
         self.replicas.process_ready(|replica| replica.process_ready(&mut self.routes, cx));
         cx.state.wal.close_chunk(cx.now.instant, cx.effects);
         // This comes after the write, so that the system worker's next mark covers that write.
-        let all_proven = |_: &mut u64| self.replicas.iter().all(|replica| replica.raft.is_proven());
+        let all_proven = |_: &mut u64| {
+            self.recovered.is_empty() && self.replicas.iter().all(|it| it.raft.is_proven())
+        };
         if let Some(map_version) = self.unreported_map_version.take_if(all_proven) {
             let proven = LocalMessage::Proven { shard: cx.state.worker, map_version };
             cx.send_local(WorkerId::SYSTEM, proven);
@@ -369,6 +372,7 @@ impl Shard {
                 self.follow_map(cx);
                 self.unreported_map_version = Some(map.version);
             }
+            LocalMessage::MapConfirmed => self.follow_map(cx),
             LocalMessage::PeerDown(peer) => {
                 self.routes.note_down(peer, cx.now.instant);
                 self.replicas.visit_all(|replica| replica.raft.note_peer_down(peer, cx));
@@ -394,6 +398,7 @@ impl Shard {
             | LocalMessage::PeerJoined(_)
             | LocalMessage::Trust(_)
             | LocalMessage::LastStop(_)
+            | LocalMessage::MapInDoubt
             | LocalMessage::PendingAttestors(_)
             | LocalMessage::SlowNodes(_)
             | LocalMessage::CatchingUp(_)
@@ -472,6 +477,11 @@ impl Shard {
                 self.replicas.insert(Box::new(PartitionReplica::new(recovered, cx)));
             }
             (false, PartitionSlot::Vacant) if recovered.is_none() => {}
+            // The map may be from before the partition came here, and ours may be its last copy.
+            (false, PartitionSlot::Vacant) if cx.state.may_have_lost_map => {
+                rare!("a damaged node kept a partition that its map lacked");
+                self.recovered.extend(recovered.map(|it| (id, it)));
+            }
             (false, _) => self.discard(id, cx),
         }
     }

@@ -160,15 +160,23 @@ impl SystemWorker {
                 self.stop = Some(CleanStop::begin(self.neighbours.absent(cx.now.instant), cx))
             }
             Input::Start => {
-                let map = self.next_map.take().expect("a node starts with a map");
+                let replayed = self.next_map.take().expect("a node starts with a map");
+                let salvaged = self.salvaged_map.take().filter(|it| it.version > replayed.version);
+                let map = salvaged.clone().unwrap_or(replayed);
+                // With no map in its WAL, a node has only the one with which it joined.
+                if cx.state.config.disk == DiskState::Damaged || self.map_at.is_none() {
+                    announce(LocalMessage::MapInDoubt, cx);
+                }
                 self.previous.start(&map, cx);
                 self.time =
                     ClusterTime::restore(self.saved_time, cx.state.config.boot, cx.now.instant);
                 // Write a mark before any shard writes, so that no incarnation adds to a WAL whose
                 // last mark is another's.
                 self.write_mark(cx);
+                if salvaged.is_some() {
+                    self.write_map(ClusterMap::clone(&map), cx);
+                }
                 cx.state.wal.close_chunk(cx.now.instant, cx.effects);
-                self.next_map = self.salvaged_map.take().filter(|it| it.version > map.version);
                 self.install_map(map, cx);
             }
             Input::Tick => self.tick(cx),
@@ -265,9 +273,7 @@ impl SystemWorker {
         }
         let map = self.next_map.take();
         if map.is_some() || self.map_at.is_some_and(|location| cx.wal_age(location) > REWRITE_AGE) {
-            let record =
-                WalRecord::Map(ClusterMap::clone(map.as_ref().unwrap_or(&cx.state.map)).into());
-            self.map_at = Some(cx.state.wal.append(GroupId::Control, &record));
+            self.write_map(ClusterMap::clone(map.as_ref().unwrap_or(&cx.state.map)), cx);
         }
         if self.unsynced_mark.is_none() && self.heartbeats.is_due(cx.now.instant, HEARTBEAT_PERIOD)
         {
@@ -384,6 +390,7 @@ impl SystemWorker {
             });
             self.update_time(cx);
             self.previous.tick(cx);
+            self.confirm_map(cx);
             self.release_log(cx);
             self.pressure.tick(cx);
         }
@@ -459,6 +466,22 @@ impl SystemWorker {
         }
         let location = cx.state.wal.append(GroupId::Control, &WalRecord::Mark(mark));
         self.unsynced_mark = Some((location, mark));
+    }
+
+    fn write_map(&mut self, map: ClusterMap, cx: &mut Context) {
+        self.map_at = Some(cx.state.wal.append(GroupId::Control, &WalRecord::Map(map.into())));
+    }
+
+    /// Tells the shards once the map is known not to be one that damage has left us with. They may
+    /// then discard what it does not place here. A replica of the control group ends its probation
+    /// only with a map as new as its peers'.
+    fn confirm_map(&self, cx: &mut Context) {
+        if cx.state.may_have_lost_map
+            && (self.neighbours.confirms_map(cx.state.map.version)
+                || self.control.replica.as_ref().is_some_and(RaftGroup::is_proven))
+        {
+            announce(LocalMessage::MapConfirmed, cx);
+        }
     }
 
     fn install_map(&mut self, map: Arc<ClusterMap>, cx: &mut Context) {

@@ -143,6 +143,12 @@ impl Neighbours {
         absent
     }
 
+    /// Whether a peer that is past probation has a map no newer than this version.
+    pub fn confirms_map(&self, version: u64) -> bool {
+        let mut heard = self.peers.values().filter_map(|peer| peer.last);
+        heard.any(|(_, it)| it.mark.proven && it.map_version <= version)
+    }
+
     pub fn attestor(&mut self, peer: NodeId) -> &mut Attestor {
         &mut self.peers.entry(peer).or_default().attestor
     }
