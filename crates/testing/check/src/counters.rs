@@ -51,13 +51,20 @@ fn check_range(key: &Key, operations: &Operations, findings: &Findings) {
 
     let added_to =
         key.writes.iter().filter_map(|add| Some((add.op, add.written.sum? - delta(add))));
-    for (op, sum) in sums_read(key).chain(added_to) {
+    let exact = sums_read(key).chain(added_to).map(|(op, sum)| (op, sum, sum));
+    let limited = key.sights.iter().filter_map(|&(op, saw)| match saw {
+        Saw::AtMost(most) => Some((op, i64::MIN, most)),
+        Saw::AtLeast(least) => Some((op, least, i64::MAX)),
+        _ => None,
+    });
+    for (op, least, most) in exact.chain(limited) {
         let op = &operations[op];
         let (began, ended) = (op.sent, op.known.saturating_add(1));
         let low = surely_up.before(began) + maybe_down.before(ended);
         let high = maybe_up.before(ended) + surely_down.before(began);
-        if !(low..=high).contains(&sum) {
-            found!(findings, WrongSum, "{op} found {} at {sum}, not in {low}..={high}", key.name);
+        if most < low || least > high {
+            let name = key.name;
+            found!(findings, WrongSum, "{op} found {name} in {least}..={most}, not {low}..={high}");
         }
     }
 }
@@ -67,6 +74,7 @@ fn sums_read(key: &Key) -> impl Iterator<Item = (OpId, i64)> {
         Saw::Absent => Some((op, 0)),
         Saw::Sum(sum) => Some((op, sum)),
         Saw::Present { value, .. } => Some((op, value?.parse().ok()?)),
+        Saw::AtMost(_) | Saw::AtLeast(_) => None,
     })
 }
 

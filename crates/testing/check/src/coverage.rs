@@ -4,7 +4,7 @@
 use hashbrown::HashMap;
 
 use crate::keys::Key;
-use crate::operations::Operations;
+use crate::operations::{Operations, Saw};
 use crate::record::{Log, Micros};
 use crate::report::{Findings, found};
 use crate::streams::Logs;
@@ -17,7 +17,9 @@ pub fn check(keys: &[Key], logs: &Logs, operations: &Operations, findings: &Find
     }
     for key in keys {
         let written = key.writes.iter().map(|write| operations[write.op].ended()).max();
-        let read = key.sights.iter().map(|&(op, _)| operations[op].sent).max();
+        let reads =
+            key.sights.iter().filter(|it| !matches!(it.1, Saw::AtMost(_) | Saw::AtLeast(_)));
+        let read = reads.map(|&(op, _)| operations[op].sent).max();
         if read < written {
             found!(findings, Incomplete, "{} was not read after its last write", key.name);
         }

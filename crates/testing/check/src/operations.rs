@@ -49,8 +49,15 @@ pub struct Operation<'h> {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Saw<'h> {
     Absent,
-    Present { version: Option<u64>, value: Option<&'h str> },
+    Present {
+        version: Option<u64>,
+        value: Option<&'h str>,
+    },
     Sum(i64),
+    /// An escrow add that is out of bounds gives only a limit, which may count adds that never
+    /// committed.
+    AtMost(i64),
+    AtLeast(i64),
 }
 
 pub struct Operations<'h> {
@@ -271,8 +278,10 @@ impl<'h> Saw<'h> {
                 Some((key(condition)?, saw))
             }
             AbortReason::OutOfBounds { write, current } => match &batch.writes[*write] {
-                // This gives only a limit, which may count adds that never committed.
-                (_, Change::Add { escrow: true, .. }) => None,
+                (key, Change::Add { delta, floor, escrow: true, .. }) => {
+                    let is_below = floor.is_some_and(|it| current.saturating_add(*delta) < it);
+                    Some((key, if is_below { Self::AtMost } else { Self::AtLeast }(*current)))
+                }
                 (key, _) => Some((key, Self::Sum(*current))),
             },
             AbortReason::NextOffset { .. } | AbortReason::Fenced | AbortReason::Other(_) => None,

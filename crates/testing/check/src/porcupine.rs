@@ -87,7 +87,7 @@ fn steps<'h>(chain: &Chain<'_, 'h>, operations: &Operations<'h>) -> Vec<Step<'h>
             version.map_or(Some(ANY_VALUE), |v| values.get(&v).copied())
         }
         Saw::Absent => Some(ABSENT),
-        Saw::Sum(_) => None,
+        Saw::Sum(_) | Saw::AtMost(_) | Saw::AtLeast(_) => None,
     };
     let blank = |&op: &OpId| {
         let op = &operations[op];

@@ -24,8 +24,9 @@ pub fn log(partition: u32) -> Log {
 }
 
 /// Reads a batch from words: `k=v` puts, `k=v~` with a TTL of ten seconds, `-k` deletes, `k+5`
-/// adds, `k+5!` with a floor of 0, `k?` reads, `!k` expects absent, `k@3` expects a version,
-/// `k==v` a value, `0#4` an end offset, `0:e` emits to a log, and `id/r` names the request.
+/// adds, `k+5!` with a floor of 0, `k+5!!` in escrow, `k?` reads, `!k` expects absent, `k@3`
+/// expects a version, `k==v` a value, `0#4` an end offset, `0:e` emits to a log, and `id/r` names the
+/// request.
 pub fn batch(words: &str) -> Batch {
     let mut batch = Batch { partitions: vec![0], ..Batch::default() };
     for word in words.split_whitespace() {
@@ -49,11 +50,9 @@ pub fn batch(words: &str) -> Batch {
             let value = value.trim_end_matches('~').into();
             batch.writes.push((key.into(), Change::Put { value, ttl }));
         } else if let Some((key, delta)) = word.split_once('+') {
-            let floor = delta.ends_with('!').then_some(0);
+            let (floor, escrow) = (delta.ends_with('!').then_some(0), delta.ends_with("!!"));
             let delta = delta.trim_end_matches('!').parse().unwrap();
-            batch
-                .writes
-                .push((key.into(), Change::Add { delta, floor, ceiling: None, escrow: false }));
+            batch.writes.push((key.into(), Change::Add { delta, floor, ceiling: None, escrow }));
         } else {
             let (partition, value) = word.split_once(':').expect("a word of the batch language");
             let event = Event { key: "k".into(), value: value.into() };

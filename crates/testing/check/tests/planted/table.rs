@@ -240,6 +240,16 @@ fn an_add_applied_twice() {
 }
 
 #[test]
+fn an_escrow_add_refused_though_the_counter_covers_it() {
+    let mut story = Story::new();
+    story.run("n+3");
+    story.run("n+-4!!");
+    story.run("n+5");
+    story.answer("n+-4!!", story.calls[2].answer.clone());
+    story.shows(WrongSum);
+}
+
+#[test]
 fn a_counter_below_its_floor() {
     let mut story = Story::new();
     story.force("n+-1!");
