@@ -1,7 +1,7 @@
 //! The scenario in which a majority is gone for good, and an operator recovers from what is left.
 //!
-//! That may lose acknowledged writes, so it comes last in a run, and need only pass
-//! [`World::converge`].
+//! That may lose acknowledged writes, so it comes last in a run. It must pass [`World::converge`],
+//! and keep the events that an undamaged survivor had before it began.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,14 +9,14 @@ use std::time::Duration;
 use kore_control::{
     GroupId, MetadataChange, RecoveryPlan, RecoveryStep, SurvivorReport, SurvivorReports,
 };
-use kore_model::{NodeId, UnsettledBatch};
+use kore_model::{NodeId, PartitionId, UnsettledBatch};
 use kore_node::LocalReplicaStatus;
 use tracing::info;
 
 use crate::oracle::{Judgement, require};
 use crate::rng::SimRng;
 use crate::traffic::Traffic;
-use crate::{DiskDamage, HostId, World};
+use crate::{DiskDamage, HostId, STREAM, World};
 
 const POLL: Duration = Duration::from_millis(300);
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -36,6 +36,14 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
     let (victims, rest) = nodes.split_at(count.min(up.len() - 1));
     info!("{group} is to lose {victims:?}");
     world.accept_loss();
+    let stream = map.catalog.streams[STREAM].id;
+    let copy = |world: &World, node, partition| {
+        world.cluster.stored(world.cluster.host_of(node), (stream, partition)).0
+    };
+    let mut copies = Vec::new();
+    for (partition, placement) in (0..).map(PartitionId).zip(&map.partitions) {
+        copies.extend(placement.holders().map(|it| (it, partition, copy(world, it, partition))));
+    }
 
     let lagging: Vec<_> = rest.iter().map(|&node| world.cluster.host_of(node)).collect();
     traffic.run_for(rng.millis(10..500), world)?;
@@ -47,6 +55,10 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
     traffic.run_for(rng.micros(100..20_000), world)?;
     let mut dead: Vec<_> = down.iter().map(|&node| world.cluster.host_of(node)).collect();
     let mut lost = BTreeSet::from_iter(down);
+    copies.retain(|(node, partition, _)| {
+        let placement = &world.cluster.map().partitions[partition.0 as usize];
+        placement.replicas.contains(node) && !victims.contains(node) && !lost.contains(node)
+    });
     for &node in victims {
         let host = world.cluster.host_of(node);
         world.cluster.cut_power(host);
@@ -82,7 +94,13 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
     traffic.run_for(rng.millis(50..1000), world)?;
     dead.iter().for_each(|&host| world.cluster.start(host));
     traffic.run_for(rng.millis(50..3000), world)?;
-    world.converge()
+    world.converge()?;
+    for (node, partition, before) in copies {
+        let mut holders = world.cluster.map().partitions[partition.0 as usize].holders();
+        let is_kept = holders.any(|holder| copy(world, holder, partition).starts_with(&before));
+        require!(is_kept, "partition {partition} has lost events that node {node} had");
+    }
+    Ok(())
 }
 
 /// Does what `kore cluster recover` does, until every group serves. Returns the batches that were
