@@ -1,0 +1,71 @@
+# An independent review of restarts, recovery and escrow
+
+**Result.** The review found a damaged node that deleted its own data, escrow adds that ignored a TTL, a
+follower that stopped on a false alarm, and a group that stayed short of replicas. All four are fixed.
+
+It covered [clean stops](clean-stop.md), `trust-disk`, [recovery](lost-majority.md), the changes for
+[large clusters](thousand.md), and escrow adds. The reviewer wrote none of those, but did write the fixes.
+Each fix has a test that fails without it.
+
+## What was wrong
+
+**One flipped bit could delete all of a node's partitions** (seed 421 at `ee3fa1b`). Replay stops at the damage.
+If that came before the last map, the node fell back on the map with which it had joined. It then discarded every
+partition that it had gained since, with its checkpoint and its events. Peers usually made that good. But after the
+loss of a majority, it was the last copy.
+
+Starting from a map that was salvaged from beyond the damage is not enough, since the only map may be what is
+damaged. So a node whose log is damaged, or has no map, also keeps the partitions that its map does not give it.
+It discards them once a peer that is past probation has no newer map, or its own replica of the control group is
+past probation. Until then it does not count as repaired, and does not trim its log.
+
+The simulator caught this by luck, since its last phase required only that replicas agree. It now also requires
+the events that an undamaged survivor had.
+
+**An escrow add drew on an expired counter** (by reading). It was missing from the list of parts that
+[expire their row first](busy-keys.md), where a wildcard hid it from the compiler. Overlapping adds could keep a
+quota alive for ever. The simulator's only counter with a TTL takes no escrow adds.
+
+**A follower stopped on its own assertion** (seed 201152 at `0c2ec4f`). After a pause it took the appends of two
+leaders in one iteration, so it never wrote the entries that the second overwrote. It still held their
+acknowledgement, and sent it while other entries at those indexes were unsynced. That breaks no promise, since it
+is as if the message had been delayed. The assertion stays, and such an acknowledgement is dropped.
+
+**A survivor that lacked old events never got all its replicas back.** The planner grew only complete groups. It
+now grows one whose replicas all vote. A replica still leaves only once the others are complete.
+
+## What held
+
+These were checked by reading, and are only argued.
+
+- Fewer neighbours do not weaken a clean stop, because every node that shares a group is still one.
+- An idle connection is reset, so its end is never taken for that of a process. An attestor would refuse anyway,
+  as its last heartbeat is ten seconds old.
+- A replica ignores a response until it has the responder's map. So an old disk cannot act on a `trust-disk
+  --always` that the responder knows to have been turned off.
+- An escrow add's vote holds for every subset and order of the pending adds, at the limits of 64 bits too.
+
+## Tests that had been changed
+
+| change | verdict |
+|---|---|
+| A disk that has moved now starts. | It is the feature. The refusal is still tested for a disk that was replaced or removed. |
+| The `-trap` scenarios damage another file. | Stricter. They had damaged a file that was not yet in use. |
+| Seed 607: clients are given new maps before the fence. | As strict for the nodes. The client's own return to its seeds is tested only on real processes. |
+| Seed 5302: a node that is named as lost stays down. | As strict. It still returns after the recovery. |
+| A large cluster settles for 4 s, and not 1 s. | As strict. A former neighbour is answered for 3 s by design, and the bound on peers is the same. |
+| The oracle takes a refused escrow add as a limit. | As strict as the promise. |
+| The checker took nothing from a refused escrow add. | **Weaker.** It passed a refusal that no order of the adds justified. It now checks the limit. |
+
+## What is left
+
+- Events that no replica has stay a gap. Consumers stop there, and the group cannot finish a move, until
+  retention or DeleteRecords passes it. Nothing tells the operator the gap's offsets.
+- A log that is silently cut back to an older map still makes the node discard what it had gained since. So does a
+  confirmation by a peer whose own map is behind.
+- A log in which no flush at all can be read passes for an empty one, and is not reported as damaged. Probation
+  treats it as any old disk.
+- Changes to the map name only the version that they follow. If two different maps ever had one version, replaying
+  them would keep the difference, where a whole map would end it. That takes a wrongly trusted disk, or two nodes that
+  seize the control group within one second. Neither was reproduced.
+- The simulator runs recovery and clean stops on at most a dozen nodes, and never on a large cluster.
