@@ -216,6 +216,7 @@ type AlterClusterRequest struct {
 	//	*AlterClusterRequest_AlterUser
 	//	*AlterClusterRequest_TrustDisks
 	//	*AlterClusterRequest_DeclareLost_
+	//	*AlterClusterRequest_RaiseClusterVersion
 	Change        isAlterClusterRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -380,6 +381,15 @@ func (x *AlterClusterRequest) GetDeclareLost() *AlterClusterRequest_DeclareLost 
 	return nil
 }
 
+func (x *AlterClusterRequest) GetRaiseClusterVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Change.(*AlterClusterRequest_RaiseClusterVersion); ok {
+			return x.RaiseClusterVersion
+		}
+	}
+	return 0
+}
+
 type isAlterClusterRequest_Change interface {
 	isAlterClusterRequest_Change()
 }
@@ -443,6 +453,13 @@ type AlterClusterRequest_DeclareLost_ struct {
 	DeclareLost *AlterClusterRequest_DeclareLost `protobuf:"bytes,31,opt,name=declare_lost,json=declareLost,proto3,oneof"`
 }
 
+type AlterClusterRequest_RaiseClusterVersion struct {
+	// Makes an upgrade final, and cannot be undone. It is refused unless every node can follow this
+	// cluster version. The version takes effect after the response, once every node has marked its
+	// data directory.
+	RaiseClusterVersion uint32 `protobuf:"varint,40,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
+}
+
 func (*AlterClusterRequest_CreateTable) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_DropTable) isAlterClusterRequest_Change() {}
@@ -466,6 +483,8 @@ func (*AlterClusterRequest_AlterUser) isAlterClusterRequest_Change() {}
 func (*AlterClusterRequest_TrustDisks) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_DeclareLost_) isAlterClusterRequest_Change() {}
+
+func (*AlterClusterRequest_RaiseClusterVersion) isAlterClusterRequest_Change() {}
 
 // How much of a stream is retained. Events are removed, oldest first, once either limit is passed.
 type Retention struct {
@@ -923,9 +942,15 @@ type ClusterMap struct {
 	// Whether an operator has declared that no disk is ever replaced with an old copy.
 	TrustsDisks bool `protobuf:"varint,30,opt,name=trusts_disks,json=trustsDisks,proto3" json:"trusts_disks,omitempty"`
 	// The retired members that an operator declared lost. They can never come back.
-	Lost          []uint32 `protobuf:"varint,31,rep,packed,name=lost,proto3" json:"lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lost []uint32 `protobuf:"varint,31,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	// The set of formats and features that is in use. Backups and escrow adds need 2.
+	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The version that every node must be able to follow. It is ahead only during an upgrade.
+	TargetClusterVersion uint32 `protobuf:"varint,41,opt,name=target_cluster_version,json=targetClusterVersion,proto3" json:"target_cluster_version,omitempty"`
+	// Only for nodes: the cluster version in the first map.
+	FirstClusterVersion uint32 `protobuf:"varint,42,opt,name=first_cluster_version,json=firstClusterVersion,proto3" json:"first_cluster_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -1070,6 +1095,27 @@ func (x *ClusterMap) GetLost() []uint32 {
 	return nil
 }
 
+func (x *ClusterMap) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetTargetClusterVersion() uint32 {
+	if x != nil {
+		return x.TargetClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetFirstClusterVersion() uint32 {
+	if x != nil {
+		return x.FirstClusterVersion
+	}
+	return 0
+}
+
 // Settings that are fixed when the cluster is bootstrapped.
 type ClusterSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1168,9 +1214,13 @@ type Member struct {
 	// When it stopped responding, if it has.
 	SilentSinceMs *uint64 `protobuf:"varint,6,opt,name=silent_since_ms,json=silentSinceMs,proto3,oneof" json:"silent_since_ms,omitempty"`
 	// Where it serves Kafka's protocol, as `host:port`.
-	Kafka         *string `protobuf:"bytes,7,opt,name=kafka,proto3,oneof" json:"kafka,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kafka *string `protobuf:"bytes,7,opt,name=kafka,proto3,oneof" json:"kafka,omitempty"`
+	// The cluster version that a release must have to open its data directory.
+	MinClusterVersion uint32 `protobuf:"varint,8,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
+	// The highest cluster version that it can follow.
+	MaxClusterVersion uint32 `protobuf:"varint,9,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -1250,6 +1300,20 @@ func (x *Member) GetKafka() string {
 		return *x.Kafka
 	}
 	return ""
+}
+
+func (x *Member) GetMinClusterVersion() uint32 {
+	if x != nil {
+		return x.MinClusterVersion
+	}
+	return 0
+}
+
+func (x *Member) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 // The nodes that hold one Raft group.
@@ -2582,7 +2646,7 @@ var File_kore_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/user.proto\"\x9f\f\n" +
+	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/user.proto\"\xd5\f\n" +
 	"\x13AlterClusterRequest\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x06R\bchangeId\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x12#\n" +
@@ -2602,7 +2666,8 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"alter_user\x18\x14 \x01(\v2\x12.kore.v1.AlterUserH\x00R\talterUser\x12!\n" +
 	"\vtrust_disks\x18\x1e \x01(\bH\x00R\n" +
 	"trustDisks\x12M\n" +
-	"\fdeclare_lost\x18\x1f \x01(\v2(.kore.v1.AlterClusterRequest.DeclareLostH\x00R\vdeclareLost\x1aL\n" +
+	"\fdeclare_lost\x18\x1f \x01(\v2(.kore.v1.AlterClusterRequest.DeclareLostH\x00R\vdeclareLost\x124\n" +
+	"\x15raise_cluster_version\x18( \x01(\rH\x00R\x13raiseClusterVersion\x1aL\n" +
 	"\fSetNodeState\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.kore.v1.NodeStateR\x05state\x1a$\n" +
@@ -2673,7 +2738,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04termB\f\n" +
 	"\n" +
 	"_partitionB\t\n" +
-	"\a_leader\"\x81\x05\n" +
+	"\a_leader\"\x94\x06\n" +
 	"\n" +
 	"ClusterMap\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
@@ -2695,7 +2760,10 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x04ring\x18\r \x03(\rR\x04ring\x12*\n" +
 	"\x11voters_are_chosen\x18\x0e \x01(\bR\x0fvotersAreChosen\x12!\n" +
 	"\ftrusts_disks\x18\x1e \x01(\bR\vtrustsDisks\x12\x12\n" +
-	"\x04lost\x18\x1f \x03(\rR\x04lost\"\xaf\x01\n" +
+	"\x04lost\x18\x1f \x03(\rR\x04lost\x12'\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x124\n" +
+	"\x16target_cluster_version\x18) \x01(\rR\x14targetClusterVersion\x122\n" +
+	"\x15first_cluster_version\x18* \x01(\rR\x13firstClusterVersion\"\xaf\x01\n" +
 	"\x0fClusterSettings\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x01(\rR\n" +
@@ -2704,7 +2772,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x01(\rR\x05nodes\x12 \n" +
 	"\fid_window_ms\x18\x04 \x01(\x04R\n" +
 	"idWindowMs\x12(\n" +
-	"\x10replace_after_ms\x18\x05 \x01(\x04R\x0ereplaceAfterMs\"\xee\x01\n" +
+	"\x10replace_after_ms\x18\x05 \x01(\x04R\x0ereplaceAfterMs\"\xce\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\x18\n" +
@@ -2712,7 +2780,9 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x12.kore.v1.NodeStateR\x05state\x12\x12\n" +
 	"\x04rack\x18\x05 \x01(\tR\x04rack\x12+\n" +
 	"\x0fsilent_since_ms\x18\x06 \x01(\x04H\x00R\rsilentSinceMs\x88\x01\x01\x12\x19\n" +
-	"\x05kafka\x18\a \x01(\tH\x01R\x05kafka\x88\x01\x01B\x12\n" +
+	"\x05kafka\x18\a \x01(\tH\x01R\x05kafka\x88\x01\x01\x12.\n" +
+	"\x13min_cluster_version\x18\b \x01(\rR\x11minClusterVersion\x12.\n" +
+	"\x13max_cluster_version\x18\t \x01(\rR\x11maxClusterVersionB\x12\n" +
 	"\x10_silent_since_msB\b\n" +
 	"\x06_kafka\"~\n" +
 	"\tPlacement\x12\x1a\n" +
@@ -2947,6 +3017,7 @@ func file_kore_v1_cluster_proto_init() {
 		(*AlterClusterRequest_AlterUser)(nil),
 		(*AlterClusterRequest_TrustDisks)(nil),
 		(*AlterClusterRequest_DeclareLost_)(nil),
+		(*AlterClusterRequest_RaiseClusterVersion)(nil),
 	}
 	file_kore_v1_cluster_proto_msgTypes[1].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}

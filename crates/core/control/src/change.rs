@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::stream_change::{check_change_stream, check_topic_configs};
 use crate::{
-    ClusterMap, ClusterMember, DiskId, GroupId, NodeState, PlacementChange, StreamChange,
-    UserChange,
+    ClusterMap, ClusterVersion, DiskId, GroupId, NodeState, NodeVersions, PlacementChange,
+    StreamChange, UserChange,
 };
 
 /// Far more changes than are made while one caller is still retrying.
@@ -120,6 +120,13 @@ pub enum MetadataChange {
         name: Name,
         change: StreamChange,
     },
+    /// Records the cluster versions with which a node can work. Only that node proposes it.
+    ReportVersions {
+        node: NodeId,
+        versions: NodeVersions,
+    },
+    /// Sets [`ClusterMap::target_cluster_version`], if every node can follow it.
+    RaiseClusterVersion(ClusterVersion),
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -156,15 +163,22 @@ impl ClusterMap {
                 return Ok(());
             }
             MetadataChange::Join { disk, address, rack } => {
-                self.join(ClusterMember::new(disk, address, rack))?
+                self.join(self.newcomer(disk, address, rack))?
             }
             MetadataChange::Replace { disk, address, rack, members } => {
-                self.replace(ClusterMember::new(disk, address, rack), &members)?
+                self.replace(self.newcomer(disk, address, rack), &members)?
             }
             MetadataChange::Advertise { node, kafka } if self.advertises(node, &kafka) => {
                 return Ok(());
             }
             MetadataChange::Advertise { node, kafka } => self.advertise(node, kafka)?,
+            MetadataChange::ReportVersions { node, versions } => {
+                self.members.entry(node).and_modify(|member| member.versions = versions);
+            }
+            MetadataChange::RaiseClusterVersion(target) => {
+                self.check_upgrade(target)?;
+                self.target_cluster_version = target;
+            }
             MetadataChange::SetNodeState { node, state } => self.set_node_state(node, state)?,
             MetadataChange::ChooseVoters(voters) => self.choose_voters(voters)?,
             MetadataChange::DeclareLost(nodes) => self.declare_lost(&nodes)?,
@@ -216,6 +230,7 @@ impl ClusterMap {
                 }
             }
         }
+        self.advance_cluster_version();
         self.version += 1;
         if self.recent_tokens.len() == RECENT_TOKENS_MAX {
             self.recent_tokens.pop_front();
@@ -317,7 +332,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ClusterId, ClusterSettings};
+    use crate::{ClusterId, ClusterMember, ClusterSettings};
 
     fn three_nodes(expected: u32) -> ClusterMap {
         let founders =

@@ -17,6 +17,7 @@ mod rights;
 mod ring;
 mod stream_change;
 mod users;
+mod version;
 
 pub use admission::ReplacementBlocked;
 pub use change::{MetadataChange, MetadataProposal};
@@ -31,3 +32,4 @@ pub use recovery::{
 pub use rights::{Grant, Permission, Right, Scope};
 pub use stream_change::StreamChange;
 pub use users::{Quotas, ROOT, ROOT_HASH_FILE, Token, TokenHash, TokenId, User, UserChange, Users};
+pub use version::{ClusterVersion, NodeVersions};

@@ -7,7 +7,7 @@ use derive_more::{Display, From};
 use kore_model::{Catalog, Collection, Invalid, Name, NodeId, PartitionId, limits};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMember, Placement, Users};
+use crate::{ClusterMember, ClusterVersion, Placement, Users};
 
 /// A cluster of more nodes than this is *large*. See [`ClusterMap::is_large`].
 const SMALL_NODES_MAX: usize = 64;
@@ -86,6 +86,12 @@ pub struct ClusterMap {
     pub first_addresses: BTreeMap<NodeId, String>,
     /// The retired members that an operator declared lost. They can never come back.
     pub lost: BTreeSet<NodeId>,
+    /// What nodes may write and send. It never falls.
+    pub cluster_version: ClusterVersion,
+    /// The version that every node must be able to follow. It is ahead only during an upgrade.
+    pub target_cluster_version: ClusterVersion,
+    /// The cluster version in the first map.
+    pub first_cluster_version: ClusterVersion,
 }
 
 impl GroupId {
@@ -155,10 +161,13 @@ impl ClusterMap {
             trusts_disks: false,
             first_addresses: BTreeMap::new(),
             lost: BTreeSet::new(),
+            cluster_version: ClusterVersion::LATEST,
+            target_cluster_version: ClusterVersion::LATEST,
+            first_cluster_version: ClusterVersion::LATEST,
         };
         map.control = Placement::new(map.interleave(&map.ring).into_iter().take(voters).collect());
         map.place_when_ready();
-        map
+        map.founded_at(ClusterVersion::LATEST)
     }
 
     /// Rebuilds the cluster's first map, from which the control group's log starts.
@@ -168,6 +177,7 @@ impl ClusterMap {
             ClusterMember::new(it.disk, address, &it.rack)
         });
         Self::bootstrap(self.cluster, self.settings, founders.collect())
+            .founded_at(self.first_cluster_version)
     }
 
     /// Whether enough nodes have joined for the partitions to be placed.

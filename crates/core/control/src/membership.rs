@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use kore_model::{Invalid, NodeId, Timestamp, limits};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, DiskId};
+use crate::{ClusterMap, ClusterVersion, DiskId, NodeVersions};
 
 const LABEL_BYTES_MAX: usize = 300;
 
@@ -26,6 +26,8 @@ pub struct ClusterMember {
     pub state: NodeState,
     /// Since when it has not answered the planner, if it is silent.
     pub silent_since: Option<Timestamp>,
+    /// What it last reported. Until then, the cluster's target when it joined.
+    pub versions: NodeVersions,
 }
 
 /// Whether a node is in service, or how far it has got in leaving.
@@ -45,7 +47,8 @@ pub enum NodeState {
 impl ClusterMember {
     pub fn new(disk: DiskId, address: impl Into<String>, rack: impl Into<String>) -> Self {
         let (address, rack) = (address.into(), rack.into());
-        Self { disk, address, kafka: None, rack, state: NodeState::Active, silent_since: None }
+        let (state, versions) = (NodeState::Active, NodeVersions::only(ClusterVersion::FIRST));
+        Self { disk, address, kafka: None, rack, state, silent_since: None, versions }
     }
 
     pub fn is_retired(&self) -> bool {
@@ -106,6 +109,12 @@ impl ClusterMap {
         self.members.entry(old).and_modify(|old| old.state = NodeState::Retired);
         self.place_when_ready();
         Ok(())
+    }
+
+    /// A directory is marked with the target when it joins, and a node that is too old stops.
+    pub(crate) fn newcomer(&self, disk: DiskId, address: String, rack: String) -> ClusterMember {
+        let versions = NodeVersions::only(self.target_cluster_version);
+        ClusterMember { versions, ..ClusterMember::new(disk, address, rack) }
     }
 
     fn next_node(&self) -> NodeId {

@@ -217,6 +217,12 @@ pub enum Invalid {
     /// `needs` is written like a grant, such as `write:table:orders`.
     #[error("user `{user}` lacks the right `{needs}`")]
     PermissionDenied { user: Name, needs: String },
+    /// Clients get it as [`Self::Malformed`], with this text.
+    #[error(
+        "{what} needs cluster version {needed}, and this cluster is at {current}; once every node \
+         runs a release that has it, run `kore cluster upgrade`"
+    )]
+    NeedsUpgrade { what: String, needed: u32, current: u32 },
 }
 
 /// Why the outcome of a request is unknown.

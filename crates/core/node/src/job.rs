@@ -1,9 +1,10 @@
 //! A client's request, in the form that a worker takes.
 
 use kore_commit::BatchPlan;
-use kore_control::{ClusterMap, GroupId, MetadataProposal};
+use kore_control::{ClusterMap, ClusterVersion, GroupId, MetadataProposal};
 use kore_model::{
-    Batch, CutRequest, Invalid, Name, PartitionId, Request, Scan, StreamId, TableId, limits,
+    Batch, CutRequest, Invalid, Mutation, Name, PartitionId, Request, Scan, StreamId, TableId,
+    limits,
 };
 use kore_partition::{RequestIdPart, RowKey};
 
@@ -81,6 +82,9 @@ impl Job {
         let catalog = &map.catalog;
         let (partition, body) = match request {
             Request::Batch(batch) => {
+                if batch.writes.iter().any(|write| matches!(write.mutation, Mutation::Escrow(_))) {
+                    map.require(ClusterVersion::ESCROW, "an escrow add")?;
+                }
                 let plan = BatchPlan::new(catalog, batch)?;
                 (plan.home(), JobBody::Batch(plan))
             }
@@ -152,6 +156,9 @@ impl Job {
         partition: PartitionId,
         step: CutRequest,
     ) -> Result<Self, Invalid> {
+        if matches!(step, CutRequest::Cut { .. }) {
+            map.require(ClusterVersion::BACKUPS, "a backup")?;
+        }
         Self::for_replica(map, partition, JobBody::Cut(step))
     }
 

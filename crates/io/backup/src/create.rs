@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, ClusterVersion};
 use kore_model::{Name, Offset, PartitionId, StreamId};
 use kore_partition::epoch;
 
@@ -70,7 +70,10 @@ pub async fn create(
     options: &Options,
 ) -> Result<Manifest, Error> {
     let session = &Session::new(source, map, options);
-    let cluster = session.latest_map().await?.cluster;
+    let map = session.latest_map().await?;
+    let allowed = map.require(ClusterVersion::BACKUPS, "a backup");
+    allowed.map_err(|why| Error::Refused(why.to_string()))?;
+    let cluster = map.cluster;
     if let Some(base) = &options.base {
         if base.cluster != cluster {
             return Err(Error::OtherCluster(base.name.to_string()));
@@ -97,6 +100,7 @@ pub async fn create(
         last_name_id: cut.map.last_name_id,
         users: cut.map.users.clone(),
         partitions,
+        cluster_version: cut.map.target_cluster_version,
     };
     let used: BTreeSet<_> = manifest.objects().collect();
     for abandoned in copier.written.take().iter().filter(|object| !used.contains(object)) {

@@ -15,6 +15,8 @@ pub enum Error {
     Damaged { backup: String, why: String },
     #[error("backup {backup} has format {found}, and this build reads only format {known}")]
     UnknownFormat { backup: String, found: u32, known: u32 },
+    #[error("backup {backup} is of cluster version {version}, so only a newer release can read it")]
+    TooNew { backup: String, version: u32 },
     #[error("backup {0} is of another cluster, so it cannot be the base of an incremental backup")]
     OtherCluster(String),
     #[error("the cluster refused: {0}")]

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use kore_control::{ClusterId, ClusterSettings, Users};
+use kore_control::{ClusterId, ClusterSettings, ClusterVersion, Users};
 use kore_model::{Catalog, LogEnd, Name, NodeId, Offset, PartitionId, StreamId, Timestamp};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use crate::Error;
 
 const MAGIC: &str = "kore-backup";
 /// Covers the manifest, and the encoding of checkpoint blocks and record batches in the objects.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// Everything about one backup.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub struct Manifest {
     pub(crate) last_name_id: u32,
     pub(crate) users: Users,
     pub(crate) partitions: Vec<PartitionBackup>,
+    /// The objects may hold anything of this cluster version.
+    pub cluster_version: ClusterVersion,
 }
 
 /// One partition's state and events at the cut.
@@ -121,6 +123,9 @@ impl Manifest {
         }
         let manifest: Self =
             serde_json::from_str(json).map_err(|why| damaged(&format!("is malformed: {why}")))?;
+        if manifest.cluster_version > ClusterVersion::LATEST {
+            return Err(Error::TooNew { backup: name.into(), version: manifest.cluster_version.0 });
+        }
         if manifest.name != name {
             return Err(damaged(&format!("is that of {}. Do not rename a backup", manifest.name)));
         }

@@ -6,10 +6,12 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, stream};
 use kore_control::{
-    ClusterMap, GroupId, MetadataChange, MetadataProposal, NodeState, StreamChange,
+    ClusterMap, ClusterVersion, GroupId, MetadataChange, MetadataProposal, NodeState, StreamChange,
 };
 use kore_health::ClusterHealth;
-use kore_model::{Name, NodeId, Response, Retention, StreamInfo, StreamPartition, Timestamp};
+use kore_model::{
+    Name, NodeId, NotAttempted, Response, Retention, StreamInfo, StreamPartition, Timestamp,
+};
 use kore_wire::{Leadership, NodeStatus};
 
 use crate::policy::ClientTask;
@@ -22,6 +24,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most nodes that are asked at once. A thousand would pass the usual limit on open files, and
 /// on a small machine would time out on our own work.
 const ASKED_AT_ONCE: usize = 256;
+/// How often a node whose map is behind is asked again.
+const MAP_POLL: Duration = Duration::from_millis(20);
 
 /// The cluster map, and the status of every node.
 #[derive(Clone, Debug)]
@@ -113,6 +117,29 @@ impl Client {
     /// is while this holds, acknowledged writes can be lost.
     pub async fn always_trust_disks(&self, is_on: bool) -> Result<(), Error> {
         self.change(MetadataChange::TrustDisks(is_on)).await
+    }
+
+    /// Makes an upgrade final, if every node can follow the version. It takes effect soon after this
+    /// returns: see [`ClusterMap::cluster_version`].
+    pub async fn raise_cluster_version(&self, to: ClusterVersion) -> Result<(), Error> {
+        self.change(MetadataChange::RaiseClusterVersion(to)).await
+    }
+
+    /// Returns a map that has every change acknowledged so far. It needs the control group.
+    pub async fn latest_map(&self) -> Result<Arc<ClusterMap>, Error> {
+        let proposal = MetadataProposal { token: 0, change: MetadataChange::Barrier };
+        let version = match self.alter_cluster(proposal, self.timeout).await {
+            Response::Changed { map_version } => map_version,
+            other => return Err(Error::from_unexpected(other)),
+        };
+        let catch_up = async {
+            while self.map().version < version && self.describe().await?.version < version {
+                tokio::time::sleep(MAP_POLL).await;
+            }
+            Ok(self.map())
+        };
+        let is_behind = Error::NotAttempted(NotAttempted::Unavailable { partition: None });
+        tokio::time::timeout(self.timeout, catch_up).await.unwrap_or(Err(is_behind))
     }
 
     pub async fn tables(&self) -> Result<Vec<Name>, Error> {

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use kore_control::ClusterId;
+use kore_control::{ClusterId, ClusterVersion};
 use kore_model::{Invalid, PartitionId};
 
 /// A reason for which the process exits. Its message tells the operator what to do.
@@ -65,6 +65,19 @@ pub enum Error {
     Thread(io::Error),
     #[error("cannot listen for signals: {0}")]
     Signal(io::Error),
+    #[error(
+        "this node is too old: its cluster needs cluster version {needed}, and it can follow only \
+         {max}. Do not delete anything: start it with a newer release of Kore, and with no lower \
+         --max-cluster-version"
+    )]
+    TooOld { needed: ClusterVersion, max: ClusterVersion },
+}
+
+impl Error {
+    /// Fails if a node that can follow `max` is too old for a cluster that needs `needed`.
+    pub(crate) fn check_version(needed: ClusterVersion, max: ClusterVersion) -> Result<(), Self> {
+        if needed > max { Err(Self::TooOld { needed, max }) } else { Ok(()) }
+    }
 }
 
 /// Why a node that has an identity must not start.

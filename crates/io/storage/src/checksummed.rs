@@ -10,9 +10,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Error, Result};
 
 const MAGIC: &[u8] = b"KORE";
-/// The version of everything in a data directory. Raise it whenever the bytes of any file change,
-/// and that includes the cluster's map and the records in the log.
-pub const FORMAT: u32 = 3;
+/// The version of everything in a data directory. Raise it whenever existing bytes of any file change
+/// their layout, and that includes the cluster's map and the records in the log. No rolling upgrade
+/// crosses that, so prefer a new variant behind a cluster version: see `CONTRIBUTING.md`.
+pub const FORMAT: u32 = 4;
 
 /// Returns `bytes` with the format version before them and a checksum after them.
 pub fn encode(bytes: &[u8]) -> Vec<u8> {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{
-    ClusterId, ClusterMap, GroupId, MetadataChange, MetadataProposal, ReplicaReport, StreamChange,
+    ClusterId, ClusterMap, ClusterVersion, GroupId, MetadataChange, MetadataProposal,
+    ReplicaReport, StreamChange,
 };
 use kore_model::{
     Bottleneck, ClockState, ClockStatus, Invalid, LogIndex, NodeId, RecoveryStatus, Slowness, Term,
@@ -210,10 +211,12 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
                 Kind::DeclareLost(alter_cluster_request::DeclareLost { nodes: node_numbers(&lost) })
             }
             MetadataChange::TrustDisks(is_on) => Kind::TrustDisks(is_on),
+            MetadataChange::RaiseClusterVersion(to) => Kind::RaiseClusterVersion(to.0),
             // Only nodes may propose these. They become an empty request, which is invalid.
             MetadataChange::Join { .. }
             | MetadataChange::Replace { .. }
             | MetadataChange::Advertise { .. }
+            | MetadataChange::ReportVersions { .. }
             | MetadataChange::FreeName { .. }
             | MetadataChange::Restore(_)
             | MetadataChange::SetAddress { .. }
@@ -238,6 +241,9 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
         let change = match required(request.change, "the metadata change")? {
             Kind::Barrier(_) => MetadataChange::Barrier,
             Kind::DeclareLost(lost) => MetadataChange::DeclareLost(nodes(lost.nodes)),
+            Kind::RaiseClusterVersion(to) => {
+                MetadataChange::RaiseClusterVersion(ClusterVersion(to))
+            }
             Kind::TrustDisks(is_on) => MetadataChange::TrustDisks(is_on),
             Kind::SetNodeState(set) => MetadataChange::SetNodeState {
                 node: NodeId(set.node),

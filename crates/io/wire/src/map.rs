@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use kore_control::{
-    ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, NodeState, Placement,
+    ClusterId, ClusterMap, ClusterMember, ClusterSettings, ClusterVersion, DiskId, NodeState,
+    NodeVersions, Placement,
 };
 use kore_model::{
     Catalog, Collection, Compaction, Invalid, Name, NodeId, PartitionId, Retention, StreamId,
@@ -24,6 +25,8 @@ impl From<&ClusterMap> for pb::ClusterMap {
             rack: member.rack.clone(),
             state: pb::NodeState::from(member.state).into(),
             silent_since_ms: member.silent_since.map(|since| since.0),
+            min_cluster_version: member.versions.min.0,
+            max_cluster_version: member.versions.max.0,
         });
         let tables = map.catalog.tables.iter();
         let streams = map.catalog.streams.iter().map(|(name, stream)| pb::StreamInfo {
@@ -54,6 +57,9 @@ impl From<&ClusterMap> for pb::ClusterMap {
             voters_are_chosen: map.voters_are_chosen,
             trusts_disks: map.trusts_disks,
             lost: map.lost.iter().map(|node| node.0).collect(),
+            cluster_version: map.cluster_version.0,
+            target_cluster_version: map.target_cluster_version.0,
+            first_cluster_version: map.first_cluster_version.0,
         }
     }
 }
@@ -85,6 +91,9 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
             trusts_disks: map.trusts_disks,
             first_addresses: Default::default(),
             lost: map.lost.into_iter().map(NodeId).collect(),
+            cluster_version: ClusterVersion(map.cluster_version),
+            target_cluster_version: ClusterVersion(map.target_cluster_version),
+            first_cluster_version: ClusterVersion(map.first_cluster_version),
         })
     }
 }
@@ -120,10 +129,20 @@ impl TryFrom<pb::Member> for (NodeId, ClusterMember) {
     fn try_from(member: pb::Member) -> Result<Self, Invalid> {
         let (node_state, silent_since) =
             (node_state(member.state)?, member.silent_since_ms.map(Timestamp));
+        let versions = NodeVersions {
+            min: ClusterVersion(member.min_cluster_version),
+            max: ClusterVersion(member.max_cluster_version),
+        };
         let joined = ClusterMember::new(DiskId(member.disk), member.address, member.rack);
         Ok((
             NodeId(member.node),
-            ClusterMember { kafka: member.kafka, state: node_state, silent_since, ..joined },
+            ClusterMember {
+                kafka: member.kafka,
+                state: node_state,
+                silent_since,
+                versions,
+                ..joined
+            },
         ))
     }
 }

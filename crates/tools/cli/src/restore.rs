@@ -136,7 +136,7 @@ fn write(
     restore.finish()?;
     let contents = Contents::new(manifest, verified, began)?;
     for (node, disk) in disks {
-        let membership = Some(ClusterMembership { node: *node, map: map.clone() });
+        let membership = Some(ClusterMembership::new(*node, map.clone()));
         let identity = Identity { disk: map.members[node].disk, membership };
         identity.save(&**disk).map_err(|error| Failure::new(Kind::Failed, error))?;
     }

@@ -14,7 +14,7 @@ use kore_wire::{
 
 use super::{Api, TaskPermit};
 use crate::metrics::{self, hot_keys};
-use crate::peer::forwarder::may_be_new_name;
+use crate::peer::forwarder::may_be_in_newer_map;
 use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost, Submission};
 use crate::shared::response_queue::{copied_bytes, message_bytes};
@@ -181,7 +181,7 @@ impl Api {
                         .unconfirmed(call.options.unconfirmed);
                     return Ok(Route::Worker { job, deadline: now + call.options.timeout });
                 }
-                Err(invalid) if may_be_new_name(&invalid) => {}
+                Err(invalid) if may_be_in_newer_map(&invalid) => {}
                 Err(invalid) => return Err(invalid.into()),
             }
             // The task starts afresh, and must not make the ID private twice.

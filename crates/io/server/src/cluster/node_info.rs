@@ -1,6 +1,6 @@
 //! What a node says about itself to other nodes.
 
-use kore_control::{ClusterMap, ClusterMember, DiskId};
+use kore_control::{ClusterMap, ClusterMember, ClusterVersion, DiskId};
 use serde::{Deserialize, Serialize};
 
 /// A node's identity, address and cluster map, with which it answers other nodes during bootstrap.
@@ -12,6 +12,8 @@ pub struct NodeInfo {
     pub seeds: Vec<String>,
     /// `None` while the node is empty: it has joined no cluster yet.
     pub map: Option<ClusterMap>,
+    /// The highest cluster version that it can follow.
+    pub max_version: ClusterVersion,
 }
 
 impl NodeInfo {

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use kore_control::{ClusterMap, DiskId};
+use kore_control::{ClusterMap, ClusterVersion, DiskId};
 use kore_node::Incarnation;
 use kore_tls::MaybeTlsStream;
 use kore_wire::Destination;
@@ -44,9 +44,10 @@ impl NativeListener {
         address: String,
         rack: String,
         seeds: Vec<String>,
+        max_version: ClusterVersion,
         security: Arc<Security>,
     ) -> Self {
-        let info = NodeInfo { disk, address, rack, seeds, map: None };
+        let info = NodeInfo { disk, address, rack, seeds, map: None, max_version };
         let descriptors = DescriptorLimit::of_process();
         Self {
             incarnation: Incarnation(rand::random()),

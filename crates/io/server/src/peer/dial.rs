@@ -32,6 +32,8 @@ pub async fn dial(
         accepted: peers.fence.of(peer),
         accepted_before: peers.fence.previous(peer),
         address: peers.address.clone(),
+        target_version: map.target_cluster_version,
+        max_version: peers.node.max_version,
     });
     let dialled = clock::instant();
     let (socket, response) =
@@ -62,6 +64,9 @@ pub async fn dial(
         HelloResponse::Retired => _ = peers.node.retired_by.send_replace(Some(address)),
         HelloResponse::Fenced(later) => peers.fence.stop(later).await,
         HelloResponse::Duplicate => halt(Error::Duplicate),
+        HelloResponse::TooOld(needed) => {
+            halt(Error::TooOld { needed, max: peers.node.max_version })
+        }
         HelloResponse::Empty { .. }
         | HelloResponse::OtherNode
         | HelloResponse::NodeInfo(_)

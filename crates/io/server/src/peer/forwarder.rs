@@ -59,7 +59,7 @@ impl Forwarder {
         let (mut map, mut is_latest) = (view.map(), false);
         loop {
             let unknown = match find(&map) {
-                Err(invalid) if may_be_new_name(&invalid) && !is_latest => invalid,
+                Err(invalid) if may_be_in_newer_map(&invalid) && !is_latest => invalid,
                 found => return Ok(found?),
             };
             if direct {
@@ -103,9 +103,12 @@ impl Forwarder {
     }
 }
 
-pub fn may_be_new_name(invalid: &Invalid) -> bool {
+pub fn may_be_in_newer_map(invalid: &Invalid) -> bool {
     matches!(
         invalid,
-        Invalid::UnknownTable(_) | Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. }
+        Invalid::UnknownTable(_)
+            | Invalid::UnknownStream(_)
+            | Invalid::UnknownPartition { .. }
+            | Invalid::NeedsUpgrade { .. }
     )
 }

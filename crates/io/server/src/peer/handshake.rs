@@ -8,7 +8,7 @@
 use std::io;
 use std::time::Duration;
 
-use kore_control::{ClusterId, DiskId, MetadataProposal};
+use kore_control::{ClusterId, ClusterVersion, DiskId, MetadataProposal};
 use kore_model::NodeId;
 use kore_node::{Epoch, Incarnation};
 use kore_tls::MaybeTlsStream;
@@ -23,8 +23,9 @@ use crate::security::Security;
 use crate::shared::peer_connection::PeerLane;
 use crate::shared::peer_frames::{self, FrameReader, malformed};
 
-/// The version of the peer protocol. Raise it whenever any bytes between nodes change.
-const VERSION: u8 = 3;
+/// The version of the peer protocol. Raise it whenever an existing message changes its layout. No
+/// rolling upgrade crosses that, so prefer a new variant behind a cluster version.
+const VERSION: u8 = 4;
 /// Every version opens with these five bytes and a frame. No HTTP request starts with a `K`.
 pub const MAGIC: [u8; 5] = [b'K', b'O', b'R', b'E', VERSION];
 /// The time allowed for a whole handshake, connecting included.
@@ -62,6 +63,10 @@ pub struct DialerInfo {
     pub accepted_before: Option<Epoch>,
     /// Where the dialer listens, which the map may not have yet.
     pub address: String,
+    /// The target cluster version in the dialer's map.
+    pub target_version: ClusterVersion,
+    /// The highest cluster version that the dialer can follow.
+    pub max_version: ClusterVersion,
 }
 
 /// Whose envelopes a connection is for.
@@ -98,6 +103,8 @@ pub enum HelloResponse {
     Fenced(Epoch),
     /// Another process of the dialer's node answers at its address.
     Duplicate,
+    /// The dialer cannot follow this cluster version, which is the cluster's target.
+    TooOld(ClusterVersion),
 }
 
 /// Connects, sends `hello` and reads the response. It fails with `ConnectionRefused` only if

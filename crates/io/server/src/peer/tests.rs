@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kore_budget::ClientMemory;
-use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId};
+use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, ClusterVersion, DiskId};
 use kore_model::{NodeId, Timestamp};
 use kore_node::{
     DiskState, Effect, Envelope, Epoch, Incarnation, Input, LinkEvent, NodeConfig, WalPosition,
@@ -103,6 +103,7 @@ pub async fn native_listener(disk: DiskId) -> (Arc<NativeListener>, String) {
         address.clone(),
         String::new(),
         Vec::new(),
+        ClusterVersion::LATEST,
         Arc::default(),
     ));
     tokio::spawn(native_listener.clone().accept(listener));
@@ -191,6 +192,8 @@ async fn dial_as(epoch: Epoch, address: &str) -> (MaybeTlsStream, HelloResponse)
         accepted: None,
         accepted_before: None,
         address: own_address(address).await,
+        target_version: ClusterVersion::LATEST,
+        max_version: ClusterVersion::LATEST,
     };
     handshake::dial(&Security::default(), address, &Hello::Envelopes(sender)).await.unwrap()
 }

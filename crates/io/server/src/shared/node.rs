@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 
-use kore_control::{ClusterMap, GroupId};
+use kore_control::{ClusterMap, ClusterVersion, GroupId};
 use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Response, Term};
 use kore_node::{Job, NodeConfig, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
@@ -18,6 +18,7 @@ use super::responses::ReplyTo;
 use crate::cluster::hot_partitions::HotPartitions;
 use crate::cluster::view::LocalView;
 use crate::security::{Authorizer, Security};
+use crate::{Error, halt};
 
 /// A running node, as the threads around its workers see it: their inboxes, its stores, and its
 /// view of the cluster.
@@ -47,6 +48,8 @@ pub struct Node {
     /// Notified once the workers have halted, and recorded that.
     pub stopped: Notify,
     pub network_delay: NetworkDelay,
+    /// The highest cluster version that this process can follow.
+    pub max_version: ClusterVersion,
 }
 
 impl Node {
@@ -64,6 +67,7 @@ impl Node {
         Ok(Self {
             workers: workers.map(AtomicU16::new).collect(),
             id: config.id,
+            max_version: ClusterVersion::LATEST,
             retired_by: watch::Sender::new(None),
             is_replaced: false.into(),
             was_ready: false.into(),
@@ -93,6 +97,11 @@ impl Node {
 
     pub fn set_worker(&self, partition: PartitionId, worker: WorkerId) {
         self.workers[partition.0 as usize].store(worker.0 as u16, Relaxed);
+    }
+
+    /// Ends the process if it is too old for a cluster whose target is `needed`.
+    pub fn stop_unless_it_follows(&self, needed: ClusterVersion) {
+        Error::check_version(needed, self.max_version).unwrap_or_else(|error| halt(error));
     }
 
     pub fn inbox(&self, worker: WorkerId) -> &'static Inbox {

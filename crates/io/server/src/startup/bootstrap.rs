@@ -110,7 +110,8 @@ fn maps(responses: &[Option<NodeInfo>]) -> impl Iterator<Item = &ClusterMap> {
 #[cfg(test)]
 mod tests {
     use kore_control::{
-        ClusterId, ClusterSettings, DiskId, MetadataChange, MetadataProposal, NodeState,
+        ClusterId, ClusterSettings, ClusterVersion, DiskId, MetadataChange, MetadataProposal,
+        NodeState,
     };
     use kore_model::NodeId;
 
@@ -119,7 +120,14 @@ mod tests {
     /// The empty node with this disk, at seed `a`, `b` or `c`.
     fn empty(disk: u64, address: &str) -> NodeInfo {
         let seeds = ["a", "b", "c"].map(String::from).into();
-        NodeInfo { disk: DiskId(disk), address: address.into(), rack: "".into(), seeds, map: None }
+        NodeInfo {
+            disk: DiskId(disk),
+            address: address.into(),
+            rack: "".into(),
+            seeds,
+            map: None,
+            max_version: ClusterVersion::LATEST,
+        }
     }
 
     fn member(disk: u64, address: &str, map: &ClusterMap) -> Option<NodeInfo> {

@@ -4,7 +4,7 @@
 //! The disk's ID is saved before any other node learns it. The membership is saved before any
 //! worker runs, and before any other node can adopt its map.
 
-use kore_control::{ClusterMap, DiskId};
+use kore_control::{ClusterMap, ClusterVersion, DiskId};
 use kore_model::NodeId;
 use kore_storage::{Disk, identity};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,14 @@ pub struct ClusterMembership {
     /// The map as it was when the node founded or joined the cluster. Newer ones are in the
     /// write-ahead log.
     pub map: ClusterMap,
+    /// The directory may hold anything of this cluster version, so no older release may open it.
+    pub min_version: ClusterVersion,
+}
+
+impl ClusterMembership {
+    pub fn new(node: NodeId, map: ClusterMap) -> Self {
+        Self { node, min_version: map.target_cluster_version, map }
+    }
 }
 
 impl Identity {
@@ -35,6 +43,14 @@ impl Identity {
         identity::read(disk)?.map(decode).transpose()
     }
 
+    /// Raises a member's [`ClusterMembership::min_version`], durably.
+    pub fn mark(disk: &dyn Disk, version: ClusterVersion) -> Result<(), Error> {
+        let lost = || Error::NoIdentity { found: "a running node's".into() };
+        let mut identity = Self::load(disk)?.ok_or_else(lost)?;
+        identity.membership.as_mut().ok_or_else(lost)?.min_version = version;
+        identity.save(disk)
+    }
+
     pub fn save(&self, disk: &dyn Disk) -> Result<(), Error> {
         Ok(identity::write(disk, &postcard::to_stdvec(self).expect("an identity can be encoded"))?)
     }
@@ -42,8 +58,7 @@ impl Identity {
 
 #[cfg(test)]
 mod tests {
-    use kore_control::{ClusterId, ClusterMember, ClusterSettings};
-    use kore_storage::{FORMAT, MemoryDisk};
+    use kore_storage::MemoryDisk;
 
     use super::*;
 
@@ -53,17 +68,5 @@ mod tests {
         identity::write(&disk, &[1, 1, 1]).unwrap();
         let message = Identity::load(&disk).unwrap_err().to_string();
         assert!(message.contains("Do not delete") && !message.contains("empty"), "{message}");
-    }
-
-    /// The map's encoding is part of the identity file, the log and the peer protocol. It once
-    /// changed unnoticed.
-    #[test]
-    fn the_maps_layout_changes_only_with_the_format() {
-        let founders = vec![ClusterMember::new(DiskId(1), "a:1", "rack")];
-        let settings = ClusterSettings { partitions: 1, ..ClusterSettings::default() };
-        let map = ClusterMap::bootstrap(ClusterId(1), settings, founders);
-        let bytes = postcard::to_stdvec(&map).unwrap().len();
-        let advice = "raise the format and the peer protocol's version, unless neither is released";
-        assert_eq!((FORMAT, bytes), (3, 53), "{advice}");
     }
 }

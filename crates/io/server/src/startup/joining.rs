@@ -33,11 +33,11 @@ const VERIFY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The growing, random pauses between a node's requests to the seeds or the control group.
 #[derive(Default)]
-struct Backoff(Duration);
+pub struct Backoff(Duration);
 
 impl Backoff {
     /// The next pause, where so many nodes may be asking.
-    fn next(&mut self, nodes: usize) -> Duration {
+    pub fn next(&mut self, nodes: usize) -> Duration {
         let least = BACKOFF_MIN.max(BACKOFF_MIN_PER_NODE * nodes as u32);
         let most = BACKOFF_MAX.max(BACKOFF_MAX_PER_NODE * nodes as u32);
         self.0 = (self.0 + self.0 / 4).clamp(least, most);
@@ -51,23 +51,26 @@ pub async fn find_cluster(
     security: &Security,
     me: &NodeInfo,
     settings: Option<ClusterSettings>,
-) -> ClusterMap {
+) -> Result<ClusterMap, Error> {
     let (mut backoff, mut last_logged) = (Backoff::default(), Instant::now());
     let is_seed = me.seeds.contains(&me.address);
     let expected = settings.filter(|_| !is_seed).map_or(0, |it| it.nodes as usize);
     loop {
         let responses =
             ask_all(security, &me.seeds, &Hello::GetNodeInfo, handshake::HANDSHAKE_TIMEOUT).await;
+        check_versions(me, responses.iter().flatten().filter_map(|it| it.map.as_ref()))?;
         let why = match (bootstrap::decide(me, &responses), settings) {
             (BootstrapStep::Found(founders), Some(settings)) => {
-                return ClusterMap::bootstrap(ClusterId(rand::random()), settings, founders);
+                let versions = responses.iter().flatten().map(|seed| seed.max_version);
+                let map = ClusterMap::bootstrap(ClusterId(rand::random()), settings, founders);
+                return Ok(map.founded_at(versions.fold(me.max_version, Ord::min)));
             }
             (BootstrapStep::Found(_), None) => {
                 "no seed has one, and --join-only forbids founding it".into()
             }
-            (BootstrapStep::Adopt(map), _) => return map.clone(),
+            (BootstrapStep::Adopt(map), _) => return Ok(map.clone()),
             (BootstrapStep::Join(map), _) => match request_admission(me, map, security).await {
-                Ok(map) => return map,
+                Ok(map) => return check_versions(me, [&map]).map(|()| map),
                 Err(why) => why,
             },
             (BootstrapStep::Wait(reason), _) => reason.to_string(),
@@ -79,6 +82,14 @@ pub async fn find_cluster(
         let maps = responses.iter().flatten().filter_map(|it| it.map.as_ref());
         sleep(backoff.next(maps.map(|map| map.ring.len()).fold(expected, usize::max))).await;
     }
+}
+
+fn check_versions<'a>(
+    me: &NodeInfo,
+    maps: impl IntoIterator<Item = &'a ClusterMap>,
+) -> Result<(), Error> {
+    let check = |map: &ClusterMap| Error::check_version(map.target_cluster_version, me.max_version);
+    maps.into_iter().try_for_each(check)
 }
 
 /// Acts whenever a peer says that this node is retired. If the node was removed, the process stops.
@@ -213,7 +224,7 @@ pub async fn verify_identity(
 }
 
 /// Sends the proposal to every replica of the control group, since one of them leads.
-async fn propose(
+pub async fn propose(
     security: &Security,
     map: &ClusterMap,
     proposal: MetadataProposal,

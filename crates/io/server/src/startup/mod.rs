@@ -11,6 +11,7 @@ pub mod outage_log;
 pub mod planner;
 pub mod shutdown;
 pub mod threads;
+pub mod version;
 
 use std::io::Write;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use kore_budget::ClientMemory;
-use kore_control::DiskId;
+use kore_control::{DiskId, NodeVersions};
 use kore_model::NodeId;
 use kore_node::{DiskState, NodeConfig, Worker};
 use kore_storage::{
@@ -131,6 +132,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         address.clone(),
         options.rack.clone(),
         options.seeds.clone(),
+        options.max_version,
         security.clone(),
     ));
     let http = runtimes.http.block_on(HttpGateway::start(
@@ -139,8 +141,9 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         listener.descriptors,
         security.clone(),
     ))?;
-    let (ClusterMembership { node: id, map }, wal) = match identity.membership {
+    let (ClusterMembership { node: id, map, min_version }, wal) = match identity.membership {
         Some(membership) => {
+            Error::check_version(membership.min_version, options.max_version)?;
             listener.set_saved_map(membership.map.clone());
             runtimes.peers.spawn(listener.clone().accept(tcp_listener));
             let checked = runtimes.peers.block_on(joining::verify_identity(
@@ -163,11 +166,12 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let fence = Fence::open(disk.clone(), id, listener.incarnation, clock::wall())?;
     let config = node_config(options, id, &fence, disk_state(&wal, is_new));
     let checkpoints = Checkpoints::open(disk.clone())?;
-    let events = EventStore::open(disk, EventStoreConfig::default())?;
+    let events = EventStore::open(disk.clone(), EventStoreConfig::default())?;
     let node = Node::new(&config, map.clone(), events, checkpoints, security);
     let mut node = node.map_err(Error::Thread)?;
     node.network_delay = NetworkDelay::start(options.network_delay).map_err(Error::Thread)?;
     node.load = Arc::new(NodeLoad::new(options.fast_gets));
+    node.max_version = options.max_version;
     let node = Arc::new(node);
 
     let peers = Peers::new(node.clone(), fence, address.clone());
@@ -222,6 +226,8 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     runtimes.clients.spawn(outage_log::run(node.clone(), api.clone()));
     runtimes.clients.spawn(packet_loss::run(node.clone()));
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
+    let versions = NodeVersions { min: min_version, max: options.max_version };
+    runtimes.peers.spawn(version::follow(node.clone(), disk, versions));
     runtimes.peers.spawn(joining::register_address(peers, listener.node_info()));
     runtimes.peers.spawn(joining::handle_retirement(node.clone(), listener.node_info()));
     runtimes.peers.spawn(announce_when_ready(node.clone(), api, address, kafka_address));
@@ -232,6 +238,7 @@ async fn announce_when_ready(node: Arc<Node>, api: Arc<Api>, address: String, ka
     while !node.is_ready()
         || !node.view.map().advertises(node.id, &kafka)
         || node.view.map().node_at(&address) != Some(node.id)
+        || node.view.map().members[&node.id].versions.max != node.max_version
         || is_taking_over(&node, &api).await
     {
         tokio::time::sleep(READY_POLL).await;
@@ -304,9 +311,9 @@ async fn join(
     options: &ServerConfig,
 ) -> Result<ClusterMembership, Error> {
     let settings = (!options.join_only).then_some(options.settings);
-    let map = joining::find_cluster(&listener.security, &listener.node_info(), settings).await;
+    let map = joining::find_cluster(&listener.security, &listener.node_info(), settings).await?;
     let node = map.node_with_disk(listener.disk()).expect("it was found or joined with this disk");
-    let membership = ClusterMembership { node, map };
+    let membership = ClusterMembership::new(node, map);
     Identity { disk: listener.disk(), membership: Some(membership.clone()) }.save(disk)?;
     listener.set_saved_map(membership.map.clone());
     Ok(membership)

@@ -245,7 +245,10 @@ impl WorkerDriver {
             Effect::Map(map) if map.is_retired(node.id) => {
                 halt(Error::IdentityMismatch(IdentityMismatch::Retired))
             }
-            Effect::Map(map) => node.view.set_map(map),
+            Effect::Map(map) => {
+                node.stop_unless_it_follows(map.target_cluster_version);
+                node.view.set_map(map);
+            }
             Effect::Leader { group, leader, term } => {
                 metrics::local(|it| it.elections_won.add((leader == Some(node.id)).into()));
                 node.view.set_leader(Leadership { group, leader, term });

@@ -56,7 +56,7 @@ fn a_directory_of_the_first_format_is_refused_by_both_versions_and_left_alone() 
     disk.create("identity").unwrap().write_at(0, &encoded).unwrap();
     let before = disk.files();
     let message = identity::read(&disk).unwrap_err().to_string();
-    for phrase in ["in format 1", "only format 3", "Do not delete"] {
+    for phrase in ["in format 1", "only format 4", "Do not delete"] {
         assert!(message.contains(phrase), "{message}");
     }
     assert_eq!(disk.files(), before);

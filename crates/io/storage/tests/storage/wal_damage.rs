@@ -184,10 +184,10 @@ fn readers_notice_damage_that_comes_while_the_log_is_open() {
 #[test]
 fn a_newer_format_is_refused_and_left_alone() {
     let (disk, _) = filled(6);
-    let mut header = [&b"KORE"[..], &4_u32.to_le_bytes(), &0_u32.to_le_bytes()].concat();
+    let mut header = [&b"KORE"[..], &5_u32.to_le_bytes(), &0_u32.to_le_bytes()].concat();
     header.extend(xxhash_rust::xxh3::xxh3_64(&header).to_le_bytes());
     overwrite(&disk, &segment(1), 0, &header);
     let before = disk.files();
-    assert!(matches!(open(&disk), Err(Error::UnknownFormat { found: 4, known: 3, .. })));
+    assert!(matches!(open(&disk), Err(Error::UnknownFormat { found: 5, known: 4, .. })));
     assert_eq!(disk.files(), before);
 }

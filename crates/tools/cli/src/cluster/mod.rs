@@ -6,6 +6,7 @@ mod members;
 mod recover;
 mod recovery_report;
 mod trust;
+mod version;
 
 use std::time::Duration;
 
@@ -72,6 +73,21 @@ pub enum Verb {
         recover::WARNING
     ))]
     Recover(recover::Recover),
+    /// Show the cluster version, and the versions that each node can follow
+    #[command(after_help = "Example:\n  kore cluster version")]
+    Version,
+    /// Make a rolling upgrade final: raise the cluster version, if every node can follow
+    #[command(after_help = format!(
+        "Warning: {}\n\nExample:\n  kore cluster upgrade --yes", version::WARNING
+    ))]
+    Upgrade {
+        /// The cluster version [default: the highest that any node can follow]
+        #[arg(long, value_name = "VERSION")]
+        to: Option<u32>,
+        /// You will not need to roll back
+        #[arg(long)]
+        yes: bool,
+    },
 }
 
 impl Verb {
@@ -97,6 +113,10 @@ impl Verb {
                 clocks::accept(yes, &connection.open().await?, output).await
             }
             Self::Recover(recover) => recover.run(&connection.open().await?, output).await,
+            Self::Version => version::show(&connection.open().await?, output).await,
+            Self::Upgrade { to, yes } => {
+                version::upgrade(to, yes, &connection.open().await?, output).await
+            }
             Self::TrustDisk(trust) => trust.run(connection, output).await,
         }
     }

@@ -48,3 +48,4 @@ mod streams;
 mod tables;
 mod threads;
 mod undecided;
+mod upgrades;

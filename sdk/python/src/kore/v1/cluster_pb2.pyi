@@ -22,7 +22,7 @@ NODE_STATE_REMOVING: NodeState
 NODE_STATE_RETIRED: NodeState
 
 class AlterClusterRequest(_message.Message):
-    __slots__ = ("change_id", "options", "create_table", "drop_table", "create_stream", "drop_stream", "set_node_state", "choose_voters", "barrier", "create_table_with_changes", "alter_stream", "alter_user", "trust_disks", "declare_lost")
+    __slots__ = ("change_id", "options", "create_table", "drop_table", "create_stream", "drop_stream", "set_node_state", "choose_voters", "barrier", "create_table_with_changes", "alter_stream", "alter_user", "trust_disks", "declare_lost", "raise_cluster_version")
     class SetNodeState(_message.Message):
         __slots__ = ("node", "state")
         NODE_FIELD_NUMBER: _ClassVar[int]
@@ -87,6 +87,7 @@ class AlterClusterRequest(_message.Message):
     ALTER_USER_FIELD_NUMBER: _ClassVar[int]
     TRUST_DISKS_FIELD_NUMBER: _ClassVar[int]
     DECLARE_LOST_FIELD_NUMBER: _ClassVar[int]
+    RAISE_CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     change_id: int
     options: _options_pb2.CallOptions
     create_table: str
@@ -101,7 +102,8 @@ class AlterClusterRequest(_message.Message):
     alter_user: _user_pb2.AlterUser
     trust_disks: bool
     declare_lost: AlterClusterRequest.DeclareLost
-    def __init__(self, change_id: _Optional[int] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ..., create_table: _Optional[str] = ..., drop_table: _Optional[str] = ..., create_stream: _Optional[_Union[AlterClusterRequest.CreateStream, _Mapping]] = ..., drop_stream: _Optional[str] = ..., set_node_state: _Optional[_Union[AlterClusterRequest.SetNodeState, _Mapping]] = ..., choose_voters: _Optional[_Union[AlterClusterRequest.ChooseVoters, _Mapping]] = ..., barrier: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., create_table_with_changes: _Optional[_Union[AlterClusterRequest.CreateTableWithChanges, _Mapping]] = ..., alter_stream: _Optional[_Union[AlterClusterRequest.AlterStream, _Mapping]] = ..., alter_user: _Optional[_Union[_user_pb2.AlterUser, _Mapping]] = ..., trust_disks: bool = ..., declare_lost: _Optional[_Union[AlterClusterRequest.DeclareLost, _Mapping]] = ...) -> None: ...
+    raise_cluster_version: int
+    def __init__(self, change_id: _Optional[int] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ..., create_table: _Optional[str] = ..., drop_table: _Optional[str] = ..., create_stream: _Optional[_Union[AlterClusterRequest.CreateStream, _Mapping]] = ..., drop_stream: _Optional[str] = ..., set_node_state: _Optional[_Union[AlterClusterRequest.SetNodeState, _Mapping]] = ..., choose_voters: _Optional[_Union[AlterClusterRequest.ChooseVoters, _Mapping]] = ..., barrier: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., create_table_with_changes: _Optional[_Union[AlterClusterRequest.CreateTableWithChanges, _Mapping]] = ..., alter_stream: _Optional[_Union[AlterClusterRequest.AlterStream, _Mapping]] = ..., alter_user: _Optional[_Union[_user_pb2.AlterUser, _Mapping]] = ..., trust_disks: bool = ..., declare_lost: _Optional[_Union[AlterClusterRequest.DeclareLost, _Mapping]] = ..., raise_cluster_version: _Optional[int] = ...) -> None: ...
 
 class Retention(_message.Message):
     __slots__ = ("age_ms", "bytes", "compaction")
@@ -175,7 +177,7 @@ class Leadership(_message.Message):
     def __init__(self, partition: _Optional[int] = ..., leader: _Optional[int] = ..., term: _Optional[int] = ...) -> None: ...
 
 class ClusterMap(_message.Message):
-    __slots__ = ("cluster", "version", "settings", "members", "control", "partitions", "tables", "streams", "last_name_id", "recent_change_ids", "last_initial_node", "dropping", "ring", "voters_are_chosen", "trusts_disks", "lost")
+    __slots__ = ("cluster", "version", "settings", "members", "control", "partitions", "tables", "streams", "last_name_id", "recent_change_ids", "last_initial_node", "dropping", "ring", "voters_are_chosen", "trusts_disks", "lost", "cluster_version", "target_cluster_version", "first_cluster_version")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     SETTINGS_FIELD_NUMBER: _ClassVar[int]
@@ -192,6 +194,9 @@ class ClusterMap(_message.Message):
     VOTERS_ARE_CHOSEN_FIELD_NUMBER: _ClassVar[int]
     TRUSTS_DISKS_FIELD_NUMBER: _ClassVar[int]
     LOST_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    TARGET_CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    FIRST_CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     cluster: int
     version: int
     settings: ClusterSettings
@@ -208,7 +213,10 @@ class ClusterMap(_message.Message):
     voters_are_chosen: bool
     trusts_disks: bool
     lost: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, cluster: _Optional[int] = ..., version: _Optional[int] = ..., settings: _Optional[_Union[ClusterSettings, _Mapping]] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., control: _Optional[_Union[Placement, _Mapping]] = ..., partitions: _Optional[_Iterable[_Union[Placement, _Mapping]]] = ..., tables: _Optional[_Iterable[_Union[TableInfo, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[StreamInfo, _Mapping]]] = ..., last_name_id: _Optional[int] = ..., recent_change_ids: _Optional[_Iterable[int]] = ..., last_initial_node: _Optional[int] = ..., dropping: _Optional[_Iterable[_Union[PendingDrop, _Mapping]]] = ..., ring: _Optional[_Iterable[int]] = ..., voters_are_chosen: bool = ..., trusts_disks: bool = ..., lost: _Optional[_Iterable[int]] = ...) -> None: ...
+    cluster_version: int
+    target_cluster_version: int
+    first_cluster_version: int
+    def __init__(self, cluster: _Optional[int] = ..., version: _Optional[int] = ..., settings: _Optional[_Union[ClusterSettings, _Mapping]] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., control: _Optional[_Union[Placement, _Mapping]] = ..., partitions: _Optional[_Iterable[_Union[Placement, _Mapping]]] = ..., tables: _Optional[_Iterable[_Union[TableInfo, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[StreamInfo, _Mapping]]] = ..., last_name_id: _Optional[int] = ..., recent_change_ids: _Optional[_Iterable[int]] = ..., last_initial_node: _Optional[int] = ..., dropping: _Optional[_Iterable[_Union[PendingDrop, _Mapping]]] = ..., ring: _Optional[_Iterable[int]] = ..., voters_are_chosen: bool = ..., trusts_disks: bool = ..., lost: _Optional[_Iterable[int]] = ..., cluster_version: _Optional[int] = ..., target_cluster_version: _Optional[int] = ..., first_cluster_version: _Optional[int] = ...) -> None: ...
 
 class ClusterSettings(_message.Message):
     __slots__ = ("partitions", "replicas", "nodes", "id_window_ms", "replace_after_ms")
@@ -225,7 +233,7 @@ class ClusterSettings(_message.Message):
     def __init__(self, partitions: _Optional[int] = ..., replicas: _Optional[int] = ..., nodes: _Optional[int] = ..., id_window_ms: _Optional[int] = ..., replace_after_ms: _Optional[int] = ...) -> None: ...
 
 class Member(_message.Message):
-    __slots__ = ("node", "disk", "address", "state", "rack", "silent_since_ms", "kafka")
+    __slots__ = ("node", "disk", "address", "state", "rack", "silent_since_ms", "kafka", "min_cluster_version", "max_cluster_version")
     NODE_FIELD_NUMBER: _ClassVar[int]
     DISK_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
@@ -233,6 +241,8 @@ class Member(_message.Message):
     RACK_FIELD_NUMBER: _ClassVar[int]
     SILENT_SINCE_MS_FIELD_NUMBER: _ClassVar[int]
     KAFKA_FIELD_NUMBER: _ClassVar[int]
+    MIN_CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    MAX_CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     node: int
     disk: int
     address: str
@@ -240,7 +250,9 @@ class Member(_message.Message):
     rack: str
     silent_since_ms: int
     kafka: str
-    def __init__(self, node: _Optional[int] = ..., disk: _Optional[int] = ..., address: _Optional[str] = ..., state: _Optional[_Union[NodeState, str]] = ..., rack: _Optional[str] = ..., silent_since_ms: _Optional[int] = ..., kafka: _Optional[str] = ...) -> None: ...
+    min_cluster_version: int
+    max_cluster_version: int
+    def __init__(self, node: _Optional[int] = ..., disk: _Optional[int] = ..., address: _Optional[str] = ..., state: _Optional[_Union[NodeState, str]] = ..., rack: _Optional[str] = ..., silent_since_ms: _Optional[int] = ..., kafka: _Optional[str] = ..., min_cluster_version: _Optional[int] = ..., max_cluster_version: _Optional[int] = ...) -> None: ...
 
 class Placement(_message.Message):
     __slots__ = ("replicas", "initial_voters", "leaving", "moves")

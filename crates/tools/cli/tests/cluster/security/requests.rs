@@ -7,7 +7,7 @@ use kore_client::{
     Client, Fetch, GroupError, Grpc, ReadPosition, Start, StreamPartitionRef, Token, User,
     UserChange,
 };
-use kore_control::{MetadataChange, MetadataProposal, NodeState};
+use kore_control::{ClusterVersion, MetadataChange, MetadataProposal, NodeState};
 use kore_model::{
     Add, Batch, CommittedOffset, Condition, Event, Expect, Generation, Invalid, Key, NodeId,
     NotAttempted, Offset, OffsetCommit, Outcome, PRODUCERS, PartitionCommit, Request, RequestId,
@@ -116,6 +116,7 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         (Rpc::AlterCluster(MetadataChange::SetNodeState { node: NodeId(1), state }), admin),
         (Rpc::AlterCluster(MetadataChange::ChooseVoters(Vec::new())), admin),
         (Rpc::AlterCluster(MetadataChange::TrustDisks(false)), admin),
+        (Rpc::AlterCluster(MetadataChange::RaiseClusterVersion(ClusterVersion::LATEST)), admin),
         (alter("mole", UserChange::Create(User::default())), admin),
         (alter("other", UserChange::Grant(grants("admin:cluster"))), admin),
         (Rpc::AlterCluster(MetadataChange::Barrier), None),

@@ -1,0 +1,171 @@
+//! The cluster version, which says what nodes may write to their logs and send to each other. See
+//! `journal/upgrades.md`.
+//!
+//! - A new release writes nothing new until the cluster version allows it. Until then, any node can
+//!   go back to the release before.
+//! - The version rises in two steps. An operator sets a *target*, and each node then marks its data
+//!   directory, so that no older release will open it. The target takes effect once every node has
+//!   reported its mark. With one step, a follower could log a new kind of entry before it had seen
+//!   the new map, and an older release would then replay that entry.
+
+use derive_more::Display;
+use kore_model::{Invalid, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::ClusterMap;
+
+/// A set of formats and features, like Kafka's `metadata.version`. Each includes the earlier ones.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterVersion(pub u32);
+
+impl ClusterVersion {
+    pub const FIRST: Self = Self(1);
+    /// Partitions' logs may hold a backup's Cut command.
+    pub const BACKUPS: Self = Self(2);
+    /// Logs, checkpoints and messages may hold escrow adds and their locks.
+    pub const ESCROW: Self = Self(2);
+    /// The highest version that this build can follow.
+    pub const LATEST: Self = Self(2);
+}
+
+/// The cluster versions with which one node can work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeVersions {
+    /// The mark on its data directory. No release that is older than this will open it.
+    pub min: ClusterVersion,
+    /// The highest version that its process can follow.
+    pub max: ClusterVersion,
+}
+
+impl NodeVersions {
+    pub fn only(version: ClusterVersion) -> Self {
+        Self { min: version, max: version }
+    }
+}
+
+impl ClusterMap {
+    /// Makes a first map start at this version, and not at the latest.
+    pub fn founded_at(mut self, version: ClusterVersion) -> Self {
+        assert_eq!(self.version, 1, "only a first map has no history");
+        self.first_cluster_version = version;
+        (self.cluster_version, self.target_cluster_version) = (version, version);
+        self.members.values_mut().for_each(|it| it.versions = NodeVersions::only(version));
+        self
+    }
+
+    /// Refuses a feature that came with a later version. `what` names it, as in "a backup".
+    pub fn require(&self, needed: ClusterVersion, what: &str) -> Result<(), Invalid> {
+        if self.cluster_version >= needed {
+            return Ok(());
+        }
+        let (what, current) = (what.into(), self.cluster_version.0);
+        Err(Invalid::NeedsUpgrade { what, needed: needed.0, current })
+    }
+
+    /// The nodes that have yet to mark their directories with the target.
+    pub fn nodes_before_target(&self) -> impl Iterator<Item = NodeId> {
+        let is_behind = |versions: NodeVersions| versions.min < self.target_cluster_version;
+        self.nodes().filter(move |(_, it)| is_behind(it.versions)).map(|(node, _)| node)
+    }
+
+    /// Checks that every node can follow this version. A silent node may have been stopped to be
+    /// rolled back, so its last report does not count.
+    pub fn check_upgrade(&self, target: ClusterVersion) -> Result<(), Invalid> {
+        let refuse = |why| Err(Invalid::Malformed(why));
+        let current = self.target_cluster_version;
+        if target < current {
+            return refuse(format!("the cluster version cannot go from {current} to {target}"));
+        }
+        for (node, member) in self.nodes().filter(|_| target > current) {
+            let max = member.versions.max;
+            if max < target {
+                return refuse(format!(
+                    "node {node} can follow cluster version {max}, but not {target}; restart it \
+                     with a newer release"
+                ));
+            } else if member.silent_since.is_some() {
+                return refuse(format!(
+                    "node {node} is silent, so it may not be able to follow cluster version \
+                     {target}; start it, or remove it"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts the target into effect if no node is left that could go back to an older release.
+    pub(crate) fn advance_cluster_version(&mut self) {
+        if self.cluster_version < self.target_cluster_version
+            && self.nodes_before_target().next().is_none()
+        {
+            self.cluster_version = self.target_cluster_version;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::{NotAttempted, Timestamp};
+
+    use super::*;
+    use crate::MetadataChange::{self, RaiseClusterVersion, RecordLiveness, ReportVersions};
+    use crate::{ClusterId, ClusterMember, ClusterSettings, DiskId, MetadataProposal};
+
+    const OLD: ClusterVersion = ClusterVersion(1);
+    const NEW: ClusterVersion = ClusterVersion(2);
+
+    fn apply(map: &mut ClusterMap, change: MetadataChange) -> Result<(), NotAttempted> {
+        map.apply(MetadataProposal { token: map.version, change })
+    }
+
+    fn report(map: &mut ClusterMap, node: u32, min: ClusterVersion, max: ClusterVersion) {
+        let (node, versions) = (NodeId(node), NodeVersions { min, max });
+        apply(map, ReportVersions { node, versions }).unwrap();
+    }
+
+    fn refusal(map: &mut ClusterMap, target: ClusterVersion) -> String {
+        apply(map, RaiseClusterVersion(target)).unwrap_err().to_string()
+    }
+
+    /// A cluster at the old version, whose three nodes all run the new release.
+    fn restarted() -> ClusterMap {
+        let founders = (1..=3).map(|n| ClusterMember::new(DiskId(n), format!("host{n}:1"), ""));
+        let settings = ClusterSettings { partitions: 1, ..ClusterSettings::default() };
+        let mut map =
+            ClusterMap::bootstrap(ClusterId(1), settings, founders.collect()).founded_at(OLD);
+        (1..=3).for_each(|node| report(&mut map, node, OLD, NEW));
+        map
+    }
+
+    #[test]
+    fn a_node_that_was_rolled_back_or_is_silent_blocks_an_upgrade() {
+        let mut map = restarted();
+        report(&mut map, 2, OLD, OLD);
+        assert!(refusal(&mut map, NEW).contains("node 2 can follow cluster version 1"));
+        report(&mut map, 2, OLD, NEW);
+        apply(&mut map, RecordLiveness(vec![(NodeId(3), Some(Timestamp(1)))])).unwrap();
+        assert!(refusal(&mut map, NEW).contains("node 3 is silent"));
+        assert_eq!(map.target_cluster_version, OLD);
+    }
+
+    #[test]
+    fn a_version_takes_effect_only_once_every_directory_is_marked() {
+        let mut map = restarted();
+        apply(&mut map, RaiseClusterVersion(NEW)).unwrap();
+        for node in 1..=3 {
+            assert!(map.require(NEW, "this").is_err());
+            report(&mut map, node, NEW, NEW);
+        }
+        assert_eq!(map.require(NEW, "this"), Ok(()));
+        assert!(refusal(&mut map, OLD).contains("cannot go from 2 to 1"));
+        assert_eq!(map.first().cluster_version, OLD, "the control group's log replays from it");
+    }
+
+    #[test]
+    fn a_node_that_joins_blocks_an_upgrade_until_it_has_reported() {
+        let mut map = restarted();
+        let (disk, address, rack) = (DiskId(4), "host4:1".into(), "".into());
+        apply(&mut map, MetadataChange::Join { disk, address, rack }).unwrap();
+        assert!(refusal(&mut map, NEW).contains("node 4"));
+    }
+}
