@@ -13,6 +13,7 @@ mod drivers;
 mod faults;
 mod figures;
 mod fleet;
+mod formats;
 mod fuzz;
 mod ledger;
 mod monitoring;
@@ -48,6 +49,7 @@ enum Chore {
     Deny(deny::Args),
     Faults(faults::Args),
     Fleet(fleet::Args),
+    Formats(formats::Args),
     Fuzz(fuzz::Args),
     Ledger(ledger::Args),
     Mutants(mutants::Args),
@@ -94,6 +96,7 @@ fn run() -> Result<()> {
         Chore::Deny(args) => args.run(&sh),
         Chore::Faults(args) => args.run(&sh),
         Chore::Fleet(args) => args.run(&sh),
+        Chore::Formats(args) => args.run(&sh),
         Chore::Fuzz(args) => args.run(&sh),
         Chore::Ledger(args) => args.run(&sh),
         Chore::Mutants(args) => args.run(&sh),

@@ -36,3 +36,12 @@ pub use io::{
     TICK,
 };
 pub use limits::OFFSET_METADATA_BYTES;
+
+/// The private type that this crate encodes into a group's row.
+/// `kore-formats` traces them, so list any new one here.
+#[doc(hidden)]
+#[derive(serde::Deserialize)]
+#[expect(dead_code, reason = "only the layout is wanted")]
+pub struct EncodedTypes {
+    group: group::Group,
+}

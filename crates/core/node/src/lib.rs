@@ -47,3 +47,14 @@ pub use status::{LocalReplicaStatus, TransferStats, WorkerStatus};
 pub use urgency::Urgency;
 pub use wal::{Corrupt, WalPosition};
 pub use worker::Worker;
+
+/// The private types that this crate encodes into the log, or into a field of bytes.
+/// `kore-formats` traces them, so list any new one here.
+#[doc(hidden)]
+#[derive(serde::Deserialize)]
+#[expect(dead_code, reason = "only the layout is wanted")]
+pub struct EncodedTypes {
+    record: (kore_control::GroupId, wal::WalRecord),
+    snapshot: replica::SnapshotMeta,
+    control_state: (kore_model::LogIndex, kore_control::ClusterMap),
+}

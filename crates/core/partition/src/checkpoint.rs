@@ -29,7 +29,7 @@ const BLOCK_CAPACITY: usize = 64 << 10;
 
 /// One item of a block. The order of the variants is part of the format on disk.
 #[derive(Debug, Serialize, Deserialize)]
-enum Item<'a> {
+pub(crate) enum Item<'a> {
     Row(TableId, #[serde(borrow)] RowRef<'a>),
     /// The row with this key has been deleted.
     Tombstone(TableId, #[serde(with = "serde_bytes")] &'a [u8]),
@@ -47,7 +47,7 @@ enum Item<'a> {
 /// The last item of a checkpoint: its log position, and the state that is too small to track as
 /// dirty.
 #[derive(Debug, Serialize, Deserialize)]
-struct CheckpointEnd {
+pub(crate) struct CheckpointEnd {
     index: LogIndex,
     term: Term,
     time_bounds: TimeBounds,

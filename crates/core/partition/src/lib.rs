@@ -46,7 +46,7 @@ pub use epoch::{epoch, first_term};
 pub use kore_model::Collection;
 pub use local_read::LocalRead;
 pub use output::{Ack, ApplyOutput, DecideResult, Vote};
-pub use part::{BatchPart, KeyRef, RowKey};
+pub use part::{BatchPart, ChangeRef, KeyRef, RowKey};
 pub use partition::{Partition, PartitionStats};
 pub use request_ids::Duplicate;
 pub use restore::{CutSummary, RESTORED_INDEX, TornBatch};
@@ -66,4 +66,17 @@ macro_rules! rare {
     ($path:literal) => {
         tracing::trace!(target: "rare", $path)
     };
+}
+
+/// The types that this crate encodes into entries, sub-batches and checkpoints.
+/// `kore-formats` traces them, so list any new one here.
+#[doc(hidden)]
+#[derive(serde::Deserialize)]
+#[expect(dead_code, reason = "only the layout is wanted")]
+pub struct EncodedTypes<'a> {
+    #[serde(borrow)]
+    item: checkpoint::Item<'a>,
+    command: PartitionCommand,
+    sub_batch: (SubBatchHeader, u32, BatchPart<'a>),
+    stored_outcome: kore_model::FinalOutcome,
 }

@@ -51,7 +51,7 @@ pub use error::{Error, IdentityMismatch};
 pub use startup::flags::{LogFormat, ServeArgs};
 pub use startup::run;
 
-/// The formats that the server itself decodes, exported for the fuzzers and for `kore restore`.
+/// The formats that the server itself decodes, exported for tests and for `kore restore`.
 pub mod formats {
     pub use crate::peer::handshake::{Hello, HelloResponse, MAGIC as PEER_MAGIC};
     pub use crate::shared::peer_frames::{FrameReader, put as put_frame};

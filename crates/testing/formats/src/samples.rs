@@ -1,0 +1,77 @@
+//! Hashes of samples of the encodings that are written by hand, which the tracer cannot see.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, ClusterVersion, DiskId};
+use kore_model::{Add, Event, NodeId, Offset, PartitionId, StreamId, TableId, Term, Timestamp};
+use kore_partition::{
+    BatchPart, ChangeRef, EntryBuilder, KeyRef, PartitionCommand, SubBatchHeader, TimeBounds,
+};
+use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, MemoryDisk, Wal, WalConfig};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// What is both logged and sent: an entry's time bounds, and a sub-batch with every kind of lock.
+pub fn entries() -> Vec<String> {
+    let time = TimeBounds { earliest: Timestamp(1), latest: Timestamp(2) };
+    let key = |bytes| KeyRef { table: TableId(1), bytes };
+    let bounded = Add { delta: 1, floor: Some(-2), ceiling: Some(3) };
+    let parts = [
+        (0, BatchPart::Read(key(b"a"))),
+        (1, BatchPart::Write(key(b"b"), ChangeRef::Delete)),
+        (2, BatchPart::Write(key(b"c"), ChangeRef::Add(Add::unbounded(-4)))),
+        (3, BatchPart::Write(key(b"d"), ChangeRef::Add(bounded))),
+        (4, BatchPart::Write(key(b"e"), ChangeRef::Escrow(bounded))),
+    ];
+    let mut sub_batch = Vec::new();
+    SubBatchHeader::default().encode(&parts, &mut sub_batch);
+    let entry = EntryBuilder::new(&PartitionCommand::Expire).finish(time);
+    vec![line("an entry", &entry), line("a sub-batch", &sub_batch)]
+}
+
+/// The frame around each message between nodes.
+pub fn frame() -> String {
+    let mut frame = Vec::new();
+    kore_server::formats::put_frame(&mut frame, |out| out.extend(b"message"));
+    line("a frame", &frame)
+}
+
+/// Every kind of file in a small data directory.
+pub fn files() -> kore_storage::Result<Vec<String>> {
+    let disk = Arc::new(MemoryDisk::new());
+    let (stream, partition) = (StreamId(1), PartitionId(0));
+    let founders = vec![ClusterMember::new(DiskId(1), "a:1", "rack")];
+    let second = Duration::from_secs(1);
+    let settings = ClusterSettings {
+        partitions: 1,
+        replicas: 1,
+        nodes: 1,
+        id_window: second,
+        replace_after: second,
+    };
+    let map = ClusterMap::bootstrap(ClusterId(1), settings, founders);
+    let records =
+        kore_node::restored_log(&map.founded_at(ClusterVersion::FIRST), NodeId(1), |_| Term(1));
+    let mut wal = Wal::open(disk.clone(), WalConfig { segment_bytes: 1 << 16 })?;
+    wal.flush(&[records.expect("the node has replicas")])?;
+    kore_storage::identity::write(&*disk, b"identity")?;
+    Checkpoints::open(disk.clone())?.save(partition, true, &[Bytes::from("block")], true)?;
+    let events = EventStore::open(disk.clone(), EventStoreConfig::default())?;
+    events.append(stream, partition, Offset(0), Timestamp(1), &[Event::new("key", "value")])?;
+    events.sync(stream, partition)?;
+
+    let mut paths = vec!["identity".to_owned()];
+    for directory in ["wal", "checkpoints", "events"] {
+        paths.extend(disk.list(directory)?.iter().map(|name| format!("{directory}/{name}")));
+    }
+    let hash = |path: &String| {
+        let file = disk.open(path)?;
+        Ok(line(path, &file.read(0, file.size()? as usize)?))
+    };
+    paths.iter().map(hash).collect()
+}
+
+fn line(name: &str, bytes: &[u8]) -> String {
+    format!("sample of {name}: {} bytes, hash {:016x}", bytes.len(), xxh3_64(bytes))
+}
