@@ -102,6 +102,7 @@ Read these five first:
 | [compaction](compaction.md) | How do replicas that compact on their own stay in agreement? | Record batches keep their ranges of offsets, and say how clean they are. Stale ones are backfilled. | Stands. |
 | [client](client.md) | How do 2,500 clients find new leaders? | Calls wait while the client refreshes its metadata, and are sent again only when the connection or the leader changes. | Stands. Since `failover`, nodes also push leader changes. |
 | [client-libraries](client-libraries.md) | How do other languages get the Rust client's behaviour? | They speak the framed transport alone, to one written protocol, and one suite tests them through thin drivers. | Stands. Its rates are from a busy machine. |
+| [java-client](java-client.md) | How does Java get both blocking calls and futures? | Blocking sockets, calls as state machines, and futures that complete on a pool. | Stands. Its rates are from a busy machine. |
 | [python-client](python-client.md) | How does one Python library serve both threads and asyncio? | The blocking client runs the asyncio client on a thread of its own. | Stands. Its rates are from a busy machine. |
 | [client-cost](client-cost.md) | What does a client cost? | A caller now writes to the socket itself, and the load generator batches its work. That took an update from 107 µs to 43. | Stands. |
 
