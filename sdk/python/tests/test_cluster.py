@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -235,3 +236,13 @@ def test_a_commit_that_is_cancelled_before_it_starts_rewinds(client: Client, nam
 
     client.append(name, "a")
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("skew", [-86_400, 86_400])
+def test_a_wrong_wall_clock_does_no_harm(client: Client, name: str, skew: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    wall = time.time
+    monkeypatch.setattr(time, "time", lambda: wall() + skew)
+    with Client.connect(kore.Config.from_env(timeout=TIMEOUT)) as skewed:
+        for _ in range(2):
+            skewed.commit(Batch().add(Key(name, "n"), 1))
+    assert value_of(client, name, "n") == b"2"
