@@ -18,7 +18,7 @@ These were argued, and only the last was built.
 | A state machine without IO, with a socket layer for threads and one for asyncio | A blocking call could write to its socket itself. But heartbeats, the detection of silent nodes and tails need a background thread anyway, and dialling, TLS and timers would be written twice. |
 | **asyncio, and a thread that runs it** | A blocking call costs two switches of thread. The rules exist once, and need no locks. |
 
-The conformance suite runs both clients, as `python` and `python-blocking`.
+The conformance suite runs both clients, as `python` and `python-sync`.
 
 ## Cancellation
 
@@ -32,7 +32,7 @@ Python can interrupt a call in two ways that could lose events.
 
 ## Failovers
 
-`cargo xtask sdk --only python,python-blocking -- --strict --rounds 6` recorded 67,640 calls through 6 kills and 6 freezes,
+`cargo xtask sdk --only python,python-sync -- --strict --rounds 6` recorded 67,640 calls through 6 kills and 6 freezes,
 with no violation. The machine's load average was over 100. The longest pauses were:
 
 | library | calls on a busy client | one call at a time | a tail | a group's member |

@@ -20,7 +20,7 @@ const LIBRARIES: &[(&str, Build, Test)] = &[
     // One line for each.
     ("go", build_go, test_go),
     ("python", python::build, python::test),
-    ("python-blocking", python::build_blocking, |_| Ok(())),
+    ("python-sync", python::build_blocking, |_| Ok(())),
     ("java", build_java, test_java),
 ];
 
