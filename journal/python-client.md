@@ -40,3 +40,24 @@ with no violation. The machine's load average was over 100. The longest pauses w
 | Rust | 640 ms | 416 ms | 386 ms | 635 ms |
 | Python, asyncio | 343 ms | 499 ms | 420 ms | 355 ms |
 | Python, blocking | 310 ms | 495 ms | 457 ms | 315 ms |
+
+## Capacity
+
+These are from `cargo xtask sdk --only python,python-sync --bench` at `ed81ec2`, in two sittings, with CPython 3.11, one
+client process and three nodes on one 32-core machine. Each is the median of three runs of 2 s. **Other work kept the load
+average near 100**, so the rates are low and noisy, and should be measured again on a quiet machine.
+
+| updates in flight | Rust | Python, asyncio | Python, blocking |
+|---|---|---|---|
+| 2 | 456/s, 274 µs | 293/s, 850 µs | 264/s, 1,512 µs |
+| 4 | 582/s, 265 µs | 425/s, 678 µs | 320/s, 1,211 µs |
+| 8 | 1,819/s, 219 µs | 863/s, 532 µs | 654/s, 1,004 µs |
+| 32 | 1,480/s, 131 µs | 1,098/s, 351 µs | 966/s, 654 µs |
+| 128 | 4,489/s, 79 µs | 2,334/s, 245 µs | 1,235/s, 612 µs |
+| 512 | 7,121/s, 50 µs | 3,287/s, 209 µs | 951/s, 771 µs |
+
+The microseconds are the client's CPU time for one update, with its four consumers. Capacity is the best rate with a p99
+under 20 ms. In the sitting with 2, 4 and 512 in flight, it was 582/s for Rust, 293/s (0.50) for asyncio and 264/s (0.45) for
+the blocking client. In the other, Rust had 1,819/s, and Python missed the limit even with 8, at 25 ms. So the busy machine set
+those figures, and the CPU times say more: at their peak rates, asyncio takes about 4 times Rust's, and the blocking client
+about 8 times Rust's at the same concurrency. A Python process runs on one core, so a faster gateway needs more processes.
