@@ -21,7 +21,7 @@ These were argued, and only the last of each pair was built.
 
 They are from the benchmark of `cargo xtask sdk --bench`, with three nodes on one 32-core machine, their data in memory, and
 Java 17 with the serial collector. Each is the median of five runs of 4 s, taken in turns. **Other work kept the load average
-near 150.** So no run of either client met the main job's limit of 20 ms, and these are rates, not capacities. They should be
+near 150.** So no median in this table met the main job's limit of 20 ms, and these are rates, not capacities. They should be
 measured again on a quiet machine.
 
 | the client's cores | updates in flight | Rust | Java | ratio |
@@ -36,6 +36,9 @@ The microseconds are the client's CPU time for one update, with its four consume
 rates, and a ratio above 1 is noise. Two shorter series gave 0.76 to 1.37. Where the client is the limit, its CPU time is its
 capacity, and that would be 0.8 of Rust's on one core. A shorter run on two cores gave 0.6. With little to do, Java takes
 about twice Rust's CPU time.
+
+One later series, of three runs of 3 s at a load average near 110, met the limit with 32 updates in flight. Rust's capacity
+was 5,041/s and Java's 4,110/s, a ratio of **0.82**. With 128 in flight, the rates were 6,826/s and 5,292/s, or 0.78.
 
 The guess was that completing futures on the reader's thread would be much cheaper. On one core it was not: 5,958/s and 96 µs
 in the same series, against 6,326/s and 64 µs with the pool. So the pool is the default, and `ClientConfig.executor` has the other.
