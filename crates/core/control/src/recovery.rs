@@ -100,7 +100,10 @@ impl RecoveryPlan {
             let report = |node: &NodeId| reports.get(node)?.get(&group);
             let holders = || placement.holders().filter(|node| !is_gone(node));
             let survivors = || holders().filter_map(|node| Some((node, report(&node)?)));
-            let best = survivors().max_by_key(|&(node, it)| (it.recovery.last_entry, node));
+            let rank = |&(node, it): &(NodeId, &SurvivorReport)| {
+                (it.recovery.last_entry, !it.recovery.is_incomplete, node)
+            };
+            let best = survivors().max_by_key(rank);
             // A leader brings an incomplete replica up to date by itself. But one that has only just
             // lost its majority still says that it serves.
             let is_led = survivors().any(|(_, it)| it.is_serving);
@@ -119,13 +122,15 @@ impl RecoveryPlan {
             };
             let has_majority =
                 |voters: &[NodeId]| voters.iter().filter(is_usable).count() > voters.len() / 2;
-            let can_go_on = match best {
-                Some((_, SurvivorReport { voters, recovery, .. })) => {
-                    let incoming = &recovery.incoming_voters;
-                    has_majority(voters) && (incoming.is_empty() || has_majority(incoming))
-                }
-                None => has_majority(&placement.replicas),
+            let has_quorum = |(_, report): (NodeId, &SurvivorReport)| {
+                let incoming = &report.recovery.incoming_voters;
+                has_majority(&report.voters) && (incoming.is_empty() || has_majority(incoming))
             };
+            // A damaged log may have lost the changes of membership that its checkpoint covers.
+            let best_intact =
+                survivors().filter(|it| !it.1.recovery.is_incomplete).max_by_key(rank);
+            let can_go_on = best.map_or_else(|| has_majority(&placement.replicas), has_quorum)
+                && best_intact.is_none_or(has_quorum);
             if can_go_on {
                 continue;
             }

@@ -4,8 +4,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kore_control::{GroupId, MetadataChange, RecoveryBlocked};
-use kore_model::{Batch, Event, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_control::{GroupId, MetadataChange, RecoveryBlocked, RecoveryPlan, SurvivorReport};
+use kore_model::{
+    Batch, Event, Key, LogIndex, NodeId, PartitionId, RecoveryStatus, Request, RequestId, Response,
+    Term,
+};
 use kore_sim::lost_majority::{plan, recover};
 use kore_sim::{
     CALL_TIMEOUT, Delivery, DiskDamage, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World,
@@ -303,6 +306,34 @@ fn world_with_a_late_member() -> Judgement<(World, HostId)> {
     write(&mut world, 20)?;
     world.run_for(CHECKPOINT_PERIOD_MAX + A_WHILE)?;
     Ok((world, late))
+}
+
+
+/// The damaged replica has as much as the sound one, but knows only the group's first voters.
+#[test]
+fn a_plan_does_not_believe_the_voters_that_a_damaged_log_reports() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    let (map, group) = (world.cluster.map().clone(), PartitionId(0).into());
+    let report = |voters: &[u32], index, is_incomplete| SurvivorReport {
+        term: Term(1),
+        voters: voters.iter().copied().map(NodeId).collect(),
+        is_serving: false,
+        is_restoring: false,
+        is_on_probation: true,
+        is_waiting: true,
+        recovery: RecoveryStatus {
+            last_entry: (Term(1), LogIndex(index)),
+            is_incomplete,
+            ..RecoveryStatus::default()
+        },
+    };
+    for (index, best) in [(9, 1), (10, 2)] {
+        let reports = [(1, report(&[1, 2, 3], 9, false)), (2, report(&[1], index, true))];
+        let reports = reports.map(|(node, it)| (NodeId(node), [(group, it)].into())).into();
+        let plan = RecoveryPlan::new(&map, &reports, &nodes([3])).unwrap();
+        assert_eq!(plan.rebuilds[&group].survivor, NodeId(best));
+    }
+    world.recover_and_judge()
 }
 
 fn nodes<const N: usize>(numbers: [u32; N]) -> BTreeSet<NodeId> {
