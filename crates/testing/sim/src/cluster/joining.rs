@@ -11,7 +11,7 @@ use kore_storage::MemoryDisk;
 use tracing::info;
 
 use super::host::HostState;
-use super::{Cluster, Due, HostId};
+use super::{Cluster, Due, HostId, Process};
 
 const RETRY_PERIOD: Duration = Duration::from_millis(150);
 /// In a larger cluster, only the control group's nodes are asked for admission.
@@ -117,6 +117,15 @@ impl Cluster {
         {
             self.seek_admission(host, &map);
         }
+    }
+
+    /// Whether the process has been replaced, or the peer tells it so. The map that gave it its place
+    /// back may have been lost in a power cut, before any node but the leader had it.
+    pub(super) fn is_told_it_is_replaced(&self, process: &Process, peer: HostId) -> bool {
+        let says_so = |peer: &Process| {
+            peer.map.is_replaced(process.node) && peer.map.version >= process.map.version
+        };
+        self.map.is_replaced(process.node) || self[peer].process().is_some_and(says_so)
     }
 
     fn seek_admission(&mut self, host: HostId, map: &ClusterMap) {

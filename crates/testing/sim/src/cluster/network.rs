@@ -232,7 +232,7 @@ impl Cluster {
             HostState::Idle => LinkEvent::Refused { dialled: self.clocks(host).instant },
             HostState::Joining { .. } => LinkEvent::EmptyDisk,
             HostState::Running(process)
-                if process.node != to && self.map.is_replaced(process.node) =>
+                if process.node != to && self.is_told_it_is_replaced(process, host) =>
             {
                 LinkEvent::EmptyDisk
             }

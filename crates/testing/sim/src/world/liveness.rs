@@ -87,6 +87,8 @@ impl World {
         let change = MetadataChange::CreateTable { name: name.clone() };
         self.poll("a new table reaches every node", |world| {
             world.alter_cluster(change.clone(), CALL_TIMEOUT)?;
+            // A drain may have ended meanwhile. A real node stops once it is retired.
+            world.cluster.clear_away_retired();
             let cluster = &world.cluster;
             let mut maps = cluster.hosts().filter_map(|host| cluster[host].process());
             let has_it = |it: &Process| {
