@@ -20,6 +20,8 @@ use crate::{Caller, Corrupt, Effect};
 
 /// How many changes may be waiting for an answer. It is enough for a whole fleet to join at once.
 const WAITING_MAX: usize = 4096;
+/// How many epochs a lost control group may have begun without our hearing of it.
+const LOST_EPOCHS_MAX: u64 = 1024;
 const BUSY: NotAttempted = NotAttempted::Busy { retry_after: Duration::from_millis(100) };
 
 /// Applies the control group's log to the cluster map, and answers the callers who proposed
@@ -120,7 +122,10 @@ impl ControlReplica {
             return None;
         }
         let mut map = ClusterMap::clone(&cx.state.map);
-        let next_epoch = (epoch(Term(map.version)) + 1).max(cx.now.wall.0 / 1000);
+        // An epoch that is ahead of the clock shows that the clock bounds none that were lost.
+        let (last, seconds) = (epoch(Term(map.version)), cx.now.wall.0 / 1000);
+        let next_epoch =
+            if last > seconds { last + LOST_EPOCHS_MAX } else { seconds.max(last + 1) };
         let is_current = order.moves == map.control.moves;
         map.seize_control(cx.id(), first_term(next_epoch).0 + u64::from(cx.id().0));
         is_current.then_some(map)
