@@ -55,6 +55,7 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
     traffic.run_for(rng.micros(100..20_000), world)?;
     let mut dead: Vec<_> = down.iter().map(|&node| world.cluster.host_of(node)).collect();
     let mut lost = BTreeSet::from_iter(down);
+    let whole = whole_copies(world, &copies);
     copies.retain(|(node, partition, _)| {
         let placement = &world.cluster.map().partitions[partition.0 as usize];
         placement.replicas.contains(node) && !victims.contains(node) && !lost.contains(node)
@@ -91,6 +92,10 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
         }
     }
     recover(world, &lost)?;
+    let has_survived =
+        |partition| whole.iter().any(|it| it.1 == partition && !lost.contains(&it.0));
+    let partitions = (0..map.settings.partitions).map(PartitionId);
+    world.cluster.without_whole_copy = partitions.filter(|&it| !has_survived(it)).collect();
     traffic.run_for(rng.millis(50..1000), world)?;
     dead.iter().for_each(|&host| world.cluster.start(host));
     traffic.run_for(rng.millis(50..3000), world)?;
@@ -101,6 +106,19 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
         require!(is_kept, "partition {partition} has lost events that node {node} had");
     }
     Ok(())
+}
+
+/// Those of the replicas that lack no events now. One that is down is taken to lack none.
+fn whole_copies(
+    world: &World,
+    replicas: &[(NodeId, PartitionId, Vec<u8>)],
+) -> Vec<(NodeId, PartitionId)> {
+    let cluster = &world.cluster;
+    let is_whole = |&(node, partition): &(NodeId, PartitionId)| {
+        cluster.map().partitions[partition.0 as usize].is_held_by(node)
+            && !cluster.partitions_missing_events(cluster.host_of(node)).contains(&partition)
+    };
+    replicas.iter().map(|&(node, partition, _)| (node, partition)).filter(is_whole).collect()
 }
 
 /// Does what `kore cluster recover` does, until every group serves. Returns the batches that were

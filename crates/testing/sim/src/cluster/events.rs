@@ -86,7 +86,12 @@ impl Cluster {
                 let stores = self.hosts().filter_map(|host| self.store(host));
                 let epoch = ours.epoch(hole.partition);
                 let mut stores = stores.filter(|store| store.epoch(hole.partition) >= epoch);
-                let Some((bytes, _)) = stores.find_map(read) else { break };
+                let Some((bytes, _)) = stores.find_map(read) else {
+                    if self.without_whole_copy.contains(&hole.partition) {
+                        ours.delete_before(hole.stream, hole.partition, hole.offsets.end);
+                    }
+                    break;
+                };
                 let start = hole.offsets.start;
                 ours.fill(&mut hole, bytes.into()).expect(SOUND);
                 assert!(
@@ -98,25 +103,29 @@ impl Cluster {
     }
 
     /// The partitions of which the host lacks some events, or has yet to sync them.
-    pub(super) fn partitions_missing_events(&self, host: HostId) -> Vec<PartitionId> {
+    pub(crate) fn partitions_missing_events(&self, host: HostId) -> Vec<PartitionId> {
         let missing = self.store(host).into_iter().flat_map(EventStore::missing_events);
         missing.filter(|&(_, events)| events > 0).map(|(partition, _)| partition).collect()
     }
 
-    /// The record batches that the host has from offset 0 up to its first hole, and their end.
+    /// The record batches that the host has from offset 0 up to its first hole, and their end. If
+    /// the operator has deleted some, it gives only the end.
     pub fn stored(
         &self,
         host: HostId,
         stream_partition: (StreamId, PartitionId),
     ) -> (Vec<u8>, Offset) {
-        let (mut all, mut end) = (Vec::new(), Offset(0));
+        let (stream, partition) = stream_partition;
+        let store = self.store(host).filter(|_| self.without_whole_copy.contains(&partition));
+        let start = store.map_or(Offset(0), |it| it.retained_offsets(stream, partition).start);
+        let (mut all, mut end) = (Vec::new(), start);
         while let Some((bytes, next)) =
             self.store(host).and_then(|store| page(store, stream_partition, end))
         {
             all.extend(bytes);
             end = next;
         }
-        (all, end)
+        (if start == Offset(0) { all } else { Vec::new() }, end)
     }
 
     fn store(&self, host: HostId) -> Option<&EventStore> {

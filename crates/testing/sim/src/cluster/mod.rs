@@ -47,6 +47,9 @@ pub struct HostId(pub usize);
 pub struct Cluster {
     /// An operator has trusted a disk that forgot, so the history is no longer judged.
     pub(crate) has_lost_writes: bool,
+    /// The partitions that lost every whole copy of their events. The operator deletes up to the end
+    /// of any gap that nobody can fill.
+    pub(crate) without_whole_copy: Vec<PartitionId>,
     /// When a process last started on a host that had lost power. No stop so far was longer.
     pub(crate) last_reboot: Time,
     /// The furthest that a fault has put any wall clock ahead.
@@ -145,6 +148,7 @@ impl Cluster {
     fn of_hosts(shape: Shape, rng: SimRng, hosts: Vec<Host>, map: ClusterMap) -> Self {
         Self {
             has_lost_writes: false,
+            without_whole_copy: Vec::new(),
             last_reboot: Time::ZERO,
             clock_lead_max: Duration::ZERO,
             network: Network::default(),
