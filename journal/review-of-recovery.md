@@ -1,7 +1,8 @@
 # An independent review of restarts, recovery and escrow
 
 **Result.** The review found a damaged node that deleted its own data, escrow adds that ignored a TTL, a
-follower that stopped on a false alarm, and a group that stayed short of replicas. All four are fixed.
+follower that stopped on a false alarm, and a group that stayed short of replicas. Many seeds then found two
+more faults in recovery. All are fixed.
 
 It covered [clean stops](clean-stop.md), `trust-disk`, [recovery](lost-majority.md), the changes for
 [large clusters](thousand.md), and escrow adds. The reviewer wrote none of those, but did write the fixes.
@@ -33,6 +34,20 @@ is as if the message had been delayed. The assertion stays, and such an acknowle
 
 **A survivor that lacked old events never got all its replicas back.** The planner grew only complete groups. It
 now grows one whose replicas all vote. A replica still leaves only once the others are complete.
+
+## A hundred thousand seeds
+
+They ran just after escrow adds landed, without the fixes above. Twelve failed.
+
+| seeds | cause | fixed in |
+|---|---|---|
+| 37401 | The damaged node that deleted its data. | the node |
+| 5226, 74358 | The assertion on acknowledgements. | the node |
+| 3667, 30173, 41534 | The best survivor's log was damaged, and reported the group's first voters. The plan saw a majority of those, and never rebuilt the group. It now asks the best intact log too. | the plan |
+| 50597 | A wrong clock had put the map's epoch ahead, so a lost node had a version above the recovered map's. A node that seizes the control group then skips 1,024 epochs. That is a margin, and no proof. | the node |
+| 24925, 95464 | A drain retired a node during the last check, which then waited for it to get a map. | the simulator |
+| 35556 | A node took itself for reinstated by a map that a power cut had taken from all. The server asks its peers. | the simulator |
+| 11134, 28355 | No survivor had all the events, and the simulator required them. Its operator now deletes up to the gap, but only for a partition that lost every whole copy. Seed 37401 still fails with that change alone. | the simulator |
 
 ## What held
 

@@ -308,7 +308,6 @@ fn world_with_a_late_member() -> Judgement<(World, HostId)> {
     Ok((world, late))
 }
 
-
 /// The damaged replica has as much as the sound one, but knows only the group's first voters.
 #[test]
 fn a_plan_does_not_believe_the_voters_that_a_damaged_log_reports() -> Judgement {
