@@ -28,6 +28,9 @@ const CALLERS_MAX: usize = 16;
 pub(crate) const BUSY: Response =
     Response::NotAttempted(NotAttempted::Busy { retry_after: Duration::from_millis(20) });
 pub(crate) const INTERRUPTED: Response = Response::Unknown(UnknownOutcome::Interrupted);
+/// With this many batches backing off, an attempt that would lose a conflict at home is skipped. With
+/// fewer it is quicker to let the log decide, because the lock may be about to go.
+const CROWDED_BATCHES: usize = 16;
 
 /// The coordinator's role in two-phase commit. `C` identifies a caller.
 #[derive(Clone, Debug, Hash)]
@@ -269,11 +272,17 @@ impl<C> Coordinator<C> {
             let next = batch.on_decide_result(result, cx);
             let is_over = matches!(next, NextStep::Answer(_));
             self.take_step(attempt.sequence, next, cx);
-            // A batch that is backing off is in no lock's queue, so new batches could overtake it
-            // for ever. Retry the oldest one whenever a batch finishes.
-            if is_over && let Some((_, oldest)) = self.backing_off.pop_first() {
-                self.take_step(oldest, NextStep::Retry, cx);
+            if is_over {
+                self.retry_oldest(cx);
             }
+        }
+    }
+
+    /// Ends the backoff of the oldest batch that has one. Such a batch is in no lock's queue, so new
+    /// batches could otherwise overtake it for ever.
+    fn retry_oldest(&mut self, cx: &mut TxnContext<C>) {
+        if let Some((_, oldest)) = self.backing_off.pop_first() {
+            self.take_step(oldest, NextStep::Retry, cx);
         }
     }
 
@@ -404,9 +413,16 @@ impl<C> Coordinator<C> {
         attempt: Attempt,
         cx: &mut TxnContext<C>,
     ) {
-        batch.begin(attempt, cx);
+        let is_crowded = self.backing_off.len() >= CROWDED_BATCHES;
+        let next = if is_crowded && batch.would_die_at_home(attempt, cx) {
+            batch.skip(attempt, cx.now)
+        } else {
+            batch.begin(attempt, cx);
+            NextStep::Continue
+        };
         self.sequences.extend(batch.plan.id.map(|id| (identity(&id), attempt.sequence)));
         self.batches.insert(attempt.sequence, batch);
+        self.take_step(attempt.sequence, next, cx);
     }
 
     /// Does what a batch has asked for.

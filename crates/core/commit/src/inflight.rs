@@ -30,9 +30,9 @@ const EAGER_RETRIES: u32 = 2;
 /// After this many conflicts, a remote coordinator redirects the batch to its home, because only
 /// there can its Decide queue for locks.
 const REMOTE_CONFLICTS_MAX: u32 = 5;
-/// After this many conflicts, a batch's escrow adds lock exclusively. Otherwise there might always be
-/// pending adds on which its bounds depend.
-const ESCROW_CONFLICTS_MAX: u32 = 8;
+/// After this long of conflicts, a batch's escrow adds lock exclusively. Otherwise there might always
+/// be pending adds on which its bounds depend.
+const ESCROW_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a remote coordinator waits for the result of a Decide. Either message may be lost.
 const DECIDE_TIMEOUT: Duration = Duration::from_secs(1);
 const BACKOFF_MAX: Duration = Duration::from_millis(40);
@@ -56,6 +56,8 @@ pub(crate) struct InflightBatch<C> {
     /// Whether it counts against the window of a session with a remote home.
     pub is_in_window: bool,
     conflicts: u32,
+    first_conflict: Option<Instant>,
+    uses_escrow: bool,
     timeouts: u32,
     /// A participant that did not vote in time. The next attempt prepares it first, and alone, so
     /// that an outage there locks nothing elsewhere.
@@ -106,6 +108,8 @@ impl<C> InflightBatch<C> {
             is_in_doubt: false,
             is_in_window: priority.first.is_remote(),
             conflicts: 0,
+            first_conflict: None,
+            uses_escrow: true,
             timeouts: 0,
             suspect: None,
         }
@@ -139,6 +143,20 @@ impl<C> InflightBatch<C> {
 
     pub fn is_backing_off(&self) -> bool {
         matches!(self.stage, Stage::Backoff { .. })
+    }
+
+    /// Whether an attempt begun now could only lose a conflict for one of home's locks.
+    pub fn would_die_at_home(&self, attempt: Attempt, cx: &TxnContext<C>) -> bool {
+        let own = self.sub_batch(&self.plan.own);
+        !attempt.is_remote() && cx.partition.would_die(attempt, self.priority, &own, |_| true)
+    }
+
+    /// Backs off in place of an attempt, and so sends and logs nothing.
+    pub fn skip(&mut self, attempt: Attempt, now: Instant) -> NextStep {
+        rare!("a doomed attempt was skipped");
+        self.attempt = attempt;
+        self.count_conflict(now);
+        self.back_off(now)
     }
 
     /// Begins an attempt. A batch on one partition needs no votes, so its Decide is proposed at
@@ -325,7 +343,7 @@ impl<C> InflightBatch<C> {
 
     fn sub_batch(&self, meta: &SubBatchMeta) -> SubBatch {
         let sub_batch = self.plan.sub_batch(meta);
-        if self.conflicts < ESCROW_CONFLICTS_MAX { sub_batch } else { sub_batch.without_escrow() }
+        if self.uses_escrow { sub_batch } else { sub_batch.without_escrow() }
     }
 
     fn propose(&mut self, cx: &mut TxnContext<C>) {
@@ -371,15 +389,23 @@ impl<C> InflightBatch<C> {
     /// condition, because the other batch may still abort.
     fn on_conflict(&mut self, cx: &mut TxnContext<C>) -> NextStep {
         self.abort_away(|_| true, cx);
-        self.conflicts += 1;
+        self.count_conflict(cx.now);
         if self.attempt.is_remote() && self.conflicts == REMOTE_CONFLICTS_MAX {
             return NextStep::Answer(redirect_to_home(self.plan.home()));
         }
-        let Some(doublings) = self.conflicts.checked_sub(EAGER_RETRIES + 1) else {
-            return NextStep::Retry;
-        };
+        if self.conflicts > EAGER_RETRIES { self.back_off(cx.now) } else { NextStep::Retry }
+    }
+
+    fn count_conflict(&mut self, now: Instant) {
+        self.conflicts += 1;
+        let since = *self.first_conflict.get_or_insert(now);
+        self.uses_escrow = now - since < ESCROW_TIMEOUT;
+    }
+
+    fn back_off(&mut self, now: Instant) -> NextStep {
+        let doublings = self.conflicts.saturating_sub(EAGER_RETRIES + 1);
         let backoff = Duration::from_millis(1 << doublings.min(10)).min(BACKOFF_MAX);
-        self.stage = Stage::Backoff { until: cx.now + backoff };
+        self.stage = Stage::Backoff { until: now + backoff };
         NextStep::BackOff
     }
 

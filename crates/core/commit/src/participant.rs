@@ -26,6 +26,9 @@ const REMOTE_INQUIRY_PERIODS: usize = 5;
 /// many. Each is then asked about only once in [`ROTATION_PERIODS`], so as not to make that worse.
 const REMOTE_INQUIRIES_FEW: usize = 16;
 const ROTATION_PERIODS: u64 = 5;
+/// With this many conflicts in an inquiry period, a Prepare that would lose one is answered without
+/// being logged. Such a vote promises nothing. With fewer, the log usefully paces the retries.
+const CROWDED_CONFLICTS: u32 = 256;
 
 /// The participant's role in two-phase commit.
 #[derive(Clone, Debug, Hash)]
@@ -40,6 +43,8 @@ pub(crate) struct ParticipantRole {
     past_positions: [ApplyPosition; REMOTE_INQUIRY_PERIODS],
     /// Selects the remote attempts to ask about next, when there are many.
     rotation: u64,
+    /// How many votes were conflicts in the last inquiry period, and in this one.
+    conflicts: [u32; 2],
 }
 
 impl ParticipantRole {
@@ -50,6 +55,7 @@ impl ParticipantRole {
             next_inquiry: cx.now,
             past_positions: [cx.partition.position(); REMOTE_INQUIRY_PERIODS],
             rotation: 0,
+            conflicts: [0; 2],
         }
     }
 
@@ -64,12 +70,19 @@ impl ParticipantRole {
             rare!("a vote was repeated");
             cx.send(attempt.coordinator(), Message::Vote { attempt, vote: vote.clone() });
         } else if !cx.partition.has_intent(attempt) && self.preparing.insert(attempt) {
+            let stays = |other| !self.resolving.contains_key(&other);
+            let is_crowded = self.conflicts.iter().any(|&count| count >= CROWDED_CONFLICTS);
+            if is_crowded && cx.partition.would_die(attempt, priority, &sub_batch, stays) {
+                rare!("a doomed Prepare was not logged");
+                return self.on_prepared(attempt, Some(Vote::Conflict), cx);
+            }
             cx.propose(PartitionCommand::Prepare { attempt, priority, sub_batch });
         }
     }
 
     pub fn on_prepared<C>(&mut self, attempt: Attempt, vote: Option<Vote>, cx: &mut TxnContext<C>) {
         self.preparing.remove(&attempt);
+        self.conflicts[1] += u32::from(matches!(vote, Some(Vote::Conflict)));
         // The conflict may be with an earlier attempt of the same batch, left by a former leader of
         // its home or of its coordinator's partition. Ask about such intents now.
         if matches!(vote, Some(Vote::Conflict)) || (vote.is_none() && attempt.is_remote()) {
@@ -134,6 +147,7 @@ impl ParticipantRole {
             let message = Message::Inquire { attempt, position };
             cx.actions.push(TxnAction::Send { to: attempt.home, message, is_resend: true });
         }
+        self.conflicts = [self.conflicts[1], 0];
         self.past_positions.rotate_right(1);
         (self.next_inquiry, self.past_positions[0]) =
             (cx.now + INQUIRY_PERIOD, cx.partition.position());

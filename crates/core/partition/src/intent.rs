@@ -108,6 +108,25 @@ impl Partition {
         action
     }
 
+    /// Whether the sub-batch would lose a lock conflict now, to a batch for which `stays` holds. A
+    /// leader uses this to spare the log a command that could only abort the attempt.
+    pub fn would_die(
+        &self,
+        attempt: Attempt,
+        priority: Priority,
+        sub_batch: &SubBatch,
+        stays: impl Fn(Attempt) -> bool,
+    ) -> bool {
+        if self.locks.is_empty() {
+            return false;
+        }
+        let sub_batch = sub_batch.open();
+        let mut blockers = sub_batch.locks().flat_map(|it| self.locks.blockers(attempt, it));
+        blockers.any(|blocker| self.intents.all[&blocker].priority < priority && stays(blocker))
+            // Rule 4: a retry is told its outcome, whatever is locked.
+            && sub_batch.id.is_none_or(|id| self.duplicate(&id).is_none())
+    }
+
     /// Creates an intent, and adds it to the back of the queue of each lock that it needs.
     pub(crate) fn enqueue(
         &mut self,
