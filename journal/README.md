@@ -19,6 +19,7 @@ Read these five first:
 | [commit-protocol](commit-protocol.md) | How does a batch commit across partitions? | By two-phase commit. The coordinator is one participant, the home, which votes last and so holds no lock across a round trip. | Stands. `hot-home` extends it. |
 | [parallel-commit](parallel-commit.md) | Can a batch commit in one flush? | Parallel commit was built, is faster, and was removed: one partition's outage stopped the streams of others. | Stands. |
 | [hot-home](hot-home.md) | Who coordinates the batches of a hot partition? | A participant's leader does, and sends home only the Decide. | Stands. |
+| [contention](contention.md) | How can many batches share a few keys? | A bounded add can ask for escrow, and a crowded partition keeps doomed attempts out of its log. | Stands. Compare-and-set still loses 40% under overload. |
 | [busy-keys](busy-keys.md) | How does a row expire while it is always locked? | A batch deletes the expired rows that it depends on. | Stands. |
 | [routing-keys](routing-keys.md) | How do two keys share a partition? | By a separate routing key. Keys are hashed whole, as in Kafka. | Stands. |
 | [inspecting-outcomes](inspecting-outcomes.md) | How does a restarted caller learn whether its batch committed? | It inspects the request ID, or cancels it to make "no" final. | Stands. |

@@ -3,7 +3,7 @@
 //! Unbounded and escrow adds share their lock, so several may be undecided at once, and any of them
 //! may commit, in any order. Such an add gets a vote only if every outcome of the others would give
 //! the same vote, and if it cannot spoil theirs (rules 8 and 11). This is O'Neil's escrow method. See
-//! `journal/other-traffic.md`.
+//! `journal/contention.md`.
 
 use kore_model::{AbortReason, Add, WriteResult};
 
