@@ -122,11 +122,13 @@ async fn the_old_release_refuses_a_cluster_whose_upgrade_is_final() {
     committed(kore.client.commit_outcome(escrow()).await);
     kore.run("cluster upgrade --to 1 --yes").failed(4, &["cannot go from 2 to 1"]);
 
-    // The mark alone stops it, with no peer to ask.
+    // The mark alone stops it, with no peer to ask, and before it opens its write-ahead log.
     kore.nodes.kill_all();
+    std::fs::remove_file(kore.nodes.log_file(0)).unwrap();
     Old.install(kore.nodes.options_mut());
     kore.nodes.restart(0).unwrap();
     expect_too_old(&mut kore, 0);
+    assert!(!std::fs::read_to_string(kore.nodes.log_file(0)).unwrap().contains("starting"));
     New.install(kore.nodes.options_mut());
     (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
     kore.nodes.wait_ready().unwrap();
