@@ -60,7 +60,8 @@ their effects once and in order, and 2,610 were dead letters that were replayed 
 native member is now static.
 
 Failing events are slow to get past. Each costs several commits, one after another. Of that test's events 7.5% fail,
-and its load does not wait for the members. At first each retry also opened the member's tail again. With a fifth of a
+and its load did not wait for the members. At first each retry also opened the member's tail again. With a fifth of a
 core, the members then did not clear their backlog in the test's 60 seconds, in five runs of five. Now a paused
 partition's pages wait in the client, up to 16 MiB (`client/src/group/read_ahead.rs`), as Kafka's consumer keeps them.
 The same test then passed on a fifth of a core in two runs of two, which took 58 s and 64 s in all.
+That was too close to its limit, so the test now [bounds the failing events](review-of-test-changes.md) in the backlog.

@@ -49,3 +49,12 @@ would pass now that failed before. It read the edits, and did not plant bugs to 
   [checks for itself](clean-stop.md#addresses), that test has a time limit, and `cargo xtask test` ends any stage after an hour.
 - **A retry opened the member's tail three times.** See [dead-letters](dead-letters.md#evidence).
 - **A processor panicked on a compacted stream,** if a page ended with offsets that had no event.
+
+Two tests were themselves wrong, and the reviewer replaced them:
+
+- **`clean-stop-trap` failed by chance after `clock-jump`.** The node had started with its clock 100 s ahead, so its
+  old disk took the same epoch number as the process that it had forgotten, and lost the tie. It stopped, and asked to
+  be started again, [as designed](identity.md). The scenario now allows that once, and only while such a lead lasts.
+- **The dead letters' test under load measured a speed.** Even with faster retries it failed in one run of three on a
+  machine with a load of 150. It appends at the same rate and has the same limits, but a partition that is 25 batches
+  with failing events behind gets only good events until it gains.

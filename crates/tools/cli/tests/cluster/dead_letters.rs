@@ -1,8 +1,8 @@
 //! A processor retries an event that fails, moves it to a dead-letter stream, and goes on.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use kore_client::{
@@ -160,8 +160,15 @@ async fn a_processor_gets_past_the_offsets_that_compaction_has_emptied() {
     assert_eq!(kore.count().await, 1);
 }
 
+/// How many batches with failing events a partition may be behind. They fill two polls. Each takes
+/// many commits, so without a bound the test would measure how fast the machine commits.
+const FAILING_BATCHES_MAX: usize = 25;
+
+/// The offset of the last event that a member has seen fail, in each partition.
+type Reached = Arc<[AtomicU64; Kore::PARTITIONS as usize]>;
+
 /// Publishes the origin of each good event to `done`, on the partition that it came from.
-async fn run_member(mut processor: Processor) {
+async fn run_member(mut processor: Processor, reached: Reached) {
     let handler = async |events: &[ConsumerRecord]| {
         let mut batch = count(events).await?;
         for ConsumerRecord { partition, record } in events {
@@ -175,7 +182,9 @@ async fn run_member(mut processor: Processor) {
         Ok(batch)
     };
     loop {
-        processor.process(handler).await.unwrap();
+        for failure in processor.process(handler).await.unwrap().failures {
+            reached[failure.partition.0 as usize].fetch_max(failure.offset.0, SeqCst);
+        }
     }
 }
 
@@ -186,6 +195,7 @@ async fn each_event_has_its_effect_or_its_dead_letter_while_nodes_and_members_fa
         kore.client.create_stream(stream, None, Retention::default()).await.unwrap();
     }
     let (is_loading, mut tasks) = (Arc::new(AtomicBool::new(true)), JoinSet::new());
+    let reached = Reached::default();
     for partition in 0..Kore::PARTITIONS {
         let (client, is_loading) = (kore.client.clone(), is_loading.clone());
         let values = (0..40).map(|n| {
@@ -194,11 +204,19 @@ async fn each_event_has_its_effect_or_its_dead_letter_while_nodes_and_members_fa
                 .find(|it| it.0 == n)
                 .map_or("ok", |it| it.1)
         });
-        let batch = values
-            .fold(Batch::new(), |batch, it| batch.append(STREAM, kore.event_on(partition, it)));
+        let append = |batch: Batch, it| batch.append(STREAM, kore.event_on(partition, it));
+        let failing = values.fold(Batch::new(), append);
+        let good = ["ok"; 40].into_iter().fold(Batch::new(), append);
+        let (reached, mut waiting) = (reached.clone(), VecDeque::new());
         tasks.spawn(async move {
             while is_loading.load(SeqCst) {
-                client.commit(batch.clone()).await.unwrap();
+                waiting.retain(|&first| first > reached[partition as usize].load(SeqCst));
+                if waiting.len() < FAILING_BATCHES_MAX {
+                    let committed = client.commit(failing.clone()).await.unwrap();
+                    waiting.push_back(committed.receipt.events[0].offset.0);
+                } else {
+                    client.commit(good.clone()).await.unwrap();
+                }
                 sleep(Duration::from_millis(100)).await;
             }
         });
@@ -208,7 +226,7 @@ async fn each_event_has_its_effect_or_its_dead_letter_while_nodes_and_members_fa
     let start_member = async |instance: usize| loop {
         let member = impatient.consumer("ledger", STREAM).instance(instance.to_string());
         if let Ok(joined) = member.join_processor(policy(2, Duration::from_millis(1))).await {
-            break tokio::spawn(run_member(joined));
+            break tokio::spawn(run_member(joined, reached.clone()));
         }
     };
     let mut members = [soon(start_member(0)).await, soon(start_member(1)).await];
