@@ -128,6 +128,7 @@ Read these five first:
 | [review-of-security](review-of-security.md) | Can a secured cluster be broken into? | The review found no way in, but several ways to crowd others out. | Fixed, but for three that it lists. |
 | [review-of-recovery](review-of-recovery.md) | Are clean stops, recovery and escrow adds sound? | The review found a damaged node that deleted its own data, escrow adds that ignored a TTL, and four lesser faults. | Fixed, but for five limits that it lists. |
 | [review-of-readability](review-of-readability.md) | Can a reader who knows Raft and Kafka follow the docs into the code? | Yes. The tour had left out how a killed process is noticed, and used some words before it explained them. | Fixed. |
+| [review-of-the-tutorial](review-of-the-tutorial.md) | Can a new user build the tutorial in each language? | Yes, in all four. The docs did not lead to three of the libraries, and left out steps and names. | Fixed, but for three that it lists. |
 | [audit-of-promises](audit-of-promises.md) | Do the promises hold under a second, independent fault test? | It found none broken. It lists what it did not attack, and a planted bug that it misses. | Stands. |
 
 ## Benchmarks
