@@ -88,6 +88,15 @@ impl<C> Coordinator<C> {
         self.bytes
     }
 
+    /// Batches for hot homes are left out, or a slow home would hold up this partition's own.
+    pub fn own_batches(&self) -> usize {
+        self.batches.len().saturating_sub(self.remote)
+    }
+
+    pub fn vote_wait(&self, attempt: Attempt, now: Instant) -> Option<Duration> {
+        self.batches.get(&attempt.sequence).filter(|it| it.attempt == attempt)?.vote_wait(now)
+    }
+
     pub fn is_running(&self, attempt: Attempt) -> bool {
         self.batches.get(&attempt.sequence).is_some_and(|batch| !batch.is_backing_off())
     }

@@ -131,6 +131,12 @@ impl<C> InflightBatch<C> {
         self.is_in_window && self.overdue(now).is_some() && take(&mut self.is_in_window)
     }
 
+    /// How long this attempt has waited for votes, if it still does.
+    pub fn vote_wait(&self, now: Instant) -> Option<Duration> {
+        let Stage::Voting { until, .. } = self.stage else { return None };
+        Some(now + self.vote_timeout() - until)
+    }
+
     /// Whether it waits for home's answer to its Decide.
     pub fn is_sent(&self) -> bool {
         matches!(self.stage, Stage::Sent { .. })

@@ -1,6 +1,7 @@
 //! The commit protocol's entry point, which routes each input to one of a leader's four roles.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use kore_model::{Instant, NodeId, PartitionId, Term, Timestamp};
 use kore_partition::{ApplyOutput, ApplyPosition, Attempt, DecideResult, Decision, Vote, rare};
@@ -59,6 +60,16 @@ impl<C> TxnLeader<C> {
     /// The size of the batches that it is coordinating.
     pub fn bytes_in_flight(&self) -> usize {
         self.coordinator.bytes()
+    }
+
+    /// About how many of the batches that it is coordinating have this partition as their home.
+    pub fn batches_in_flight(&self) -> usize {
+        self.coordinator.own_batches()
+    }
+
+    /// How long the attempt has waited for its votes, or `None` unless it is waiting for some.
+    pub fn vote_wait(&self, attempt: Attempt, now: Instant) -> Option<Duration> {
+        self.coordinator.vote_wait(attempt, now)
     }
 
     /// Handles a message from the leader of `from`.

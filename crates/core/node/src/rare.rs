@@ -71,6 +71,7 @@ pub const RARE_PATHS: &[&str] = &[
     "entries that cannot commit were written again",
     "home aborted a remote coordinator's attempt",
     "home took over a remote coordinator's record",
+    "late votes shrank a leader's window",
     "no peer could tell a rebooted node the time",
     "old entries could not be read back",
     "old entries were paced to a follower",

@@ -20,6 +20,7 @@ use kore_model::{Instant, PartitionId};
 use kore_partition::rare;
 
 use super::leader_state::BUSY;
+use super::replica_table::ReplicaTable;
 use crate::Caller;
 use crate::context::Context;
 use crate::job::JobBody;
@@ -69,13 +70,14 @@ impl AdmissionQueue {
         &mut self,
         to: PartitionId,
         request: QueuedRequest,
+        replicas: &ReplicaTable,
         cx: &mut Context,
     ) -> Option<QueuedRequest> {
         let key = QueueKey {
             partition: to,
             is_read: matches!(request.body, JobBody::Read(_) | JobBody::UnconfirmedRead(_)),
         };
-        if self.queues.is_empty() && self.has_room(cx) && key.is_unblocked(cx) {
+        if self.queues.is_empty() && self.has_room(cx) && key.is_unblocked(replicas, cx) {
             self.started += 1;
             return Some(request);
         }
@@ -94,8 +96,12 @@ impl AdmissionQueue {
 
     /// Takes the next request that may start. The shard calls this at the end of each iteration
     /// until it returns `None`, which also resets the count for the next iteration.
-    pub fn pop_next(&mut self, cx: &Context) -> Option<(PartitionId, QueuedRequest)> {
-        let Some(key) = self.next_queue(cx) else {
+    pub fn pop_next(
+        &mut self,
+        replicas: &ReplicaTable,
+        cx: &Context,
+    ) -> Option<(PartitionId, QueuedRequest)> {
+        let Some(key) = self.next_queue(replicas, cx) else {
             self.started = 0;
             return None;
         };
@@ -137,13 +143,13 @@ impl AdmissionQueue {
         });
     }
 
-    fn next_queue(&self, cx: &Context) -> Option<QueueKey> {
+    fn next_queue(&self, replicas: &ReplicaTable, cx: &Context) -> Option<QueueKey> {
         if !self.has_room(cx) {
             return None;
         }
         let after = self.queues.range((Excluded(self.last_served), Unbounded));
         let queues = after.chain(self.queues.range(..=self.last_served));
-        queues.map(|(&key, _)| key).find(|key| key.is_unblocked(cx))
+        queues.map(|(&key, _)| key).find(|key| key.is_unblocked(replicas, cx))
     }
 
     fn has_room(&self, cx: &Context) -> bool {
@@ -152,7 +158,10 @@ impl AdmissionQueue {
 }
 
 impl QueueKey {
-    fn is_unblocked(self, cx: &Context) -> bool {
-        self.is_read || cx.state.wal.oldest_unsynced_wait(cx.now.instant) <= SYNC_MAX
+    fn is_unblocked(self, replicas: &ReplicaTable, cx: &Context) -> bool {
+        let now = cx.now.instant;
+        self.is_read
+            || (cx.state.wal.oldest_unsynced_wait(now) <= SYNC_MAX
+                && replicas.get(self.partition).is_none_or(|it| it.has_room_for_batch(now)))
     }
 }

@@ -18,6 +18,7 @@ use super::entry::PendingEntries;
 use super::hot_partition::HotPartitionDetector;
 use super::reads::{PendingRead, ReadQueue};
 use super::routes::LeaderRoutes;
+use super::vote_window::VoteWindow;
 use crate::context::{Context, Interval};
 use crate::envelope::{PeerMessage, TxnMessage};
 use crate::job::JobBody;
@@ -42,6 +43,7 @@ pub(super) struct LeaderState {
     expiry_timer: Interval,
     drop_report_timer: Interval,
     hot_detector: HotPartitionDetector,
+    vote_window: VoteWindow,
     /// No entry is proposed until then, because a backup is taking its cut.
     pub paused_until: Instant,
 }
@@ -70,6 +72,7 @@ impl LeaderState {
             expiry_timer,
             drop_report_timer: Interval::default(),
             hot_detector: HotPartitionDetector::default(),
+            vote_window: VoteWindow::default(),
             paused_until: Instant::default(),
         }
     }
@@ -117,6 +120,10 @@ impl LeaderState {
         self.txn_leader.bytes_in_flight()
     }
 
+    pub fn has_room_for_batch(&self, now: Instant) -> bool {
+        self.vote_window.has_room(self.txn_leader.batches_in_flight(), now)
+    }
+
     pub fn receive(
         &mut self,
         from: PartitionId,
@@ -124,6 +131,11 @@ impl LeaderState {
         partition: &Partition,
         now: Instant,
     ) {
+        if let Message::Vote { attempt, .. } = message
+            && let Some(wait) = self.txn_leader.vote_wait(attempt, now)
+        {
+            self.vote_window.on_vote(wait, self.txn_leader.batches_in_flight(), now);
+        }
         let txn_cx = &mut TxnContext { now, partition, actions: &mut self.actions };
         self.txn_leader.receive(from, message, txn_cx);
     }

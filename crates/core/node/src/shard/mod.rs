@@ -6,7 +6,8 @@
 //!
 //! A client's job passes through these modules in order:
 //!
-//! - `admission` queues it fairly, and sheds load. `in_flight` bounds the bytes of started batches.
+//! - `admission` queues it fairly, and sheds load. `in_flight` bounds the bytes of started batches,
+//!   and `vote_window` their number while other leaders are behind.
 //! - `partition_replica` refuses or holds it, unless this node leads the partition.
 //! - `leader_state` gives a batch to two-phase commit, and a read to `reads`.
 //! - `entry` gathers the resulting commands into log entries, and `applier` applies those that
@@ -32,6 +33,7 @@ mod replica_table;
 mod routes;
 mod scans;
 mod snapshot_transfer;
+mod vote_window;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -215,7 +217,11 @@ impl Shard {
                 let request = QueuedRequest { caller, body: job.body, deadline };
                 // A follower's job skips the queue, so that the client is redirected at once.
                 let leads = self.replicas.get(id).is_some_and(|replica| replica.raft.is_leader());
-                let due = if leads { self.admission.offer(id, request, cx) } else { Some(request) };
+                let due = if leads {
+                    self.admission.offer(id, request, &self.replicas, cx)
+                } else {
+                    Some(request)
+                };
                 if let Some(request) = due {
                     self.start(id, request, cx);
                 }
@@ -282,7 +288,7 @@ impl Shard {
         if self.is_halted {
             return;
         }
-        while let Some((id, request)) = self.admission.pop_next(cx) {
+        while let Some((id, request)) = self.admission.pop_next(&self.replicas, cx) {
             self.start(id, request, cx);
         }
         if !self.new_leaders.is_empty() {

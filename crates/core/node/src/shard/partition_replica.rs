@@ -113,6 +113,11 @@ impl PartitionReplica {
         self.leader_state.as_ref().map(|leader_state| leader_state.bytes_in_flight())
     }
 
+    /// False while we lead, and late votes limit our batches to those that are in flight.
+    pub fn has_room_for_batch(&self, now: Instant) -> bool {
+        self.leader_state.as_ref().is_none_or(|leader_state| leader_state.has_room_for_batch(now))
+    }
+
     /// Holds back this leader's proposals until `end`, if we lead.
     pub fn set_pause(&mut self, end: Instant) {
         if let Some(leader_state) = &mut self.leader_state {

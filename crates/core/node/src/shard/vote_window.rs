@@ -1,0 +1,84 @@
+//! Congestion control for the batches that a leader starts. See `journal/overload.md`.
+//!
+//! Most of a batch's work falls on other threads and nodes, so a shard's own iterations do not show
+//! whether the cluster keeps up. Its participants' votes do. Once those are late, every batch costs
+//! resends and inquiries, and then a timeout and a second attempt, which makes them later still. So
+//! while votes are late, the leader limits its batches in flight, and the rest wait in the admission
+//! queue, where they cost nothing. Only speed depends on this.
+//!
+//! - Only votes that arrive are counted, so a silent participant limits nothing (rule 12).
+//! - One stall limits nothing either, because its late votes all arrive in one period.
+//! - If votes stay late at the smallest window, the network or the disks are just that slow. That
+//!   wait is then taken as normal.
+
+use std::time::Duration;
+
+use kore_model::Instant;
+use kore_partition::rare;
+
+/// The window changes at most once in this time, so that it sees the effect of the last change.
+const PERIOD: Duration = Duration::from_millis(100);
+/// A period's votes are late if their mean wait exceeds this, and twice the normal wait.
+const LATE_AFTER: Duration = Duration::from_millis(75);
+/// This is small because a cluster has hundreds of leaders, each with a window.
+const SIZE_MIN: usize = 2;
+/// After this many late periods in a row at the smallest window, their wait is taken as normal.
+const NORMAL_AFTER_PERIODS: u32 = 10;
+/// The window stops applying when no period has been late for this long.
+const LIFTED_AFTER: Duration = Duration::from_secs(2);
+
+/// How many batches a leader may have in flight without adding to a queue at its participants.
+#[derive(Debug, Default)]
+pub(super) struct VoteWindow {
+    size: usize,
+    applies_until: Instant,
+    /// The wait for a vote when nothing is queued. It is zero unless it has been found to be long.
+    normal_wait: Duration,
+    /// The late periods in a row, and how many of them had the smallest window.
+    late_periods: u32,
+    late_periods_at_min: u32,
+    /// The current period's end, its votes, and the sum of their waits.
+    period_end: Instant,
+    votes: u32,
+    waited: Duration,
+}
+
+impl VoteWindow {
+    pub fn has_room(&self, in_flight: usize, now: Instant) -> bool {
+        now >= self.applies_until || in_flight < self.size
+    }
+
+    /// Counts a vote that came `wait` after its Prepare was first sent.
+    pub fn on_vote(&mut self, wait: Duration, in_flight: usize, now: Instant) {
+        if now >= self.period_end {
+            if self.votes > 0 {
+                self.end_period(self.waited / self.votes, in_flight, now);
+            }
+            (self.period_end, self.votes, self.waited) = (now + PERIOD, 0, Duration::ZERO);
+        }
+        (self.votes, self.waited) = (self.votes + 1, self.waited + wait);
+    }
+
+    fn end_period(&mut self, mean_wait: Duration, in_flight: usize, now: Instant) {
+        let applies = now < self.applies_until;
+        if mean_wait <= LATE_AFTER.max(2 * self.normal_wait) {
+            (self.late_periods, self.late_periods_at_min) = (0, 0);
+            self.normal_wait -= self.normal_wait.saturating_sub(mean_wait) / 8;
+            if applies {
+                self.size += self.size.div_ceil(4);
+            }
+            return;
+        }
+        self.late_periods += 1;
+        if applies && self.size == SIZE_MIN {
+            self.late_periods_at_min += 1;
+        }
+        if self.late_periods_at_min == NORMAL_AFTER_PERIODS {
+            *self = Self { normal_wait: mean_wait, ..Self::default() };
+        } else if applies || self.late_periods > 1 {
+            rare!("late votes shrank a leader's window");
+            let in_use = if applies { self.size.min(in_flight) } else { in_flight };
+            (self.size, self.applies_until) = ((in_use / 2).max(SIZE_MIN), now + LIFTED_AFTER);
+        }
+    }
+}
