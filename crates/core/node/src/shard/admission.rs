@@ -77,7 +77,7 @@ impl AdmissionQueue {
             partition: to,
             is_read: matches!(request.body, JobBody::Read(_) | JobBody::UnconfirmedRead(_)),
         };
-        if self.queues.is_empty() && self.has_room(cx) && key.is_unblocked(replicas, cx) {
+        if self.queues.is_empty() && self.has_room(cx) && self.is_unblocked(key, replicas, cx) {
             self.started += 1;
             return Some(request);
         }
@@ -149,19 +149,25 @@ impl AdmissionQueue {
         }
         let after = self.queues.range((Excluded(self.last_served), Unbounded));
         let queues = after.chain(self.queues.range(..=self.last_served));
-        queues.map(|(&key, _)| key).find(|key| key.is_unblocked(replicas, cx))
+        queues.map(|(&key, _)| key).find(|&key| self.is_unblocked(key, replicas, cx))
+    }
+
+    fn is_unblocked(&self, key: QueueKey, replicas: &ReplicaTable, cx: &Context) -> bool {
+        let now = cx.now.instant;
+        let is_window_open =
+            || replicas.get(key.partition).is_none_or(|it| it.has_room_for_batch(now));
+        if !key.is_read {
+            return cx.state.wal.oldest_unsynced_wait(now) <= SYNC_MAX && is_window_open();
+        }
+        // Reads do not overtake batches that wait for the leader's window. Otherwise every client
+        // would get past its read, only to be refused its batch.
+        let first_arrival = |key| self.queues.get(&key).map(|queue| queue[0].0);
+        let is_behind_batch = first_arrival(QueueKey { is_read: false, ..key })
+            .is_some_and(|batch| Some(batch) < first_arrival(key));
+        !is_behind_batch || is_window_open()
     }
 
     fn has_room(&self, cx: &Context) -> bool {
         self.started < cx.state.config.jobs_per_iteration
-    }
-}
-
-impl QueueKey {
-    fn is_unblocked(self, replicas: &ReplicaTable, cx: &Context) -> bool {
-        let now = cx.now.instant;
-        self.is_read
-            || (cx.state.wal.oldest_unsynced_wait(now) <= SYNC_MAX
-                && replicas.get(self.partition).is_none_or(|it| it.has_room_for_batch(now)))
     }
 }

@@ -82,3 +82,43 @@ impl VoteWindow {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const IN_FLIGHT: usize = 4000;
+    const SLOW: Duration = Duration::from_millis(300);
+
+    /// Gives the window one vote in each of these periods. Returns whether it then has room.
+    fn vote(window: &mut VoteWindow, periods: std::ops::Range<u32>, wait: Duration) -> bool {
+        let start = |period| Instant(0) + period * PERIOD;
+        periods.clone().for_each(|period| window.on_vote(wait, IN_FLIGHT, start(period)));
+        window.has_room(IN_FLIGHT, start(periods.end))
+    }
+
+    #[test]
+    fn thousands_of_batches_may_be_in_flight_through_one_stall() {
+        let (mut window, usual) = (VoteWindow::default(), Duration::from_millis(50));
+        assert!(vote(&mut window, 0..10, usual));
+        assert!(vote(&mut window, 10..11, SLOW));
+        assert!((11..20).all(|period| vote(&mut window, period..period + 1, usual)));
+    }
+
+    #[test]
+    fn it_shrinks_while_votes_are_late_and_then_grows_back() {
+        let mut window = VoteWindow::default();
+        assert!(!vote(&mut window, 0..4, SLOW));
+        assert_eq!(window.size, IN_FLIGHT / 4);
+        assert!(vote(&mut window, 4..16, Duration::ZERO));
+    }
+
+    #[test]
+    fn a_wait_that_the_smallest_window_does_not_shorten_is_normal_until_it_passes() {
+        let mut window = VoteWindow::default();
+        assert!(!vote(&mut window, 0..15, SLOW));
+        assert!(vote(&mut window, 15..50, SLOW));
+        assert!(vote(&mut window, 50..100, Duration::ZERO));
+        assert!(!vote(&mut window, 100..104, SLOW));
+    }
+}
