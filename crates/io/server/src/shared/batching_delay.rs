@@ -136,6 +136,9 @@ pub fn record_load(latest: f64, is_short_of_cpu: bool) {
 /// Records a measured round trip to a peer.
 pub fn record_round_trip(latest: Duration) {
     let (usual, latest) = (ROUND_TRIP_NANOS.load(Relaxed), latest.min(ROUND_TRIP_MAX));
+    // A round trip too short to measure shows that the long ones were the nodes' own delays. Waiting
+    // in proportion to those would keep them long.
+    let usual = if latest.is_zero() { usual / 2 } else { usual };
     ROUND_TRIP_NANOS.store((63 * usual + latest.as_nanos() as u64) / 64, Relaxed);
 }
 
