@@ -37,6 +37,17 @@ So the period is 150 µs, and 0.5 ms is taken off each measured round trip. On a
 shorter period gained less for 8% more CPU: 20.2 / 43.5, 11.9 / 23.3 and 12.7 / 23.7, against 35.0 / 105,
 13.2 / 22.3 and 13.8 / 25.2. Neither change was measured on separate machines.
 
+The start of a load still made round trips long, and so the period, which stayed at 0.3 to 1.1 ms for seconds. A
+round trip too short to measure now halves the estimate. At 80,000, in turn, on a host that grew quieter:
+
+| | | | |
+|---|--:|--:|--:|
+| `aa64b0d` | 10.3 / 20.4 | 9.5 / 18.9 | 8.3 / 15.6 |
+| before | 38.1 / 182 | 15.1 / 35.9 | 12.2 / 25.2 |
+| **after** | 30.6 / 131 | 11.0 / 23.1 | 10.0 / 17.6 |
+
+An update still costs about 240 µs, against 190 to 200. With `--shards 6` it cost 224 against 246, on another VM.
+
 ## Overload
 
 Each shard admitted 128 jobs in an iteration, a figure chosen for six shards. With 19, we think that no queue
@@ -51,7 +62,8 @@ formed, so nothing was refused and the generator drowned in its own calls. Offer
 | **768 jobs divided among the shards, so 40 each** | 7,000, 15,000, 109,000 |
 
 These rows come from three VMs. The host was stealing CPU during the two bad runs of the last row, so the
-collapse is rarer and not cured. At 95,000 it had come in two runs of three, and now in none of three. A
+collapse was rarer and not cured. The guess above was incomplete: [overload](overload.md#a-window-for-late-votes) has
+the cause and the cure. At 95,000 it had come in two runs of three, and now in none of three. A
 bound of 24 cost some latency there: 20.2 / 39.4 against 18.4 / 33.0.
 
 ## Four mechanisms that had never been shown to pay

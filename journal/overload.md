@@ -1,7 +1,7 @@
 # Overload
 
 **Decision.** Each pass of a shard starts at most 128 client requests. The rest wait in a fair queue, which
-sheds load, as clients do too.
+sheds load, as clients do too. While votes are late, a leader also [limits its batches in flight](#a-window-for-late-votes).
 
 ## The problem
 
@@ -63,12 +63,59 @@ shards read their own sockets. 32 jobs did a little better under overload and wo
 - **A failover's backlog is outside the retry budget** (`6ee95a3`). With the hot leader cut off at
   80,000 a second, 1,245 updates had been refused; with this and a larger lobby, 6 were.
 
+## A window for late votes
+
+Once many shards shared few threads, the collapse came back ([one-machine](one-machine.md#overload)). We counted
+each kind of work in each second, with 160,000 updates a second offered to three nodes on a 32-core VM.
+
+A thread that fell behind admitted little. But most of its work comes from other threads, whose iterations were
+still short, so they went on admitting. Its backlog lay in its peers' sockets, where no admission queue saw it.
+Past 100 ms that caused resends and inquiries, and past 500 ms aborts and second attempts. One run with
+`--uniform`, in thousands a second:
+
+| second | 1 | 2 | 4 | 6 | 9 |
+|---|--:|--:|--:|--:|--:|
+| updates committed | 80 | 96 | 70 | 34 | 13 |
+| votes repeated | 85 | 142 | 157 | 111 | 79 |
+| inquiries answered | 58 | 135 | 267 | 318 | 350 |
+| attempts that timed out | 23 | 29 | 46 | 66 | 49 |
+
+Demotions and elections came only after the timeouts. It also collapsed with remote coordinators switched off.
+
+| option, one run each | committed a second | |
+|---|--:|---|
+| Shed after 0.3 s of congestion, and not 3 | 114,000 | It would refuse bursts and a failover's backlog. |
+| 12 jobs for each shard's iteration, offered 220,000 | 95,000 | The right number depends on the threads and the machine. |
+| The generator keeps 4,096 updates in flight on each thread | 127,000 | Users' clients would not. It showed that a bound on work in flight is enough. |
+| **A window for each leader, while votes are late** | below | A fixed window would be too small for a slow network. |
+
+When the mean wait for a vote passes 75 ms in two periods of 100 ms, a leader halves its batches in flight
+(`node/src/shard/vote_window.rs`). The rest wait in the admission queue. Timeouts fell to at most 6,000 a second.
+Reads do not overtake those batches. Offered 220,000, that gave 95,000 against 66,000, in one run each.
+
+These are alternate verified runs of 5 s after 5. The host was busy in the first, and grew quieter. The generator's
+cores were full wherever we looked.
+
+| offered | `aa64b0d` | with the window |
+|--:|---|---|
+| 160,000 | 114,000; 115,000; 139,000 | 79,000; 89,000; 125,000 |
+| 220,000 | 108,000; 100,000; 131,000 | 45,000; 76,000; 123,000 |
+
+So the collapse is gone, but on a busy host less is committed than at `aa64b0d`. In the simulator, participants
+that can take 3,000 batches and are offered twice that committed 300 without the window. The test requires 2,000.
+
+With `--network-delay 10ms` at 80,000 a second, about 10,000 updates are in flight and a vote takes 37 ms. The
+p50 / p99 was 157 / 646 and 131 / 163 ms with the window, and 185 / 513 and 137 / 172 without. In the first of those
+runs, on the busy host, 897 updates failed, and in the others none. It has not been run on separate machines.
+
+A threshold of 40 ms did better on loopback (92,000 against 79,000), but is too near that 37 ms. Where votes always
+take over 75 ms, each new leader holds batches back for a second or two, until it takes that wait as normal.
+
 ## What is left
 
 - The two longest runs committed less, and terms rose in both. The count includes handovers, and
   the cause was not found: in the traced run no turn took over 58 ms, nor any sync over 85. The
   generator's threads were full and the shards were not. No run lasted a minute.
 - Those who are served under overload wait long: the median was 0.5 to 1.6 s.
-- A shard that is swamped by its peers alone cannot make them admit less. On three nodes all shards
-  carry much the same, and no uneven cluster was tried.
+- No uneven cluster was tried. One swamped node among many hardly moves the mean wait for a vote.
 - Batches also wait in the lobby while the log is 200 ms behind. Only the simulator has tested that.
