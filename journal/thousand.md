@@ -111,9 +111,9 @@ run short of, and their time is counted from the last join, so it says little. T
 **In the simulator,** `large_cluster.rs` tells one story under traffic, on 70 nodes in every test run and on 1,000
 by hand. Three racks of ten are cut off for twice `--replace-after`, and then the control leader's rack loses power.
 On 1,000 nodes a change reached every node within 0.1 s, no replica moved during the cut, and every group had a leader
-0.3 s after the rack was lost. After three failures on the mistakes in repair that are described above, a run also
-replaced the whole rack, in 37 s, with never more than 256 partitions moving. **It ended without a verdict during the
-last recovery and the check of the history,** so those are shown only on 70 nodes.
+0.3 s after the rack was lost. The rack was replaced in 35 s, with never more than 256 partitions moving, and **the
+history passed its check.** That is one run, of 13 minutes of CPU and 8.6 GB. Before it, three had failed on the
+mistakes in repair that are described above, and one had ended without a verdict after it replaced the rack in 37 s.
 
 **On real processes,** with `kore bench orders --uniform --expect-faults`. The machine had a load average of 150 to
 270 on its 32 cores, and the nodes had a low priority, so the latencies mean nothing.
