@@ -71,4 +71,20 @@ a counted run had one.
 
 ## Results
 
-No promise was broken in any run. All ran on one busy machine, with debug builds, at a few hundred batches a second.
+No promise was broken in any run, and none was repeated to make it pass. All used debug builds.
+
+| where | commit | faults | calls | batches committed |
+|---|---|--:|--:|--:|
+| One busy machine, twelve runs while the test grew | up to `36eeca7` | 261 | 2,460,416 | 633,867 |
+| The same: plain, secured and with power cuts | `3cd0d9d` | 45 | 515,019 | 137,302 |
+| The same three, last | **`83bd1d8`** | 50 | 529,374 | 142,616 |
+| Five four-core VMs, 270 s | `e4fb836` | 26 | 2,094,771 | 538,786 |
+| The same, 190 s | `3cd0d9d` | 12 | 1,640,528 | 424,347 |
+
+On the VMs, `kore-audit record` ran from a sixth. Their faults were 13 power cuts of all five, 13 of one, and cuts,
+pauses and lossy links. Nine of the power cuts came while a disk was throttled, so that a leader could be ahead of its own
+sync. Nothing counted how often it was. One machine committed only a few hundred batches a second, and the VMs about 2,000.
+
+Reading the code of remote coordinators, confirmed gets, probation, applying ahead of a sync and escrow found no hole.
+It missed one: another review found that an escrow add could draw on an expired counter (`52c8e1a`). No counter here has
+a TTL, so the runs could not see that either.
