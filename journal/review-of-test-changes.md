@@ -49,6 +49,7 @@ would pass now that failed before. It read the edits, and did not plant bugs to 
   [checks for itself](clean-stop.md#addresses), that test has a time limit, and `cargo xtask test` ends any stage after an hour.
 - **A retry opened the member's tail three times.** See [dead-letters](dead-letters.md#evidence).
 - **A processor panicked on a compacted stream,** if a page ended with offsets that had no event.
+- **A Python tail's poll could wait for ever after the tail had ended,** if a page with no events hid the error.
 
 Two tests were themselves wrong, and the reviewer replaced them:
 

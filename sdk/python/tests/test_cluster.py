@@ -225,6 +225,18 @@ def test_closing_a_client_ends_its_polls_and_leaves_no_task(client: Client, name
     asyncio.run(run())
 
 
+def test_a_page_without_events_does_not_hide_the_end_of_a_tail(client: Client, name: str) -> None:
+    async def run() -> None:
+        async with await kore.AsyncClient.connect(kore.Config.from_env(timeout=TIMEOUT)) as other:
+            tail = await other.tail(name)
+            # The node's first page has no events.
+            await asyncio.sleep(0.5)
+        with pytest.raises(kore.NotAttemptedError):
+            await asyncio.wait_for(tail.poll(), 5)
+
+    asyncio.run(run())
+
+
 def test_a_commit_that_is_cancelled_before_it_starts_rewinds(client: Client, name: str) -> None:
     async def run() -> None:
         async with await kore.AsyncClient.connect(kore.Config.from_env(timeout=TIMEOUT)) as other:

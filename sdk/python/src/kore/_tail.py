@@ -47,8 +47,10 @@ class AsyncTail:
         records: list[Record] = []
         if self._damage is None:
             try:
-                for page in self._subscriptions.take():
-                    records += decode_page(page)
+                # Pages without events must not hide an error, because nothing would wake the poll again.
+                while not records and (pages := self._subscriptions.take()):
+                    for page in pages:
+                        records += decode_page(page)
             except DamagedPageError as damage:
                 self._damage = damage
                 self.close()
