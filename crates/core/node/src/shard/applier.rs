@@ -5,8 +5,9 @@
 //! from a peer closes the gap (`journal/catch-up.md`).
 //!
 //! The event store can be ahead of the state too. When the state enters a new epoch, the store's
-//! later events may come from entries that were lost, so they are truncated first
-//! (`journal/trust-disk.md`).
+//! later events may come from entries that were lost, so they are truncated first. A leader of the
+//! new epoch can also commit older entries that the lost history had overwritten, so the store is
+//! truncated before those too (`journal/trust-disk.md`).
 
 use std::collections::VecDeque;
 
@@ -27,11 +28,26 @@ pub(super) struct Applier {
     /// Consecutive entries, up to the last that was committed.
     pub backlog: VecDeque<LogEntry>,
     pub backlog_bytes: usize,
+    /// The epoch of the replica's current term.
+    current_epoch: u64,
+    /// The last epoch for which the store was truncated ahead of the state's entering it.
+    truncated_epoch: u64,
 }
 
 impl Applier {
     pub fn new(partition: Partition) -> Self {
-        Self { partition, backlog: VecDeque::new(), backlog_bytes: 0 }
+        Self {
+            partition,
+            backlog: VecDeque::new(),
+            backlog_bytes: 0,
+            current_epoch: 0,
+            truncated_epoch: 0,
+        }
+    }
+
+    /// Notes the replica's current term. Call it before applying entries that were committed in it.
+    pub fn note_current_term(&mut self, term: Term) {
+        self.current_epoch = epoch(term);
     }
 
     /// The last entry that the state has applied.
@@ -72,6 +88,10 @@ impl Applier {
             self.drop_backlog_through(LogIndex::MAX);
         }
         if entry.index() == self.partition.index().next() {
+            if self.current_epoch > self.truncated_epoch.max(epoch(entry.term())) {
+                self.truncated_epoch = self.current_epoch;
+                self.truncate_events(effects);
+            }
             self.enter_term(entry.term(), effects);
             entry::apply(entry, &mut self.partition, effects, observe)?;
             assert_eq!(self.partition.index(), entry.index(), "an entry advances the state by one");
@@ -126,7 +146,8 @@ impl Applier {
             offset,
         }));
         self.announce_epoch(partition.term(), effects);
-        for entry in std::mem::replace(self, Self::new(partition)).backlog {
+        let fresh = Self { current_epoch: self.current_epoch, ..Self::new(partition) };
+        for entry in std::mem::replace(self, fresh).backlog {
             self.apply(&entry, effects, |_, _| {}).expect("a leader wrote it");
         }
     }

@@ -158,6 +158,9 @@ impl Shard {
                 recovered.checkpoint = None;
             }
         }
+        if let WalRecord::HardState { term, .. } = record {
+            recovered.applier.note_current_term(Term(term));
+        }
         let replayed = recovered.log.replay(record, location)?;
         for entry in replayed.committed {
             recovered.applier.apply(&entry, effects, |_, _| {})?;

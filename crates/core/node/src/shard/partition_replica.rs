@@ -225,6 +225,7 @@ impl PartitionReplica {
             if let Some((index, _)) = ready.snapshot {
                 self.applier.drop_backlog_through(index);
             }
+            self.applier.note_current_term(self.raft.term());
             for entry in ready.indexes().map(|index| self.raft.entry(index)) {
                 self.load += entry.payload.len();
                 let mut cut = None;
