@@ -125,3 +125,11 @@ mutants showed what reading did not: `sim-skip-unsaved`, caught at `81b7722`, su
 Its story caught it with only two to four seeds in eight, and now has sixteen (`78fafa8`). With
 that, all 90 mutants are caught. The benchmark reads back as many orders as before, but in bunches,
 which should cost the nodes a little less. That was not measured.
+
+## A half-hour run that did not finish
+
+A run of 30 minutes on `de2286e` with the change for contention (`--seed 20270101`) stopped at its 160th fault, after 29 minutes. Its 5.2 million calls showed no
+violation, though Porcupine ran out of time on eight keys. It stopped because one node seemed never to report its replica of the control group.
+
+The statuses saved for the first and third nodes were both the third's. The scenario before had swapped those two addresses by NAT. We think that a new
+connection reused a port whose translation the kernel still remembered. That would be a fault in the suite, but it is not proved, and it is not fixed.

@@ -58,6 +58,8 @@ wait longer so that writers do not. This was not run on forty machines.
   and 0.7 s at three quarters of it. We did not separate the generators' share in that from the nodes'.
 - **Going from no load to all of it in an instant fails updates** for up to 25 s, while clients find the hot home and
   the planner clears its nodes. The benchmark counts that as warm-up.
+- **The window on votes** ([overload](overload.md)) came after these runs. We ran it once on eight VMs, at 100,000 updates a second. It committed
+  99,207 with none failing, where the build before it committed 95,137 and failed 15,698.
 - Once, on four new VMs, two nodes could not reach each other for the first 20 s. Eight more starts did not repeat it. Kore has
   no such timeout, so we suspect the tunnel.
 

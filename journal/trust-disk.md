@@ -89,3 +89,12 @@ and an index name a whole prefix, as they do in Raft. Comparing them costs nothi
 happens *before* the follower acknowledges or installs a snapshot. A hash can be compared only at an index
 that both have applied, which a follower that is stuck or skips never reaches. What a hash would add is
 divergence from other causes, such as a majority of old disks that nobody noticed.
+
+## Events of overwritten entries
+
+We first truncated a replica's stored events when its state applied the first entry of a new epoch. That was too late. An old
+disk can hold entries that the lost history went on to overwrite, and the new epoch's leader commits them. They published
+events at offsets where a replica's store still had the lost history's, and the store kept what it had. Replicas then replayed different
+events (seeds 1710 and 69477, of 103,500). The store is now truncated before a replica applies anything in a term of a later epoch.
+
+One more of those seeds, 21001, leaves `kore cluster recover` with an empty plan and a group that does not serve. It is not yet explained.
