@@ -256,7 +256,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-102-group-requests-escape-the-quota](bug-102-group-requests-escape-the-quota.md) | Group requests escaped the quota of bytes. | They are charged their size. | Fixed. |
 | [bug-103-kafka-stage](bug-103-kafka-stage.md) | The `kafka` stage of CI failed now and then. | Three faults of the test are mended. | Fixed. |
 | [bug-104-damaged-majority-scenario](bug-104-damaged-majority-scenario.md) | A fault scenario failed with "No such file or directory". | The scenario keeps the log that it will damage. | Fixed. |
-| [bug-105-simulator-false-alarms](bug-105-simulator-false-alarms.md) | The simulator raises four kinds of false alarm. | Three have a lead, and the search needs a better method. | Open. |
+| [bug-105-simulator-false-alarms](bug-105-simulator-false-alarms.md) | The simulator raised four kinds of false alarm. | A better search, and three missing steps. | Fixed. |
 | [bug-106-late-offset-commit](bug-106-late-offset-commit.md) | A late OffsetCommit took an offset back. | It is dropped if its connection has been closed. | Fixed. |
 | [bug-107-late-reset](bug-107-late-reset.md) | A late copy of a group's reset could be applied again. | Only one copy can run. | Fixed. |
 | [bug-108-go-fast-clock](bug-108-go-fast-clock.md) | Go did not retry after `id_from_future`. | It follows the rule of the other libraries. | Fixed. |

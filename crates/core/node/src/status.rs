@@ -83,6 +83,8 @@ pub struct LocalReplicaStatus {
     pub torn_batches: u64,
     /// The transaction records of committed batches that some other partition has yet to apply.
     pub records: u64,
+    /// If it leads: the size of the batches that it is coordinating.
+    pub bytes_in_flight: u64,
     /// How many times the group has been moved, according to the replica's map.
     pub moves: u32,
     /// The requests that the replica has served as leader, including those from other partitions.

@@ -389,6 +389,7 @@ impl RaftGroup {
             oldest_intent: None,
             torn_batches: 0,
             records: 0,
+            bytes_in_flight: 0,
             moves: cx.state.map.placement(self.group).map_or(0, |placement| placement.moves),
             requests: 0,
             recovery: self.recovery_status(cx),

@@ -298,6 +298,7 @@ impl PartitionReplica {
             oldest_intent: now.zip(stats.oldest_intent).map(|(now, since)| now - since),
             torn_batches: stats.torn_batches as u64,
             records: stats.records as u64,
+            bytes_in_flight: self.bytes_in_flight().unwrap_or(0) as u64,
             requests: self.requests,
             serving: self.leader_state.is_some(),
             ..status

@@ -82,6 +82,7 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
     if world.cluster.map().nodes().count() > 1 && rng.percent(25) {
         *nemesis.inflicted.entry(Fault::MisplacedTrust).or_default() += 1;
         misplaced_trust::play(&mut world, &mut traffic, &mut rng)?;
+        world.repeat_lost_drops()?;
         let (_, manifest) = backups.take_one(&mut world)?;
         let restored = backups.restore(&manifest, &world)?.stored_events();
         let stream = world.cluster.map().catalog.streams[STREAM].id;

@@ -270,7 +270,7 @@ impl History {
         self.operations.iter().enumerate().map(|(id, operation)| (OperationId(id), operation))
     }
 
-    pub(super) fn is_drop_requested(&self, name: &Name, by: Time) -> bool {
+    pub fn is_drop_requested(&self, name: &Name, by: Time) -> bool {
         self.dropped_at.get(name).is_some_and(|&at| at < by)
     }
 

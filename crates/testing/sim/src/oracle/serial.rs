@@ -4,9 +4,11 @@
 //! Versions fix most of the order, so the search seldom has a choice. It branches only where a
 //! change overlaps something that no version places: an unbounded add, a key seen absent, a
 //! batch whose receipt nobody got. Unbounded adds that overlap only each other need no branch.
+//! No add is tried where it would leave a read with a count that the remaining adds cannot make.
 //!
 //! Such rules only choose which orders to try. A history passes only once a whole order has run.
 
+use std::cmp::Ordering;
 use std::collections::HashSet;
 use std::fmt::Write as _;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -21,6 +23,8 @@ use crate::Time;
 
 /// Five times the most that a sound history has needed. An unsound one may go on for ever.
 const BRANCHES_MAX: usize = 200_000;
+/// The most adds whose sums are listed, to see whether a read can still be explained.
+const ADDS_MAX: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Value<'a> {
@@ -126,8 +130,56 @@ impl<'a> Search<'a> {
         self.entangled(prefix).into_iter().filter_map(move |next| {
             let (cells, mut longer) = (self.run(prefix, next)?, prefix.clone());
             self.append(&mut longer, next, &cells);
-            Some((next, longer))
+            (!self.strands_a_read(&longer, next)).then_some((next, longer))
         })
+    }
+
+    /// The transactions that are not in the prefix, and began before `end`.
+    fn left_before(&self, prefix: &Prefix, end: Time) -> impl Iterator<Item = usize> + Clone {
+        let began = move |&index: &usize| self.transactions[index].from < end;
+        let later = (prefix.unopened..self.transactions.len()).take_while(began);
+        prefix.open.iter().copied().filter(began).chain(later)
+    }
+
+    fn touches(&self, index: usize) -> impl Iterator<Item = (&Place, &Touch<'a>)> + Clone {
+        self.places[index].iter().zip(&self.transactions[index].touches)
+    }
+
+    /// Whether, after `last`, somebody saw a count that no choice of the adds that are left gives.
+    fn strands_a_read(&self, prefix: &Prefix, last: usize) -> bool {
+        let is_changed = |cell| {
+            self.touches(last).any(|(place, touch)| place.cell == cell && touch.change.is_some())
+        };
+        self.left_before(prefix, self.transactions[last].to).any(|reader| {
+            let mut shared = self.touches(reader).filter(|(place, _)| is_changed(place.cell));
+            shared.any(|(place, touch)| self.can_see(prefix, reader, place, touch) == Some(false))
+        })
+    }
+
+    /// Whether the counter can still come to what `reader` saw, if only adds can change it meanwhile.
+    fn can_see(&self, prefix: &Prefix, reader: usize, ours: &Place, saw: &Touch) -> Option<bool> {
+        let Transaction { from, to, .. } = self.transactions[reader];
+        let (cell, _) = prefix.table[ours.cell];
+        if cell.mortal_from.is_some() || self.history.is_drop_requested(&saw.key.table, to) {
+            return None;
+        }
+        let mut lacking = i128::from(count_seen(saw)?) - i128::from(cell.counter()?);
+        let mut optional = Vec::new();
+        for other in self.left_before(prefix, to).filter(|&other| other != reader) {
+            for (theirs, touch) in self.touches(other).filter(|(it, _)| it.cell == ours.cell) {
+                let order = theirs.after.zip(ours.after).map(|(theirs, ours)| theirs.cmp(&ours));
+                let delta = match touch.change.filter(|_| order != Some(Ordering::Greater)) {
+                    None => continue,
+                    Some(Mutation::Add(add) | Mutation::Escrow(add)) => i128::from(add.delta),
+                    Some(_) => return None,
+                };
+                match order == Some(Ordering::Less) || self.transactions[other].to <= from {
+                    true => lacking -= delta,
+                    false => optional.push(delta),
+                }
+            }
+        }
+        (optional.len() <= ADDS_MAX).then(|| has_subset_with_sum(&optional, lacking))
     }
 
     fn bears_on(&self, chosen: usize, stuck: usize) -> bool {
@@ -154,12 +206,9 @@ impl<'a> Search<'a> {
 
     /// Whether something that might have to come first cares about a key that `next` changes.
     fn has_rival(&self, prefix: &Prefix, next: usize, cells: &[Cell]) -> bool {
-        let end = self.transactions[next].to;
-        let later = (prefix.unopened..self.transactions.len())
-            .take_while(|&index| self.transactions[index].from < end);
-        let others = prefix.open.iter().copied().filter(|&index| index != next).chain(later);
-        let touches =
-            |index: usize| self.places[index].iter().zip(&self.transactions[index].touches);
+        let others = self.left_before(prefix, self.transactions[next].to);
+        let others = others.filter(|&index| index != next);
+        let touches = |index| self.touches(index);
         touches(next).zip(cells).any(|((ours, touch), after)| {
             let (before, _) = prefix.table[ours.cell];
             let is_unordered =
@@ -214,6 +263,28 @@ impl<'a> Search<'a> {
         }
         Violation(text)
     }
+}
+
+fn count_seen(touch: &Touch) -> Option<i64> {
+    touch.seen.iter().find_map(|seen| match *seen {
+        Seen::Counter(count) => Some(count),
+        Seen::Value(value) => Cell { value: Some(Value::of(value)), ..Cell::default() }.counter(),
+        _ => None,
+    })
+}
+
+/// Meets in the middle.
+fn has_subset_with_sum(terms: &[i128], sum: i128) -> bool {
+    let sums = |terms: &[i128]| {
+        terms.iter().fold(vec![0], |mut sums: Vec<i128>, term| {
+            (0..sums.len()).for_each(|index| sums.push(sums[index] + term));
+            sums
+        })
+    };
+    let (left, right) = terms.split_at(terms.len() / 2);
+    let mut left = sums(left);
+    left.sort_unstable();
+    sums(right).iter().any(|right| left.binary_search(&(sum - right)).is_ok())
 }
 
 impl<'a> Value<'a> {

@@ -161,22 +161,16 @@ fn a_crowd_of_unread_adds_does_not_hide_the_order_of_the_rest() {
     }
 }
 
-/// Each history is sound: every second add, then the read, then the rest.
+/// The sound order is every second add, then the read, then the rest.
 #[test]
-#[should_panic(expected = "known issue 105")]
-fn a_read_amid_many_adds_raises_no_false_alarm() {
-    let story = |adds: u32| {
+fn a_read_amid_many_adds_is_sound_if_some_of_them_make_its_count() {
+    for (excess, is_sound) in [(0, true), (1, false)] {
         let mut story = Story::new();
-        (0..adds).for_each(|bit| story.add(&[("n", 1 << bit)], 10, 80));
-        let sum: i64 = (1..adds).step_by(2).map(|bit| 1 << bit).sum();
+        (0..24).for_each(|bit| story.add(&[("n", 2 << bit)], 10, 80));
+        let sum = (1..24).step_by(2).map(|bit| 2 << bit).sum::<i64>() + excess;
         let seen = Row { value: sum.to_string().into(), version: Version(7), expires: None };
         story.get("n", 20, 90, Some(seen));
-        story
-    };
-    assert!(story(8).has_serial_order());
-    if let Err(violation) = story(24).0.judge() {
-        assert!(violation.0.starts_with("the search gave up"), "{violation}");
-        panic!("known issue 105: {violation}");
+        assert_eq!(story.has_serial_order(), is_sound);
     }
 }
 

@@ -140,6 +140,18 @@ impl World {
         }
     }
 
+    /// Has the client ask a seed for the map, if no node that it has heard of runs any longer.
+    pub(super) fn ask_seeds_if_stranded(&mut self, client: usize) {
+        let running = self.cluster.hosts().filter_map(|host| self.cluster[host].process());
+        let mut answers: Vec<_> = running.map(|process| process.describe(0)).collect();
+        let known = &self.clients.all[client].dispatcher.map().members;
+        if !answers.iter().any(|it| known.contains_key(&it.node))
+            && let Some(description) = answers.pop()
+        {
+            self.dispatch(client, Input::Described { node: description.node, description });
+        }
+    }
+
     /// Makes sure of a step at `time`, even if every process is down.
     pub(crate) fn set_timer(&mut self, time: Time) {
         self.clients.schedule.at(time, Due::Timer);

@@ -100,6 +100,23 @@ impl World {
         })
     }
 
+    /// Drops again each stream that a lost map had dropped, as the operator is told to.
+    pub(crate) fn repeat_lost_drops(&mut self) -> Judgement {
+        let map = self.cluster.map().clone();
+        for name in map.catalog.streams.keys() {
+            if self.history.is_drop_requested(name, self.now()) {
+                let change = MetadataChange::DropStream { name: name.clone() };
+                self.poll("the stream is dropped again", |world| {
+                    let response = world.alter_cluster(change.clone(), CALL_TIMEOUT)?;
+                    let is_gone = !world.cluster.map().catalog.streams.contains_key(name);
+                    require!(is_gone, "{response:?}");
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(())
+    }
+
     /// As things are, every partition comes to take writes, and no key stays locked.
     pub fn check_available(&mut self) -> Judgement {
         self.commit_everywhere()?;
@@ -185,6 +202,7 @@ impl World {
                 let state = self.check_at_rest().err().map(|why| why.0).unwrap_or_default();
                 return Err(Violation(format!("{id} is stuck at {response:?}; {state}")));
             }
+            self.ask_seeds_if_stranded(0);
             self.run_for(POLL)?;
         }
     }
@@ -273,7 +291,7 @@ impl World {
                     && replica.learners.is_empty()
                     && !replica.restoring
                     && replica.waiting_for.is_empty()
-                    && (replica.intents, replica.records) == (0, 0)
+                    && (replica.intents, replica.records, replica.bytes_in_flight) == (0, 0, 0)
             };
             let is_whole = replicas.len() == wanted.len() && replicas.iter().all(is_at_rest);
             require!(is_whole, "{group} should be on {wanted:?}, and is{}", list(replicas));
