@@ -1,4 +1,5 @@
 # Three nodes for development, with no security. See docs/containers.md.
+# They found a cluster whenever all three volumes are empty. For data that matters, add --join-only.
 # Untested under Compose: a test runs each node's command as a plain process.
 name: kore
 

@@ -287,7 +287,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-172-given-up-draft](bug-172-given-up-draft.md) | A follower at its limit stayed restoring after it gave a draft up. | The old file's size counts again. | Fixed. |
 | [bug-173-behind-at-the-disk-limit](bug-173-behind-at-the-disk-limit.md) | A follower that is behind at its disk limit misses some deletes. | None yet. | Open. |
 | [bug-174-catching-up-past-the-memory-limit](bug-174-catching-up-past-the-memory-limit.md) | Catching up can take a node past its memory limit. | None yet. | Open. |
-| [bug-180-all-seeds-emptied](bug-180-all-seeds-emptied.md) | Seeds that are all emptied at once, and cut off from the other members, found a second cluster. | None yet. `--join-only` avoids it. | Open. |
+| [bug-180-all-seeds-emptied](bug-180-all-seeds-emptied.md) | Seeds that are all emptied at once, and cut off from the other members, found a second cluster. | `kore cluster init` with `--join-only` closes it. Other command lines are guarded, and cannot be made safe. | Open. |
 | [bug-181-describe-escapes-the-quota](bug-181-describe-escapes-the-quota.md) | Requests for the cluster map counted against no quota. | They have a bucket of their own. | Fixed. |
 | [bug-182-reads-on-many-partitions](bug-182-reads-on-many-partitions.md) | Large reads away from home are bounded for each partition, and not for a node. | None yet. | Open. |
 | [bug-183-admin-log-flood](bug-183-admin-log-flood.md) | Any admin can push others' actions out of `admin.log`. | None yet. | Open. |
@@ -297,3 +297,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-192-founder-with-no-entry](bug-192-founder-with-no-entry.md) | A founder that never had an entry counts as having forgotten. | None yet. | Open. |
 | [bug-193-lone-node-behind-its-map](bug-193-lone-node-behind-its-map.md) | A lone node acknowledged changes to the map that it never made. | It restores its saved map. | Fixed. |
 | [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gives out table numbers again. | None yet. | Open. |
+| [bug-220-invitations](bug-220-invitations.md) | Invitations took in a stranger at a lost seed's address, and missed the successor of a removed seed. | A member invites at every seed that is no member, and only a node with the same seeds accepts. | Fixed. |

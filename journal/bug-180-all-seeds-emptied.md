@@ -1,17 +1,53 @@
 # Seeds that are all emptied and cut off found a second cluster
 
-**This bug is open. `--join-only` avoids it.**
+**Nodes that run with `--join-only` found a cluster only on `kore cluster init`, and the docs and the deployment files now start them so. That closes the
+bug. It stays open for command lines without that flag, which two more rules guard as far as code can.**
 
-If every seed starts with an empty disk at once, without `--join-only`, and no other member can reach any of them for a second,
-they found a new cluster. With three seeds or more, that takes more lost disks than a partition can bear. Clients then reach an empty
-cluster, which takes writes unless it still waits for more `--nodes`.
+## How it showed
 
-Those seeds are exactly the nodes of a first start. So only a step that the operator takes once, for every new cluster or before every growth beyond
-the seeds, can tell the two apart. [Bug 20](bug-020-emptied-seed.md) added that step where one lost disk was enough. To ask it of every cluster would break every
-command line that starts one today.
+Three seeds started with empty disks while the fourth member was frozen, and founded a new cluster. One lost disk was enough if a cluster had grown from
+a node that was its own only seed, and that node ran without `--join-only`.
 
-One lost disk is enough if the cluster grew from a node that is its own only seed, and that node runs without `--join-only`. That is so if it grew under an
-earlier release, or if the flag was taken away again. Such a node warns of it at each start.
+## The cause
 
-The tests are `three_emptied_seeds_that_are_cut_off_found_no_second_cluster` and
-`an_only_seed_without_join_only_that_is_emptied_and_cut_off_founds_no_second_cluster`, in `joining.rs`.
+Emptied seeds that hear from nobody have exactly the inputs of a first start: the same flags, empty directories, and the same answers. Whatever
+founds a cluster in the one case does so in the other. Only an input that differs can help: an operator's word, or something that outlives the disks.
+
+## The fix
+
+- **An operator's word.** `kore cluster init` lets the first seed found a cluster in spite of `--join-only`. The order is a message, which lapses after a second,
+  so nothing stays behind in a file or a flag. All other conditions for founding still hold.
+- **No minority of one or two.** The first seed's flags say how many empty nodes it needs: its distinct seeds, or up to three of `--nodes`. If that is one or two,
+  they must be a majority of the members. A newcomer asks every member of a small cluster before it joins, and a member checks itself when it starts, and exits.
+  Before, only a cluster that had never had a second member was checked, and only through the newcomer's seed.
+- **Machines, not disks.** The empty nodes that ask a lone seed are counted by address. One machine that lost two disks in turn had counted twice.
+- **The machine's memory.** A node notes up to eight members that are no seeds in its runtime directory. An empty seed tells the first seed of them, and
+  they must answer as seeds must. If one has the cluster, the nodes join it. If all are empty too, the whole cluster was deleted, and a new one is founded.
+  The note counts only for the same seeds, address and path, so that other test clusters on a machine are not held up.
+
+## What is left
+
+All of these must hold at once:
+
+1. The first seed runs without `--join-only`.
+2. Every seed is empty, and so are three nodes in all, or a majority of a cluster of up to three. They need not all have lost a disk: new nodes
+   that ask a lone seed count, as do the successors of removed seeds.
+3. No member reaches any of them for a second.
+4. No seed's machine remembers a member that is no seed. It has rebooted, or has a new container or new flags, or the cluster had no such member.
+
+That is the first start of today's command lines, so to close it is to break them. Compose's file for development keeps them too.
+
+The check of newcomers can miss a cluster with two seeds: if its third and fourth nodes join at the same moment, or its first seed is down.
+That seed then refuses its next start. Until then, condition 2 needs only the two seeds.
+
+## The tests
+
+In `joining.rs`: `three_emptied_seeds_that_are_cut_off_found_no_second_cluster`, `a_member_that_could_found_a_cluster_alone_does_not_start`,
+`two_seeds_never_become_a_minority_that_could_found_a_cluster`, `nodes_that_may_only_join_found_one_cluster_on_the_operators_order` and
+`a_cluster_that_was_deleted_starts_again_with_the_same_command_lines`. What is left is shown by
+`nor_do_they_without_join_only_if_all_their_machines_have_rebooted`, which is expected to fail.
+
+## The cost
+
+The first node of a cluster that grew from one node, or from two to four, needs `--join-only` to start. A test cluster that grew and was deleted waits if only some of its nodes
+are started again, until `kore cluster init`.

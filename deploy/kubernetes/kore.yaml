@@ -63,6 +63,8 @@ spec:
             - --listen=0.0.0.0:7420
             - --advertise=$(POD_NAME).kore.kore.svc:7420
             - --seeds=kore-0.kore.kore.svc:7420,kore-1.kore.kore.svc:7420,kore-2.kore.kore.svc:7420
+            # Run `kore cluster init` once, by hand. Pods on empty volumes then never found a second cluster.
+            - --join-only
             - --data-dir=/var/lib/kore/data
             - --certs=/etc/kore/certs
             - --open-probes

@@ -49,6 +49,7 @@ mod worker;
 use error::halt;
 pub use error::{Error, IdentityMismatch};
 pub use startup::flags::{LogFormat, ServeArgs};
+pub use startup::init::{InitError, Initialized, init_cluster};
 pub use startup::run;
 
 /// The formats that the server itself decodes, exported for tests and for `kore restore`.

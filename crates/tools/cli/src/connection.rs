@@ -38,9 +38,12 @@ pub struct Connection {
 
 impl Connection {
     pub async fn open(&self) -> Result<Client, Failure> {
+        self.open_at(self.servers()).await
+    }
+
+    pub fn servers(&self) -> Vec<String> {
         let servers = Some(self.servers.clone()).filter(|given| !given.is_empty());
-        self.open_at(servers.or_else(discovery::find).unwrap_or_else(|| vec![LONE_NODE.into()]))
-            .await
+        servers.or_else(discovery::find).unwrap_or_else(|| vec![LONE_NODE.into()])
     }
 
     pub async fn open_at(&self, servers: Vec<String>) -> Result<Client, Failure> {

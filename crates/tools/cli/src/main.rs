@@ -74,7 +74,7 @@ enum Command {
     #[command(after_help = "\
 Examples:
   kore serve --listen 10.0.0.1:7420 --seeds 10.0.0.1:7420,10.0.0.2:7420,10.0.0.3:7420 \\
-    --certs certs/10.0.0.1
+    --join-only --certs certs/10.0.0.1
   kore serve --config kore.toml")]
     Serve(Box<kore_server::ServeArgs>),
     /// Create tables, and read and write their keys

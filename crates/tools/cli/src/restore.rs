@@ -94,7 +94,7 @@ impl Args {
         let seeds: Vec<_> = map.nodes().map(|(_, member)| member.address.as_str()).collect();
         note(format!(
             "\nEvery machine must print the same cluster. Then start each node:\n\n  \
-             kore serve --listen HOST:PORT --data-dir DIR --seeds {}",
+             kore serve --listen HOST:PORT --data-dir DIR --join-only --seeds {}",
             seeds.join(",")
         ));
         Ok(())

@@ -60,7 +60,7 @@ impl FlushRecordFile {
                 locked => break locked?,
             }
         }
-        delete_oldest(dir);
+        delete_oldest(dir, PREFIX);
         // Take the page now, so that no later write can fail for want of room.
         if file.metadata()?.len() == 0 {
             file.write_all_at(&[0; 8 * FIELDS], 0)?;
@@ -93,7 +93,7 @@ impl FlushRecordFile {
 }
 
 /// Any user may create files in the directory, so only a private file of our own is opened.
-fn open_own(path: &Path, creates: bool) -> io::Result<File> {
+pub fn open_own(path: &Path, creates: bool) -> io::Result<File> {
     let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
     let mut options = OpenOptions::new();
     let file = options
@@ -113,9 +113,9 @@ fn open_own(path: &Path, creates: bool) -> io::Result<File> {
 }
 
 /// Deletes the records that are beyond [`RECORDS_MAX`], unless their processes still run.
-fn delete_oldest(dir: &Path) {
+pub fn delete_oldest(dir: &Path, prefix: &str) {
     let entries = fs::read_dir(dir).into_iter().flatten().flatten();
-    let records = entries.filter(|it| it.file_name().as_bytes().starts_with(PREFIX.as_bytes()));
+    let records = entries.filter(|it| it.file_name().as_bytes().starts_with(prefix.as_bytes()));
     let mut paths: Vec<PathBuf> = records.map(|it| it.path()).collect();
     let Some(excess) = paths.len().checked_sub(RECORDS_MAX) else { return };
     paths.sort_by_cached_key(|path| fs::symlink_metadata(path).and_then(|it| it.modified()).ok());

@@ -82,8 +82,8 @@ pub async fn serve(
                 HelloResponse::NodeInfo(local.info.clone().into())
             }
         }
-        (Hello::FindCluster(disk), _) => {
-            local.callers.note_empty(disk);
+        (Hello::FindCluster(address), _) => {
+            local.callers.note_empty(address);
             local.node_info_in_turn().await
         }
         (Hello::Invite { from, to }, _) => {
@@ -93,7 +93,16 @@ pub async fn serve(
             }
             HelloResponse::NodeInfo(local.info.clone().into())
         }
-        (Hello::GetNodeInfo | Hello::Admit(..), _) => local.node_info_in_turn().await,
+        (Hello::InviteSeed { from, seeds }, _) => {
+            if local.info.shares_seeds(&seeds) {
+                local.callers.note_inviter(from);
+            }
+            HelloResponse::NodeInfo(local.info.clone().into())
+        }
+        (Hello::Init, _) if local.saved_map.is_none() => {
+            HelloResponse::NotFounded(local.callers.note_init())
+        }
+        (Hello::GetNodeInfo | Hello::Admit(..) | Hello::Init, _) => local.node_info_in_turn().await,
         (
             Hello::Envelopes(DialerInfo { expected_disk, .. }) | Hello::GetEpoch(expected_disk),
             _,

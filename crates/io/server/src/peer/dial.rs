@@ -70,6 +70,7 @@ pub async fn dial(
         HelloResponse::Empty { .. }
         | HelloResponse::OtherNode
         | HelloResponse::NodeInfo(_)
+        | HelloResponse::NotFounded(_)
         | HelloResponse::Epoch(_) => {}
     }
     Ok(None)
@@ -82,7 +83,7 @@ pub fn post_accepted_before(peers: &Peers, earlier: Epoch) {
 }
 
 /// Tells an empty node at this address where its cluster is, in case none of its seeds knows.
-pub async fn invite(peers: &Peers, to: String) {
+async fn invite(peers: &Peers, to: String) {
     let hello = Hello::Invite { from: peers.address.clone(), to: to.clone() };
     _ = handshake::dial(&peers.node.security, &to, &hello).await;
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use kore_control::{ClusterId, ClusterVersion, DiskId, MetadataProposal};
 use kore_model::NodeId;
 use kore_node::{Epoch, Incarnation};
-use kore_tls::MaybeTlsStream;
+use kore_tls::{Connector, MaybeTlsStream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -46,14 +46,22 @@ pub enum Hello {
     Envelopes(DialerInfo),
     /// Asks which process of the node with this disk is at the address.
     GetEpoch(DiskId),
-    /// As `GetNodeInfo`, from an empty node with this disk to one of its seeds.
-    FindCluster(DiskId),
+    /// As `GetNodeInfo`, from the empty node at this address to one of its seeds.
+    FindCluster(String),
     /// Tells an empty node that the member at the address `from` expects one at the address `to`.
     /// The answer is as to `GetNodeInfo`, but has no map.
     Invite {
         from: String,
         to: String,
     },
+    /// As `Invite`, to one of the member's `seeds` at which it knows of no member.
+    InviteSeed {
+        from: String,
+        seeds: Vec<String>,
+    },
+    /// The operator's order to found a cluster. It lapses unless it is repeated. A node that
+    /// has a cluster answers as to `GetNodeInfo`.
+    Init,
 }
 
 /// Which process is dialling, and what it knows of the node that it means to reach.
@@ -113,6 +121,8 @@ pub enum HelloResponse {
     Duplicate,
     /// The dialer cannot follow this cluster version, which is the cluster's target.
     TooOld(ClusterVersion),
+    /// The response to `Init` from an empty node: why the last such order founded nothing.
+    NotFounded(Option<String>),
 }
 
 /// Connects, sends `hello` and reads the response. It fails with `ConnectionRefused` only if
@@ -122,10 +132,19 @@ pub async fn dial(
     address: &str,
     hello: &Hello,
 ) -> io::Result<(MaybeTlsStream, HelloResponse)> {
+    dial_with(&security.connector(), address, hello).await
+}
+
+/// Like [`dial`], for a process that is no node.
+pub async fn dial_with(
+    connector: &Connector,
+    address: &str,
+    hello: &Hello,
+) -> io::Result<(MaybeTlsStream, HelloResponse)> {
     let handshake = async {
         let socket = connect(address).await?;
         socket.set_nodelay(true)?;
-        let mut socket = security.connector().handshake(socket, address).await?;
+        let mut socket = connector.handshake(socket, address).await?;
         // Closing the socket resets it, until the caller decides otherwise.
         super::reset_on_close(&socket, true)?;
         send(&mut socket, hello).await?;

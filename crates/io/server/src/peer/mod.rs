@@ -34,7 +34,6 @@ use socket2::{SockRef, TcpKeepalive};
 use self::channel::Channels;
 use crate::shared::node::Node;
 pub use accept::{LocalNode, serve};
-pub use dial::invite;
 pub use fence::Fence;
 pub use inbound::PeerInbound;
 pub use outbound::PeerOutbox;

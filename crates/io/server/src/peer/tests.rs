@@ -109,7 +109,8 @@ pub async fn native_listener(disk: DiskId) -> (Arc<NativeListener>, String) {
         map: None,
         routes: Vec::new(),
         max_version: ClusterVersion::LATEST,
-        founds_alone: false,
+        expects: None,
+        former: None,
     };
     let native_listener = Arc::new(NativeListener::new(info, Arc::default()));
     tokio::spawn(native_listener.clone().accept(listener));

@@ -6,11 +6,12 @@
 //! - Only the first seed founds the cluster, and only if all seeds agree on which seed is first.
 //! - An empty disk cannot tell a first start from a loss, so a few lost disks must never be enough
 //!   to found a second cluster. It takes [`EMPTY_NODES_MIN`] empty nodes, or all that are expected.
-//!   A node that may found a cluster alone takes no other member.
+//!   A cluster never grows so large that a minority of its nodes would be enough.
+//! - A member that a seed's machine remembers must answer too, as a seed must.
 
 use std::collections::BTreeSet;
 
-use kore_control::{ClusterMap, ClusterMember, DiskId};
+use kore_control::{ClusterMap, ClusterMember};
 use thiserror::Error;
 
 use crate::cluster::node_info::NodeInfo;
@@ -47,19 +48,22 @@ pub enum WaitReason {
     #[error("the member at {0} says that a cluster exists, and is now silent")]
     Invited(String),
     #[error(
-        "{0} is its own only seed, and would found a second cluster if it lost its disk; \
-         restart it with --join-only, or with --seeds that name the other nodes too"
+        "a seed's directory belonged to a cluster with a member at {0}, which is silent; start that \
+         member, or run `kore cluster init` if that cluster was deleted on purpose"
     )]
-    FoundsAlone(String),
+    FormerMember(String),
 }
 
-/// What an empty node has learned from those that dialled it.
+/// What an empty node has learned from others than its seeds.
 #[derive(Debug, Default)]
 pub struct Callers {
-    /// The other empty nodes that have this one as a seed.
-    pub empty: BTreeSet<DiskId>,
+    /// The addresses of the empty nodes that have this one as a seed. Disks would not do, since one
+    /// machine may lose several in turn.
+    pub empty: BTreeSet<String>,
     /// The members of a cluster that expect this node, and what each has since answered.
     pub inviters: Vec<(String, Option<NodeInfo>)>,
+    /// The members that the seeds' machines remember, and what each has answered.
+    pub former: Vec<(String, Option<NodeInfo>)>,
 }
 
 /// Decides an empty node's next step. `responses` has one entry for each of `me.seeds`, and
@@ -70,13 +74,16 @@ pub fn decide<'a>(
     responses: &'a [Option<NodeInfo>],
     callers: &'a Callers,
 ) -> BootstrapStep<'a> {
-    let inviters = callers.inviters.iter().filter_map(|(_, response)| response.as_ref());
+    let others = callers.inviters.iter().chain(&callers.former).filter_map(|(_, it)| it.as_ref());
     let step = choose_cluster(me, responses.iter().flatten());
-    if let Some(step) = step.or_else(|| choose_cluster(me, inviters)) {
+    if let Some(step) = step.or_else(|| choose_cluster(me, others)) {
         return step;
     }
     if let Some((silent, _)) = callers.inviters.iter().find(|(_, response)| response.is_none()) {
         return BootstrapStep::Wait(WaitReason::Invited(silent.clone()));
+    }
+    if let Some((silent, _)) = callers.former.iter().find(|(_, response)| response.is_none()) {
+        return BootstrapStep::Wait(WaitReason::FormerMember(silent.clone()));
     }
     let mut founders = Vec::new();
     let mut disks = BTreeSet::new();
@@ -92,12 +99,13 @@ pub fn decide<'a>(
             founders.push(response.member());
         }
     }
-    disks.extend(callers.empty.iter().chain([&me.disk]));
+    let seeds = founders.iter().map(|founder| &founder.address);
+    let empty = BTreeSet::from_iter(seeds.chain(&callers.empty).chain([&me.address])).len();
     match founders.first() {
         Some(first) if first.disk != me.disk => {
             BootstrapStep::Wait(WaitReason::Founder(me.seeds[0].clone()))
         }
-        _ if disks.len() < expected.min(EMPTY_NODES_MIN) => {
+        _ if empty < expected.min(EMPTY_NODES_MIN) => {
             BootstrapStep::Wait(WaitReason::TooFew(me.address.clone()))
         }
         None => BootstrapStep::Found(vec![me.member()]),
@@ -110,17 +118,36 @@ fn choose_cluster<'a>(
     me: &NodeInfo,
     nodes: impl Iterator<Item = &'a NodeInfo> + Clone,
 ) -> Option<BootstrapStep<'a>> {
-    let mut maps = nodes.filter_map(|node| Some((node, node.map.as_ref()?)));
-    let (node, newest) = maps.clone().max_by_key(|(_, map)| map.version)?;
-    Some(if maps.any(|(_, map)| map.cluster != newest.cluster) {
+    let mut maps = nodes.filter_map(|node| node.map.as_ref());
+    let newest = maps.clone().max_by_key(|map| map.version)?;
+    Some(if maps.any(|map| map.cluster != newest.cluster) {
         BootstrapStep::Wait(WaitReason::TwoClusters)
     } else if newest.node_with_disk(me.disk).is_some() {
         BootstrapStep::Adopt(newest)
-    } else if node.founds_alone && newest.members.len() == 1 {
-        BootstrapStep::Wait(WaitReason::FoundsAlone(node.address.clone()))
     } else {
         BootstrapStep::Join(newest)
     })
+}
+
+/// Whether [`minority_founds`] can hold for this node in a cluster of so many members. It needs no
+/// answer from the node's seeds.
+pub fn expects_a_minority(node: &NodeInfo, members: usize) -> bool {
+    node.expects.is_some_and(|expected| is_too_few(expected as usize, members))
+}
+
+/// Whether this node's flags would let a few lost disks found a second cluster, beside one of so many
+/// members. `responses` has one entry for each of its seeds.
+pub fn minority_founds(node: &NodeInfo, members: usize, responses: &[Option<NodeInfo>]) -> bool {
+    // One node may be listed under two names.
+    let seeds = node.seeds.iter().zip(responses);
+    let seeds = Vec::from_iter(seeds.map(|(seed, it)| it.as_ref().map_or(seed, |it| &it.address)));
+    expects_a_minority(node, members)
+        && seeds.first().is_none_or(|first| **first == node.address)
+        && is_too_few(BTreeSet::from_iter(seeds).len().max(1), members)
+}
+
+fn is_too_few(empty: usize, members: usize) -> bool {
+    empty < EMPTY_NODES_MIN && 2 * empty <= members
 }
 
 /// Checks that a node which has an identity may start. Silent seeds do not stop it, and nor does a
@@ -165,13 +192,15 @@ fn maps(responses: &[Option<NodeInfo>]) -> impl Iterator<Item = &ClusterMap> {
 #[cfg(test)]
 mod tests {
     use kore_control::{
-        ClusterId, ClusterSettings, ClusterVersion, MetadataChange, MetadataProposal, NodeState,
+        ClusterId, ClusterSettings, ClusterVersion, DiskId, MetadataChange, MetadataProposal,
+        NodeState,
     };
     use kore_model::NodeId;
 
     use super::*;
 
-    static NO_CALLERS: Callers = Callers { empty: BTreeSet::new(), inviters: Vec::new() };
+    static NO_CALLERS: Callers =
+        Callers { empty: BTreeSet::new(), inviters: Vec::new(), former: Vec::new() };
 
     /// As by default, it expects as many nodes as it has seeds.
     fn decide<'a>(me: &NodeInfo, responses: &'a [Option<NodeInfo>]) -> BootstrapStep<'a> {
@@ -189,7 +218,8 @@ mod tests {
             map: None,
             routes: Vec::new(),
             max_version: ClusterVersion::LATEST,
-            founds_alone: false,
+            expects: Some(3),
+            former: None,
         }
     }
 
@@ -239,24 +269,47 @@ mod tests {
     fn a_lone_seed_that_expects_other_nodes_founds_nothing_until_they_ask() {
         let me = NodeInfo { seeds: vec!["a".into()], ..empty(1, "a") };
         let (responses, mut callers) = ([Some(me.clone())], Callers::default());
-        for disk in 1..=3 {
+        for address in ["a", "b", "b", "c"] {
             let step = super::decide(&me, 5, &responses, &callers);
             assert_eq!(step, BootstrapStep::Wait(WaitReason::TooFew("a".into())));
-            callers.empty.insert(DiskId(disk));
+            callers.empty.insert(address.into());
         }
         let step = super::decide(&me, 5, &responses, &callers);
         assert_eq!(step, BootstrapStep::Found(vec![me.member()]));
     }
 
     #[test]
-    fn nobody_joins_a_node_that_would_found_a_cluster_alone() {
-        let only = vec![empty(1, "a").member()];
-        let map = ClusterMap::bootstrap(ClusterId(7), ClusterSettings::default(), only);
-        let mut responses = [member(1, "a", &map), None, None];
-        assert_eq!(decide(&empty(2, "b"), &responses), BootstrapStep::Join(&map));
-        responses[0].as_mut().unwrap().founds_alone = true;
-        let step = decide(&empty(2, "b"), &responses);
-        assert_eq!(step, BootstrapStep::Wait(WaitReason::FoundsAlone("a".into())));
+    fn one_or_two_empty_nodes_may_found_only_a_cluster_of_which_they_are_a_majority() {
+        // The smallest cluster in which the node at `a` must not run. `alias` leads to it too.
+        let too_large = |seeds: &[&str], expects| {
+            let seeds = Vec::from_iter(seeds.iter().map(|it| it.to_string()));
+            let answer = |seed: &String| (seed == "alias").then(|| empty(1, "a"));
+            let responses = Vec::from_iter(seeds.iter().map(answer));
+            let node = NodeInfo { seeds, expects, ..empty(1, "a") };
+            (1..10).find(|&members| minority_founds(&node, members, &responses))
+        };
+        assert_eq!(too_large(&[], Some(1)), Some(2));
+        assert_eq!(too_large(&["a"], Some(1)), Some(2));
+        assert_eq!(too_large(&["alias", "a"], Some(1)), Some(2));
+        assert_eq!(too_large(&["a"], Some(2)), Some(4));
+        assert_eq!(too_large(&["a", "b"], Some(1)), Some(4));
+        assert_eq!(too_large(&["alias", "b"], Some(2)), Some(4));
+        assert_eq!(too_large(&["a"], Some(3)), None);
+        assert_eq!(too_large(&["a"], None), None);
+        assert_eq!(too_large(&["b"], Some(1)), None);
+        assert_eq!(too_large(&["a", "b", "c"], Some(1)), None);
+    }
+
+    #[test]
+    fn a_remembered_member_must_answer_before_the_seeds_found_a_cluster() {
+        let (me, seeds) = (empty(9, "a"), [empty(9, "a"), empty(8, "b"), empty(7, "c")].map(Some));
+        let mut callers = Callers { former: vec![("d".into(), None)], ..Callers::default() };
+        let step = super::decide(&me, 3, &seeds, &callers);
+        assert_eq!(step, BootstrapStep::Wait(WaitReason::FormerMember("d".into())));
+        callers.former[0].1 = member(4, "d", &cluster(7));
+        assert_eq!(super::decide(&me, 3, &seeds, &callers), BootstrapStep::Join(&cluster(7)));
+        callers.former[0].1 = Some(empty(6, "d"));
+        assert!(matches!(super::decide(&me, 3, &seeds, &callers), BootstrapStep::Found(_)));
     }
 
     #[test]

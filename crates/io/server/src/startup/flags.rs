@@ -76,8 +76,8 @@ pub struct ServeArgs {
     /// [default: a cluster of one]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub seeds: Option<Vec<String>>,
-    /// With an empty directory, wait for a cluster and never found one. Set it once the cluster
-    /// exists, in case all the seeds boot before their volumes are mounted
+    /// With an empty directory, wait for a cluster, and found one only on `kore cluster init`.
+    /// Set it in production, so that seeds that have lost their disks found no second cluster
     #[arg(long)]
     pub join_only: bool,
     /// Nodes that may fail together; a partition's replicas are kept in different ones. Fixed when

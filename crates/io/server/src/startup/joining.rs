@@ -1,6 +1,7 @@
 //! The IO of bootstrap: it asks the seeds, and does what [`super::bootstrap`] decides. It also
 //! keeps the node's entry in the cluster map right afterwards.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -16,8 +17,8 @@ use super::planner;
 use crate::cluster::node_info::NodeInfo;
 use crate::error::IdentityMismatch;
 use crate::listener::native::NativeListener;
+use crate::peer::Peers;
 use crate::peer::handshake::{self, Hello, HelloResponse};
-use crate::peer::{self, Peers};
 use crate::security::Security;
 use crate::shared::node::Node;
 use crate::{Error, halt};
@@ -38,6 +39,8 @@ const VERIFY_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long an empty node listens for the members of an existing cluster before it founds one.
 const INVITATION_WAIT: Duration = Duration::from_secs(1);
 const INVITATION_PERIOD: Duration = Duration::from_millis(250);
+/// So many fit in a hello.
+const SEEDS_SENT_MAX: usize = 32;
 
 /// The growing, random pauses between a node's requests to the seeds or the control group.
 #[derive(Default)]
@@ -54,48 +57,56 @@ impl Backoff {
 }
 
 /// Founds or joins a cluster, however long that takes, and returns a map that has this node's disk.
-/// Without `settings` it never founds one.
+/// With `--join-only` it founds one only on the operator's order.
 pub async fn find_cluster(
     listener: &NativeListener,
-    settings: Option<ClusterSettings>,
+    settings: ClusterSettings,
 ) -> Result<ClusterMap, Error> {
     let (security, me, began) = (&*listener.security, &listener.node_info(), Instant::now());
     let (mut backoff, mut last_logged) = (Backoff::default(), Instant::now());
     let is_seed = me.seeds.contains(&me.address);
-    let expected = settings.filter(|_| !is_seed).map_or(0, |it| it.nodes as usize);
+    let expected = if is_seed { 0 } else { settings.nodes as usize };
     loop {
-        let hello = Hello::FindCluster(me.disk);
+        let hello = Hello::FindCluster(me.address.clone());
         let responses = ask_all(security, &me.seeds, &hello, handshake::HANDSHAKE_TIMEOUT).await;
         let has_listened = began.elapsed() >= INVITATION_WAIT;
-        let mut callers = Callers { empty: listener.callers.empty(), inviters: Vec::new() };
+        let is_ordered = listener.callers.is_ordered_to_found();
+        let mut callers = Callers { empty: listener.callers.empty(), ..Callers::default() };
         if responses.iter().flatten().all(|seed| seed.map.is_none()) {
             let inviters = listener.callers.inviters();
             let answers = ask_all(security, &inviters, &Hello::GetNodeInfo, VERIFY_TIMEOUT).await;
-            check_versions(me, answers.iter().flatten().filter_map(|it| it.map.as_ref()))?;
             callers.inviters = inviters.into_iter().zip(answers).collect();
+            callers.former = ask_former_members(security, &responses).await;
+            callers.former.retain(|(_, answer)| answer.is_some() || !is_ordered);
+            let others = callers.inviters.iter().chain(&callers.former);
+            check_versions(me, others.filter_map(|(_, it)| it.as_ref()?.map.as_ref()))?;
         }
         check_versions(me, responses.iter().flatten().filter_map(|it| it.map.as_ref()))?;
-        let nodes = settings.map_or(0, |it| it.nodes as usize);
-        let why = match (bootstrap::decide(me, nodes, &responses, &callers), settings) {
-            (BootstrapStep::Found(_), Some(_)) if !has_listened => {
+        let why = match bootstrap::decide(me, settings.nodes as usize, &responses, &callers) {
+            BootstrapStep::Found(_) if me.expects.is_none() && !is_ordered => {
+                "no seed has one, and --join-only forbids founding it; if this is the first start \
+                 of a new cluster, run `kore cluster init`"
+                    .into()
+            }
+            BootstrapStep::Found(_) if !has_listened => {
                 sleep(INVITATION_WAIT.saturating_sub(began.elapsed())).await;
                 continue;
             }
-            (BootstrapStep::Found(founders), Some(settings)) => {
+            BootstrapStep::Found(founders) => {
                 let versions = responses.iter().flatten().map(|seed| seed.max_version);
                 let map = ClusterMap::bootstrap(ClusterId(rand::random()), settings, founders);
                 return Ok(map.founded_at(versions.fold(me.max_version, Ord::min)));
             }
-            (BootstrapStep::Found(_), None) => {
-                "no seed has one, and --join-only forbids founding it".into()
-            }
-            (BootstrapStep::Adopt(map), _) => return Ok(map.clone()),
-            (BootstrapStep::Join(map), _) => match request_admission(me, map, security).await {
+            BootstrapStep::Adopt(map) => return Ok(map.clone()),
+            BootstrapStep::Join(map) => match request_admission(me, map, security).await {
                 Ok(map) => return check_versions(me, [&map]).map(|()| map),
                 Err(why) => why,
             },
-            (BootstrapStep::Wait(reason), _) => reason.to_string(),
+            BootstrapStep::Wait(reason) => reason.to_string(),
         };
+        if is_ordered {
+            listener.callers.note_not_founded(&why);
+        }
         if last_logged.elapsed() > LOG_PERIOD {
             info!("waiting to join a cluster: {why}");
             last_logged = Instant::now();
@@ -103,6 +114,53 @@ pub async fn find_cluster(
         let maps = responses.iter().flatten().filter_map(|it| it.map.as_ref());
         sleep(backoff.next(maps.map(|map| map.ring.len()).fold(expected, usize::max))).await;
     }
+}
+
+/// Asks the members that the seeds' machines remember. An address that has since gone to another
+/// cluster counts as having none.
+async fn ask_former_members(
+    security: &Security,
+    seeds: &[Option<NodeInfo>],
+) -> Vec<(String, Option<NodeInfo>)> {
+    let former = Vec::from_iter(seeds.iter().flatten().filter_map(|seed| seed.former.as_ref()));
+    let members = BTreeSet::from_iter(former.iter().flat_map(|it| it.members.clone()));
+    let members = Vec::from_iter(members);
+    let mut answers = ask_all(security, &members, &Hello::GetNodeInfo, VERIFY_TIMEOUT).await;
+    for answer in answers.iter_mut().flatten() {
+        answer.map.take_if(|map| former.iter().all(|it| it.cluster != map.cluster));
+    }
+    members.into_iter().zip(answers).collect()
+}
+
+/// Whether the node's flags would let a minority of so many members found a second cluster.
+pub async fn minority_founds(security: &Security, node: &NodeInfo, members: usize) -> bool {
+    if !bootstrap::expects_a_minority(node, members) {
+        return false;
+    }
+    let responses = ask_all(security, &node.seeds, &Hello::GetNodeInfo, VERIFY_TIMEOUT).await;
+    bootstrap::minority_founds(node, members, &responses)
+}
+
+/// Fails if a member's flags do not allow the cluster one more. A large cluster has passed this check,
+/// and a member that is away checks itself when it starts.
+async fn check_growth(security: &Security, map: &ClusterMap) -> Result<(), String> {
+    let members = Vec::from_iter(map.nodes().map(|(_, member)| member.address.clone()));
+    if members.len() > bootstrap::EMPTY_NODES_MIN {
+        return Ok(());
+    }
+    let hello = Hello::GetNodeInfo;
+    for member in
+        ask_all(security, &members, &hello, handshake::HANDSHAKE_TIMEOUT).await.iter().flatten()
+    {
+        if minority_founds(security, member, members.len() + 1).await {
+            return Err(format!(
+                "{} has so few seeds that a few lost disks could found a second cluster; restart it \
+                 with --join-only, or with --seeds that name three nodes",
+                member.address
+            ));
+        }
+    }
+    Ok(())
 }
 
 fn check_versions<'a>(
@@ -191,6 +249,9 @@ async fn request_admission(
     let reports =
         planner::collect_reports(&client, map, map.nodes_to_poll(&me.address, me.disk)).await;
     let change = map.admission(me.member(), &reports).map_err(|why| why.to_string())?;
+    if matches!(change, MetadataChange::Join { .. }) {
+        check_growth(security, map).await?;
+    }
     let responses =
         propose(security, map, MetadataProposal { token: rand::random(), change }).await;
     let newest = bootstrap::newest(map, &responses);
@@ -260,24 +321,30 @@ pub async fn register_address(peers: Arc<Peers>, me: NodeInfo) {
     }
 }
 
-/// Invites whatever starts at the address of a seed that has been removed, for ever. No member
-/// dials there otherwise, and if all the seeds were lost, their successors would found a cluster.
-pub async fn invite_removed_seeds(peers: Arc<Peers>, me: NodeInfo) {
-    let node = &peers.node;
+/// Invites the successors of seeds that have been removed, for ever. No member dials their addresses
+/// otherwise, and if all the seeds were lost, their successors would found a cluster.
+pub async fn invite_removed_seeds(node: Arc<Node>, me: NodeInfo) {
+    let seeds = me.seeds.iter().take(SEEDS_SENT_MAX).cloned().collect();
+    let hello = Hello::InviteSeed { from: me.address.clone(), seeds };
+    // A seed may be another name for a member's address.
+    let mut disks = BTreeMap::new();
     loop {
         let map = node.view.map();
-        let mut seeds = me.seeds.clone();
-        seeds.retain(|seed| {
-            map.control.is_held_by(node.id)
-                && map.node_at(seed).is_none()
-                && map.members.values().any(|member| member.address == *seed)
-        });
+        let is_member = |seed: &String| {
+            map.node_at(seed).is_some()
+                || disks.get(seed).is_some_and(|disk| map.nodes().any(|(_, it)| it.disk == *disk))
+        };
+        let invites =
+            map.control.is_held_by(node.id) && map.members.values().any(|it| it.is_retired());
+        let seeds = Vec::from_iter(me.seeds.iter().filter(|it| invites && !is_member(it)).cloned());
         if seeds.is_empty() {
             node.view.map_after(map.version).await;
             continue;
         }
-        let invite = |seed| timeout(VERIFY_TIMEOUT, peer::invite(&peers, seed));
-        tokio::join!(join_all(seeds.into_iter().map(invite)), sleep(INVITATION_PERIOD));
+        let invited = ask_all(&node.security, &seeds, &hello, VERIFY_TIMEOUT);
+        let (answers, ()) = tokio::join!(invited, sleep(INVITATION_PERIOD));
+        disks
+            .extend(seeds.into_iter().zip(answers).filter_map(|(seed, it)| Some((seed, it?.disk))));
     }
 }
 

@@ -5,7 +5,9 @@
 
 pub mod bootstrap;
 pub mod flags;
+pub mod former_cluster;
 pub mod identity;
+pub mod init;
 pub mod joining;
 pub mod outage_log;
 pub mod planner;
@@ -30,6 +32,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
 use self::flags::{ServeArgs, ServerConfig};
+use self::former_cluster::FormerClusterFile;
 use self::identity::{ClusterMembership, Identity};
 use crate::Error;
 use crate::api::{Api, HttpGateway};
@@ -130,6 +133,8 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     // An identity found on disk may be an old copy, even one that has yet to join.
     let is_new = saved.is_none();
     let identity = saved.unwrap_or(Identity { disk: DiskId(rand::random()), membership: None });
+    let is_member = identity.membership.is_some();
+    let former = FormerClusterFile::new(options, &address);
     let info = NodeInfo {
         disk: identity.disk,
         address: address.clone(),
@@ -138,7 +143,8 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         map: None,
         routes: Vec::new(),
         max_version: options.max_version,
-        founds_alone: !options.join_only && options.settings.nodes == 1 && options.seeds.len() <= 1,
+        expects: (!options.join_only).then_some(options.settings.nodes),
+        former: if is_member { None } else { former.read() },
     };
     let listener = Arc::new(NativeListener::new(info, security.clone()));
     let http = runtimes.http.block_on(HttpGateway::start(
@@ -204,9 +210,13 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let began = Instant::now();
     threads::start(&peers, &api, Worker::all(&config, map), wal, record, runtimes, options)?;
     info!(took = ?began.elapsed(), "replayed the log");
-    let is_own_seed = options.seeds.iter().all(|seed| *seed == address);
-    if listener.node_info().founds_alone && is_own_seed && node.view.map().nodes().count() > 1 {
-        warn!("this node would found a second cluster if it lost its disk; give it --join-only");
+    let (me, members) = (listener.node_info(), node.view.map().nodes().count());
+    if runtimes.peers.block_on(joining::minority_founds(&node.security, &me, members)) {
+        // A node that has just been admitted must take over first, or the cluster is a copy short.
+        match is_member {
+            true => return Err(Error::TooFewSeeds { members }),
+            false => warn!("before its next start: {}", Error::TooFewSeeds { members }),
+        }
     }
 
     // Bind the Kafka port only now. Otherwise its clients would wait for the replay, when other
@@ -246,7 +256,8 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
     let versions = NodeVersions { min: min_version, max: options.max_version };
     runtimes.peers.spawn(version::follow(node.clone(), disk, versions));
-    runtimes.peers.spawn(joining::invite_removed_seeds(peers.clone(), listener.node_info()));
+    runtimes.peers.spawn(joining::invite_removed_seeds(node.clone(), listener.node_info()));
+    runtimes.peers.spawn(former.follow(node.clone()));
     runtimes.peers.spawn(joining::register_address(peers, listener.node_info()));
     runtimes.peers.spawn(joining::ask_if_retired(node.clone(), listener.node_info()));
     runtimes.peers.spawn(joining::handle_retirement(node.clone(), listener.node_info()));
@@ -351,8 +362,7 @@ async fn join(
     disk: &dyn Disk,
     options: &ServerConfig,
 ) -> Result<ClusterMembership, Error> {
-    let settings = (!options.join_only).then_some(options.settings);
-    let map = joining::find_cluster(listener, settings).await?;
+    let map = joining::find_cluster(listener, options.settings).await?;
     let node = map.node_with_disk(listener.disk()).expect("it was found or joined with this disk");
     let membership = ClusterMembership::new(node, map);
     Identity { disk: listener.disk(), membership: Some(membership.clone()) }.save(disk)?;

@@ -2,12 +2,14 @@
 
 mod clocks;
 mod health;
+mod init;
 mod members;
 mod recover;
 mod recovery_report;
 mod trust;
 mod version;
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use kore_control::NodeState;
@@ -19,6 +21,16 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
+    /// Found a new cluster on empty nodes that run with --join-only
+    #[command(after_help = format!(
+        "Warning: {}\n\nExample:\n  kore cluster init --servers 10.0.0.1:7420 --certs certs/10.0.0.1",
+        init::WARNING
+    ))]
+    Init {
+        /// Any node's directory from `kore certs`, if the nodes are secured. They have no users yet
+        #[arg(long, value_name = "DIR")]
+        certs: Option<PathBuf>,
+    },
     /// Show the nodes, and what is unhealthy and why
     ///
     /// The exit code is 0 only if the cluster is healthy: every partition can commit, and any one
@@ -93,6 +105,7 @@ pub enum Verb {
 impl Verb {
     pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
         match self {
+            Self::Init { certs } => init::run(certs.as_deref(), connection, output).await,
             Self::Status { wait, all } => {
                 health::show(connection, wait.unwrap_or_default(), all, output).await
             }

@@ -106,6 +106,8 @@ async fn the_stateful_sets_pods_form_a_secured_cluster_and_pass_their_probes() {
         let expand = |argument: String| argument.replace("$(POD_NAME)", &format!("kore-{pod}"));
         deployment.start(strings(&container["args"]).map(expand), &names);
     }
+    let init = format!("cluster init --certs certs/{}", deployment.hosts[0]);
+    finish(&mut deployment.kore(&init)).text();
     deployment.assert_it_serves().await;
     for probe in ["startupProbe", "livenessProbe", "readinessProbe"] {
         let get = &container[probe]["httpGet"];

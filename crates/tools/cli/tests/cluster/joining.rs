@@ -1,11 +1,16 @@
 //! Nodes that come late, to clusters of more nodes than a partition has replicas.
 
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::Duration;
+
 use kore_client::Client;
 use kore_local::{Cluster, Options};
 use kore_model::{Batch, Response};
 use kore_wire::{CallResponse, pb};
+use tempfile::TempDir;
 
-use crate::support::command::{command, finish};
+use crate::support::command::{Finished, command, finish};
 use crate::support::load::Load;
 use crate::support::{Kore, TABLE, TEST_TIMEOUT, key, until};
 
@@ -133,38 +138,179 @@ async fn a_cluster_grows_from_one_node_only_once_that_cannot_found_another() {
     assert_eq!(kore.stranger().await.get(key("k")).await.unwrap().unwrap().value, "kept");
 }
 
-/// The fourth node is frozen, so no member of the cluster can tell the seeds of it.
+fn has_joined(nodes: &Cluster, node: usize) -> bool {
+    log(nodes, node).contains("replayed the log")
+}
+
+/// Starts these nodes again, with empty disks and empty logs.
+fn restart_empty(nodes: &mut Cluster, which: Range<usize>) {
+    for node in which.clone() {
+        nodes.wipe(node).unwrap();
+        std::fs::remove_file(nodes.log_file(node)).unwrap();
+    }
+    which.for_each(|node| nodes.restart(node).unwrap());
+}
+
+/// Whether the first node founds or joins a cluster, before it gives this reason for waiting.
+async fn goes_on(nodes: &Cluster, reason: &str) -> bool {
+    let has_decided = async || has_joined(nodes, 0) || log(nodes, 0).contains(reason);
+    until("the first seed has decided", has_decided).await;
+    has_joined(nodes, 0)
+}
+
+/// A cluster that has grown beyond its three seeds, and their runtime directory, which shows that.
+async fn grown() -> (Kore, Cluster, TempDir) {
+    let memory = TempDir::new_in("/dev/shm").unwrap();
+    let flags = vec![format!("--runtime-dir={}", memory.path().display())];
+    let kore = Kore::start_with(Options { flags, ..Kore::options(3) }).await;
+    let fourth = join(&kore.nodes);
+    until("the seeds' machines know of the fourth", async || remembered(&memory).len() == 3).await;
+    (kore, fourth, memory)
+}
+
+fn remembered(memory: &TempDir) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(memory).unwrap().map(|it| it.unwrap().path());
+    let is_written = |path: &PathBuf| path.metadata().is_ok_and(|it| it.len() > 0);
+    paths.filter(|it| it.to_string_lossy().contains("kore-members-") && is_written(it)).collect()
+}
+
+fn init(nodes: &Cluster, flags: &str) -> Finished {
+    finish(&mut command(&format!("cluster init --servers {} {flags}", nodes.address(2))))
+}
+
+/// The fourth node is frozen, so no member of the cluster can tell the seeds of it. The first seed's
+/// machine has another runtime directory, as after a reboot.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_emptied_seeds_that_are_cut_off_found_no_second_cluster() {
+    let (mut kore, mut fourth, memory) = grown().await;
+    let (cluster, rebooted) = (kore.client.map().cluster, TempDir::new_in("/dev/shm").unwrap());
+    fourth.freeze(0);
+    let flag = |dir: &TempDir| vec![format!("--runtime-dir={}", dir.path().display())];
+    kore.nodes.options_mut().flags.clear();
+    kore.nodes.options_mut().own_flags = vec![flag(&rebooted), flag(&memory), flag(&memory)];
+    restart_empty(&mut kore.nodes, 0..3);
+    assert!(!goes_on(&kore.nodes, fourth.address(0)).await, "the seeds founded a second cluster");
+
+    // The operator says that the old cluster is gone.
+    fourth.kill(0);
+    init(&kore.nodes, "--timeout 60s").text();
+    kore.nodes.wait_ready().unwrap();
+    assert_ne!(kore.stranger().await.map().cluster, cluster);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 180")]
-async fn three_emptied_seeds_that_are_cut_off_found_no_second_cluster() {
-    let mut kore = Kore::start(3).await;
-    let mut fourth = join(&kore.nodes);
+async fn nor_do_they_without_join_only_if_all_their_machines_have_rebooted() {
+    let (mut kore, mut fourth, memory) = grown().await;
     fourth.freeze(0);
-    (0..3).for_each(|node| kore.nodes.wipe(node).unwrap());
-    std::fs::remove_file(kore.nodes.log_file(0)).unwrap();
-    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
-    let has_founded = || log(&kore.nodes, 0).contains("replayed the log");
+    kore.nodes.kill_all();
+    remembered(&memory).iter().for_each(|it| std::fs::remove_file(it).unwrap());
+    restart_empty(&mut kore.nodes, 0..3);
     let began = std::time::Instant::now();
+    let has_founded = || has_joined(&kore.nodes, 0);
     until("it has had time", async || has_founded() || began.elapsed() > TEST_TIMEOUT / 2).await;
     assert!(!has_founded(), "known issue 180: the seeds founded a second cluster");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_that_was_deleted_starts_again_with_the_same_command_lines() {
+    let (mut kore, mut fourth, _memory) = grown().await;
+    kore.nodes.kill_all();
+    restart_empty(&mut fourth, 0..1);
+    restart_empty(&mut kore.nodes, 0..3);
+    kore.nodes.wait_ready().and(fourth.wait_ready()).unwrap();
+
+    // This time it has no member but its seeds.
+    let mut seeds = Cluster::start(Kore::options(3)).unwrap();
+    restart_empty(&mut seeds, 0..3);
+    seeds.wait_ready().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nodes_that_may_only_join_found_one_cluster_on_the_operators_order() {
+    let (flags, secure) = (vec!["--join-only".into()], true);
+    let mut nodes = Cluster::prepare(Options { flags, secure, ..Kore::options(3) }).unwrap();
+    [0, 2].into_iter().for_each(|node| nodes.restart(node).unwrap());
+    assert!(!goes_on(&nodes, "waiting to join").await);
+    let certs = format!("--certs {}", nodes.node_certs_dir(0).display());
+    init(&nodes, "--timeout 1s").failed(4, &["--certs", "Nothing was sent"]);
+    let silent = format!("{} is silent", nodes.address(1));
+    until("it says why not", async || init(&nodes, &certs).stderr.contains(&silent)).await;
+
+    // The order has lapsed when the last seed comes.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    nodes.restart(1).unwrap();
+    assert!(!goes_on(&nodes, "kore cluster init").await);
+    let founded = init(&nodes, &format!("{certs} --timeout 60s --json")).json();
+    nodes.wait_ready().unwrap();
+    let again = init(&nodes, &format!("{certs} --timeout 60s --json")).json();
+    assert_eq!((&again["cluster"], &again["existed"]), (&founded["cluster"], &true.into()));
+
+    restart_empty(&mut nodes, 0..3);
+    assert!(!goes_on(&nodes, "kore cluster init").await);
+}
+
 /// A cluster that grew from one node under an earlier release is in this state too.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 180")]
-async fn an_only_seed_without_join_only_that_is_emptied_and_cut_off_founds_no_second_cluster() {
+async fn a_member_that_could_found_a_cluster_alone_does_not_start() {
     let mut kore = Kore::start(1).await;
+    kore.client.put(key("k"), "kept").await.unwrap();
     kore.nodes.options_mut().flags.push("--join-only".into());
-    kore.nodes.kill(0);
     kore.nodes.restart(0).unwrap();
-    let mut second = join(&kore.nodes);
-    second.freeze(0);
-    kore.nodes.options_mut().flags.pop();
-    kore.nodes.wipe(0).unwrap();
-    std::fs::remove_file(kore.nodes.log_file(0)).unwrap();
+    let _second = join(&kore.nodes);
+    kore.run("cluster status --wait 60s").text();
+
+    let flag = kore.nodes.options_mut().flags.pop();
     kore.nodes.restart(0).unwrap();
-    let has_founded = || log(&kore.nodes, 0).contains("replayed the log");
-    let began = std::time::Instant::now();
-    until("it has had time", async || has_founded() || began.elapsed() > TEST_TIMEOUT / 2).await;
-    assert!(!has_founded(), "known issue 180: the seed founded a second cluster");
+    let refusal = kore.nodes.wait_ready().unwrap_err().to_string();
+    assert!(refusal.contains("start it with --join-only"), "{refusal}");
+    kore.nodes.options_mut().flags.extend(flag);
+    kore.nodes.restart(0).unwrap();
+    assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
+}
+
+/// The newcomers' only seed is the second node, whose own flags are harmless.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_seeds_never_become_a_minority_that_could_found_a_cluster() {
+    let mut kore = Kore::start(2).await;
+    let flags = vec![format!("--seeds={}", kore.nodes.address(1))];
+    let options = Options { flags, ..Kore::options(1) };
+    let _third = Cluster::start(options.clone()).unwrap();
+    let mut fourth = Cluster::launch(options).unwrap();
+    assert!(!goes_on(&fourth, "restart it with --join-only").await);
+
+    kore.nodes.options_mut().flags.push("--join-only".into());
+    kore.nodes.restart(0).unwrap();
+    fourth.wait_ready().unwrap();
+}
+
+/// Its only other seed is down, so it can learn of the cluster from no seed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_successor_of_a_removed_seed_is_invited() {
+    let mut kore = Kore::start(4).await;
+    kore.run("cluster remove 1").text();
+    kore.nodes.await_end(0);
+    kore.run("cluster status --wait 60s").text();
+    kore.nodes.kill(1);
+    let seeds = format!("--seeds={}", kore.nodes.addresses()[..2].join(","));
+    kore.nodes.options_mut().flags.push(seeds);
+    restart_empty(&mut kore.nodes, 0..1);
+    until("it has joined", async || has_joined(&kore.nodes, 0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_cluster_at_the_address_of_a_lost_seed_is_left_alone() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    (0..2).for_each(|node| kore.nodes.kill(node));
+    until("it has recovered", async || {
+        kore.run("cluster recover 1,2 --yes --timeout 5s").code == 0
+    })
+    .await;
+    let seeds = format!("--seeds={}", kore.nodes.address(0));
+    kore.nodes.options_mut().flags.push(seeds);
+    restart_empty(&mut kore.nodes, 0..1);
+    kore.nodes.wait_ready().unwrap();
+    let stranger = Client::builder().timeout(TEST_TIMEOUT).connect([kore.nodes.address(0)]).await;
+    assert_ne!(stranger.unwrap().map().cluster, kore.client.map().cluster);
 }
