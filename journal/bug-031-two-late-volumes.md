@@ -1,12 +1,28 @@
 # Bug 31: two late volumes that are mounted together stop the cluster
 
-**No fix has been built. The nodes' logs now say how to get out, and nothing is lost.**
+**An empty node does not start while a volume that `/etc/fstab` lists for its directory is not mounted. Where nothing shows that a volume is missing, the
+cluster still waits, but the status names the hidden members and gives a way out that loses nothing.**
 
 **How it showed.** Two nodes of three booted without their volumes in turn, and each empty directory replaced its member. Both
-volumes were then mounted at once, and nothing was served.
+volumes were then mounted at once, and nothing was served. The status advised `kore cluster recover`, which would have discarded what only the replacements held.
 
-**Why it is open.** The two replacements were a majority, and may alone hold writes. The volumes hide them, so the wait is right.
-The cause is that an empty directory replaces a member with no operator's word. A flag for that would end the unattended
-replacement of a lost disk.
+**Cause.** An empty directory replaces a member with no operator's word, so the replacements became a majority. The volumes then hid them.
 
-**Test.** `two_late_volumes_may_be_mounted_together`, in `cli/tests/cluster/identity.rs`, is expected to fail.
+**Fix.**
+
+- A node that has no membership exits if `/etc/fstab` lists a mount point at or above its directory, and nothing is mounted there. Its supervisor starts it again
+  until the volume has come. The systemd unit already waited for its volume.
+- If a replacement does not answer, the status asks who is at its address. If that is the member which it had replaced, the status says so, and advises
+  unmounting the volumes and then mounting them one at a time. It no longer mentions `recover` for those groups.
+
+**Why the rest is open.** A volume that a script mounts leaves no sign. Its node then sees just what it would after the loss of its disk, and the story up to the
+mount is that of two disks that are replaced in turn. Each way to stop it was weighed by argument, and is worse than the wait:
+
+- **Hold the second replacement,** for an operator or for some time. That holds up every second lost disk, with its partitions one copy short. And a volume can be later than any limit.
+- **Let no write commit on replacements alone.** The cluster could then not bear the loss of its one original node.
+- **Go on from the one original node.** The replacements may have committed writes without it, which would be lost. The test below makes such a write.
+
+**Test.** `the_status_leads_out_of_two_volumes_that_hide_a_majority`, in `cli/tests/cluster/identity.rs`, follows the advice and finds that write. `os/mounts.rs` has a unit test.
+`two_late_volumes_may_be_mounted_together` is expected to fail, and the first reproduction still shows the wait, since neither has a mount point.
+
+**Cost.** A disk that is gone for good must be taken out of `/etc/fstab` before its node may start on the file system beneath.

@@ -90,6 +90,11 @@ impl ClusterMap {
             && self.node_at(&self.members[&node].address).is_some()
     }
 
+    /// Whether `new` now has the place of `old`, which may come back.
+    pub fn has_replaced(&self, new: NodeId, old: NodeId) -> bool {
+        self.is_replaced(old) && self.node_at(&self.members[&old].address) == Some(new)
+    }
+
     /// Whether the node was replaced, and may join again at another address.
     pub fn may_rejoin(&self, node: NodeId) -> bool {
         self.is_replaced(node) && self.cluster_version >= ClusterVersion::REJOINING

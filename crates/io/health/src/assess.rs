@@ -43,11 +43,18 @@ impl ClusterHealth {
 /// Assesses the whole cluster. `answers` has one entry for each member that is not retired.
 pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> ClusterHealth {
     let (mut findings, mut statuses) = (Findings::new(map), BTreeMap::new());
+    let mut hidden = BTreeSet::new();
     for (node, answer) in answers {
         let why = match answer {
             Ok(status) if status.node == *node => {
                 findings.add(node_causes(status));
                 statuses.insert(*node, *status);
+                continue;
+            }
+            Ok(status) if map.has_replaced(*node, status.node) => {
+                let address = map.members[node].address.clone();
+                findings.add([ProblemCause::Hidden { node: *node, by: status.node, address }]);
+                hidden.insert(*node);
                 continue;
             }
             Ok(status) => format!("node {} answers at its address", status.node),
@@ -66,9 +73,24 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Clu
         let is_draining = |node: &NodeId| map.members[node].state != NodeState::Active;
         let draining =
             placement.holders().filter(is_draining).map(|node| ProblemCause::Draining { node });
-        findings.add_for(group, index.causes(group, placement).into_iter().chain(draining));
+        let causes = index.causes(group, placement).into_iter();
+        findings.add_for(group, causes.map(|it| blame_hidden(it, &hidden)).chain(draining));
     }
     ClusterHealth { problems: findings.into_problems(), leaders: index.leaders }
+}
+
+/// A majority that lacks hidden members has not been lost, and a recovery would discard their writes.
+fn blame_hidden(cause: ProblemCause, hidden: &BTreeSet<NodeId>) -> ProblemCause {
+    match &cause {
+        ProblemCause::NoMajority { missing: out }
+        | ProblemCause::LostMajority { incomplete: out }
+            if out.iter().any(|node| hidden.contains(node)) =>
+        {
+            let hidden = hidden.iter().copied().filter(|node| out.contains(node)).collect();
+            ProblemCause::HiddenMajority { hidden }
+        }
+        _ => cause,
+    }
 }
 
 /// The problems that one node can see without asking any other.

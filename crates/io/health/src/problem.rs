@@ -27,6 +27,10 @@ pub enum ProblemCause {
     Forming {
         nodes_needed: u32,
     },
+    /// There is no majority, and these voters are [`Self::Hidden`].
+    HiddenMajority {
+        hidden: Vec<NodeId>,
+    },
     /// These voters are a majority, and their logs are known to be damaged, empty or gone.
     LostMajority {
         incomplete: Vec<NodeId>,
@@ -42,6 +46,13 @@ pub enum ProblemCause {
         node: NodeId,
         address: String,
         waiting_for: Vec<NodeId>,
+    },
+    /// The node that this member had replaced runs at its address again, as when a volume is mounted
+    /// over the member's directory.
+    Hidden {
+        node: NodeId,
+        by: NodeId,
+        address: String,
     },
     Unreachable {
         node: NodeId,
@@ -156,6 +167,23 @@ impl Display for Problem {
         match &self.cause {
             ProblemCause::Forming { nodes_needed } => {
                 write!(f, "No partition is placed until {nodes_needed} nodes have joined.")
+            }
+            ProblemCause::HiddenMajority { hidden } => {
+                writeln!(f, "No majority in {groups}.")?;
+                write!(f, "  Requests there wait for {}, ", nodes(hidden))?;
+                writeln!(f, "whose directories may alone have the newest writes.")?;
+                writeln!(
+                    f,
+                    "  Stop what runs in their place, unmount its volume, and start it again."
+                )?;
+                write!(f, "  Once the cluster is healthy, mount the volumes one at a time.")
+            }
+            ProblemCause::Hidden { node, by, address } => {
+                writeln!(f, "Node {node} had replaced node {by}, which runs at {address} again.")?;
+                write!(
+                    f,
+                    "  Node {by} takes its place back once every group can spare node {node}."
+                )
             }
             ProblemCause::LostMajority { incomplete } => {
                 write!(f, "A majority has lost data in {groups}: {}.\n  ", nodes(incomplete))?;

@@ -40,6 +40,12 @@ pub enum Error {
     )]
     NoIdentity { found: String },
     #[error(
+        "the data directory is empty, and nothing is mounted on {}, which /etc/fstab lists. Mount \
+         it, or take it out of /etc/fstab if that disk is gone for good",
+        .0.display()
+    )]
+    NotMounted(PathBuf),
+    #[error(
         "this node's cluster has {members} members, and its flags would let it found a second one \
          after the loss of a few disks. Nothing is damaged: start it with --join-only, or with \
          --seeds that name three nodes"

@@ -44,7 +44,7 @@ use crate::fanout::Fanout;
 use crate::listener::kafka::KafkaListener;
 use crate::listener::native::NativeListener;
 use crate::os::threads::Runtimes;
-use crate::os::{clock, machine, sockets};
+use crate::os::{clock, machine, mounts, sockets};
 use crate::peer::forwarder::Forwarder;
 use crate::peer::{Fence, Peers, packet_loss};
 use crate::security::Security;
@@ -167,6 +167,9 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
             (membership, Wal::open(disk.clone(), wal_config(options))?)
         }
         None => {
+            if let Some(volume) = mounts::missing_volume(&options.data_dir) {
+                return Err(Error::NotMounted(volume));
+            }
             let wal = open_empty_log(&disk, options)?;
             identity.save(&*disk)?;
             runtimes.peers.spawn(listener.clone().accept(tcp_listener));

@@ -125,7 +125,7 @@ async fn await_distrust(connection: &Connection, map: &ClusterMap) -> Result<(),
 /// The nodes that wait for a peer.
 fn waiting_nodes(cluster: &ClusterStatus) -> Vec<&MemberStatus> {
     let mut waiting = Vec::new();
-    for member @ MemberStatus { node, address, status } in &cluster.members {
+    for member @ MemberStatus { node, address, status, .. } in &cluster.members {
         let replicas = status.iter().flat_map(|status| &status.replicas);
         let replicas: Vec<_> = replicas.filter(|it| !it.waiting_for.is_empty()).collect();
         if !replicas.is_empty() {

@@ -100,6 +100,46 @@ async fn it_does_so_though_all_the_peers_that_it_knew_have_moved() {
     assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_status_leads_out_of_two_volumes_that_hide_a_majority() {
+    let mut kore = Kore::start(3).await;
+    for node in [1, 2] {
+        unmount(&mut kore.nodes, node);
+        kore.nodes.restart(node).unwrap();
+        kore.settle().await;
+    }
+    kore.nodes.freeze(0);
+    kore.stranger().await.put(key("k"), "only the replacements have it").await.unwrap();
+    kore.nodes.kill_all();
+    let hidden = |nodes: &Cluster, node| nodes.data_dir(node).with_extension("hidden");
+    for node in [1, 2] {
+        fs::rename(kore.nodes.data_dir(node), hidden(&kore.nodes, node)).unwrap();
+        mount_and_restart(&mut kore.nodes, node);
+    }
+    kore.nodes.restart(0).unwrap();
+    let mut status = String::new();
+    until("the status names the hidden nodes", async || {
+        status = kore.run("cluster status --timeout 5s").stdout;
+        status.contains("wait for nodes 4, 5") && status.matches("had replaced").count() == 2
+    })
+    .await;
+    assert!(status.contains("unmount") && !status.contains("recover"), "{status}");
+
+    for node in [1, 2] {
+        unmount(&mut kore.nodes, node);
+        fs::rename(hidden(&kore.nodes, node), kore.nodes.data_dir(node)).unwrap();
+        kore.nodes.restart(node).unwrap();
+    }
+    for node in [1, 2] {
+        kore.run("cluster status --wait 60s").text();
+        mount_and_restart(&mut kore.nodes, node);
+        block_in_place(|| kore.nodes.wait_ready()).unwrap();
+    }
+    kore.client = kore.stranger().await;
+    assert_eq!(members(&kore).await, [1, 2, 3]);
+    assert!(kore.value(&key("k")).await.is_some());
+}
+
 /// The two replacements were a majority, and the volumes hide their directories.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 31")]
