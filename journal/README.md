@@ -298,3 +298,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-193-lone-node-behind-its-map](bug-193-lone-node-behind-its-map.md) | A lone node acknowledged changes to the map that it never made. | It restores its saved map. | Fixed. |
 | [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gives out table numbers again. | None yet. | Open. |
 | [bug-220-invitations](bug-220-invitations.md) | Invitations took in a stranger at a lost seed's address, and missed the successor of a removed seed. | A member invites at every seed that is no member, and only a node with the same seeds accepts. | Fixed. |
+| [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gave out table numbers again. | A group of old copies begins an epoch. | Fixed. |

@@ -101,27 +101,35 @@ fn a_lone_node_whose_log_is_cut_back_goes_on_from_its_saved_map() -> Judgement {
     })
 }
 
+/// With three nodes, every disk goes back. The simulator checks that no map's version is used again.
 #[test]
-#[should_panic(expected = "known issue 194")]
-fn a_lone_node_that_knows_its_disk_to_be_old_gives_out_no_table_number_again() {
-    let create = |world: &mut World, name: &str| {
+fn a_cluster_that_knows_all_its_disks_to_be_old_gives_out_no_number_again() -> Judgement {
+    let create_and_put = |world: &mut World, name: &str| {
         let change = MetadataChange::CreateTable { name: name.into() };
-        world.alter_cluster(change, CALL_TIMEOUT).unwrap();
-        world.run_for(SECOND).unwrap();
-        world.cluster[A].process().unwrap().map.catalog.tables[name]
+        world.alter_cluster(change, CALL_TIMEOUT)?;
+        commit(world, "paid")?;
+        world.run_for(SECOND)?;
+        let Response::Row(Some(row)) = world.call(Request::Get(order()), CALL_TIMEOUT)? else {
+            panic!("the order has no row");
+        };
+        Judgement::Ok((world.cluster[A].process().unwrap().map.catalog.tables[name], row.version))
     };
-    let mut world = World::new(Shape::plain(1, 1), 0).unwrap();
-    world.run_for(SECOND).unwrap();
-    let copy = world.cluster.copy_disk(A);
-    let lost = create(&mut world, "lost");
+    for nodes in [1, 3] {
+        let mut world = World::new(Shape::plain(nodes, 1), 0)?;
+        world.run_for(SECOND)?;
+        let copies: Vec<_> =
+            world.cluster.hosts().map(|host| (host, world.cluster.copy_disk(host))).collect();
+        let lost = create_and_put(&mut world, "lost")?;
 
-    world.accept_loss();
-    world.cluster.may_reuse_map_versions = true;
-    world.cluster.kill(A);
-    world.cluster.put_back(A, &copy);
-    world.cluster.start(A);
-    world.run_for(3 * SECOND).unwrap();
-    assert_ne!(create(&mut world, "new"), lost, "known issue 194");
+        world.accept_loss();
+        world.cluster.hosts().for_each(|host| world.cluster.kill(host));
+        copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+        world.cluster.hosts().for_each(|host| world.cluster.start(host));
+        world.run_for(3 * SECOND)?;
+        let new = create_and_put(&mut world, "new")?;
+        assert!(new.0 > lost.0 && new.1 > lost.1, "{new:?} follows {lost:?}");
+    }
+    Ok(())
 }
 
 fn order() -> Key {

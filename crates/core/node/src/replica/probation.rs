@@ -264,7 +264,8 @@ impl RaftGroup {
             && self.last_log_id() >= least_floor;
         let has_reached_floor = probation.floor.is_some_and(|floor| self.last_log_id() >= floor);
         let is_unchecked = match has_reached_floor {
-            true => !probation.is_newcomer && self.is_lone_control_voter(cx),
+            true if probation.is_newcomer => false,
+            true => self.is_lone_control_voter(cx) || self.is_group_restored(&probation, cx),
             false => is_trusted,
         };
         // A recovery has given the group to its only founder, whose empty log makes it the only voter.
@@ -387,12 +388,7 @@ impl RaftGroup {
             None => cx.state.empty_disk_peers.contains(node) || cx.state.map.is_retired(*node),
         };
         let membership = self.newest_membership(probation);
-        // If every voter is an old copy, then the whole group has been restored from snapshots.
-        let responses = &probation.recovery.responses;
-        let is_restored = |node| {
-            responses.get(&node).map_or(node == cx.id() && is_old_copy(cx), |it| it.is_old_copy)
-        };
-        if membership.all_voters().all(is_restored) && !self.is_blank_founder(cx) {
+        if self.is_group_restored(probation, cx) {
             return Vec::new();
         }
         let lost = membership.majority_where(has_lost);
@@ -403,6 +399,17 @@ impl RaftGroup {
         // may be from before they joined.
         let is_late = |node: &NodeId| cx.state.empty_disk_peers.contains(node);
         if probation.is_newcomer { unknown_majority(membership, placement, is_late) } else { lost }
+    }
+
+    /// Whether every voter is known to be an old copy, so that the whole group has been restored from
+    /// snapshots. It then needs no operator, but it has lost entries, and so begins an epoch.
+    fn is_group_restored(&self, probation: &Probation, cx: &Context) -> bool {
+        let responses = &probation.recovery.responses;
+        let is_restored = |node| {
+            responses.get(&node).map_or(node == cx.id() && is_old_copy(cx), |it| it.is_old_copy)
+        };
+        self.newest_membership(probation).all_voters().all(is_restored)
+            && !self.is_blank_founder(cx)
     }
 
     /// Whether our log is known to lack what it once held, if others take us for a voter. An empty
