@@ -201,10 +201,12 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     let is_reported =
         subscriber.rare_paths().contains("a participant had lost the intent of a committed batch");
     require!(!is_reported, "a batch was reported as torn, though no majority lost anything");
-    // A lone node has nobody to show it that its disk is old, so no operator would be asked.
-    if world.cluster.map().nodes().count() > 1
-        && extra != Extra::Timers
-        && rng.percent(if recovers { 50 } else { MISPLACED_TRUST_PERCENT })
+    // A lone node has no majority to lose, so its disk is trusted if the run must have a command.
+    let is_lone = world.cluster.map().nodes().count() == 1 || world.cluster.hosts().count() == 1;
+    if (is_lone && recovers)
+        || (world.cluster.map().nodes().count() > 1
+            && extra != Extra::Timers
+            && rng.percent(if recovers { 50 } else { MISPLACED_TRUST_PERCENT }))
     {
         *nemesis.inflicted.entry(Fault::MisplacedTrust).or_default() += 1;
         misplaced_trust::play(&mut world, &mut traffic, &mut rng)?;
