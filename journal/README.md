@@ -194,7 +194,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-040-commit-after-a-lost-vote](bug-040-commit-after-a-lost-vote.md) | After `recover`, the survivor panicked at every start. | Such a Commit is a tear, and its outcome is kept. | Fixed. |
 | [bug-041-trust-during-a-move](bug-041-trust-during-a-move.md) | After `trust-disk` during a move, old events could never be read. | The leader sends leaving replicas its term history. | Fixed. |
 | [bug-042-version-used-twice](bug-042-version-used-twice.md) | A stale compare-and-set committed after a restore. | A restored group begins an epoch. | Fixed. |
-| [bug-043-table-number-used-twice](bug-043-table-number-used-twice.md) | A new table had the rows of a lost one. | The skip depends on the epoch. | Made rare. The rest is bug 143. |
+| [bug-043-table-number-used-twice](bug-043-table-number-used-twice.md) | A new table had the rows of a lost one. | The skip depends on the epoch. | Fixed, with bug 143. |
 | [bug-044-hole-filled-with-lost-events](bug-044-hole-filled-with-lost-events.md) | Replicas differed for good after one copy was trusted twice. | Stores are marked with the first term of their epoch. | Fixed. |
 | [bug-045-healthy-with-one-copy](bug-045-healthy-with-one-copy.md) | The status was healthy after `recover`, with one copy. | Redundancy is judged by the settings and the members. | Fixed. |
 | [bug-046-restoring-across-an-epoch](bug-046-restoring-across-an-epoch.md) | A restoring replica fetched checkpoints for ever after `trust-disk`. | A snapshot of a later epoch replaces the backlog. | Fixed. |
@@ -268,10 +268,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-131-old-id-with-few-clocks](bug-131-old-id-with-few-clocks.md) | An old ID was run after a reboot, while most clocks were unheard. | If no majority of the wall clocks is heard, those that are heard bound a stop of up to 30 s for request IDs. | Fixed. |
 | [bug-132-original-after-its-clone](bug-132-original-after-its-clone.md) | An original can undo what its trusted clone wrote. | No fix has been built. | Open. |
 | [bug-140-trust-reaches-another-node](bug-140-trust-reaches-another-node.md) | Trust went to whichever node was at an address. | The request names its node. | Fixed. |
-| [bug-141-correct-copy-discarded](bug-141-correct-copy-discarded.md) | A replica that was away across an epoch discarded a correct copy. | Terms from before the last epoch are kept. | Made rarer. The rest is bug 144. |
+| [bug-141-correct-copy-discarded](bug-141-correct-copy-discarded.md) | A replica that was away across an epoch discarded a correct copy. | Terms from before the last epoch are kept. | Fixed, with bug 144. |
 | [bug-142-rival-maps](bug-142-rival-maps.md) | Two maps had one version, or a lost map undid a recovery. | Heartbeats carry a digest, and the control group moves past a rival. | Fixed. |
-| [bug-143-table-numbers-can-meet](bug-143-table-numbers-can-meet.md) | A lost epoch and a new one can still give out one table number. | None yet. | Open. |
-| [bug-144-far-behind-at-an-epoch](bug-144-far-behind-at-an-epoch.md) | A replica that missed many elections before an epoch discards a correct copy. | None yet. | Open. |
+| [bug-143-table-numbers-can-meet](bug-143-table-numbers-can-meet.md) | A lost epoch and a new one could give out one table number. | An epoch reserves its numbers with every partition. | Fixed. |
+| [bug-144-far-behind-at-an-epoch](bug-144-far-behind-at-an-epoch.md) | A replica that missed many elections before an epoch discarded a correct copy. | Old terms are folded, and checkpoints keep the history. | Fixed. |
 | [bug-145-transfer-from-a-slow-disk](bug-145-transfer-from-a-slow-disk.md) | A snapshot from a slow disk started again and again. | A chunk is read once. | Fixed. |
 | [bug-146-old-copy-that-was-starting-over](bug-146-old-copy-that-was-starting-over.md) | A group went on although two of its disks were known to be old. | Such a replica counts as lost. | Fixed. |
 | [bug-151-escrow-convoy](bug-151-escrow-convoy.md) | Escrow adds near their floor all fell back to exclusive locks, and ran out of time. | They lock exclusively in one attempt of eight. | Fixed. |

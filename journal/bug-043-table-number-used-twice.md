@@ -10,7 +10,7 @@ histories skipped to the same number.
 **Fix.** The skip is longer by the epoch, which counts seconds, modulo 65,536. So the two histories start as many numbers
 apart as there were seconds between their epochs.
 
-**What is left.** This only makes it rare. The rest is [bug 143](bug-143-table-numbers-can-meet.md), which is open.
+**What is left.** This only makes it rare. The rest is [bug 143](bug-143-table-numbers-can-meet.md).
 
 **Test.** `a_new_table_has_no_rows_of_a_table_that_was_lost_with_an_earlier_epoch`, in `sim/tests/trust_disk.rs`.
 

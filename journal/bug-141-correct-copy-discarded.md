@@ -8,8 +8,8 @@ discarded its copy, although the leader's log had all of it.
 **Cause.** The leader's history has 64 terms, and later ones pushed out the term of that replica's last entry.
 
 **Fix.** The last epoch has at most 48 of the 64 while there are earlier terms to keep. A replica that was already further
-behind than that still discards its copy: that is [bug 144](bug-144-far-behind-at-an-epoch.md), which is open.
+behind than that still discarded its copy. The fix of [bug 144](bug-144-far-behind-at-an-epoch.md) has replaced this one.
 
-**Test.** `the_last_terms_before_a_gap_outlast_any_number_of_later_ones`, in `node/src/replica/term_history.rs`.
+**Test.** `a_replica_that_missed_many_elections_around_a_gap_can_be_verified`, in `node/src/replica/term_history.rs`.
 
 **Cost.** None.

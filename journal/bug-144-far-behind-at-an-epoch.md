@@ -1,15 +1,25 @@
-# Bug 144: a replica that was far behind at a new epoch discards a correct copy
+# Bug 144: a replica that was far behind at a new epoch discarded a correct copy
 
-**This bug is open. [Bug 141](bug-141-correct-copy-discarded.md) made it rarer.**
+**A term history folds its old terms into one that stands for them all, and a checkpoint carries the history.**
 
-**What it needs.** A replica is away during `trust-disk` or `recover`. It has missed over 16 elections before that, and about 64
-in all by the time it returns. Or the trusted log was cut behind its checkpoint, which loses the terms in between.
+**How it showed.** A replica was away during `trust-disk` or `recover`, and had missed about 64 elections. Or the trusted log was
+cut behind its checkpoint. The replica discarded its copy, with old events that only it had.
 
-**What happens.** The leader's history no longer has the term of that replica's last entry. So the replica cannot be verified,
-and it discards its copy and fetches the leader's. That has all its rows. Old events are lost only if no other replica has them.
+**Cause.** The leader's history no longer had the term of that replica's last entry, so the replica took itself to have diverged.
+A log that started again from its checkpoint, in `recover`, had no earlier term at all.
 
-**Why it is open.** A replica could keep a copy whose term was forgotten. But an epoch can begin twice, and the forgotten term
-may then be of the other history, so replicas would differ for good. A history without a bound would grow in every heartbeat.
+**Fix.** When an entry commits in its own term, the log has all that its epoch has committed in earlier terms. Only then are old
+terms removed, and the last of them stays with index 0, which says so. The uncommitted end of a trusted log is never folded, because
+another replica may have committed other entries in its place. From cluster version 3, a checkpoint holds the history, and a log
+that skips to its checkpoint takes it from there.
 
-**Test.** `a_replica_that_missed_many_elections_before_a_gap_can_be_verified`, in `node/src/replica/term_history.rs`. It shows
-the forgotten term, and not the discard.
+A folded term stands for what its own epoch committed. It cannot tell that from an entry of that term which only the leader of a
+lost epoch committed, to a replica that then never got that leader's first entry. That takes two trusted histories, over 60
+elections between their disks, and an append that ends at that very entry.
+
+**Test.** `a_replica_that_missed_many_elections_before_an_epoch_keeps_its_events` and
+`a_replica_keeps_its_events_though_the_trusted_log_was_cut_behind_its_checkpoint`, in `sim/tests/trust_disk.rs`. Both fail without
+the fix. `the_trusted_node_can_restart_while_the_others_start_over` needs a copy that cannot be verified, so it now runs at cluster
+version 2.
+
+**Cost.** A history has up to 64 terms for each epoch, where it had 64 in all. A checkpoint is longer by a few hundred bytes.

@@ -12,6 +12,7 @@ use kore_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::numbering::NUMBER_MAX;
 use crate::stream_change::check_change_stream;
 use crate::{
     ClusterMap, ClusterVersion, DiskId, GroupId, NodeState, NodeVersions, PlacementChange,
@@ -21,11 +22,7 @@ use crate::{
 /// Far more changes than are made while one caller is still retrying.
 const RECENT_TOKENS_MAX: usize = 1024;
 /// Keeps the map, which is sometimes sent whole, within a few megabytes.
-const NAMES_MAX: usize = 10_000;
-/// A version that is skipped to is a term, whose bits above these are its epoch, in seconds.
-const EPOCH_SHIFT: u32 = 20;
-/// The skip of IDs repeats after so many epochs, because there are only 2^29 IDs.
-const SKIP_PERIOD: u64 = 1 << 16;
+pub(crate) const NAMES_MAX: usize = 10_000;
 const NAME_NOT_YET_FREE: NotAttempted =
     NotAttempted::Busy { retry_after: Duration::from_millis(100) };
 
@@ -133,6 +130,12 @@ pub enum MetadataChange {
     RaiseClusterVersion(ClusterVersion),
     /// Takes the map past this version, which some node has of a map from a lost history.
     Supersede(u64),
+    /// Ends the poll that follows a new epoch, in which no partition knew a higher number of a
+    /// table or stream. Only the control group's leader proposes it.
+    ReserveNumbers {
+        poll: Collection,
+        highest: u32,
+    },
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -234,6 +237,7 @@ impl ClusterMap {
             }
             MetadataChange::AlterUser { name, change } => self.users.alter(name, change)?,
             MetadataChange::FreeName { of } => _ = self.dropping.remove(&of),
+            MetadataChange::ReserveNumbers { poll, highest } => self.reserve_numbers(poll, highest),
             MetadataChange::RecordLiveness(changes) => {
                 for (node, since) in changes {
                     self.members.entry(node).and_modify(|member| member.silent_since = since);
@@ -253,20 +257,6 @@ impl ClusterMap {
         }
         self.recent_tokens.push_back(proposal.token);
         Ok(())
-    }
-
-    /// Skips the versions, and the table and stream IDs, that lost changes may have given out. A
-    /// partition may still hold rows under such an ID.
-    ///
-    /// The lost changes may have skipped from this very map too, in an earlier epoch. So the skip is
-    /// one ID longer for each second by which the epoch is later.
-    pub fn skip_to_version(&mut self, version: u64) {
-        assert!(version > self.version, "versions only rise");
-        self.version = version;
-        self.last_name_id += NAMES_MAX as u32;
-        if self.cluster_version >= ClusterVersion::SAFE_RECOVERY {
-            self.last_name_id += ((version >> EPOCH_SHIFT) % SKIP_PERIOD) as u32;
-        }
     }
 
     /// Whether some partition may still serve a table or stream that had this name.
@@ -326,7 +316,7 @@ impl ClusterMap {
     /// Checks a new name, and gives it the next table or stream ID.
     fn allocate_name_id(&mut self, name: &Name, taken: bool) -> Result<u32, NotAttempted> {
         self.check_new_name(name, taken)?;
-        let (next, highest) = (self.last_name_id as usize + 1, changes::FIRST_ID as usize - 1);
+        let (next, highest) = (self.last_name_id as usize + 1, NUMBER_MAX as usize);
         limits::at_most("the next ID of a table or stream", next, highest)?;
         self.last_name_id += 1;
         Ok(self.last_name_id)
@@ -338,6 +328,9 @@ impl ClusterMap {
             return Err(Invalid::AlreadyExists(name.clone()).into());
         }
         if self.is_dropping(name) {
+            return Err(NAME_NOT_YET_FREE);
+        }
+        if self.is_reserving_numbers() {
             return Err(NAME_NOT_YET_FREE);
         }
         let names =

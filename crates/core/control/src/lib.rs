@@ -10,6 +10,7 @@ mod admission;
 mod change;
 mod map;
 mod membership;
+mod numbering;
 mod placement;
 mod planner;
 mod recovery;

@@ -35,11 +35,13 @@ impl ClusterVersion {
     pub const REJOINING: Self = Self(3);
     /// The settings of all topics together are bounded.
     pub const BOUNDED_CONFIGS: Self = Self(3);
-    /// A recovery gives no partition to a silent node, the table numbers that an epoch skips depend
-    /// on that epoch, and the control group's log may supersede a rival map.
+    /// A recovery gives no partition to a silent node, an epoch reserves its table numbers with the
+    /// partitions, and the control group's log may supersede a rival map.
     pub const SAFE_RECOVERY: Self = Self(3);
     /// A node's write-ahead log may say which of its replicas are on probation.
     pub const MARK_SCOPES: Self = Self(3);
+    /// A partition's checkpoint may hold its term history.
+    pub const SAVED_TERMS: Self = Self(3);
     /// The highest version that this build can follow.
     pub const LATEST: Self = Self(3);
 }

@@ -354,19 +354,36 @@ fn partitions_that_can_never_be_complete_do_not_keep_others_at_one_replica() {
 /// The first of the two is lost, and the second goes on from the same map ten seconds later.
 #[test]
 fn two_epochs_that_follow_one_map_give_out_different_table_numbers() {
-    assert_ne!(first_table_of_epoch(1_800_000_000), first_table_of_epoch(1_800_000_010));
+    assert_ne!(first_table_of_epoch(1_800_000_000, 0), first_table_of_epoch(1_800_000_010, 0));
 }
 
+/// Both skip as many numbers, but a partition has logged the reservation of the first.
 #[test]
-#[should_panic(expected = "known issue 143")]
 fn two_epochs_that_are_18_hours_apart_give_out_different_table_numbers() {
-    let [lost, kept] = [0, 65_536].map(|later| first_table_of_epoch(1_800_000_000 + later));
-    assert_ne!(lost, kept, "known issue 143");
+    let lost = first_table_of_epoch(1_800_000_000, 0);
+    let kept = first_table_of_epoch(1_800_000_000 + 65_536, lost.0 - 1);
+    assert!(kept.0 >= lost.0 + 10_000, "the lost epoch may have made 10,000 tables");
 }
 
-fn first_table_of_epoch(epoch: u64) -> TableId {
+/// An ID beyond the last would be taken for that of a table with a change stream, or of Kore's own.
+#[test]
+fn a_skip_never_passes_the_last_table_number() {
+    let mut map = cluster(3);
+    map.last_name_id = (1 << 29) - 5;
+    map.skip_to_version(1_800_000_000 << 20);
+    assert!(map.last_name_id < 1 << 29 && map.dropping.is_empty());
+}
+
+/// `highest` is the highest number that the partitions know.
+fn first_table_of_epoch(epoch: u64, highest: u32) -> TableId {
     let mut map = cluster(3);
     map.skip_to_version(epoch << 20);
-    apply(&mut map, MetadataChange::CreateTable { name: "orders".into() }).unwrap();
+    let create = MetadataChange::CreateTable { name: "orders".into() };
+    for _round in 0..2 {
+        assert!(matches!(apply(&mut map, create.clone()), Err(NotAttempted::Busy { .. })));
+        let change = map.change_after_drop(*map.dropping.keys().next().unwrap(), highest);
+        apply(&mut map, change).unwrap();
+    }
+    apply(&mut map, create).unwrap();
     map.catalog.tables["orders"]
 }

@@ -9,7 +9,7 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 
-use crate::{Catalog, Event, Header, Name, StreamId, TableId, Timestamp, Version};
+use crate::{Catalog, Collection, Event, Header, Name, StreamId, TableId, Timestamp, Version};
 
 /// The header that says what happened: `put`, `delete` or `expire`.
 pub const OPERATION: &str = "kore.op";
@@ -81,6 +81,16 @@ impl StreamId {
     /// Its place in the order in which tables and streams were created.
     pub fn number(self) -> u32 {
         number(self.0)
+    }
+}
+
+impl Collection {
+    /// Its place in the order in which tables and streams were created.
+    pub fn number(self) -> u32 {
+        match self {
+            Self::Table(id) => id.number(),
+            Self::Stream(id) => id.number(),
+        }
     }
 }
 

@@ -34,8 +34,9 @@ pub(crate) enum PeerMessage {
     Heartbeat(Box<NodeHeartbeat>),
     /// A newer cluster map, between system workers.
     Map(Arc<ClusterMap>),
-    /// Tells the control group that the partition's log has the drops of these tables and streams.
-    Dropped(PartitionId, Vec<Collection>),
+    /// Tells the control group that the partition's log has the drops of these tables and streams,
+    /// and the highest number of any that the partition knows.
+    Dropped(PartitionId, Vec<Collection>, u32),
     /// Tells every other node that the sender is near this limit, or is no longer near any.
     PressureReport(Pressure),
     /// The failure detector's probe of a peer whose heartbeat is late.

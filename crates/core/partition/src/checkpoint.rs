@@ -44,6 +44,7 @@ pub(crate) enum Item<'a> {
     Expired(TableId, Expiry),
     Membership(#[serde(with = "serde_bytes")] &'a [u8]),
     Timeline(Timeline),
+    TermHistory(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// The last item of a checkpoint: its log position, and the state that is too small to track as
@@ -175,6 +176,9 @@ impl Partition {
         if !self.membership.is_empty() {
             slice.push(&Item::Membership(&self.membership));
         }
+        if !self.term_history.is_empty() {
+            slice.push(&Item::TermHistory(&self.term_history));
+        }
         let timeline = self.timeline.map(Item::Timeline);
         for item in intents.chain(locks).chain(records).chain(timeline).chain([end]) {
             slice.push(&item);
@@ -215,6 +219,7 @@ impl CheckpointLoader {
                 }
                 Item::TxnRecord(attempt, record) => _ = self.records.insert(attempt, record),
                 Item::Membership(entry) => self.partition.set_membership(entry),
+                Item::TermHistory(history) => self.partition.set_term_history(history.into()),
                 Item::Timeline(timeline) => self.partition.timeline = Some(timeline),
                 Item::End(end) => self.load_end(end),
             }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hashbrown::HashMap;
+use kore_model::changes::FIRST_ID;
 use kore_model::{Event, LogIndex, Offset, PartitionId, Row, StreamId, TableId, Term, Timestamp};
 
 use crate::changes::PendingChanges;
@@ -42,6 +43,8 @@ pub struct Partition {
     pub(crate) records: Unordered<HashMap<Attempt, TxnRecord>>,
     /// See [`Self::membership`].
     pub(crate) membership: Vec<u8>,
+    /// See [`Self::term_history`].
+    pub(crate) term_history: Vec<u8>,
     pub(crate) changes: PendingChanges,
     pub(crate) tears: TearDetector,
 }
@@ -80,6 +83,7 @@ impl Partition {
             wake_candidates: BTreeSet::new(),
             records: Unordered::default(),
             membership: Vec::new(),
+            term_history: Vec::new(),
             changes: PendingChanges::default(),
             tears: TearDetector::default(),
         }
@@ -107,6 +111,16 @@ impl Partition {
 
     pub fn set_membership(&mut self, entry: &[u8]) {
         self.membership = entry.into();
+    }
+
+    /// Where the log's earlier terms ended, or no bytes. Like the membership, it is kept only for a
+    /// replica that must restart from a checkpoint alone.
+    pub fn term_history(&self) -> &[u8] {
+        &self.term_history
+    }
+
+    pub fn set_term_history(&mut self, history: Vec<u8>) {
+        self.term_history = history;
     }
 
     /// The last position given out. Every later intent gets a higher one.
@@ -166,6 +180,16 @@ impl Partition {
     /// Whether the log has had a [`crate::PartitionCommand::Drop`] for it, so that no later batch can use it.
     pub fn has_dropped(&self, collection: Collection) -> bool {
         self.dropped.contains(&collection)
+    }
+
+    /// The highest number of a user's table or stream that holds something here, has an intent, or
+    /// has been dropped.
+    pub fn highest_number(&self) -> u32 {
+        let mut known: Vec<_> = self.collections().chain(self.dropped.iter().copied()).collect();
+        for intent in self.intents.all.values() {
+            known.extend(intent.sub_batch.open().parts().map(|(_, part)| part.collection()));
+        }
+        known.into_iter().map(Collection::number).filter(|&it| it < FIRST_ID).max().unwrap_or(0)
     }
 
     /// The size of the rows and request IDs, which is about that of a full checkpoint.

@@ -40,6 +40,7 @@ impl Partition {
     pub fn into_restored(mut self) -> Self {
         self.index = RESTORED_INDEX;
         self.membership.clear();
+        self.term_history.clear();
         self.start_full_checkpoint();
         self
     }

@@ -239,6 +239,7 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             | MetadataChange::FreeName { .. }
             | MetadataChange::Restore(_)
             | MetadataChange::Supersede(_)
+            | MetadataChange::ReserveNumbers { .. }
             | MetadataChange::SetAddress { .. }
             | MetadataChange::RecordLiveness(_)
             | MetadataChange::StartMoves(_)

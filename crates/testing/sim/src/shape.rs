@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_control::ClusterSettings;
+use kore_control::{ClusterSettings, ClusterVersion};
 use kore_node::TICK;
 
 use crate::HostId;
@@ -13,6 +13,7 @@ use crate::workload::FOR_EVER;
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
     pub settings: ClusterSettings,
+    pub cluster_version: ClusterVersion,
     /// How many nodes bootstrap the cluster. The others join, and partitions are placed once they
     /// have.
     pub initial_nodes: u32,
@@ -60,6 +61,7 @@ impl Shape {
                 id_window: FOR_EVER,
                 ..ClusterSettings::default()
             },
+            cluster_version: ClusterVersion::LATEST,
             initial_nodes: nodes,
             clients: 1,
             tick: TICK,

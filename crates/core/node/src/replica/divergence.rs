@@ -22,7 +22,7 @@
 use std::cmp::Ordering;
 
 use kore_model::{LogIndex, NodeId, Term};
-use kore_partition::{RESTORED_INDEX, first_term, rare};
+use kore_partition::{Partition, RESTORED_INDEX, first_term, rare};
 use raft::eraftpb::HardState;
 use raft::{INVALID_ID, StateRole};
 use serde::{Deserialize, Serialize};
@@ -72,10 +72,19 @@ impl RaftGroup {
         self.state_log_id = log_id;
     }
 
-    /// Records the membership of a checkpoint that has just been loaded. `entry` is the payload of
-    /// its last membership entry, and is empty if it has none.
-    pub fn set_state_membership(&mut self, entry: &[u8]) {
-        self.state_membership = postcard::from_bytes(entry).ok();
+    /// Records the membership and the term history of a checkpoint that has just been loaded. They
+    /// are needed if the log turns out to end before it.
+    pub fn note_loaded_state(&mut self, partition: &Partition) {
+        self.state_membership = postcard::from_bytes(partition.membership()).ok();
+        self.state_history = postcard::from_bytes(partition.term_history()).unwrap_or_default();
+    }
+
+    /// The term history up to the state's last entry, for its checkpoints. It is `None` if our log
+    /// has yet to reach that entry.
+    pub fn history_for_state(&self) -> Option<Vec<u8>> {
+        let (history, state) = (&self.raft.store().term_history, self.state_log_id);
+        let encode = || postcard::to_stdvec(&history.up_to(state)).expect("memory has no limit");
+        (state.index <= self.applied() && history.contains(state)).then(encode)
     }
 
     /// Whether we are a voter, by our log and by any checkpoint that is ahead of it. Such a
@@ -146,9 +155,6 @@ impl RaftGroup {
             return epoch(entry.term) == 0;
         }
         match entry.term.cmp(&log_id.term) {
-            Ordering::Less if ours.may_have_forgotten(entry.term) => {
-                !ours.gaps().iter().any(|gap| gap.contains(entry))
-            }
             Ordering::Less => ours.contains(entry),
             // Our log may be behind the checkpoint, but a leader has told us of every term that our
             // log can come to hold.
@@ -267,6 +273,7 @@ impl RaftGroup {
             && !self.has_diverged()
         {
             let mut meta = SnapshotMeta { applied: state, ..self.raft.store().snapshot_meta() };
+            meta.term_history.merge(&self.state_history);
             meta.term_history.note(state);
             meta.membership = self.state_membership.clone().unwrap_or(meta.membership);
             if self.commit_covered_entries(&meta) && meta.membership.has_voter(cx.id()) {

@@ -197,9 +197,10 @@ impl LogStorage {
         self.hard_state = hard_state;
     }
 
-    pub(super) fn note_applied(&mut self, log_id: LogId) {
+    /// Returns whether the entry is the first of its term.
+    pub(super) fn note_applied(&mut self, log_id: LogId) -> bool {
         self.applied = log_id.index;
-        self.term_history.note(log_id);
+        self.term_history.note(log_id)
     }
 
     /// Takes the oldest entry out of memory, unless its index is greater than `index`.
@@ -230,9 +231,7 @@ impl LogStorage {
     pub(super) fn restore_meta(&mut self, meta: SnapshotMeta) {
         let index = meta.applied.index;
         (self.applied, self.state) = (self.applied.max(index), meta.state);
-        for log_id in meta.term_history.last_entries() {
-            self.term_history.note(log_id);
-        }
+        self.term_history.merge(&meta.term_history);
         if index >= self.membership_since.index {
             (self.membership, self.membership_since) = (Some(meta.membership), meta.applied);
         }

@@ -68,6 +68,7 @@ pub(crate) use self::truncation::TruncationPoint;
 use self::membership::Membership;
 use self::persistence::PendingSync;
 use self::read_index::ReadIndexState;
+use self::term_history::TermHistory;
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
@@ -110,8 +111,9 @@ pub(crate) struct RaftGroup {
     restoring_peers: BTreeMap<NodeId, RestoringPeer>,
     /// The last entry in the group's state. See [`Self::set_state_log_id`].
     state_log_id: LogId,
-    /// The membership in the group's state. See [`Self::set_state_membership`].
+    /// The membership and the term history in the group's state. See [`Self::note_loaded_state`].
     state_membership: Option<Membership>,
+    state_history: TermHistory,
     /// Set once our committed entries are found to differ from a leader's log.
     diverged: Option<EpochGap>,
     /// See [`Self::apply_only_synced`].
@@ -204,6 +206,7 @@ impl RaftGroup {
             restoring_peers: BTreeMap::new(),
             state_log_id: LogId::default(),
             state_membership: None,
+            state_history: TermHistory::default(),
             diverged: None,
             applies_only_synced: false,
             checkpoint_index: checkpoint_index.0,
@@ -356,7 +359,9 @@ impl RaftGroup {
                 let chunk = self.write_hard_state(self.raft.hard_state(), cx);
                 self.keep_old_membership(old, chunk);
             }
-            self.raft.mut_store().note_applied(LogId { term, index });
+            if self.raft.mut_store().note_applied(LogId { term, index }) && term == self.raft.term {
+                self.raft.mut_store().term_history.fold(term);
+            }
         }
         self.report_applied();
         Some(CommittedEntries {

@@ -26,7 +26,6 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::divergence::epoch;
-use super::term_history::TermHistory;
 use super::{
     LogEntry, LogId, LogStorage, Membership, Message, RaftGroup, Salvage, SnapshotMeta,
     TruncationPoint, raft_internals,
@@ -111,7 +110,7 @@ impl RaftGroup {
         rare!("a survivor started its log again from its state");
         let founders = &cx.state.map.placement(self.group).expect("the group is placed").founders;
         let membership = self.state_membership.clone().unwrap_or_else(|| Membership::of(founders));
-        let (base, mut term_history) = (self.state_log_id, TermHistory::default());
+        let (base, mut term_history) = (self.state_log_id, self.state_history.clone());
         if base.index > 0 {
             term_history.note(base);
         }

@@ -3,53 +3,86 @@
 //! It tells a follower how much of its log is committed, when the leader has truncated that part of
 //! its own. One leader wrote all the entries of a term, in order. So if one of them is committed,
 //! so is every earlier entry of that term, in whichever log it is found.
+//!
+//! It also tells a replica whether a later epoch's log has all that it committed. So old terms are
+//! not just dropped, but *folded* into one. That is done only when an entry has been committed in
+//! its own term. By Leader Completeness, the log then has every entry that the same epoch has
+//! committed in an earlier term.
 
 use std::collections::BTreeMap;
 
 use kore_model::Term;
+use kore_partition::first_term;
 use serde::{Deserialize, Serialize};
 
 use super::LogId;
 use super::divergence::{EpochGap, epoch};
 
-/// How many terms are kept. A follower that has missed more than this learns nothing from them.
+/// How many terms of an epoch are kept. A follower that has missed more than this cannot learn from
+/// them how much of its log is committed.
 const TERMS_MAX: usize = 64;
-/// The last epoch has at most so many of them while there are earlier ones to keep. A replica that
-/// has been away since before that epoch needs those, or it must discard a correct copy.
-const LAST_EPOCH_TERMS_MAX: usize = 48;
+/// In place of an index: the log has all that was committed of this term, and of the earlier ones of
+/// its epoch.
+const FOLDED: u64 = 0;
 
-/// For each of the latest terms, the index of its last entry that is known to be committed.
+/// For each of the latest terms of each epoch, the index of its last entry that is known to be
+/// committed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TermHistory(BTreeMap<u64, u64>);
 
 impl TermHistory {
-    pub fn note(&mut self, committed: LogId) {
-        let last = self.0.entry(committed.term).or_default();
-        *last = committed.index.max(*last);
-        if self.0.len() > TERMS_MAX {
-            self.forget_oldest();
+    /// Returns whether the entry's term is new.
+    pub fn note(&mut self, LogId { term, index }: LogId) -> bool {
+        let terms = self.0.len();
+        let last = self.0.entry(term).or_insert(index);
+        *last = if *last == FOLDED || index == FOLDED { FOLDED } else { index.max(*last) };
+        self.0.len() > terms
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.last_entries().for_each(|entry| _ = self.note(entry));
+    }
+
+    /// Folds the oldest terms of the epoch of `latest`, in which an entry of that very term has been
+    /// committed. The epoch's first term stays, because it marks a gap.
+    pub fn fold(&mut self, latest: u64) {
+        let terms = self.0.range(first_term(epoch(latest)).0..=latest);
+        let terms: Vec<_> = terms.map(|(&term, _)| term).collect();
+        if let Some(excess @ 1..) = terms.len().checked_sub(TERMS_MAX) {
+            terms[1..=excess].iter().for_each(|term| _ = self.0.remove(term));
+            self.0.insert(terms[excess + 1], FOLDED);
         }
+    }
+
+    /// The history as it was when this entry was the last.
+    pub fn up_to(&self, entry: LogId) -> Self {
+        let earlier = self.0.range(..entry.term).map(|(&term, &index)| (term, index));
+        Self(earlier.chain([(entry.term, entry.index)]).collect())
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    /// Whether the entry is known to be in the log. Index 0 counts as being in every log.
+    /// Whether this committed entry is known to be in the log. Index 0 counts as being in every log.
     pub fn contains(&self, entry: LogId) -> bool {
-        entry.index == 0 || self.0.get(&entry.term).is_some_and(|&last| entry.index <= last)
+        entry.index == 0
+            || self.0.get(&entry.term).is_some_and(|&last| entry.index <= last)
+            || self.has_folded(entry.term)
     }
 
-    /// Whether this term may have been dropped from the history to keep it short.
-    pub fn may_have_forgotten(&self, term: u64) -> bool {
-        self.0.len() >= TERMS_MAX && !self.0.contains_key(&term)
+    /// A term from before our first of its epoch belongs to another beginning of that epoch.
+    fn has_folded(&self, term: u64) -> bool {
+        let is_of_epoch = |&(&other, _): &(&u64, &u64)| epoch(other) == epoch(term);
+        let has_begun = self.0.range(..=term).next_back().filter(is_of_epoch).is_some();
+        (has_begun || epoch(term) == 0)
+            && self.0.range(term..).take_while(is_of_epoch).any(|(_, &index)| index == FOLDED)
     }
 
     /// The first term of the last epoch, if the log has had this entry since before that began.
     pub fn continues_from(&self, entry: LogId) -> Option<Term> {
         let gaps = self.gaps();
-        let is_kept = (self.contains(entry) || self.may_have_forgotten(entry.term))
-            && !gaps.iter().any(|gap| gap.contains(entry));
+        let is_kept = self.contains(entry) && !gaps.iter().any(|gap| gap.contains(entry));
         gaps.last().map(EpochGap::next_term).filter(|first| is_kept && entry.term < first.0)
     }
 
@@ -61,21 +94,7 @@ impl TermHistory {
         gaps.map(|(after, next)| EpochGap { after, next_term: next.term }).collect()
     }
 
-    /// Drops the oldest term that is not beside a gap. Those beside one are kept for ever, because
-    /// a diverged replica may return at any time.
-    fn forget_oldest(&mut self) {
-        let terms = || self.0.keys().copied();
-        let last = terms().next_back().map_or(0, epoch);
-        let is_crowded = terms().filter(|&term| epoch(term) == last).count() > LAST_EPOCH_TERMS_MAX;
-        let mut triples = std::iter::once(0).chain(terms()).zip(terms()).zip(terms().skip(1));
-        if let Some(((_, term), _)) = triples.find(|&((before, _), after)| {
-            epoch(before) == epoch(after) && (!is_crowded || epoch(after) == last)
-        }) {
-            self.0.remove(&term);
-        }
-    }
-
-    /// The last known entry of each term, oldest first.
+    /// The last known entry of each term, oldest first. A folded term has index 0.
     pub fn last_entries(&self) -> impl Iterator<Item = LogId> {
         self.0.iter().map(|(&term, &index)| LogId { term, index })
     }
@@ -85,36 +104,51 @@ impl TermHistory {
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_last_terms_before_a_gap_outlast_any_number_of_later_ones() {
-        let (mut term_history, next_term) = (TermHistory::default(), 1 << 40);
-        for (term, index) in (1..100).chain(next_term..next_term + 1000).zip(1..) {
-            term_history.note(LogId { term, index });
+    const NEXT_TERM: u64 = (1 << 40) + 7;
+
+    /// Each term has one entry, which is committed in that term.
+    fn history(terms: impl Iterator<Item = u64>) -> TermHistory {
+        let mut history = TermHistory::default();
+        for (term, index) in terms.zip(1..) {
+            history.note(LogId { term, index });
+            history.fold(term);
         }
-        assert!((84..100).all(|term| term_history.contains(LogId { term, index: term })));
+        history
     }
 
     /// A replica discards its copy unless the leader's history contains its last committed entry.
     #[test]
-    #[should_panic(expected = "known issue 144")]
-    fn a_replica_that_missed_many_elections_before_a_gap_can_be_verified() {
-        let (mut term_history, next_term) = (TermHistory::default(), 1 << 40);
-        for (term, index) in (1..100).chain([next_term]).zip(1..) {
-            term_history.note(LogId { term, index });
-        }
-        assert!(term_history.contains(LogId { term: 10, index: 10 }), "known issue 144");
+    fn a_replica_that_missed_many_elections_around_a_gap_can_be_verified() {
+        let history = history((1..1000).chain(NEXT_TERM..NEXT_TERM + 1000));
+        assert!((1..1000).all(|term| history.contains(LogId { term, index: term })));
+        assert!(history.contains(LogId { term: NEXT_TERM + 5, index: 1005 }));
+        let lost = [(998, 999), (999, 1000), (1000, 1000), (NEXT_TERM - 1, 1000)];
+        assert!(!lost.iter().any(|&(term, index)| history.contains(LogId { term, index })));
+    }
+
+    /// A trusted log ends with entries that never committed. Another replica may have committed an
+    /// entry of an earlier term in their place, as in figure 8 of the Raft paper.
+    #[test]
+    fn terms_that_only_a_later_epoch_has_committed_are_not_folded() {
+        let mut history = history(1..3);
+        (4..200).for_each(|term| _ = history.note(LogId { term, index: term - 1 }));
+        history.note(LogId { term: NEXT_TERM, index: 199 });
+        history.fold(NEXT_TERM);
+        assert!(!history.contains(LogId { term: 3, index: 3 }));
+    }
+
+    #[test]
+    fn a_merge_keeps_what_was_folded() {
+        let mut ours = history(1..39);
+        ours.merge(&history(1..101));
+        assert!(ours.has_folded(38) && !ours.has_folded(39));
     }
 
     #[test]
     fn a_gap_outlasts_any_number_of_later_terms() {
-        let (mut term_history, next_term) = (TermHistory::default(), 1 << 40);
-        for (term, index) in (1..100).chain(next_term..next_term + 100).zip(1..) {
-            term_history.note(LogId { term, index });
-        }
-        assert_eq!(
-            term_history.gaps(),
-            [EpochGap { after: LogId { term: 99, index: 99 }, next_term }]
-        );
-        assert_eq!(term_history.last_entries().count(), TERMS_MAX);
+        let history = history((1..100).chain(NEXT_TERM..NEXT_TERM + 100));
+        let after = LogId { term: 99, index: 99 };
+        assert_eq!(history.gaps(), [EpochGap { after, next_term: NEXT_TERM }]);
+        assert_eq!(history.last_entries().count(), 2 * TERMS_MAX);
     }
 }

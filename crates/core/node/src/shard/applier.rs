@@ -31,6 +31,8 @@ pub(super) struct Applier {
     /// See [`Self::adopt_epoch`].
     adopted: Option<Term>,
     is_epoch_unnamed: bool,
+    /// The term in which the state was last given its term history.
+    recorded_term: Term,
 }
 
 impl Applier {
@@ -43,6 +45,7 @@ impl Applier {
             truncated_epoch: 0,
             adopted: None,
             is_epoch_unnamed: false,
+            recorded_term: Term(0),
         }
     }
 
@@ -139,7 +142,7 @@ impl Applier {
     /// Drops the state, the backlog and the stored events.
     pub fn reset(&mut self, empty: Partition, effects: &mut Vec<Effect>) {
         self.drop_backlog_through(LogIndex::MAX);
-        (self.partition, self.adopted) = (empty, None);
+        (self.partition, self.adopted, self.recorded_term) = (empty, None, Term(0));
         self.truncate_events(effects);
         self.announce_epoch(Term(0), effects);
     }
@@ -182,6 +185,15 @@ impl Applier {
         if let Some(Term(epoch)) = self.is_epoch_unnamed.then(first).flatten() {
             self.is_epoch_unnamed = false;
             effects.push(Effect::EventsEpoch { partition: self.partition.id(), epoch });
+        }
+    }
+
+    /// Gives the state its term history once in each term, as soon as `history` knows it.
+    pub fn record_history(&mut self, history: impl FnOnce() -> Option<Vec<u8>>) {
+        let term = self.partition.term();
+        if let Some(history) = (self.recorded_term != term).then(history).flatten() {
+            self.recorded_term = term;
+            self.partition.set_term_history(history);
         }
     }
 

@@ -204,7 +204,7 @@ impl PartitionReplica {
             Some(partition) => {
                 rare!("a partition was restored from a peer");
                 self.transfer = None;
-                self.raft.set_state_membership(partition.membership());
+                self.raft.note_loaded_state(&partition);
                 self.applier.enter_term(partition.term(), cx.effects);
                 self.applier.replace(partition, cx.effects);
                 self.checkpoints.invalidate_file();

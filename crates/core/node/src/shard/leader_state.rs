@@ -239,8 +239,9 @@ impl LeaderState {
                 expire.into_iter().chain(dropped.chain(unlogged).map(PartitionCommand::Drop));
             self.actions.extend(commands.map(TxnAction::Propose));
             if !logged.is_empty() && self.drop_report_timer.is_due(now, DROP_REPORT_PERIOD) {
+                let highest = partition.highest_number();
                 for node in cx.replicas(GroupId::Control).to_vec() {
-                    let report = PeerMessage::Dropped(partition.id(), logged.clone());
+                    let report = PeerMessage::Dropped(partition.id(), logged.clone(), highest);
                     cx.send(node, GroupId::Control, report);
                 }
             }
@@ -385,11 +386,9 @@ fn is_from_future(plan: &BatchPlan, cx: &Context) -> bool {
 /// Whether the map shows the collection as dropped. An ID above the map's last is not dropped but
 /// new, and our map is behind.
 fn is_dropped(collection: Collection, map: &ClusterMap) -> bool {
-    let (number, is_named) = match collection {
-        Collection::Table(id) => {
-            (id.number(), map.catalog.tables.values().any(|table| *table == id))
-        }
-        Collection::Stream(id) => (id.number(), map.catalog.streams.values().any(|it| it.id == id)),
+    let is_named = match collection {
+        Collection::Table(id) => map.catalog.tables.values().any(|table| *table == id),
+        Collection::Stream(id) => map.catalog.streams.values().any(|it| it.id == id),
     };
-    number <= map.last_name_id && !is_named
+    collection.number() <= map.last_name_id && !is_named
 }

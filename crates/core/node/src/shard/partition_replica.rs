@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kore_commit::BatchPlan;
+use kore_control::ClusterVersion;
 use kore_model::{Instant, LogIndex, NodeId, NotAttempted, PartitionId};
 use kore_partition::{ApplyOutput, Partition, TimeBounds};
 
@@ -62,7 +63,7 @@ impl PartitionReplica {
         let id = applier.partition.id();
         let saved = checkpoint.map_or(LogIndex(0), |(index, _)| index);
         let mut raft = RaftGroup::new(id.into(), log, saved, cx);
-        raft.set_state_membership(applier.partition.membership());
+        raft.note_loaded_state(&applier.partition);
         raft.set_salvage(salvage);
         // Damage may have cost us the log that the backlog came from. If that were full, we would
         // take no entry, and no snapshot would come to empty it.
@@ -255,6 +256,9 @@ impl PartitionReplica {
             self.raft.set_state_log_id(self.applier.last_applied());
             let state = self.applier.last_applied();
             self.applier.name_epoch(|| self.raft.first_term_of_epoch(state), cx.effects);
+            if cx.state.map.cluster_version >= ClusterVersion::SAVED_TERMS {
+                self.applier.record_history(|| self.raft.history_for_state());
+            }
             let Some(ready) = self.raft.advance(cx) else { return };
             let now = cx.now.instant;
             if let Some((index, _)) = ready.snapshot {

@@ -37,7 +37,7 @@ impl PartitionReplica {
         } else if self.raft.is_at_rest() && !self.checkpoints.is_busy() {
             self.transfer = None;
             self.applier.drop_backlog_through(LogIndex::MAX);
-            self.raft.set_state_membership(self.applier.partition.membership());
+            self.raft.note_loaded_state(&self.applier.partition);
             self.raft.restart_log_at_state(cx);
         }
     }

@@ -1,7 +1,7 @@
 //! The node's replica of the control group, if it has one. That group's state is the cluster map,
 //! and its entries are changes to the map.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,8 +41,8 @@ pub(super) struct ControlReplica {
     pub salvage: Salvage,
     waiting: VecDeque<PendingChange>,
     /// For each table or stream that is being dropped, the partitions that are known to have logged
-    /// the drop.
-    drops: BTreeMap<Collection, BTreeSet<PartitionId>>,
+    /// the drop, each with the highest number that it knows.
+    drops: BTreeMap<Collection, BTreeMap<PartitionId, u32>>,
     /// The term and the version of the last [`MetadataChange::Restore`] that we proposed.
     restored: (Term, u64),
     /// The same for the last rival map that we proposed to supersede.
@@ -173,16 +173,18 @@ impl ControlReplica {
         &mut self,
         partition: PartitionId,
         drops: Vec<Collection>,
+        highest: u32,
         cx: &mut Context,
     ) {
         self.drops.retain(|of, _| self.map.dropping.contains_key(of));
         let Some(replica) = &mut self.replica else { return };
         for of in drops.into_iter().filter(|of| self.map.dropping.contains_key(of)) {
             let logged = self.drops.entry(of).or_default();
-            logged.insert(partition);
+            logged.entry(partition).and_modify(|it| *it = highest.max(*it)).or_insert(highest);
             if logged.len() == self.map.partitions.len() && replica.can_propose() {
-                logged.clear();
-                let (token, change) = (cx.state.rng.random(), MetadataChange::FreeName { of });
+                let highest = std::mem::take(logged).into_values().fold(0, u32::max);
+                let (token, change) =
+                    (cx.state.rng.random(), self.map.change_after_drop(of, highest));
                 propose(replica, &MetadataProposal { token, change }, cx);
             }
         }
@@ -291,11 +293,12 @@ impl ControlReplica {
         }
         let mut map = self.map.clone();
         map.skip_to_version(term.0);
-        map.apply(proposal)?;
-        if map.version > term.0 {
+        let result = map.apply(proposal);
+        // A new table is refused until the partitions have answered, and only this map asks them.
+        if map.version > term.0 || (result.is_err() && map.is_reserving_numbers()) {
             self.map = map;
         }
-        Ok(())
+        result
     }
 
     /// Proposes the node's map, if we lead in a new epoch and that map is newer than the log's. A

@@ -430,8 +430,8 @@ impl SystemWorker {
             PeerMessage::Compaction(progress) => {
                 cx.effects.push(Effect::Compaction { from, progress })
             }
-            PeerMessage::Dropped(partition, drops) => {
-                self.control.count_drops(partition, drops, cx)
+            PeerMessage::Dropped(partition, drops, highest) => {
+                self.control.count_drops(partition, drops, highest, cx)
             }
             PeerMessage::PressureReport(pressure) => self.pressure.hear(from, pressure, cx),
             PeerMessage::Ping => cx.send(from, GroupId::Control, PeerMessage::Pong),

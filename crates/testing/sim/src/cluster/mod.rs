@@ -135,7 +135,8 @@ impl Cluster {
             .zip(addresses)
             .map(|(host, at)| ClusterMember::new(host.disk_id, at.to_string(), shape.rack(at)))
             .collect();
-        let map = ClusterMap::bootstrap(ClusterId(rng.bits()), shape.settings, disks);
+        let map = ClusterMap::bootstrap(ClusterId(rng.bits()), shape.settings, disks)
+            .founded_at(shape.cluster_version);
         for (host, (node, _)) in initial_nodes.iter_mut().zip(map.nodes()) {
             host.identity = Some((node, map.clone()));
         }

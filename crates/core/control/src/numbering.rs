@@ -1,0 +1,83 @@
+//! Keeps a new table or stream from getting a number that some partition knows from a lost history.
+//!
+//! Each epoch of the control group skips numbers, but no skip is sure to pass all that were lost. So
+//! no number is given out until two rounds are over. Each has every partition log the drop of an
+//! unused number, by the same means as any other drop.
+//!
+//! 1. In the *poll*, each partition reports the highest number that it knows.
+//! 2. The *reservation* is a number that is [`NAMES_MAX`] above all those. New numbers follow it.
+//!
+//! A name is freed only once every partition has logged its drop. So at most [`NAMES_MAX`] numbers
+//! have been given out above the highest that a partition has dropped. That makes a later poll
+//! pass even those of which the partition has only a mention, such as a consumer's offset.
+//!
+//! See `journal/bug-143-table-numbers-can-meet.md`.
+
+use kore_model::{Collection, Name, TableId, changes};
+
+use crate::change::NAMES_MAX;
+use crate::{ClusterMap, ClusterVersion, MetadataChange};
+
+/// What the two rounds are called in [`ClusterMap::dropping`]. No table can have such a name.
+const POLL: &str = "(poll)";
+const RESERVATION: &str = "(reservation)";
+/// A version that is skipped to is a term, whose bits above these are its epoch, in seconds.
+const EPOCH_SHIFT: u32 = 20;
+/// The skip of IDs repeats after so many epochs, because there are only 2^29 IDs.
+const SKIP_PERIOD: u64 = 1 << 16;
+pub(crate) const NUMBER_MAX: u32 = changes::FIRST_ID - 1;
+
+impl ClusterMap {
+    /// Skips the versions, and the table and stream IDs, that lost changes may have given out.
+    ///
+    /// The lost changes may have skipped from this very map too, in an earlier epoch, and only
+    /// replicas that are away may know of that. So the skip is one ID longer for each second by
+    /// which the epoch is later.
+    pub fn skip_to_version(&mut self, version: u64) {
+        assert!(version > self.version, "versions only rise");
+        self.version = version;
+        self.last_name_id += NAMES_MAX as u32;
+        if self.cluster_version >= ClusterVersion::SAFE_RECOVERY {
+            let seconds = ((version >> EPOCH_SHIFT) % SKIP_PERIOD) as u32;
+            self.begin_round(POLL, self.last_name_id + seconds);
+        }
+    }
+
+    /// Whether no table or stream can be made until every partition has answered.
+    pub fn is_reserving_numbers(&self) -> bool {
+        self.dropping.values().any(is_round)
+    }
+
+    /// The change that follows once every partition has logged this drop. `highest` is the highest
+    /// number that any of them knows.
+    pub fn change_after_drop(&self, of: Collection, highest: u32) -> MetadataChange {
+        match self.is_poll(of) {
+            true => MetadataChange::ReserveNumbers { poll: of, highest },
+            false => MetadataChange::FreeName { of },
+        }
+    }
+
+    pub(crate) fn reserve_numbers(&mut self, poll: Collection, highest: u32) {
+        if self.is_poll(poll) {
+            let known = highest.max(self.last_name_id);
+            self.begin_round(RESERVATION, known.saturating_add(NAMES_MAX as u32 + 1));
+        }
+    }
+
+    fn is_poll(&self, of: Collection) -> bool {
+        self.dropping.get(&of).is_some_and(|name| name == POLL)
+    }
+
+    /// Ends any round that is under way. None begins if the numbers have run out.
+    fn begin_round(&mut self, name: &str, number: u32) {
+        self.dropping.retain(|_, name| !is_round(name));
+        self.last_name_id = number.min(NUMBER_MAX);
+        if number < NUMBER_MAX {
+            self.dropping.insert(Collection::Table(TableId(number)), name.into());
+        }
+    }
+}
+
+fn is_round(name: &Name) -> bool {
+    name == POLL || name == RESERVATION
+}
