@@ -203,7 +203,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-049-removal-waits-for-the-dead](bug-049-removal-waits-for-the-dead.md) | `remove` of a control voter never ended. | The control group falls back to three voters. | Fixed. |
 | [bug-050-removed-by-its-checkpoint](bug-050-removed-by-its-checkpoint.md) | A trusted replica won every election, and stepped down at once. | It does not campaign. | Fixed. |
 | [bug-051-restart-soon-after-trust](bug-051-restart-soon-after-trust.md) | The trusted node waited again after one restart. | A log that was discarded on purpose is not a loss. | Fixed. |
-| [bug-052-gap-in-a-compacted-stream](bug-052-gap-in-a-compacted-stream.md) | DeleteRecords was refused, so the status stayed unhealthy. | The runbook sets a finite retention first. | Fixed. |
+| [bug-052-gap-in-a-compacted-stream](bug-052-gap-in-a-compacted-stream.md) | DeleteRecords was refused, so the status stayed unhealthy. | The runbook uses `kore stream trim`. | Fixed. |
 | [bug-053-recover-again-by-address](bug-053-recover-again-by-address.md) | After the fence, the same command failed with "no node at". | It also looks among the lost nodes. | Fixed. |
 | [bug-054-copy-outlives-its-id](bug-054-copy-outlives-its-id.md) | One request with a short-lived chosen ID was applied twice. | No copy is sent that could outlive the ID. | Fixed. |
 | [bug-055-commit-after-too-old](bug-055-commit-after-too-old.md) | A batch committed after a cancel had said that it never would. | "Too old" waits for a copy that has voted. | Fixed. |
@@ -261,8 +261,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-107-late-reset](bug-107-late-reset.md) | A late copy of a group's reset could be applied again. | Only one copy can run. | Fixed. |
 | [bug-108-go-fast-clock](bug-108-go-fast-clock.md) | Go did not retry after `id_from_future`. | It follows the rule of the other libraries. | Fixed. |
 | [bug-109-races-in-the-rigs](bug-109-races-in-the-rigs.md) | Three races in the test rigs failed runs by chance. | Each is closed. | Fixed. |
-| [bug-110-forged-behind-a-lost-header](bug-110-forged-behind-a-lost-header.md) | A forged record batch counts as events if the header around it is lost. | It needs a new format. | Open. |
-| [bug-111-unnamed-gaps](bug-111-unnamed-gaps.md) | Consumers stopped at events that no replica had, and nothing named the offsets. | `kore stream gaps` and `kore stream trim`. | Fixed. |
+| [bug-110-forged-behind-a-lost-header](bug-110-forged-behind-a-lost-header.md) | A forged record batch counted as events if the header around it was lost. | Each segment has a salt. | Fixed. |
+| [bug-111-unnamed-gaps](bug-111-unnamed-gaps.md) | Consumers stopped at events that no replica had, and nothing named the offsets. | The status lists them, and `kore stream trim` passes them. | Fixed. |
+| [bug-260-unclean-replica-after-a-purge](bug-260-unclean-replica-after-a-purge.md) | A new replica served a key whose tombstone its peers had purged. | Serve only what is clean to the peers' purge. | Fixed. |
+| [bug-261-gaps-took-in-readable-events](bug-261-gaps-took-in-readable-events.md) | The list of gaps reached to the end of a damaged segment. | Leave out what can be salvaged. | Fixed. |
 | [bug-120-late-retry-offset](bug-120-late-retry-offset.md) | A late Kafka retry got a negative offset. | The partition keeps the last five offsets. | Fixed. |
 | [bug-130-copy-from-before-trust](bug-130-copy-from-before-trust.md) | A copy from a clean stop could undo what a later process wrote. | The record of a clean stop no longer shows that a disk is complete. | Fixed. |
 | [bug-131-old-id-with-few-clocks](bug-131-old-id-with-few-clocks.md) | An old ID was run after a reboot, while most clocks were unheard. | If no majority of the wall clocks is heard, those that are heard bound a stop of up to 30 s for request IDs. | Fixed. |

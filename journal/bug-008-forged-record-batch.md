@@ -9,4 +9,6 @@ The damaged header has two fields that each say where the next record batch begi
 the checksum, which covers only the count, says which. What was found before that place is dropped.
 
 The test is `no_flipped_bit_makes_events_of_a_record_batch_at_the_very_end_of_another`, in `kore-storage`, which tries every bit. The fix costs nothing.
-If the whole header is lost, [the forgery still passes](bug-110-forged-behind-a-lost-header.md).
+If the whole header is lost, [the segment's salt](bug-110-forged-behind-a-lost-header.md) tells them apart.
+
+**Review.** An independent review tried damage of every extent, and recovery after a torn write. What it found is fixed with bug 110.

@@ -43,8 +43,8 @@ read first, and if neither copy can be read the node stops there.
    with most bad sectors among small events. Not built.
 3. **Search for the next record batch.** Chosen. The checksum does not cover the first offset, and a
    value may itself be a record batch, so a find must lead without a gap to the end that the index
-   gives. What remains possible: a producer ends its own record batch with a forged one, damage destroys
-   that very record batch's header ([bug 110](bug-110-forged-behind-a-lost-header.md)), and a reader asks for an offset inside it before it is repaired.
+   gives. A producer can end its own record batch with a forged one, so a find must also have
+   [the segment's salt](bug-110-forged-behind-a-lost-header.md).
 
 The first version looped for ever in the scrub, which asks from inside the hole before a segment. The
 existing tests hung, and showed it.

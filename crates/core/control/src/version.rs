@@ -42,6 +42,8 @@ impl ClusterVersion {
     pub const MARK_SCOPES: Self = Self(3);
     /// A partition's checkpoint may hold its term history.
     pub const SAVED_TERMS: Self = Self(3);
+    /// An event segment may have a salt.
+    pub const SALTED_SEGMENTS: Self = Self(3);
     /// The highest version that this build can follow.
     pub const LATEST: Self = Self(3);
 }

@@ -25,6 +25,7 @@ use crate::DecodeError;
 
 const FORMAT: u8 = 2;
 const LENGTH_ENDS: usize = 12;
+const FORMAT_AT: usize = 16;
 const CHECKSUM_STARTS: usize = 17;
 const CHECKSUM_ENDS: usize = 21;
 
@@ -61,6 +62,9 @@ pub struct Compacted {
 impl RecordBatch {
     pub const HEADER_BYTES: usize = 61;
 
+    /// Kore gives record batches no leader epoch, because every replica must serve the same bytes.
+    pub const NO_LEADER_EPOCH: i32 = -1;
+
     /// The most offsets that one record batch can cover.
     pub const SPAN_MAX: u64 = i32::MAX as u64;
 
@@ -81,6 +85,14 @@ impl RecordBatch {
 
     /// Reads the header at the start of `bytes`, without verifying the checksum.
     pub fn peek(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match Self::peek_with_leader_epoch(bytes)? {
+            (header, Self::NO_LEADER_EPOCH) => Ok(header),
+            _ => Err(DecodeError::Malformed("header")),
+        }
+    }
+
+    /// Like [`Self::peek`], but it accepts any leader epoch, and returns that too.
+    pub fn peek_with_leader_epoch(bytes: &[u8]) -> Result<(Self, i32), DecodeError> {
         let mut header = bytes.get(..Self::HEADER_BYTES).ok_or(DecodeError::Truncated)?;
         let (first, rest) = (header.get_i64(), header.get_i32());
         let (leader_epoch, format) = (header.get_i32(), header.get_u8());
@@ -106,18 +118,30 @@ impl RecordBatch {
         let least = if compacted.is_some() { 0 } else { span };
         let counted =
             (1..=Self::SPAN_MAX as i64).contains(&span) && (least..=span).contains(&count.into());
-        if first < 0 || len < Self::HEADER_BYTES || leader_epoch != -1 || !counted {
+        if first < 0 || len < Self::HEADER_BYTES || !counted {
             return Err(DecodeError::Malformed("header"));
         }
         let (first, span, count) = (Offset(first as u64), span as u32, count as u32);
-        Ok(Self { first, span, count, time, max_timestamp, len, compacted })
+        Ok((Self { first, span, count, time, max_timestamp, len, compacted }, leader_epoch))
     }
 
-    /// The bytes and the offsets that a header claims, however damaged the rest of it is.
-    pub fn stated_size(bytes: &[u8]) -> Option<(usize, u64)> {
+    /// Overwrites the leader epoch of the header at the start of `bytes`. No checksum covers it.
+    pub fn set_leader_epoch(bytes: &mut [u8], leader_epoch: i32) {
+        bytes[LENGTH_ENDS..FORMAT_AT].copy_from_slice(&leader_epoch.to_be_bytes());
+    }
+
+    /// The size that a damaged header states, if the fields around that one are intact: the format,
+    /// and the first offset, which should be `first`.
+    pub fn stated_len(bytes: &[u8], first: Offset) -> Option<usize> {
+        let mut header = bytes.get(..Self::HEADER_BYTES).filter(|it| it[FORMAT_AT] == FORMAT)?;
+        (header.get_u64() == first.0).then(|| header.get_u32() as usize + LENGTH_ENDS)
+    }
+
+    /// The span that a damaged header states, unless it counts no records, as a zeroed one does.
+    pub fn stated_span(bytes: &[u8]) -> Option<u64> {
         let header = bytes.get(..Self::HEADER_BYTES)?;
-        let (rest, last_delta) = ((&header[8..]).get_u32(), (&header[23..]).get_u32());
-        Some((rest as usize + LENGTH_ENDS, u64::from(last_delta) + 1))
+        let (last_delta, count) = ((&header[23..]).get_u32(), (&header[57..]).get_u32());
+        (count > 0).then(|| u64::from(last_delta) + 1)
     }
 
     /// Whether these bytes are one record batch by its checksum, whatever length its header claims.
@@ -142,7 +166,7 @@ impl RecordBatch {
         let mut header = &mut whole[..Self::HEADER_BYTES];
         header.put_u64(self.first.0);
         header.put_i32(rest);
-        header.put_i32(-1); // No leader epoch: every replica must hold the same bytes.
+        header.put_i32(Self::NO_LEADER_EPOCH);
         header.put_u8(FORMAT);
         header.put_u32(0);
         header.put_u16(0);

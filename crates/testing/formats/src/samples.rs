@@ -60,8 +60,11 @@ pub fn files() -> kore_storage::Result<Vec<String>> {
     kore_storage::identity::write(&*disk, b"identity")?;
     Checkpoints::open(disk.clone())?.save(partition, true, &[Bytes::from("block")], true)?;
     let events = EventStore::open(disk.clone(), EventStoreConfig::default())?;
-    events.append(stream, partition, Offset(0), Timestamp(1), &[Event::new("key", "value")])?;
-    events.sync(stream, partition)?;
+    for (stream, salt) in [(stream, None), (StreamId(2), Some(7))] {
+        events.set_salt(salt);
+        events.append(stream, partition, Offset(0), Timestamp(1), &[Event::new("key", "value")])?;
+        events.sync(stream, partition)?;
+    }
 
     let mut paths = vec!["identity".to_owned()];
     for directory in ["wal", "checkpoints", "events"] {

@@ -47,6 +47,7 @@ fn fill() -> Result<MemoryDisk> {
     identity::write(&*disk, b"who")?;
     let (mut wal, checkpoints) = (Wal::open(disk.clone(), WAL)?, Checkpoints::open(disk.clone())?);
     let events = EventStore::open(disk.clone(), EVENTS)?;
+    events.set_salt(Some(7));
     for round in 0..ROUNDS {
         let bytes = Bytes::from(vec![round as u8; 50 * round as usize]);
         wal.flush(&[bytes.clone(), "chunk".into()])?;

@@ -188,6 +188,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let events = EventStore::open(disk.clone(), EventStoreConfig::default())?;
     checkpoints.claim(map.cluster.0)?;
     events.claim(map.cluster.0)?;
+    version::choose_salt(&events, min_version);
     let node = Node::new(&config, map.clone(), events, checkpoints, security);
     let mut node = node.map_err(Error::Thread)?;
     node.network_delay = NetworkDelay::start(options.network_delay).map_err(Error::Thread)?;

@@ -6,8 +6,8 @@
 
 use std::sync::Arc;
 
-use kore_control::{MetadataChange, MetadataProposal, NodeVersions};
-use kore_storage::Disk;
+use kore_control::{ClusterVersion, MetadataChange, MetadataProposal, NodeVersions};
+use kore_storage::{Disk, EventStore};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -15,6 +15,12 @@ use tracing::{info, warn};
 use super::identity::Identity;
 use super::joining::{Backoff, propose};
 use crate::shared::node::Node;
+
+/// Gives new event segments a salt, if the directory's mark keeps out the releases that would take
+/// them for damaged.
+pub fn choose_salt(events: &EventStore, mark: ClusterVersion) {
+    events.set_salt((mark >= ClusterVersion::SALTED_SEGMENTS).then(rand::random));
+}
 
 /// Keeps the mark and the node's entry in the map right, for ever. A late report from an earlier
 /// process may undo ours.
@@ -31,6 +37,7 @@ pub async fn follow(node: Arc<Node>, disk: Arc<dyn Disk>, mut versions: NodeVers
                 Ok(()) => {
                     info!(version = %target, "marked the data directory with the cluster version");
                     versions.min = target;
+                    choose_salt(&node.events, target);
                     continue;
                 }
                 // The disk may be full. The node can serve on at the old version.

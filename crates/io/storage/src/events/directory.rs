@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use super::EventStoreConfig;
 use super::file_name::{DIRECTORY, EventFileName, FileId, PartitionLogId};
+use super::salt::Salt;
 use crate::{Disk, Error, Result, file_number};
 
 /// What partition logs share: the disk, the configuration, file serial numbers and the directory's
@@ -19,6 +20,8 @@ pub struct EventDirectory {
     pub config: EventStoreConfig,
     /// Damage that has been found and not yet reported, with at most one error for each segment.
     pub damage: Mutex<Vec<Error>>,
+    /// The salt of new segments.
+    pub salt: Mutex<Salt>,
     next_serial: AtomicU64,
     /// One of the files that it was opened with, for each of their tags.
     tagged: BTreeMap<u64, EventFileName>,
@@ -46,6 +49,7 @@ impl EventDirectory {
                 disk,
                 config,
                 damage: Mutex::default(),
+                salt: Salt::new(rand::random()).into(),
                 next_serial,
                 tagged: names
                     .iter()

@@ -68,10 +68,7 @@ impl EventStore {
         from: Offset,
         max_bytes: usize,
     ) -> Result<EventLookup<FetchedEvents>> {
-        match self.find(stream, partition) {
-            Some(log) => log.read_stored(from, max_bytes),
-            None => Ok(Ok(FetchedEvents::nothing(from))),
-        }
+        self.read_log(stream, partition, from, |log| log.read_stored(from, max_bytes))
     }
 }
 

@@ -193,8 +193,10 @@ impl PartitionLog {
             }
             let before = before.filter(|before| may_extend && before.accepts(batch, &limits));
             let is_new = before.is_none();
-            let new =
-                || EventSegment::new(self.directory.new_file_id(self.id, batch.first), batch.time);
+            let new = || {
+                let file_id = self.directory.new_file_id(self.id, batch.first);
+                EventSegment::new(file_id, batch.time, *self.directory.salt.lock())
+            };
             let mut segment = before.map_or_else(new, Arc::unwrap_or_clone);
             match segment.extend(&*self.directory.disk, &batches[..absent_count], &limits) {
                 // Continue in a new segment. The next sync or read of the old one finds the same

@@ -24,6 +24,7 @@ mod partition_log;
 mod purge;
 mod record_set;
 mod retention;
+mod salt;
 mod salvage;
 mod segment;
 mod segment_list;
@@ -43,6 +44,7 @@ use self::directory::EventDirectory;
 use self::file_name::PartitionLogId;
 use self::partition_log::PartitionLog;
 pub use self::retention::RetentionPlan;
+use self::salt::Salt;
 use self::segment::EventSegment;
 use self::tail::TailMemory;
 use crate::error::unless_full;
@@ -142,6 +144,12 @@ impl EventStore {
         self.directory.claim(cluster)
     }
 
+    /// Replaces the random salt that new segments get. With `None` they get none, so that releases
+    /// before cluster version 3 can read them.
+    pub fn set_salt(&self, salt: Option<u32>) {
+        *self.directory.salt.lock() = salt.map_or(Salt::NONE, Salt::new);
+    }
+
     /// Appends events, which must follow those appended since the store was opened. Events that an
     /// earlier process already stored are skipped. The commit time must never fall.
     ///
@@ -233,10 +241,7 @@ impl EventStore {
         from: Offset,
         max_bytes: usize,
     ) -> Result<EventLookup<FetchedEvents>> {
-        match self.find(stream, partition) {
-            Some(log) => log.read(from, max_bytes),
-            None => Ok(Ok(FetchedEvents::nothing(from))),
-        }
+        self.read_log(stream, partition, from, |log| log.read(from, max_bytes))
     }
 
     /// Like [`Self::read`], but it copies no event and never blocks. It returns `None` if it needs
@@ -305,6 +310,13 @@ impl EventStore {
             log.holes().into_iter().map(move |offsets| Hole { stream, partition, offsets })
         };
         self.all_logs().into_iter().flat_map(holes_of).collect()
+    }
+
+    /// For each stream on the partition, the parts of its holes that are not in what is left of a
+    /// damaged segment. It may read the disk at length.
+    pub fn unreadable(&self, partition: PartitionId) -> Vec<(StreamId, Vec<Range<Offset>>)> {
+        let logs = self.all_logs().into_iter().filter(|log| log.id.partition == partition);
+        logs.map(|log| (log.id.stream, log.unreadable())).collect()
     }
 
     /// The hole at the log start offset, if there is one. Other replicas' retention may have
@@ -493,6 +505,17 @@ impl EventStore {
 
     fn find(&self, stream: StreamId, partition: PartitionId) -> Option<Arc<PartitionLog>> {
         self.logs.read().get(&PartitionLogId { stream, partition }).cloned()
+    }
+
+    /// A stream partition that has no log reads as empty.
+    fn read_log(
+        &self,
+        stream: StreamId,
+        partition: PartitionId,
+        from: Offset,
+        read: impl FnOnce(&PartitionLog) -> Result<EventLookup<FetchedEvents>>,
+    ) -> Result<EventLookup<FetchedEvents>> {
+        self.find(stream, partition).map_or(Ok(Ok(FetchedEvents::nothing(from))), |log| read(&log))
     }
 
     fn find_or_create(&self, stream: StreamId, partition: PartitionId) -> Arc<PartitionLog> {

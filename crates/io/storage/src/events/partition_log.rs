@@ -78,7 +78,6 @@ impl PartitionLog {
         let start_offset_file = start_offset_files.pop();
         directory.remove(start_offset_files)?;
         let start_offset = start_offset_file.map_or(Offset(0), |name| name.file_id().first);
-        let purge = PurgeState::new(!segments.is_empty()).into();
         let segment_list = SegmentList::new(segments);
         Ok(Self {
             id,
@@ -91,7 +90,7 @@ impl PartitionLog {
             unsynced_backfill: 0.into(),
             compaction_hold: None.into(),
             backup_holds: Mutex::default(),
-            purge,
+            purge: Mutex::default(),
         })
     }
 
@@ -146,6 +145,21 @@ impl PartitionLog {
         let segment_list = self.segment_list.lock();
         let gaps = segment_list.gaps(self.start_offset()..end);
         gaps.into_iter().flat_map(|gap| subtract(gap, unwritten.iter().cloned())).collect()
+    }
+
+    /// The parts of the holes that no quarantined segment can give either. It reads those segments.
+    pub fn unreadable(&self) -> Vec<Range<Offset>> {
+        let (quarantined, purged_to) = {
+            let segment_list = self.segment_list.lock();
+            (segment_list.quarantined().to_vec(), segment_list.purged_to())
+        };
+        let (disk, extent_bytes) = (&*self.directory.disk, self.directory.config.extent_bytes);
+        let mut readable: Vec<_> = quarantined
+            .iter()
+            .flat_map(|it| it.salvageable(disk, purged_to, extent_bytes))
+            .collect();
+        readable.sort_unstable_by_key(|it| it.start);
+        self.holes().into_iter().flat_map(|hole| subtract(hole, readable.iter().cloned())).collect()
     }
 
     /// Answers from memory, or returns `None` if the read needs the disk.

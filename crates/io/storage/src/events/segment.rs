@@ -16,11 +16,12 @@ use bytes::Bytes;
 use kore_model::{Offset, Timestamp};
 use kore_records::RecordBatch;
 
-use super::consistency::CompactedSegment;
+use super::consistency::{CompactedSegment, is_stale};
 use super::directory::EventDirectory;
 use super::file_name::{EventFileName, FileId, SegmentSummary};
 use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, SparseIndex};
 use super::record_set::RecordBatchRef;
+use super::salt::Salt;
 use super::salvage::{LocatedBatch, valid_batches};
 use crate::checksummed;
 use crate::error::unless_damaged;
@@ -49,6 +50,7 @@ struct OpenState {
     synced: usize,
     /// The commit time of its first event, or `None` if the segment was found at startup.
     first_commit_time: Option<Timestamp>,
+    salt: Salt,
 }
 
 /// The limits at which a new segment, or a new extent of the index, is started.
@@ -63,9 +65,9 @@ pub struct SegmentLimits {
 /// Writing.
 impl EventSegment {
     /// An empty segment. The first [`Self::extend`] creates its file.
-    pub fn new(file_id: FileId, time: Timestamp) -> Self {
-        let open =
-            OpenState { index: SparseIndex::default(), synced: 0, first_commit_time: Some(time) };
+    pub fn new(file_id: FileId, time: Timestamp, salt: Salt) -> Self {
+        let index = SparseIndex::default();
+        let open = OpenState { index, synced: 0, first_commit_time: Some(time), salt };
         let summary = SegmentSummary {
             end: file_id.first,
             last_commit_time: time,
@@ -91,18 +93,19 @@ impl EventSegment {
         let Some(file) = unless_damaged(disk.open(&path))? else { return Ok(None) };
         let mut index = salvage_index(&*file, file_id)?;
         let synced = index.0.len();
-        if unless_damaged(has_header(&*file, &path, file_id))? == Some(true) {
-            extend_index(&*file, file_id, &mut index, extent_bytes)?;
+        let salt = unless_damaged(read_header(&*file, &path, file_id))?.unwrap_or(Salt::LOST);
+        if salt != Salt::LOST {
+            extend_index(&*file, file_id, salt, &mut index, extent_bytes)?;
         }
         let Some(&Extent { end, last_commit_time, .. }) = index.0.last() else { return Ok(None) };
         let max_timestamp = index.0.iter().map(|it| it.max_timestamp).max().unwrap_or_default();
         let bytes = index.0.iter().map(|it| it.len as u64).sum();
-        let compacted = recover_compacted(&*file, &index)?;
+        let compacted = recover_compacted(&*file, &index, salt)?;
         let summary = SegmentSummary { end, last_commit_time, max_timestamp, bytes, compacted };
         Ok(Some(Self::opened(
             file_id,
             summary,
-            OpenState { index, synced, first_commit_time: None },
+            OpenState { index, synced, first_commit_time: None, salt },
         )))
     }
 
@@ -130,19 +133,22 @@ impl EventSegment {
     ) -> Result<usize> {
         let mut bytes = Vec::with_capacity(batches.iter().map(|it| it.bytes.len()).sum());
         let (start, mut count) = (self.next_write_position(), 0);
+        let salt = self.open.as_ref().expect("only an open segment is extended").salt;
         while let Some(RecordBatchRef { batch, bytes: more }) = batches.get(count)
             && self.accepts(batch, limits)
         {
             let open = self.open.as_mut().expect("only an open segment takes any");
-            open.index.push(start + bytes.len(), batch, open.synced, limits.extent_bytes);
+            let at = bytes.len();
+            open.index.push(start + at, batch, open.synced, limits.extent_bytes);
             self.summary = self.summary.with(batch);
             bytes.extend_from_slice(more);
+            salt.add(&mut bytes[at..]);
             count += 1;
         }
         let path = self.name().path();
         if start == BATCHES_AT {
             let file = disk.create(&path)?;
-            let written = file.write_at(0, &checksummed::encode(&encode_file_id(self.file_id)));
+            let written = file.write_at(0, &encode_header(self.file_id, salt));
             let written = written.and_then(|()| file.write_at(start as u64, &bytes));
             written.or_else(|error| disk.remove(&path).and(Err(error)))?;
         } else {
@@ -260,34 +266,71 @@ impl EventSegment {
         max_bytes: usize,
         extent_bytes: usize,
     ) -> Option<(Vec<Bytes>, Offset)> {
+        let (file, salt, index) = self.open_damaged(disk, from, extent_bytes)?;
+        let extents = index.covering(from, max_bytes);
+        let (start, end) = (extents.first()?.at, extents.last()?.after());
+        let (mut bytes, mut batches) = (file.salvage(start as u64, end - start).ok()?, Vec::new());
+        for extent in extents {
+            let skip = extent.at - start;
+            let valid = valid_batches(bytes.get(skip..).unwrap_or_default(), extent, salt);
+            batches.extend(valid.into_iter().map(|(at, batch)| (skip + at, batch)));
+        }
+        batches.iter().for_each(|&(at, _)| Salt::remove(&mut bytes[at..]));
+        Some(self.select(&bytes.into(), batches, from, max_bytes)).filter(|&(_, next)| next > from)
+    }
+
+    /// The offsets that [`Self::salvage`] can give, but for those that are stale by `purged_to`. It
+    /// reads the whole file.
+    pub fn salvageable(
+        &self,
+        disk: &dyn Disk,
+        purged_to: Offset,
+        extent_bytes: usize,
+    ) -> Vec<Range<Offset>> {
+        let (last, mut found) = (Offset(self.summary.end.0 - 1), Vec::<Range<Offset>>::new());
+        let Some((file, salt, index)) = self.open_damaged(disk, last, extent_bytes) else {
+            return found;
+        };
+        for extent in &index.0 {
+            let bytes = file.salvage(extent.at as u64, extent.len).unwrap_or_default();
+            let valid = valid_batches(&bytes, extent, salt).into_iter().map(|(_, batch)| batch);
+            for batch in valid.filter(|it| it.first <= last && !is_stale(it, purged_to)) {
+                let before = found.pop_if(|it| it.end == batch.first);
+                let start = before.map_or(batch.first, |it| it.start);
+                found.push(start..batch.end().min(self.summary.end));
+            }
+        }
+        found
+    }
+
+    /// Opens the file of a damaged segment. Its index is rebuilt if it does not reach to `from`.
+    fn open_damaged(
+        &self,
+        disk: &dyn Disk,
+        from: Offset,
+        extent_bytes: usize,
+    ) -> Option<(Box<dyn File>, Salt, Cow<'_, SparseIndex>)> {
         let path = self.name().path();
         let file = disk.open(&path).ok()?;
         file.disable_read_ahead();
         let stored = salvage_index(&*file, self.file_id).ok()?;
         // The index's checksums are seeded with the file ID, so a valid index identifies the file
         // even if the header is damaged.
-        if stored.0.is_empty() && !has_header(&*file, &path, self.file_id).ok()? {
+        let salt = read_header(&*file, &path, self.file_id).unwrap_or(Salt::LOST);
+        if stored.0.is_empty() && salt == Salt::LOST {
             return None;
         }
         let index = match &self.open {
-            Some(open) => &open.index,
-            None if stored.0.last().is_some_and(|last| from < last.end) => &stored,
-            None => self.rebuilt.get_or_init(|| {
-                let mut index = stored.clone();
+            Some(open) => Cow::Borrowed(&open.index),
+            None if stored.0.last().is_some_and(|last| from < last.end) => Cow::Owned(stored),
+            None => Cow::Borrowed(&**self.rebuilt.get_or_init(|| {
+                let mut index = stored;
                 // After an error the index keeps the entries that it had.
-                _ = extend_index(&*file, self.file_id, &mut index, extent_bytes);
+                _ = extend_index(&*file, self.file_id, salt, &mut index, extent_bytes);
                 index.into()
-            }),
+            })),
         };
-        let extents = index.covering(from, max_bytes);
-        let (start, end) = (extents.first()?.at, extents.last()?.after());
-        let bytes = Bytes::from(file.salvage(start as u64, end - start).ok()?);
-        let batches = extents.iter().flat_map(|extent| {
-            let skip = extent.at - start;
-            let valid = valid_batches(bytes.get(skip..).unwrap_or_default(), extent);
-            valid.into_iter().map(move |(at, batch)| (skip + at, batch))
-        });
-        Some(self.select(&bytes, batches, from, max_bytes)).filter(|&(_, next)| next > from)
+        Some((file, salt, index))
     }
 
     /// Slices out the record batches that a read returns, stopping at the first gap in offsets.
@@ -358,22 +401,21 @@ impl EventSegment {
         // With read-ahead the kernel would read megabytes at once, and the log's flushes would
         // queue behind them.
         file.disable_read_ahead();
-        if !has_header(&*file, &path, self.file_id)? {
-            return Err(self.damage(0));
-        }
+        let salt = read_header(&*file, &path, self.file_id)?;
         let index = match &self.open {
             Some(open) => Cow::Borrowed(&open.index),
             None => Cow::Owned(read_index(&*file, self.file_id)?),
         };
         let extents = choose(&index);
         let (first, last) = extents.first().zip(extents.last()).ok_or(self.damage(INDEX_AT))?;
-        let bytes = file.read(first.at as u64, last.after() - first.at)?;
+        let mut bytes = file.read(first.at as u64, last.after() - first.at)?;
         let mut batches = Vec::new();
         for extent in extents {
             let (mut at, mut next) = (extent.at - first.at, extent.first);
             while next < extent.end {
-                let batch = bytes.get(at..).and_then(|rest| verify(rest, next));
+                let batch = bytes.get(at..).and_then(|rest| salt.verify(rest, next));
                 let batch = batch.ok_or_else(|| self.damage(first.at + at))?;
+                Salt::remove(&mut bytes[at..]);
                 batches.push((at, batch));
                 (at, next) = (at + batch.len, batch.end());
             }
@@ -391,28 +433,30 @@ impl EventSegment {
 pub struct DraftSegment {
     directory: Arc<EventDirectory>,
     file_id: FileId,
+    salt: Salt,
     summary: SegmentSummary,
     index: SparseIndex,
 }
 
 impl DraftSegment {
     pub fn create(directory: &Arc<EventDirectory>, file_id: FileId) -> Result<Self> {
-        let summary = EventSegment::new(file_id, Timestamp(0)).summary;
-        let draft =
-            Self { directory: directory.clone(), file_id, summary, index: SparseIndex::default() };
+        let (salt, index) = (*directory.salt.lock(), SparseIndex::default());
+        let summary = EventSegment::new(file_id, Timestamp(0), salt).summary;
+        let draft = Self { directory: directory.clone(), file_id, salt, summary, index };
         let file = directory.disk.create(&draft.path())?;
-        file.write_at(0, &checksummed::encode(&encode_file_id(file_id))).map(|()| draft)
+        file.write_at(0, &encode_header(file_id, salt)).map(|()| draft)
     }
 
     /// Appends whole record batches, which must follow those that it has.
-    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+    pub fn append(&mut self, mut bytes: Vec<u8>) -> Result<()> {
         let (start, mut at) = (BATCHES_AT + self.summary.bytes as usize, 0);
         while let Ok(batch) = RecordBatch::peek(&bytes[at..]) {
             assert_eq!(batch.first, self.summary.end, "record batches are consecutive");
+            self.salt.add(&mut bytes[at..]);
             self.index.push(start + at, &batch, 0, self.directory.config.extent_bytes);
             (self.summary, at) = (self.summary.with(&batch), at + batch.len);
         }
-        self.directory.disk.open(&self.path())?.write_at(start as u64, bytes)
+        self.directory.disk.open(&self.path())?.write_at(start as u64, &bytes)
     }
 
     /// Writes the index, and syncs the file.
@@ -455,11 +499,15 @@ impl SegmentSummary {
 
 /// Finds out how an open segment was compacted. Only a backfill makes such a segment, so this
 /// seldom reads more than one extent.
-fn recover_compacted(file: &dyn File, index: &SparseIndex) -> Result<Option<CompactedSegment>> {
+fn recover_compacted(
+    file: &dyn File,
+    index: &SparseIndex,
+    salt: Salt,
+) -> Result<Option<CompactedSegment>> {
     let mut compacted = None;
     for extent in &index.0 {
         let bytes = file.salvage(extent.at as u64, extent.len)?;
-        for (_, batch) in valid_batches(&bytes, extent) {
+        for (_, batch) in valid_batches(&bytes, extent, salt) {
             compacted = CompactedSegment::with(compacted, &batch);
             if compacted.is_none() {
                 return Ok(None);
@@ -469,17 +517,22 @@ fn recover_compacted(file: &dyn File, index: &SparseIndex) -> Result<Option<Comp
     Ok(compacted)
 }
 
-/// The record batch at the start of `bytes`, if it is whole and begins at `first`.
-pub fn verify(bytes: &[u8], first: Offset) -> Option<RecordBatch> {
-    RecordBatch::verify(bytes).ok().filter(|batch| batch.first == first)
-}
-
 fn encode_file_id(file_id: FileId) -> Vec<u8> {
     postcard::to_io(&file_id, Vec::new()).expect("memory has no limit")
 }
 
-fn has_header(file: &dyn File, path: &str, file_id: FileId) -> Result<bool> {
-    Ok(checksummed::decode(path, &file.read(0, PAGE_BYTES)?)? == Some(&encode_file_id(file_id)))
+fn encode_header(file_id: FileId, salt: Salt) -> Vec<u8> {
+    let mut header = encode_file_id(file_id);
+    salt.encode(&mut header);
+    checksummed::encode(&header)
+}
+
+/// Checks that the header is that of this file, and returns its salt.
+fn read_header(file: &dyn File, path: &str, file_id: FileId) -> Result<Salt> {
+    let page = file.read(0, PAGE_BYTES)?;
+    let header = checksummed::decode(path, &page)?;
+    let rest = header.and_then(|it| it.strip_prefix(&encode_file_id(file_id)[..]));
+    rest.and_then(Salt::decode).ok_or_else(|| Error::Corrupt { path: path.into(), at: 0 })
 }
 
 fn read_index(file: &dyn File, file_id: FileId) -> Result<SparseIndex> {
@@ -497,6 +550,7 @@ fn salvage_index(file: &dyn File, file_id: FileId) -> Result<SparseIndex> {
 fn extend_index(
     file: &dyn File,
     file_id: FileId,
+    salt: Salt,
     index: &mut SparseIndex,
     extent_bytes: usize,
 ) -> Result<()> {
@@ -504,10 +558,16 @@ fn extend_index(
     let (start, mut next) =
         index.0.last().map_or((BATCHES_AT, file_id.first), |last| (last.after(), last.end));
     let rest = file.salvage(start as u64, (file.size()? as usize).saturating_sub(start))?;
-    let find = |at: usize, next| Some((at, verify(rest.get(at - start..)?, next)?));
+    let find = |at: usize, next| Some((at, salt.verify(rest.get(at - start..)?, next)?));
+    // After a sync, the rest of the page is left empty. If it is not, a record batch was torn there,
+    // and the next page may begin with one that its producer forged.
+    let find_on_next_page = |at: usize, next| {
+        let page = at.next_multiple_of(PAGE_BYTES);
+        let is_empty = rest.get(at - start..page - start)?.iter().all(|&byte| byte == 0);
+        find(page, next).filter(|_| is_empty || salt.is_secret())
+    };
     let mut at = start;
-    while let Some((found, batch)) =
-        find(at, next).or_else(|| find(at.next_multiple_of(PAGE_BYTES), next))
+    while let Some((found, batch)) = find(at, next).or_else(|| find_on_next_page(at, next))
         && index.push(found, &batch, synced_extents, extent_bytes)
     {
         (at, next) = (found + batch.len, batch.end());

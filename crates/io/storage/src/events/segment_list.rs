@@ -89,6 +89,10 @@ impl SegmentList {
         self.intact.range(self.index_of(from)..).find(|it| time <= it.summary.last_commit_time)
     }
 
+    pub fn quarantined(&self) -> &[Arc<EventSegment>] {
+        &self.quarantined
+    }
+
     pub fn quarantined_containing(&self, offset: Offset) -> Vec<Arc<EventSegment>> {
         self.quarantined.iter().filter(|it| it.offsets().contains(&offset)).cloned().collect()
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_model::{Offset, PartitionId, Retention, Timestamp};
+use kore_model::{Event, Offset, PartitionId, Retention, Timestamp};
 use kore_storage::{
     BadSector, Disk, Error, EventStore, EventStoreConfig, Hole, MemoryDisk, ReadMiss, Result,
 };
@@ -379,6 +379,67 @@ fn replicas_that_are_all_damaged_within_one_page_repair_each_other() {
         replicas[1].backfill(&replicas[0], usize::MAX).unwrap();
         assert!(replicas.iter().all(|it| it.store.holes().is_empty() && it.has(0..60)));
     }
+}
+
+/// An event whose record batch, if it is the last there, ends with a forged one for `offset`.
+fn with_forgery(offset: u64, padding: usize) -> Event {
+    let mut value = vec![1; padding];
+    kore_records::encode(Offset(offset), Timestamp(0), &[Event::new("", "forged")], &mut value);
+    // Both end with a count of no headers.
+    value.pop();
+    Event::new("", value)
+}
+
+fn values_at(store: &EventStore, offset: u64) -> Vec<Event> {
+    let found = store.read(STREAM, FIRST, Offset(offset), 0).unwrap();
+    let bytes = found.map(|it| it.record_batches.concat()).unwrap_or_default();
+    kore_records::decode(bytes.into()).map(|it| it.unwrap().event).collect()
+}
+
+#[test]
+fn a_bad_sector_makes_no_event_of_a_forged_record_batch() {
+    let events = [Event::new("", "first"), with_forgery(1, 1000), Event::new("", "last")];
+    for salt in [Some(7), None] {
+        let (disk, config) = (MemoryDisk::new(), EventStoreConfig::default());
+        let open = || EventStore::open(Arc::new(disk.clone()), config).unwrap();
+        let store = open();
+        store.set_salt(salt);
+        for (offset, event) in (0..).zip(events.chunks(1)) {
+            store.append(STREAM, FIRST, Offset(offset), Timestamp(0), event).unwrap();
+        }
+        store.sync(STREAM, FIRST).unwrap();
+        // The forgery begins where a true record batch did, so a backfill would ask for it.
+        disk.break_sector(&disk.files()[0].0, BATCHES_AT, BadSector::Permanent);
+        let store = open();
+        assert_eq!(values_at(&store, 1), [], "{salt:?}");
+
+        // Without a salt, the last cannot be told from a forgery.
+        let lost = if salt.is_some() { 2 } else { 3 };
+        assert_eq!(values_at(&store, 2), events[lost..]);
+        let unreadable = Vec::from([Offset(0)..Offset(lost as u64); 1]);
+        assert_eq!(store.unreadable(FIRST), [(STREAM, unreadable)]);
+    }
+}
+
+#[test]
+fn a_torn_write_makes_no_event_of_a_record_batch_that_is_forged_at_a_page_boundary() {
+    let (mut was_aligned, first) = (false, [Event::new("", "first")]);
+    for (padding, salt) in (3900..4000).flat_map(|it| [(it, Some(7)), (it, None)]) {
+        let (disk, config) = (MemoryDisk::new(), EventStoreConfig::default());
+        let open = |disk: &MemoryDisk| EventStore::open(Arc::new(disk.clone()), config).unwrap();
+        let store = open(&disk);
+        store.set_salt(salt);
+        store.append(STREAM, FIRST, Offset(0), Timestamp(0), &first).unwrap();
+        store.append(STREAM, FIRST, Offset(1), Timestamp(0), &[with_forgery(1, padding)]).unwrap();
+        store.sync(STREAM, FIRST).unwrap();
+        // A power cut has taken the index, and one sector of the second record batch.
+        let file = disk.open(&disk.files()[0].0).unwrap();
+        [4096, BATCHES_AT + 512].iter().for_each(|&at| file.write_at(at, &[0; 512]).unwrap());
+        let page = file.read(BATCHES_AT + 4096, 4096).unwrap();
+        was_aligned |= kore_records::RecordBatch::verify(&page).is_ok();
+        assert_eq!(values_at(&open(&disk), 1), [], "{padding} {salt:?}");
+    }
+    assert!(was_aligned);
 }
 
 #[test]

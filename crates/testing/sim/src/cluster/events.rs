@@ -20,6 +20,8 @@ pub(super) const SOUND: &str = "damage makes a hole, and the disk of events fail
 
 pub(super) fn open(disk: &MemoryDisk) -> EventStore {
     let store = EventStore::open(Arc::new(disk.clone()), CONFIG).expect(SOUND);
+    // A run must replay from its seed.
+    store.set_salt(Some(7));
     scrub(&store);
     store
 }
@@ -120,7 +122,7 @@ impl Cluster {
     }
 
     /// The record batches that the host has from `start` up to its next hole, and their end.
-    pub(crate) fn stored_from(
+    pub fn stored_from(
         &self,
         host: HostId,
         stream_partition: (StreamId, PartitionId),
