@@ -1,9 +1,12 @@
 //! Reads pages of events from this node's replicas: from memory if they are there, else from disk.
 
+use std::time::Duration;
+
 use kore_control::ClusterMap;
 use kore_model::{Invalid, Name, NotAttempted, Offset, PartitionId, StreamId, StreamPartition};
 use kore_storage::{Error, EventLookup, FetchedEvents, Hole, ReadMiss};
 use kore_wire::{Page, ReadPosition, Start};
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::Fanout;
@@ -12,6 +15,10 @@ use crate::shared::node::Node;
 
 /// The size limit for a page of the tail cache.
 const CACHED_PAGE_BYTES: usize = 256 << 10;
+/// How long a read of a compacted stream waits for its replica to hear how far its peers have purged.
+/// A new replica, or the replica of a new stream, needs under half a second.
+const PURGES_TIMEOUT: Duration = Duration::from_secs(1);
+const PURGES_POLL: Duration = Duration::from_millis(20);
 
 /// A consumer's position in one stream partition.
 #[derive(Clone, Debug)]
@@ -49,6 +56,9 @@ impl ReadCursor {
     /// events. The cursor does not advance.
     pub fn cached_page(&self, node: &Node, tail_cache: &TailCache) -> Option<Page> {
         let Start::Offset(first) = self.at else { return None };
+        if self.may_miss_deletion(node, first) {
+            return None;
+        }
         tail_cache.page(first, |first| {
             let found = node.events.read_from_memory(
                 self.stream,
@@ -68,7 +78,7 @@ impl ReadCursor {
         max_bytes: usize,
     ) -> Result<Option<Page>, NotAttempted> {
         let Self { stream, partition, raft_partition, at, .. } = *self;
-        let node = &fanout.node;
+        let (node, mut deadline) = (&fanout.node, None);
         loop {
             let first = match at {
                 Start::Offset(offset) => offset,
@@ -81,10 +91,17 @@ impl ReadCursor {
                     offset
                 }
             };
-            if self.is_compacted(node)
-                && node.events.may_miss_deletion(stream, raft_partition, first)
-            {
-                return Ok(None);
+            if self.may_miss_deletion(node, first) {
+                let deadline = *deadline.get_or_insert_with(|| Instant::now() + PURGES_TIMEOUT);
+                if node.events.awaits_peers_purges(stream, raft_partition)
+                    && Instant::now() < deadline
+                {
+                    sleep(PURGES_POLL).await;
+                    continue;
+                } else if self.may_miss_deletion(node, first) {
+                    // It is asked again, because the peers may have answered just now.
+                    return Ok(None);
+                }
             }
             let found = match node.events.read_from_memory(stream, raft_partition, first, max_bytes)
             {
@@ -104,6 +121,11 @@ impl ReadCursor {
                 Err(ReadMiss::Dropped { .. }) => {}
             }
         }
+    }
+
+    fn may_miss_deletion(&self, node: &Node, first: Offset) -> bool {
+        self.is_compacted(node)
+            && node.events.may_miss_deletion(self.stream, self.raft_partition, first)
     }
 
     fn is_compacted(&self, node: &Node) -> bool {

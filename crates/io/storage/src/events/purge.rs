@@ -6,9 +6,9 @@
 //! - A replica that is away holds back every purge, so its events are never stale when it returns.
 //! - Every replica is clean to every other's last purge, so any can fill another's hole.
 //!
-//! An old copy of a disk undoes what its replica reported. So a replica also learns how far its
-//! peers have purged, and serves no event whose tombstone it may have missed. Its backfill then
-//! replaces those events ([`super::consistency`]).
+//! An old copy of a disk undoes what its replica reported, and a new replica may get old events from
+//! the Raft log. So a replica also learns how far its peers have purged, and serves no event that is
+//! not clean that far. It compacts those events, or its backfill replaces them ([`super::consistency`]).
 //!
 //! None of this is on disk. A restart only delays a purge. See
 //! `journal/bug-005-tombstones-out-of-step.md`.
@@ -30,26 +30,20 @@ const PROGRESS_PER_MESSAGE: usize = 2048;
 pub struct PurgeState {
     /// Tombstones before this offset may be purged.
     pub allowed_to: Offset,
-    /// A peer waits for us to compact this far.
+    /// A peer waits for us to compact this far, or has purged this far.
     pub wanted: Offset,
     /// The offset to which we want to purge next, and since when every peer is clean to it.
     next: Option<(Offset, Option<Timestamp>)>,
     reports: BTreeMap<NodeId, CompactionProgress>,
     /// How far any peer has purged. It is `None` until a majority of the replicas has been heard.
     peers_purged_to: Option<Offset>,
-    /// Whether the log was found on disk, and so may be an old copy.
-    was_on_disk: bool,
 }
 
 impl PurgeState {
-    pub fn new(was_on_disk: bool) -> Self {
-        Self { was_on_disk, ..Self::default() }
-    }
-
     /// Forgets every offset, because new events are taking some.
     pub fn truncate(&mut self) {
         let peers_purged_to = self.peers_purged_to.map(|_| Offset(0));
-        *self = Self { peers_purged_to, ..Self::new(self.was_on_disk) };
+        *self = Self { peers_purged_to, ..Self::default() };
     }
 }
 
@@ -100,6 +94,12 @@ impl EventStore {
         progress.into_iter().filter_map(hear).collect()
     }
 
+    /// Whether the log has yet to hear how far its peers have purged. Until it has, any read
+    /// [may miss a deletion](Self::may_miss_deletion).
+    pub fn awaits_peers_purges(&self, stream: StreamId, partition: PartitionId) -> bool {
+        self.find(stream, partition).is_some_and(|log| log.purge.lock().peers_purged_to.is_none())
+    }
+
     /// Whether a consumer that reads a compacted stream here at `from`, and later goes on at a peer,
     /// might miss a deletion. It must then read from a peer at once.
     pub fn may_miss_deletion(
@@ -130,7 +130,8 @@ impl PartitionLog {
         state.reports.retain(|node, _| peers.contains(node));
         if state.peers_purged_to.is_some() || 2 * state.reports.len() >= peers.len() {
             let reports = state.reports.values().filter(|it| it.epoch >= epoch);
-            state.peers_purged_to = Some(reports.map(|it| it.purged_to).max().unwrap_or_default());
+            let purged_to = reports.map(|it| it.purged_to).max().unwrap_or_default();
+            (state.peers_purged_to, state.wanted) = (Some(purged_to), state.wanted.max(purged_to));
         }
         let is_clean = |peer: &NodeId, to: Offset| {
             state.reports.get(peer).is_some_and(|it| it.epoch == epoch && it.clean_to >= to)
@@ -169,16 +170,14 @@ impl PartitionLog {
     }
 
     fn may_miss_deletion(&self, from: Offset) -> bool {
-        let PurgeState { peers_purged_to, was_on_disk, .. } = *self.purge.lock();
+        let peers_purged_to = self.purge.lock().peers_purged_to;
         let end = self.end();
-        if from >= peers_purged_to.unwrap_or(end).min(end) {
+        if from < self.start_offset() || from >= peers_purged_to.unwrap_or(end).min(end) {
             return false;
         }
-        let hole = self.holes().into_iter().find(|hole| from < hole.end).map(|hole| hole.start);
-        let Some(purged_to) = peers_purged_to else { return was_on_disk || hole.is_some() };
+        let Some(purged_to) = peers_purged_to else { return true };
         let clean_to = self.segment_list.lock().containing(from).map_or(from, |it| it.clean_to());
         // What is left of a damaged segment is still served, because it may be the last copy.
-        let whole_to = hole.unwrap_or(end);
-        from < whole_to && whole_to.max(clean_to) < purged_to
+        clean_to < purged_to && !self.holes().iter().any(|hole| hole.contains(&from))
     }
 }
