@@ -25,8 +25,8 @@ pub enum NodeRequest {
     ReadFile(ReadFile),
     ReadEvents(ReadEvents),
     HoldEvents(HoldEvents),
-    /// Asks which of the stream's offsets the node stores. `kore stream gaps` uses it.
-    Stored(StreamId),
+    /// Asks which offsets of each stream the node can read on this partition. `kore stream gaps` uses it.
+    Stored(PartitionId),
 }
 
 /// A node's answer to a [`NodeRequest`].
@@ -61,7 +61,7 @@ pub enum NodeResponse {
 /// What a node has of one stream partition. Each pair is a first offset and the one after the last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredOffsets {
-    pub partition: PartitionId,
+    pub stream: StreamId,
     pub retained: (Offset, Offset),
     pub holes: Vec<(Offset, Offset)>,
 }
@@ -203,15 +203,13 @@ impl ReadEvents {
 }
 
 /// Answers a [`NodeRequest::Stored`].
-pub fn stored(store: &EventStore, stream: StreamId, partitions: u32) -> NodeResponse {
-    let holes = store.holes();
-    let of = |partition| {
-        let holes = holes.iter().filter(|it| (it.stream, it.partition) == (stream, partition));
-        let holes = holes.map(|it| (it.offsets.start, it.offsets.end)).collect();
+pub fn stored(store: &EventStore, partition: PartitionId) -> NodeResponse {
+    let of = |(stream, holes): (StreamId, Vec<Range<Offset>>)| {
+        let holes = holes.into_iter().map(|it| (it.start, it.end)).collect();
         let Range { start, end } = store.retained_offsets(stream, partition);
-        StoredOffsets { partition, retained: (start, end), holes }
+        StoredOffsets { stream, retained: (start, end), holes }
     };
-    NodeResponse::Stored((0..partitions).map(PartitionId).map(of).collect())
+    NodeResponse::Stored(store.unreadable(partition).into_iter().map(of).collect())
 }
 
 /// Encodes a request or a response.

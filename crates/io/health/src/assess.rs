@@ -327,6 +327,10 @@ impl<'a> StatusIndex<'a> {
         }
         let mut replicas = placement.replicas.iter().filter_map(replica);
         causes.extend(replicas.any(|it| it.torn_batches > 0).then_some(ProblemCause::TornBatches));
+        let lacks_events = |node| replica(&node).is_some_and(|it| it.missing_events > 0);
+        if placement.holders().next().is_some() && placement.holders().all(lacks_events) {
+            causes.push(ProblemCause::IncompleteHistory);
+        }
         match leader {
             _ if lacks_majority(&missing, voters) => {
                 causes.push(ProblemCause::NoMajority { missing })

@@ -41,6 +41,8 @@ pub enum ProblemCause {
     NoLeader,
     /// Old disks have lost part of some batches. The cluster works, but its data may be wrong.
     TornBatches,
+    /// Every replica lacks some old events, so there may be some that none has.
+    IncompleteHistory,
     /// The node's replicas are on probation after a restart, and wait to hear from these peers.
     Waiting {
         node: NodeId,
@@ -267,6 +269,10 @@ impl Display for Problem {
                     f,
                     "The nodes' logs name those that were found. Restore a backup if you can."
                 )
+            }
+            ProblemCause::IncompleteHistory => {
+                write!(f, "Every replica lacks old events in {groups}.\n  ")?;
+                write!(f, "Consumers stop at those that none has. See `kore stream gaps --help`.")
             }
             ProblemCause::Undecided => {
                 write!(f, "Undecided batches hold keys in {groups}.\n  ")?;

@@ -68,9 +68,8 @@ impl Api {
             NodeRequest::HoldEvents(hold) => {
                 hold.answer(&self.node.events, self.node.view.time_for_backups())
             }
-            NodeRequest::Stored(stream) => {
-                let partitions = self.node.view.map().settings.partitions;
-                self.read_files(move |node| stored(&node.events, stream, partitions)).await
+            NodeRequest::Stored(partition) => {
+                self.read_files(move |node| stored(&node.events, partition)).await
             }
             NodeRequest::ReadEvents(read) => {
                 self.read_files(move |node| {

@@ -9,13 +9,14 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use kore_client::{ClusterStatus, MemberStatus, NodeStatus, ReplicaStatus, ResourceUsage};
 use kore_control::{ClusterMember, GroupId, NodeState};
-use kore_health::Problem;
+use kore_health::{Problem, ProblemCause};
 use kore_model::NodeId;
 use serde::Serialize;
 
 use crate::connection::Connection;
 use crate::failure::{Failure, Kind};
 use crate::output::{Output, columns, count, or_dash};
+use crate::stream::gaps::{self, Gaps};
 
 const POLL: Duration = Duration::from_millis(250);
 const POLL_PER_NODE: Duration = Duration::from_millis(2);
@@ -34,8 +35,15 @@ pub async fn show(
         let is_last = began.elapsed() >= wait;
         match connection.open().await {
             Ok(client) => {
-                let health = Health::of(&client.status().await, all);
+                let status = client.status().await;
+                let mut health = Health::of(&status, all);
                 if health.healthy || is_last {
+                    let is_lacking = |it: &&Problem| it.cause == ProblemCause::IncompleteHistory;
+                    if let Some(Problem { groups, .. }) = health.problems.iter().find(is_lacking) {
+                        // Only an admin may ask. For others, the problem names the partitions.
+                        let found = gaps::find(&client, &status.map, &groups.partitions).await;
+                        health.gaps = found.unwrap_or_default();
+                    }
                     break health;
                 }
                 tokio::time::sleep(POLL_PER_NODE * health.nodes.len() as u32).await;
@@ -65,6 +73,8 @@ pub struct Health {
     control_leader: Option<NodeId>,
     nodes: Vec<Node>,
     problems: Vec<Problem>,
+    #[serde(flatten)]
+    gaps: Gaps,
     #[serde(skip)]
     is_summary: bool,
 }
@@ -104,6 +114,7 @@ impl Health {
             control_leader: leaders.get(&GroupId::Control).copied(),
             nodes: status.members.iter().map(node).collect(),
             problems: health.problems,
+            gaps: Gaps::default(),
             is_summary: status.map.is_large() && !all,
         }
     }
@@ -230,6 +241,10 @@ impl fmt::Display for Health {
         if !self.problems.is_empty() {
             writeln!(f)?;
         }
-        self.problems.iter().try_for_each(|problem| writeln!(f, "- {problem}"))
+        self.problems.iter().try_for_each(|problem| writeln!(f, "- {problem}"))?;
+        if !self.gaps.gaps.is_empty() {
+            write!(f, "\nNo replica has these events:\n\n{}", self.gaps)?;
+        }
+        Ok(())
     }
 }

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use kore_backup::protocol::{NodeRequest, NodeResponse, StoredOffsets, decode, encode};
 use kore_client::Client;
-use kore_model::{Name, Offset, StreamPartition, start_offsets};
+use kore_control::ClusterMap;
+use kore_model::{Name, Offset, PartitionId, StreamPartition, start_offsets};
 use serde::Serialize;
 
 use crate::confirm::confirm;
@@ -30,14 +31,15 @@ pub struct Trim {
     yes: bool,
 }
 
-#[derive(Serialize)]
-struct Gaps {
-    gaps: Vec<Gap>,
+#[derive(Default, Serialize)]
+pub struct Gaps {
+    pub gaps: Vec<Gap>,
 }
 
-/// Offsets from `from` up to `before`, which no replica has intact.
-#[derive(Serialize)]
-struct Gap {
+/// Offsets from `from` up to `before`, which no replica can read.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Gap {
+    stream: Name,
     partition: u32,
     from: u64,
     before: u64,
@@ -52,34 +54,46 @@ struct Trimmed {
 
 pub async fn list(client: &Client, name: &Name, output: Output) -> Result<(), Failure> {
     let (stream, map) = (client.stream(name).await?, client.describe().await?);
-    let (mut answers, mut gaps) = (BTreeMap::new(), Vec::new());
-    for partition in 0..stream.partitions {
-        let id = map.catalog.raft_partition(&stream, StreamPartition(partition))?;
-        let mut replicas = Vec::new();
+    let partitions = (0..stream.partitions).map(StreamPartition);
+    let partitions = partitions.map(|it| map.catalog.raft_partition(&stream, it));
+    let Gaps { mut gaps } = find(client, &map, &partitions.collect::<Result<Vec<_>, _>>()?).await?;
+    gaps.retain(|gap| gap.stream == *name);
+    Ok(output.print(&Gaps { gaps })?)
+}
+
+/// The gaps of every stream on these partitions. It fails unless all their holders answer.
+pub async fn find(
+    client: &Client,
+    map: &ClusterMap,
+    partitions: &[PartitionId],
+) -> Result<Gaps, Failure> {
+    let mut gaps = Vec::new();
+    for &id in partitions {
+        let mut stored = BTreeMap::<_, Vec<_>>::new();
         for node in map.partitions[id.0 as usize].holders() {
             let ask = async {
-                let connection = client.backup_connection(&map, node).await?;
-                connection.call(encode(&NodeRequest::Stored(stream.id))).await
+                let connection = client.backup_connection(map, node).await?;
+                connection.call(encode(&NodeRequest::Stored(id))).await
             };
-            if !answers.contains_key(&(node, id)) {
-                let unknown = || {
-                    Failure::new(
-                        Kind::Failed,
-                        format!("node {node} did not say which events it has"),
-                    )
-                };
-                let answer = tokio::time::timeout(TIMEOUT, ask).await.map_err(|_| unknown())??;
-                let Some(NodeResponse::Stored(all)) = decode(&answer) else {
-                    return Err(unknown());
-                };
-                answers.extend(all.into_iter().map(|it| ((node, it.partition), it)));
-            }
-            replicas.extend(answers.get(&(node, id)).cloned());
+            let unknown = || {
+                Failure::new(Kind::Failed, format!("node {node} did not say which events it has"))
+            };
+            let answer = tokio::time::timeout(TIMEOUT, ask).await.map_err(|_| unknown())??;
+            let Some(NodeResponse::Stored(all)) = decode(&answer) else { return Err(unknown()) };
+            all.into_iter().for_each(|it| stored.entry(it.stream).or_default().push(it));
         }
-        let gap = |it: Range<Offset>| Gap { partition, from: it.start.0, before: it.end.0 };
-        gaps.extend(lacked_by_all(&replicas).into_iter().map(gap));
+        for (name, stream) in &map.catalog.streams {
+            let is_here =
+                |&it: &u32| map.catalog.raft_partition(stream, StreamPartition(it)) == Ok(id);
+            for lacked in lacked_by_all(&stored.remove(&stream.id).unwrap_or_default()) {
+                let (from, before) = (lacked.start.0, lacked.end.0);
+                let gap = |partition| Gap { stream: name.clone(), partition, from, before };
+                gaps.extend((0..stream.partitions).find(is_here).map(gap));
+            }
+        }
     }
-    Ok(output.print(&Gaps { gaps })?)
+    gaps.sort_unstable();
+    Ok(Gaps { gaps })
 }
 
 /// The offsets that are in some replica's hole, and that no replica stores.
@@ -109,9 +123,13 @@ impl Trim {
             return Err(Failure::usage(format!("partition {partition} of {name} ends at {end}")));
         }
         if !yes {
-            let warning = format!(
+            let mut warning = format!(
                 "All the events before offset {before} of partition {partition} will be deleted for good."
             );
+            if stream.retention.compaction.is_some() {
+                warning +=
+                    " The stream is compacted, so they may be the only events of their keys.";
+            }
             confirm("trimming a stream", &warning, name.as_ref())?;
         }
         let mut keys = (0_u64..).map(|number| number.to_string());
@@ -131,8 +149,10 @@ impl fmt::Display for Gaps {
         if self.gaps.is_empty() {
             return writeln!(f, "some replica has every event");
         }
-        let row = |it: &Gap| [it.partition.to_string(), it.from.to_string(), it.before.to_string()];
-        columns(f, ["PARTITION", "FROM", "BEFORE"], self.gaps.iter().map(row))
+        let row = |Gap { stream, partition, from, before }: &Gap| {
+            [stream.to_string(), partition.to_string(), from.to_string(), before.to_string()]
+        };
+        columns(f, ["STREAM", "PARTITION", "FROM", "BEFORE"], self.gaps.iter().map(row))
     }
 }
 

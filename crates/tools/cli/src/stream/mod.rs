@@ -1,6 +1,6 @@
 //! `kore stream`.
 
-mod gaps;
+pub mod gaps;
 mod read;
 mod replay;
 mod retention;
@@ -117,8 +117,8 @@ Name the events' original stream only if no other group reads it, or that group 
 Example:
   kore stream gaps payments
 
-Every replica must answer. Replicas that are damaged in different places repair each other, so look
-again before you pass a gap with `kore group reset` or `kore stream trim`.")]
+Every replica must answer. Consumers stop at a gap. To let them pass it, save the events before it
+that you still need, with `kore stream fetch`, and delete up to its end with `kore stream trim`.")]
     Gaps { stream: Name },
     /// Delete one partition's events before an offset, for good
     #[command(after_help = "Example:\n  kore stream trim payments --partition 3 --before 1200")]

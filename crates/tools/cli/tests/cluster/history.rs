@@ -11,7 +11,9 @@ use kore_client::{Error, Fetch, Page, Record, Start};
 use kore_control::StreamChange;
 use kore_disk_faults::BadSectors;
 use kore_local::Options;
-use kore_model::{Batch, Event, Invalid, NotAttempted, Offset, Retention, StreamPartition};
+use kore_model::{
+    Batch, Compaction, Event, Invalid, NotAttempted, Offset, Retention, StreamPartition,
+};
 use kore_wire::pb;
 
 use crate::support::command::{command, finish};
@@ -359,9 +361,104 @@ async fn events_that_no_replica_has_are_named_and_can_be_passed() {
     segments(&kore, 0).iter().for_each(|path| fs::remove_file(path).unwrap());
     kore.nodes.restart(0).unwrap();
     write(&kore, STREAM, 5..10).await;
-    assert_eq!(gaps(&kore), serde_json::json!([{ "partition": 0, "from": 0, "before": 5 }]));
+    assert_eq!(
+        gaps(&kore),
+        serde_json::json!([{ "stream": STREAM, "partition": 0, "from": 0, "before": 5 }])
+    );
 
     kore.run(&format!("stream trim {STREAM} --partition 0 --before 5 --yes")).text();
     until("the gap is gone", async || gaps(&kore) == serde_json::json!([])).await;
     assert_eq!(first_kept(&kore, STREAM).await, 5);
+}
+
+/// Steps 3 to 7 of the runbook for a majority that is gone.
+#[tokio::test]
+async fn a_gap_in_a_survivor_s_compacted_stream_is_in_the_status_and_can_be_passed() {
+    let mut kore = start("256MiB").await;
+    kore.run("stream create latest --partitions 1 --compact").text();
+    let value = |offset: u64| format!("{offset:010}").repeat(1000);
+    for offset in 0..300 {
+        let event = Event::new(offset.to_string(), value(offset));
+        committed(kore.client.commit_outcome(Batch::new().append("latest", event)).await);
+    }
+    kore.settle().await;
+    let find = |kore: &Kore| {
+        segments(kore, 0).into_iter().find_map(|path| {
+            let (bytes, value) = (fs::read(&path).ok()?, value(20));
+            Some((path, bytes.windows(value.len()).position(|it| it == value.as_bytes())?))
+        })
+    };
+    let store = tempfile::tempdir().unwrap();
+    kore.run(&format!("backup create {}", store.path().display())).text();
+    until("the event is in a file", async || find(&kore).is_some()).await;
+    (1..3).for_each(|node| kore.nodes.wipe(node).unwrap());
+    kore.nodes.stop(0);
+    let (path, at) = find(&kore).unwrap();
+    fs::File::options().write(true).open(path).unwrap().write_all_at(b"x", at as u64).unwrap();
+    kore.nodes.restart(0).unwrap();
+
+    until("it says what to do", async || {
+        kore.run("cluster status --timeout 2s").stdout.contains("kore cluster recover")
+    })
+    .await;
+    kore.run("cluster recover 2,3 --yes --timeout 5s").text();
+    (1..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    // The rest of the damaged segment can be read, so it is no part of the gap.
+    let gap = serde_json::json!([{ "stream": "latest", "partition": 0, "from": 20, "before": 21 }]);
+    until("the status has the gap", async || {
+        kore.run("cluster status --json").status()["gaps"] == gap
+    })
+    .await;
+
+    let offsets = |lines: &str| {
+        let events = lines.lines().map(|it| serde_json::from_str::<serde_json::Value>(it).unwrap());
+        Vec::from_iter(events.filter_map(|it| it["offset"].as_u64()))
+    };
+    let saved = kore.run("stream fetch latest --partition 0 --json --limit 20");
+    assert_eq!(offsets(saved.text()), Vec::from_iter(0..20));
+    kore.run("stream fetch latest --partition 0 --from 20 --timeout 1s").failed(4, &[]);
+    kore.run("stream trim latest --partition 0 --before 21 --yes").text();
+    until("any node can stop again", async || {
+        kore.run("cluster status --json").status()["can_stop_any_node"] == true
+    })
+    .await;
+    assert_eq!(offsets(kore.run("stream fetch latest --json").text()), Vec::from_iter(21..300));
+}
+
+#[tokio::test]
+async fn a_new_replica_serves_no_key_whose_tombstone_its_peers_have_purged() {
+    let mut kore = Kore::start(3).await;
+    let compacted = |max_lag| {
+        let (tombstone_age, min_lag) = (Duration::from_millis(1), Duration::ZERO);
+        let compaction = Some(Compaction { tombstone_age, min_lag, max_lag });
+        let retention = Some(Retention { compaction, ..Retention::FOR_EVER });
+        StreamChange { retention, ..StreamChange::default() }
+    };
+    kore.client.create_stream("latest", Some(1), Retention::FOR_EVER).await.unwrap();
+    let put = |key: &'static str| Event::new(key, "value");
+    for event in [put("a"), put("b"), Event { value: None, ..put("a") }, put("c")] {
+        committed(kore.client.commit_outcome(Batch::new().append("latest", event)).await);
+    }
+    kore.client.alter_stream("latest", compacted(Duration::from_millis(1))).await.unwrap();
+    let offsets = async |kore: &Kore, node| {
+        let fetch = Fetch { direct: true, ..Fetch::new("latest", FIRST, Start::Offset(Offset(0))) };
+        let page = ask(kore, node, fetch).await.ok()?;
+        Some(Vec::from_iter(page.records().map(|it| it.unwrap().offset.0)))
+    };
+    for node in 0..3 {
+        until("it has purged", async || offsets(&kore, node).await == Some(vec![1, 3])).await;
+    }
+
+    // The new replica gets every event from the Raft log, and has no pass due by itself.
+    kore.client.alter_stream("latest", compacted(Duration::from_secs(86_400))).await.unwrap();
+    kore.nodes.wipe(2).unwrap();
+    kore.nodes.restart(2).unwrap();
+    kore.settle().await;
+    let mut served = None;
+    until("it serves", async || {
+        served = offsets(&kore, 2).await;
+        served.is_some()
+    })
+    .await;
+    assert_eq!(served.unwrap()[0], 1, "a reader that went on at a peer would keep key a");
 }
