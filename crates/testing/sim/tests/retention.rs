@@ -157,6 +157,11 @@ impl Story {
             };
             assert!(settings.iter().any(allows), "{host} has deleted offset {offset}");
         }
+        let (bytes, _) =
+            self.world.cluster.stored_from(host, self.id(TRIMMED), Offset(start as u64));
+        let kept = kore_records::decode(bytes.into()).map(Result::unwrap);
+        let kept = kept.filter(|it| it.offset.0 >= start as u64).map(|it| it.event);
+        assert!(kept.eq(events[start..].iter().map(|it| it.0.clone())), "{host} lacks an event");
 
         let Stream { events, settings } = &self.streams[LATEST];
         let (bytes, end) = self.world.cluster.stored(host, self.id(LATEST));
