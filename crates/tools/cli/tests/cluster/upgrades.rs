@@ -62,10 +62,9 @@ fn escrow() -> Batch {
 }
 
 async fn expect_nothing_new_is_allowed(kore: &Kore, backups: &Path) {
-    let Outcome::NotAttempted(NotAttempted::Invalid(why)) =
-        kore.client.commit_outcome(escrow()).await
-    else {
-        panic!("an escrow add was not refused");
+    let outcome = kore.client.commit_outcome(escrow()).await;
+    let Outcome::NotAttempted(NotAttempted::Invalid(why)) = &outcome else {
+        panic!("an escrow add was not refused: {outcome:?}");
     };
     assert!(why.to_string().contains("an escrow add needs cluster version 2"), "{why}");
     let backup = kore.run(&format!("backup create {}", backups.display()));
