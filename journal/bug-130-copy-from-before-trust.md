@@ -10,7 +10,7 @@ those writes. It needed no operator if C's volume was late, and was mounted just
 exactly the restart for which the record existed.
 
 **Fix.** The shortcut is gone. The other way was to refuse `trust-disk` on such a disk, which would have left only `recover`
-after most stops of a whole cluster. The record is still written, and still names the peers that a successor must hear.
+after most stops of a whole cluster. The record is no longer written.
 
 **Test.** `nor_does_it_after_a_reboot` and `a_copy_from_a_clean_stop_does_not_go_on_with_a_volume_that_has_just_been_mounted`, in
 `sim/tests/old_disk.rs`. Both fail with the shortcut. Five tests in which a node restarts by itself no longer switch its machine off

@@ -1,10 +1,11 @@
 # Restarting while another node is down
 
 **Decision.** A node that stops cleanly records which neighbours were absent, and its next process need not
-wait for those (`node/src/system/clean_stop.rs`). It may come back at any address. Where an old disk cannot be
+wait for those. It may come back at any address. Where an old disk cannot be
 ruled out, nodes still wait, for one command or for a setting that is off by default.
 
-Since [bug 130](bug-130-copy-from-before-trust.md), the next process also needs its [flush record](flush-record.md).
+**The [flush record](flush-record.md) has replaced this,** since [bug 130](bug-130-copy-from-before-trust.md). The record and its model
+are gone, and a clean stop only syncs a last mark.
 
 ## The problem
 
@@ -38,7 +39,7 @@ These were weighed by argument, and only the last was built.
 
 ## What the model needed
 
-`system/clean_stop_model.rs` runs the real record and epochs through three processes, which may overlap and may
+A model ran the real record and epochs through three processes, which may overlap and may
 start from any copy. With three replicas it has 1,212,922 states, and loses no write. It loses one as soon as:
 
 - any quorum will do, or the peers' epochs are ignored;

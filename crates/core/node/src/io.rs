@@ -183,13 +183,8 @@ pub enum LinkEvent {
     /// The connection on which the peer's system worker sends was closed in an orderly way. A live
     /// process never closes it so, but resets it.
     Ended,
-    /// That connection ended in any other way.
-    Broken(Incarnation),
     /// Our system worker sent to the peer, and was told at once that nothing listens there.
     Refused,
-    /// This incarnation of the peer accepted our system worker's connection, or has dialled us. It
-    /// may still be replaying its log.
-    Reached(Incarnation),
     /// Our system worker sent to the peer, and a different disk answered at the peer's address,
     /// where it waits to be admitted. A disk that is already a member is not reported.
     EmptyDisk,

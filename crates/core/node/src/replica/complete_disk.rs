@@ -35,7 +35,6 @@ impl RaftGroup {
         let knowing: Vec<_> = knowing.map(|(node, _)| *node).chain([cx.id()]).collect();
         cx.state.disk.complete.contains(&self.group)
             && !cx.state.may_have_missed_an_incarnation()
-            && probation.required.iter().flatten().all(|node| responses.contains_key(node))
             // An incarnation passes over a minority at most, so it met one peer of any quorum.
             && (membership.has_quorum(&knowing) || membership.has_quorum(&peers))
     }

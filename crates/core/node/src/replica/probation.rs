@@ -38,7 +38,6 @@ use super::recovery_round::{RecoveryResponse, RecoveryRound, RoundId};
 use super::{LogId, LogStorage, Membership, Message, RaftGroup, raft_internals};
 use crate::DiskState;
 use crate::context::{Context, Interval};
-use crate::system::required_peers;
 
 const REQUEST_PERIOD: Duration = Duration::from_millis(100);
 /// How often the floor is measured again, because it may be an entry that never commits and is
@@ -73,9 +72,6 @@ pub(super) struct Probation {
     /// Whether this node may once have had a log of the group and discarded it. If so, an intact
     /// disk proves nothing.
     pub is_newcomer: bool,
-    /// The peers that must respond in any case, if the node stopped cleanly while others were
-    /// absent.
-    pub required: Option<Vec<NodeId>>,
 }
 
 impl Probation {
@@ -103,7 +99,6 @@ impl Probation {
             has_measured_again: false,
             silent: Vec::new(),
             is_newcomer: is_newcomer || was_newcomer,
-            required: required_peers(&cx.state.disk.absent, cx.id(), placement),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! The marks that a node writes to its WAL before each heartbeat. The last one tells the next
 //! incarnation whose WAL it has found, and in which groups that WAL is complete.
+//!
+//! A clean stop halts the shards and syncs one more, so that it has every probation that has ended.
 
 use kore_control::GroupId;
 use kore_model::NodeId;
@@ -26,8 +28,16 @@ pub(crate) struct MarkScope {
     /// Whether the disk is known to be an old copy.
     pub is_old: bool,
     /// Set while the incarnation has met no peer. Its successor then continues from the same
-    /// incarnation as it does, with the same absent peers.
-    pub inherited: Option<(Incarnation, Vec<NodeId>)>,
+    /// incarnation as it does.
+    pub inherited: Option<Incarnation>,
+}
+
+/// Unused. Earlier releases ended their WAL with it at a clean stop, and that must still be read.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StopRecord {
+    incarnation: Incarnation,
+    absent: Vec<NodeId>,
+    is_final: bool,
 }
 
 /// Unused. Earlier releases named peers here, and their marks must still be read.

@@ -6,12 +6,9 @@
 //! - Heartbeats between nodes (`neighbours`), and what they show: a peer that has stopped
 //!   (`failure_detector`), or that this node is slow (`slow_node`).
 //! - Cluster time (`cluster_time`), and which nodes are near a limit (`pressure`).
-//! - Whether the node's disk holds all that its last incarnation acted on (`previous_incarnation`,
-//!   `mark` and `clean_stop`).
+//! - Whether the node's disk holds all that its last incarnation acted on (`previous_incarnation`
+//!   and `mark`).
 
-mod clean_stop;
-#[cfg(test)]
-mod clean_stop_model;
 mod clock;
 mod cluster_time;
 mod control;
@@ -33,8 +30,6 @@ use kore_control::{ClusterMap, ClusterVersion, GroupId};
 use kore_model::{Instant, NodeId};
 use kore_partition::rare;
 
-use self::clean_stop::CleanStop;
-pub(crate) use self::clean_stop::{StopRecord, required_peers};
 pub(crate) use self::clock::{ClockReading, LEAP_MIN_MS, NodeClocks};
 use self::cluster_time::ClusterTime;
 pub(crate) use self::cluster_time::SavedTime;
@@ -45,7 +40,7 @@ use self::map_check::MapCheck;
 pub(crate) use self::map_check::MapQuestion;
 pub(crate) use self::map_log::MapChanges;
 use self::map_log::MapLog;
-pub(crate) use self::mark::{MarkScope, WalMark};
+pub(crate) use self::mark::{MarkScope, StopRecord, WalMark};
 use self::neighbours::Neighbours;
 pub(crate) use self::neighbours::NodeHeartbeat;
 pub(crate) use self::pressure::Pressure;
@@ -113,7 +108,8 @@ pub(crate) struct SystemWorker {
     reported_epoch: u64,
     clock_reports: Interval,
     samples: Interval,
-    stop: Option<CleanStop>,
+    /// Set once the node is stopping: how many shards have yet to halt.
+    running_shards: Option<usize>,
     started: Instant,
 }
 
@@ -150,7 +146,7 @@ impl SystemWorker {
             reported_epoch: 0,
             clock_reports: Interval::default(),
             samples: Interval::default(),
-            stop: None,
+            running_shards: None,
             started: Instant::default(),
         }
     }
@@ -174,7 +170,7 @@ impl SystemWorker {
             WalRecord::MarkScope(scope) => self.previous.replay_scope(*scope),
             WalRecord::Time(time) => self.saved_time = Some(time),
             WalRecord::TimeOrigin(origin) => self.time.origin = Some(origin),
-            WalRecord::Stop(stop) => self.previous.replay_stop(stop),
+            WalRecord::Stop(_) => {}
             record => self.control.replay(record, location)?,
         }
         Ok(())
@@ -189,17 +185,13 @@ impl SystemWorker {
     }
 
     pub fn step(&mut self, input: Input, cx: &mut Context) {
-        if self.stop.is_some() && !matches!(input, Input::Status { .. }) {
+        if self.running_shards.is_some() && !matches!(input, Input::Status { .. }) {
             return self.step_halted(input, cx);
         }
         match input {
             Input::Stop => {
-                // All successors of one clean stop must be held to the same required peers.
-                let inherited =
-                    Some(&cx.state.disk.absent).filter(|it| self.is_alone && !it.is_empty());
-                let absent =
-                    inherited.cloned().unwrap_or_else(|| self.neighbours.absent(cx.now.instant));
-                self.stop = Some(CleanStop::begin(absent, cx));
+                cx.send_to_shards(&LocalMessage::Halt);
+                self.running_shards = Some(cx.state.config.shards);
             }
             Input::Start => {
                 self.started = cx.now.instant;
@@ -325,7 +317,7 @@ impl SystemWorker {
     /// Ends an iteration: applies the control group's entries, writes the WAL, and installs any new
     /// map.
     pub fn finish(&mut self, cx: &mut Context) {
-        if self.stop.is_some() {
+        if self.running_shards.is_some() {
             return;
         }
         let earlier = cx.effects.len();
@@ -366,14 +358,23 @@ impl SystemWorker {
 
     /// Advances a clean stop, and ignores all else.
     fn step_halted(&mut self, input: Input, cx: &mut Context) {
-        let Some(stop) = &mut self.stop else { return };
+        let Some(running_shards) = &mut self.running_shards else { return };
         match input {
             Input::Written { position } => {
-                cx.state.wal.synced(position);
-                stop.note_synced(cx);
+                let wal = &mut cx.state.wal;
+                wal.synced(position);
+                let mark = self.unsynced_mark.take_if(|(at, _)| wal.position(*at).is_some());
+                if mark.is_some() && *running_shards == 0 {
+                    rare!("a node recorded a clean stop");
+                    cx.effects.push(Effect::Stopped);
+                }
             }
-            Input::Local(LocalEnvelope(LocalMessage::Halted)) if stop.note_halted() => {
-                self.record_stop(cx)
+            Input::Local(LocalEnvelope(LocalMessage::Halted)) => {
+                *running_shards -= 1;
+                if *running_shards == 0 {
+                    self.write_mark(&Arc::clone(&cx.state.map), cx);
+                    cx.state.wal.close_chunk(cx.now.instant, cx.effects);
+                }
             }
             Input::Local(LocalEnvelope(LocalMessage::ProbationEnded(groups))) => {
                 self.note_probation_ended(&groups)
@@ -383,14 +384,6 @@ impl SystemWorker {
             }
             _ => {}
         }
-    }
-
-    /// Ends the WAL with a last mark and the record of the stop, once every shard has halted.
-    fn record_stop(&mut self, cx: &mut Context) {
-        let map = Arc::clone(&cx.state.map);
-        let names_unproven = self.is_proven(&map) || has_mark_scopes(&map);
-        self.write_mark(&map, cx);
-        self.stop.as_mut().expect("the node is stopping").record(names_unproven, cx);
     }
 
     /// A report from before the node was given the group again is of another replica.
@@ -462,7 +455,6 @@ impl SystemWorker {
     fn note_link(&mut self, peer: NodeId, link: LinkEvent, cx: &mut Context) {
         match link {
             LinkEvent::Ended | LinkEvent::Refused => {}
-            LinkEvent::Reached(_) | LinkEvent::Broken(_) => return,
             LinkEvent::EmptyDisk => announce(LocalMessage::EmptyDisk(peer), cx),
         }
         self.with_raft_group(|replica| _ = replica.note_peer_down(peer, cx));
@@ -565,10 +557,9 @@ impl SystemWorker {
     /// has met a peer, its disk is as complete as it found it.
     fn mark_scope(&self, cx: &Context) -> MarkScope {
         let disk = &cx.state.disk;
-        let predecessor = disk.predecessor.filter(|_| self.is_alone);
-        let is_inherited = |group: &GroupId| predecessor.is_some() && disk.complete.contains(group);
+        let inherited = disk.predecessor.filter(|_| self.is_alone);
+        let is_inherited = |group: &GroupId| inherited.is_some() && disk.complete.contains(group);
         let incomplete = self.on_probation.keys().copied().filter(|it| !is_inherited(it)).collect();
-        let inherited = predecessor.map(|it| (it, disk.absent.clone()));
         MarkScope { incomplete, is_old: cx.state.is_disk_old() && !self.was_proven, inherited }
     }
 

@@ -32,8 +32,6 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Status reports a peer that has been silent for this long. Heartbeats wait for the disk, so this
 /// is as long as a sync may take.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-/// A neighbour that has been silent for this long, which is three heartbeats, is absent at a stop.
-const ABSENCE_TIMEOUT: Duration = Duration::from_millis(300);
 /// A heartbeat that was longer in transit says too little about the peer's clock.
 const TRANSIT_MAX: Duration = Duration::from_secs(1);
 /// The shortest time between two maps sent to a peer whose map is older.
@@ -159,16 +157,6 @@ impl Neighbours {
         self.placed_since.is_some_and(|since| now - since > STATUS_TIMEOUT)
             && !self.placed.is_empty()
             && self.silent(now).len() == self.placed.len()
-    }
-
-    /// The neighbours that have missed three heartbeats, the one that was heard least recently
-    /// first.
-    pub fn absent(&self, now: Instant) -> Vec<NodeId> {
-        let heard = |node: &NodeId| Some(self.peers.get(node)?.last?.0);
-        let mut absent = Vec::from_iter(self.placed.iter().copied());
-        absent.retain(|node| heard(node).is_none_or(|at| now - at > ABSENCE_TIMEOUT));
-        absent.sort_by_key(heard);
-        absent
     }
 
     /// Whether a peer that is past probation has a map no newer than this version.

@@ -2,8 +2,8 @@
 //!
 //! Only the node's own machine can show that, because a closed connection or a refused one may be
 //! the work of a proxy or a firewall. The one proof is that the WAL reaches the position in the
-//! machine's [`crate::FlushRecord`]. The record of a [clean stop](super::clean_stop) is none, since
-//! it goes back in time with the disk.
+//! machine's [`crate::FlushRecord`]. A clean stop leaves none on the disk, since whatever it writes
+//! there goes back in time with the disk.
 //!
 //! The proof holds only for the groups in which that incarnation was past probation. It does not
 //! show that no later incarnation has run on another machine. That is for the peers to show: see
@@ -17,7 +17,6 @@ use kore_control::{ClusterMap, GroupId};
 use kore_model::NodeId;
 use kore_partition::rare;
 
-use super::StopRecord;
 use super::mark::{MarkScope, WalMark};
 use crate::{DiskState, Incarnation, NodeConfig, WalPosition};
 
@@ -28,8 +27,6 @@ pub(super) struct PreviousIncarnation {
     next_scope: Option<MarkScope>,
     /// The groups that maps have given the node since that mark, which does not speak for them.
     gained: Vec<GroupId>,
-    /// The record of a clean stop, if no mark follows it.
-    stop: Option<StopRecord>,
 }
 
 /// What the node knows of its disk at the start, before it has met any peer.
@@ -43,8 +40,6 @@ pub(crate) struct DiskEvidence {
     pub complete: BTreeSet<GroupId>,
     /// The groups in which the predecessor was on probation.
     pub unproven: BTreeSet<GroupId>,
-    /// The peers that were absent when the predecessor stopped, if it did so cleanly.
-    pub absent: Vec<NodeId>,
     /// Whether the disk is known to lack something that an earlier incarnation acted on.
     pub is_old: bool,
 }
@@ -62,14 +57,10 @@ impl PreviousIncarnation {
         self.gained.extend(gained_groups(node, Some(old), new).map(|(group, _)| group));
     }
 
-    pub fn replay_stop(&mut self, stop: StopRecord) {
-        self.stop = Some(stop);
-    }
-
     /// Weighs the evidence, given the replayed `map` and the position at which the WAL `end`s.
     pub fn judge(self, config: &NodeConfig, map: &ClusterMap, end: WalPosition) -> DiskEvidence {
         let writer = self.mark.as_ref().map(|(mark, _)| mark.incarnation);
-        let is_proven = self.stop.is_some() || self.mark.as_ref().is_some_and(|(it, _)| it.proven);
+        let is_proven = self.mark.as_ref().is_some_and(|(it, _)| it.proven);
         let scope = self.mark.and_then(|(_, scope)| scope);
         let held = || map.groups().filter(|(_, placement)| placement.is_held_by(config.id));
         let MarkScope { incomplete, is_old: was_old, inherited } = scope.unwrap_or_else(|| {
@@ -91,8 +82,6 @@ impl PreviousIncarnation {
         });
         let is_old = was_old || has_missed_one || has_last_flush == Some(false);
 
-        let (predecessor, absent) = inherited.unzip();
-        let absent = self.stop.map(|stop| stop.absent).or(absent).unwrap_or_default();
         let is_sound = config.disk == DiskState::Intact && config.previous.is_some() && !is_old;
         let is_shown = is_sound && has_last_flush == Some(true);
         let complete = held().filter(|(group, _)| is_shown && !unproven.contains(group));
@@ -102,8 +91,8 @@ impl PreviousIncarnation {
         } else if has_last_flush == Some(true) {
             rare!("a disk had its last flush");
         }
-        let predecessor = predecessor.or(writer);
-        DiskEvidence { writer, predecessor, complete, unproven, absent, is_old }
+        let predecessor = inherited.or(writer);
+        DiskEvidence { writer, predecessor, complete, unproven, is_old }
     }
 }
 

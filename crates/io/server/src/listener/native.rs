@@ -10,7 +10,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use kore_control::{ClusterMap, DiskId};
-use kore_node::Incarnation;
 use kore_tls::MaybeTlsStream;
 use kore_wire::Destination;
 use tokio::io::AsyncReadExt;
@@ -30,7 +29,6 @@ use crate::shared::node::Node;
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Serves the native port, from before the node has an identity until the process ends.
 pub struct NativeListener {
-    pub incarnation: Incarnation,
     pub security: Arc<Security>,
     pub descriptors: DescriptorLimit,
     pub callers: CallerLog,
@@ -44,7 +42,6 @@ impl NativeListener {
     pub fn new(info: NodeInfo, security: Arc<Security>) -> Self {
         let descriptors = DescriptorLimit::of_process();
         Self {
-            incarnation: Incarnation(rand::random()),
             security,
             descriptors,
             callers: CallerLog::default(),
@@ -79,7 +76,6 @@ impl NativeListener {
 
     fn local_node(&self) -> LocalNode<'_> {
         LocalNode {
-            incarnation: self.incarnation,
             info: &self.info,
             saved_map: self.saved_map.get(),
             callers: &self.callers,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, DiskId, MetadataChange, MetadataProposal};
 use kore_model::Response;
-use kore_node::{Envelope, Epoch, EpochOrder, Incarnation, Input, Job, LinkEvent, WorkerId};
+use kore_node::{Envelope, Epoch, EpochOrder, Input, Job, LinkEvent, WorkerId};
 use kore_tls::MaybeTlsStream;
 use tokio::time::timeout;
 use tracing::warn;
@@ -29,7 +29,6 @@ const OLD_ADDRESS_TIMEOUT: Duration = Duration::from_millis(500);
 /// How far this node has got with starting, and so what it can tell a caller. The listener supplies
 /// it.
 pub struct LocalNode<'a> {
-    pub incarnation: Incarnation,
     /// The node's disk, address, rack and seeds. Its `map` is always `None`.
     pub info: &'a NodeInfo,
     /// The map in the identity file. `None` until the node has joined a cluster.
@@ -114,7 +113,7 @@ pub async fn serve(
             }
         }
         (Hello::Envelopes(_) | Hello::GetEpoch(_), None) => {
-            HelloResponse::Starting(local.incarnation)
+            HelloResponse::Starting
         }
         (Hello::GetEpoch(_), Some(peers)) => HelloResponse::Epoch(peers.fence.epoch),
         (Hello::Envelopes(dialer), Some(peers)) => {
@@ -155,8 +154,6 @@ async fn check_dialer(dialer: &DialerInfo, peers: &Peers) -> io::Result<Option<H
     match (peers.fence.compare(dialer.node, dialer.epoch), map.members.get(&dialer.node)) {
         (EpochOrder::Fenced(later), _) => return Ok(Some(HelloResponse::Fenced(later))),
         (order, Some(member)) if order == EpochOrder::Newer || has_moved => {
-            let link = LinkEvent::Reached(dialer.epoch.incarnation);
-            peers.node.inbox(WorkerId::SYSTEM).post([Input::Link { peer: dialer.node, link }]);
             let mut found = None;
             if let Some(old) = known.filter(|_| has_moved && order == EpochOrder::Newer) {
                 let asked = timeout(OLD_ADDRESS_TIMEOUT, epoch_at(&old, member.disk, peers)).await;
@@ -221,11 +218,10 @@ async fn serve_envelopes(
         );
     }
     let outcome = read_system_connection(&mut socket, &dialer, peers).await;
-    let link = match outcome {
-        Ok(true) => LinkEvent::Ended,
-        _ => LinkEvent::Broken(dialer.epoch.incarnation),
-    };
-    peers.node.inbox(WorkerId::SYSTEM).post([Input::Link { peer: dialer.node, link }]);
+    if matches!(outcome, Ok(true)) {
+        let ended = Input::Link { peer: dialer.node, link: LinkEvent::Ended };
+        peers.node.inbox(WorkerId::SYSTEM).post([ended]);
+    }
     outcome.map(drop)
 }
 

@@ -47,12 +47,10 @@ pub async fn dial(
             }
             peers.is_accepted.store(true, Relaxed);
             peers.fence.note_accepted_by(peer);
-            report(LinkEvent::Reached(epoch.incarnation));
             peers.fence.accept(peer, epoch).await?;
             enable_keepalive(&socket, purpose == ConnectionPurpose::System)?;
             return Ok(Some((socket, epoch)));
         }
-        HelloResponse::Starting(incarnation) => report(LinkEvent::Reached(incarnation)),
         // Stale DNS can lead us to an empty node with another address, which says nothing about
         // this peer's disk.
         HelloResponse::Empty { address: theirs }
@@ -68,6 +66,7 @@ pub async fn dial(
             halt(Error::TooOld { needed, max: peers.node.max_version })
         }
         HelloResponse::Empty { .. }
+        | HelloResponse::Starting
         | HelloResponse::OtherNode
         | HelloResponse::NodeInfo(_)
         | HelloResponse::NotFounded(_)

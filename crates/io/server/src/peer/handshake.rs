@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterId, ClusterVersion, DiskId, MetadataProposal};
 use kore_model::NodeId;
-use kore_node::{Epoch, Incarnation};
+use kore_node::Epoch;
 use kore_tls::{Connector, MaybeTlsStream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -104,7 +104,7 @@ pub enum HelloResponse {
         accepted_before: Option<Epoch>,
     },
     /// This is the expected node, but its workers do not run yet.
-    Starting(Incarnation),
+    Starting,
     /// This node has another disk than expected, and is waiting to be admitted at `address`.
     Empty {
         address: String,

@@ -157,25 +157,40 @@ pub fn take(node: &Peers, batch: &mut InboxBatch, deadline: Instant) {
     }
 }
 
-/// The next link event, and how many envelopes came before it.
-fn next_link(node: &Peers) -> (usize, LinkEvent) {
-    let (deadline, mut envelopes) = (Instant::now() + Duration::from_secs(60), 0);
-    while Instant::now() < deadline {
-        let mut batch = InboxBatch::default();
-        take(node, &mut batch, deadline);
-        let mut rest = &batch.envelopes[..];
-        for messages in batch.messages {
-            match messages {
-                InboxMessage::Input(Input::Link { link, .. }) => return (envelopes, link),
-                InboxMessage::Envelopes { len, .. } => {
-                    let mut theirs = rest.split_off(..len).unwrap();
-                    envelopes += std::iter::from_fn(|| Envelope::take(&mut theirs).ok()).count();
-                }
-                _ => {}
+/// How many envelopes the system worker has been given since the last call, and which link event.
+fn posted(node: &Peers) -> (usize, Option<LinkEvent>) {
+    let (mut batch, mut envelopes, mut event) = (InboxBatch::default(), 0, None);
+    node.node.inbox(WorkerId::SYSTEM).take(&mut batch);
+    let mut rest = &batch.envelopes[..];
+    for messages in batch.messages {
+        match messages {
+            InboxMessage::Input(Input::Link { link, .. }) => event = event.or(Some(link)),
+            InboxMessage::Envelopes { len, .. } => {
+                let mut theirs = rest.split_off(..len).unwrap();
+                envelopes += std::iter::from_fn(|| Envelope::take(&mut theirs).ok()).count();
             }
+            _ => {}
         }
     }
+    (envelopes, event)
+}
+
+fn next_link(node: &Peers) -> LinkEvent {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while Instant::now() < deadline {
+        if let (_, Some(link)) = posted(node) {
+            return link;
+        }
+        block_in_place(|| std::thread::sleep(Duration::from_millis(1)));
+    }
     panic!("the system worker was told nothing");
+}
+
+/// Sends these last bytes, and waits until the peer has dealt with the connection's end.
+async fn end_with(mut socket: MaybeTlsStream, bytes: &[u8]) {
+    socket.write_all(bytes).await.unwrap();
+    _ = socket.shutdown().await;
+    _ = socket.read(&mut [0]).await;
 }
 
 /// Where the node at `address` expects node 1 to be.
@@ -221,19 +236,18 @@ async fn only_an_orderly_end_between_frames_is_reported_as_an_end() {
     let mut garbage = Vec::new();
     peer_frames::put(&mut garbage, |out| out.extend([0xff; 9]));
 
-    for (bytes, reset, expected) in [
-        (&whole[..], false, (2, LinkEvent::Ended)),
-        (&whole[..whole.len() - 1], false, (1, LinkEvent::Broken(INCARNATION))),
-        (&no_heartbeat[..], false, (1, LinkEvent::Broken(INCARNATION))),
-        (&garbage[..], false, (0, LinkEvent::Broken(INCARNATION))),
-        (&[], true, (0, LinkEvent::Broken(INCARNATION))),
-        (&[], false, (0, LinkEvent::Broken(INCARNATION))),
+    let reset = dial_as_system_worker(&address).await;
+    reset_on_close(&reset, true).unwrap();
+    drop(reset);
+    for (bytes, expected) in [
+        (&whole[..whole.len() - 1], (1, None)),
+        (&no_heartbeat[..], (1, None)),
+        (&garbage[..], (0, None)),
+        (&[], (0, None)),
+        (&whole[..], (2, Some(LinkEvent::Ended))),
     ] {
-        let mut socket = dial_as_system_worker(&address).await;
-        socket.write_all(bytes).await.unwrap();
-        reset_on_close(&socket, reset).unwrap();
-        drop(socket);
-        assert_eq!(next_link(&peer), expected);
+        end_with(dial_as_system_worker(&address).await, bytes).await;
+        assert_eq!(posted(&peer), expected);
     }
 }
 
@@ -248,7 +262,7 @@ async fn a_process_that_dies_ends_its_connection_in_an_orderly_way() {
 
     block_in_place(|| drop(process));
     drop(outbox);
-    assert_eq!(next_link(&peer).1, LinkEvent::Ended);
+    assert_eq!(next_link(&peer), LinkEvent::Ended);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -296,22 +310,18 @@ async fn a_port_that_nothing_listens_on_is_refused() {
     unheard.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let sender = node(1, &unheard.local_addr().unwrap().to_string());
     let _outbox = send_heartbeat(&sender);
-    assert!(matches!(next_link(&sender), (0, LinkEvent::Refused)));
+    assert_eq!(next_link(&sender), LinkEvent::Refused);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_with_no_workers_yet_says_whether_it_is_the_one_expected() {
-    for disk in [DiskId(2), DiskId(9)] {
-        let (native_listener, address) = native_listener(disk).await;
-        let sender = node(1, &address);
-        let _outbox = send_heartbeat(&sender);
-        let expected = if disk == DiskId(2) {
-            LinkEvent::Reached(native_listener.incarnation)
-        } else {
-            LinkEvent::EmptyDisk
-        };
-        assert_eq!(next_link(&sender), (0, expected));
-    }
+    let (_expected, address) = native_listener(DiskId(2)).await;
+    assert!(matches!(dial_as(EPOCH, &address).await.1, HelloResponse::Starting));
+
+    let (_another, address) = native_listener(DiskId(9)).await;
+    let sender = node(1, &address);
+    let _outbox = send_heartbeat(&sender);
+    assert_eq!(next_link(&sender), LinkEvent::EmptyDisk);
 }
 
 /// Node 2, which finds the process `at_address` when it dials node 1.
@@ -337,17 +347,14 @@ async fn a_clone_fences_the_original_on_open_connections_and_across_a_restart() 
     let epochs = MemoryDisk::new();
     let (node, address) = receiver(LATER, &epochs).await;
     node.fence.accept(NodeId(1), EPOCH).await.unwrap();
-    let mut original = dial_as_system_worker(&address).await;
+    let original = dial_as_system_worker(&address).await;
     let (_clone, response) = dial_as(LATER, &address).await;
     assert!(matches!(response, HelloResponse::Accepted { .. }));
 
-    assert_eq!(next_link(&node), (0, LinkEvent::Reached(LATER.incarnation)));
-
     let mut bytes = Vec::new();
     peer_frames::put(&mut bytes, |out| heartbeat().encode(out));
-    original.write_all(&bytes).await.unwrap();
-    drop(original);
-    assert_eq!(next_link(&node), (0, LinkEvent::Broken(INCARNATION)));
+    end_with(original, &bytes).await;
+    assert_eq!(posted(&node), (0, None));
 
     epochs.crash(0);
     let (_, address) = receiver(EPOCH, &epochs).await;
@@ -409,7 +416,7 @@ async fn an_empty_node_that_was_reached_by_another_nodes_name_says_nothing_of_th
     let sender = node(1, &listener.local_addr().unwrap().to_string());
     let mut outbox = send_heartbeat(&sender);
     for response in
-        [HelloResponse::Empty { address: "another:1".into() }, HelloResponse::Starting(INCARNATION)]
+        [HelloResponse::Empty { address: "another:1".into() }, HelloResponse::Starting]
     {
         let mut socket = loop {
             outbox.put(NodeId(2), &heartbeat());
@@ -422,7 +429,8 @@ async fn an_empty_node_that_was_reached_by_another_nodes_name_says_nothing_of_th
         handshake::read_hello(&mut socket).await.unwrap();
         handshake::respond(&mut socket, &response).await.unwrap();
     }
-    assert_eq!(next_link(&sender), (0, LinkEvent::Reached(INCARNATION)));
+    // It dials again only once it has dealt with the first response.
+    assert_eq!(posted(&sender), (0, None));
 }
 
 #[tokio::test(flavor = "multi_thread")]

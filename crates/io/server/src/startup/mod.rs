@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 use kore_budget::ClientMemory;
 use kore_control::{DiskId, NodeVersions};
 use kore_model::NodeId;
-use kore_node::{DiskState, NodeConfig, Worker};
+use kore_node::{DiskState, Incarnation, NodeConfig, Worker};
 use kore_storage::{
     Checkpoints, Disk, EventStore, EventStoreConfig, RealDisk, Wal, WalConfig, WalHealth,
 };
@@ -178,7 +178,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     };
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
-    let fence = Fence::open(disk.clone(), id, listener.incarnation, clock::wall())?;
+    let fence = Fence::open(disk.clone(), id, Incarnation(rand::random()), clock::wall())?;
     let record = open_flush_record(options, identity.disk, &fence);
     let config = NodeConfig {
         last_flush: record.as_ref().and_then(FlushRecordFile::read),

@@ -13,7 +13,7 @@ pub async fn stop_while_down(lab: &mut Lab, [a, b, c]: [usize; 3]) -> Result<()>
     lab.expect_service().await?;
     let others: Vec<_> = (0..lab.nodes()).filter(|&node| node != c).collect();
     for stopped in [&[a][..], &[b], &others] {
-        // Only a node that is past probation records a clean stop.
+        // A replica that was on probation at the stop has to hear every peer.
         lab.expect_no_probation(&others).await?;
         stopped.iter().try_for_each(|&node| lab.stop(node))?;
         pause(lab, 0, 2000).await?;
