@@ -19,11 +19,11 @@ use kore_node::{Input, WalPosition, WorkerId};
 use kore_storage::{Error, Flush, Wal};
 
 use super::flush_queue::{FlushQueue, FlusherWork};
-use super::flush_record::FlushRecordFile;
 use super::maintenance::is_disk_full_or_halt;
 use super::space::{DiskSpace, SpaceShortage};
 use crate::os::threads::spawn;
 use crate::shared::batching_delay::{HelperThread, flush_gap};
+use crate::shared::flush_record::FlushRecordFile;
 use crate::shared::node::Node;
 use crate::{halt, metrics};
 
@@ -236,9 +236,9 @@ mod tests {
     use kore_storage::{BadSector, MemoryDisk, WalConfig, WalReader};
 
     use super::*;
-    use crate::disk::flush_record::tests::{memory_dir, open};
     use crate::peer::Peers;
     use crate::peer::tests::{node, take};
+    use crate::shared::flush_record::tests::{memory_dir, open};
     use crate::shared::inbox::{InboxBatch, InboxMessage};
 
     /// A flusher that runs, on a node whose workers do not.

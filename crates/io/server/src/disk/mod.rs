@@ -3,7 +3,6 @@
 
 pub mod checkpointer;
 pub mod flush_queue;
-pub mod flush_record;
 pub mod flusher;
 pub mod gauges;
 pub mod maintenance;

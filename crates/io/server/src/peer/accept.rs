@@ -112,9 +112,7 @@ pub async fn serve(
                 HelloResponse::OtherNode
             }
         }
-        (Hello::Envelopes(_) | Hello::GetEpoch(_), None) => {
-            HelloResponse::Starting
-        }
+        (Hello::Envelopes(_) | Hello::GetEpoch(_), None) => HelloResponse::Starting,
         (Hello::GetEpoch(_), Some(peers)) => HelloResponse::Epoch(peers.fence.epoch),
         (Hello::Envelopes(dialer), Some(peers)) => {
             let map = peers.node.view.map();

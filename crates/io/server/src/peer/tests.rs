@@ -415,8 +415,7 @@ async fn an_empty_node_that_was_reached_by_another_nodes_name_says_nothing_of_th
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let sender = node(1, &listener.local_addr().unwrap().to_string());
     let mut outbox = send_heartbeat(&sender);
-    for response in
-        [HelloResponse::Empty { address: "another:1".into() }, HelloResponse::Starting]
+    for response in [HelloResponse::Empty { address: "another:1".into() }, HelloResponse::Starting]
     {
         let mut socket = loop {
             outbox.put(NodeId(2), &heartbeat());

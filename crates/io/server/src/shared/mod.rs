@@ -3,6 +3,7 @@
 
 pub mod batching_delay;
 pub mod client_connection;
+pub mod flush_record;
 pub mod inbox;
 pub mod load;
 pub mod network_delay;
