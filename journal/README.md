@@ -268,7 +268,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-120-late-retry-offset](bug-120-late-retry-offset.md) | A late Kafka retry got a negative offset. | The partition keeps the last five offsets. | Fixed. |
 | [bug-130-copy-from-before-trust](bug-130-copy-from-before-trust.md) | A copy from a clean stop could undo what a later process wrote. | The record of a clean stop no longer shows that a disk is complete. | Fixed. |
 | [bug-131-old-id-with-few-clocks](bug-131-old-id-with-few-clocks.md) | An old ID was run after a reboot, while most clocks were unheard. | If no majority of the wall clocks is heard, those that are heard bound a stop of up to 30 s for request IDs. | Fixed. |
-| [bug-132-original-after-its-clone](bug-132-original-after-its-clone.md) | An original can undo what its trusted clone wrote. | No fix has been built. | Open. |
+| [bug-132-original-after-its-clone](bug-132-original-after-its-clone.md) | An original undid what its clone wrote. | A copy voids the original's flush record, or holds back until the peers have met it or the original is said to be gone. | Fixed. |
 | [bug-140-trust-reaches-another-node](bug-140-trust-reaches-another-node.md) | Trust went to whichever node was at an address. | The request names its node. | Fixed. |
 | [bug-141-correct-copy-discarded](bug-141-correct-copy-discarded.md) | A replica that was away across an epoch discarded a correct copy. | Terms from before the last epoch are kept. | Fixed, with bug 144. |
 | [bug-142-rival-maps](bug-142-rival-maps.md) | Two maps had one version, or a lost map undid a recovery. | Heartbeats carry a digest, and the control group moves past a rival. | Fixed. |

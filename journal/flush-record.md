@@ -8,7 +8,8 @@ replaces [attestors](old-disks.md), and no rule of safety rests on a closed or r
 A replica may vote again only once its peers' responses, with its own disk, cover every term and every committed entry that any
 process of its node had a part in. Three sets of responses do:
 
-1. **Every holder's,** if the map names every member of the newest membership that they report.
+1. **Every holder's,** if the map names every member of the newest membership that they report. One that is retired, or
+   whose volume is late, is passed over, unless the disk [may be a copy](bug-132-original-after-its-clone.md) whose original could go on with it.
 2. **Those that show a leader to be the latest.**
 3. **A quorum's, if the disk is complete.** The disk must hold all that the last process acted on, that process must have been
    past probation in the group, and no later process may have run.
@@ -28,12 +29,12 @@ These were weighed by argument, and only the last was built.
 
 ## The file
 
-It is named for the disk's ID and the data directory's path, so a copy at another path is like one on another machine. Its process
+It is named for the disk's ID and the data directory's path, and a process deletes those of its disk's other paths. Its process
 holds a lock on it, and the next overwrites it before any worker starts. So two processes never go on from one record. It names
 the boot, and is refused unless it is on tmpfs and private to the user. It may be deleted at any time, which costs only a wait. A
 node deletes the oldest files that no process holds once there are 1,024.
 
-A record that the disk does not reach shows that the disk is old. Neither a stop record nor `trust-disk --always on` then excuses it.
+A record that the disk does not reach shows that the disk is old. Not even `trust-disk --always on` then excuses it.
 
 ## What it costs
 
@@ -49,6 +50,5 @@ attestor had fallen silent. No restart waits two seconds for a silent neighbour.
 
 ## What it cannot see
 
-- A process that an operator trusted need not have met its peers. See [bug 132](bug-132-original-after-its-clone.md).
-- A peer whose volume was late counts as having forgotten until it has applied something that a later process of ours wrote.
+- A copy on another machine, which is why [that copy holds back](bug-132-original-after-its-clone.md).
 - Memory that is restored along with the disk restores the record too.

@@ -21,6 +21,9 @@ pub struct NodeConfig {
     pub previous: Option<Epoch>,
     /// What the last process that used this data directory has left in this boot of the machine.
     pub last_flush: Option<FlushRecord>,
+    /// Whether the disk may be a copy of one whose flush record the driver could not void: it
+    /// [has moved](crate::DiskLocation), or another copy runs on this machine.
+    pub may_have_original: bool,
     pub disk: DiskState,
     /// `None` if the machine does not identify its boots. Every start then counts as a reboot.
     pub boot: Option<Boot>,
@@ -70,7 +73,8 @@ pub enum DiskState {
 /// the disk.
 ///
 /// A driver passes on only the record of a process that has ended, and replaces it with its own
-/// before any worker starts. So no two processes go on from one record.
+/// before any worker starts. So no two processes go on from one record. It also voids the records of
+/// the disk's other copies on the machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct FlushRecord {
     pub epoch: Epoch,

@@ -239,9 +239,12 @@ impl Context<'_> {
 
     /// The other nodes that hold the group, and still have their disks.
     pub fn peers(&self, group: GroupId) -> Vec<NodeId> {
-        let is_gone =
-            |node| self.state.empty_disk_peers.contains(&node) || self.state.map.is_retired(node);
-        self.holders(group).filter(|&node| node != self.id() && !is_gone(node)).collect()
+        self.holders(group).filter(|&node| node != self.id() && !self.is_gone(node)).collect()
+    }
+
+    /// Whether the node is retired, or an empty disk has answered at its address.
+    pub fn is_gone(&self, node: NodeId) -> bool {
+        self.state.empty_disk_peers.contains(&node) || self.state.map.is_retired(node)
     }
 
     /// The reason to refuse the batch, if it would add data to a node that is near its limit on

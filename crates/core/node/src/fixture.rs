@@ -19,6 +19,7 @@ pub fn worker_state(worker: WorkerId) -> WorkerState {
         boot: None,
         previous: None,
         last_flush: None,
+        may_have_original: false,
         id: NodeId(3),
         incarnation: Incarnation(1),
         disk: DiskState::New,

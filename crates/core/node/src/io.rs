@@ -133,7 +133,8 @@ pub enum Input {
     /// they answer only [`Input::Status`], so the process must end, at [`Effect::Stopped`] or sooner.
     Stop,
     /// Tells the system worker that an operator declares this node's disk to have forgotten
-    /// nothing.
+    /// nothing. If the disk [may have an original](crate::NodeConfig::may_have_original), the
+    /// operator must also have declared that to be gone.
     TrustDisk,
     /// Tells the worker of a group that has lost its majority to go on from this node's replica.
     Rebuild(RebuildOrder),
@@ -381,6 +382,9 @@ pub enum Effect {
     /// The node has recovered from its peers all that a damaged log lost, so the log's remains may
     /// be deleted.
     Repaired,
+    /// All of this process's replicas have been past probation, so its peers have met it. It comes
+    /// at most once.
+    Proven,
     /// Answers [`Input::Stop`].
     Stopped,
 }

@@ -22,6 +22,7 @@ mod fixture;
 mod io;
 mod job;
 mod local_message;
+mod location;
 mod rare;
 mod replica;
 mod restore;
@@ -42,6 +43,7 @@ pub use io::{
 pub use job::{Job, JobKind};
 pub use kore_partition::epoch as epoch_of_term;
 pub use local_message::LocalEnvelope;
+pub use location::{DiskLocation, MachineId};
 pub use rare::RARE_PATHS;
 pub use restore::restored_log;
 pub use shard::Migration;

@@ -256,14 +256,26 @@ impl Client {
     }
 
     /// Declares that the node's disk is not an old copy. If it is one, acknowledged writes can be
-    /// lost.
+    /// lost. The node refuses if its disk may be a copy of one that could still be started.
     pub async fn trust_disk(&self, address: &str) -> Result<(), Error> {
-        GrpcClient::ask(self.driver.any(address), self.timeout, GrpcClient::trust_disk).await
+        GrpcClient::ask(self.driver.any(address), self.timeout, |it| it.trust_disk(false)).await
+    }
+
+    /// Like [`Self::trust_disk`], and also declares that no other copy of the disk runs or will ever
+    /// be started.
+    pub async fn trust_moved_disk(&self, address: &str) -> Result<(), Error> {
+        GrpcClient::ask(self.driver.any(address), self.timeout, |it| it.trust_disk(true)).await
     }
 
     /// Like [`Self::trust_disk`], but it fails if the member's address leads to another node.
     pub async fn trust_disk_of(&self, map: &ClusterMap, node: NodeId) -> Result<(), Error> {
-        GrpcClient::ask(self.driver.member(map, node), self.timeout, GrpcClient::trust_disk).await
+        GrpcClient::ask(self.driver.member(map, node), self.timeout, |it| it.trust_disk(false))
+            .await
+    }
+
+    /// Like [`Self::trust_moved_disk`], but it fails if the member's address leads to another node.
+    pub async fn trust_moved_disk_of(&self, map: &ClusterMap, node: NodeId) -> Result<(), Error> {
+        GrpcClient::ask(self.driver.member(map, node), self.timeout, |it| it.trust_disk(true)).await
     }
 
     /// Proposes any metadata change. The methods above that create, drop or set something use this.

@@ -37,7 +37,7 @@ impl Format {
             tracer.trace::<MetadataProposal>();
             tracer.lines.extend(samples::entries());
         }
-        disk.trace::<(Identity, kore_node::Epochs)>();
+        disk.trace::<(Identity, kore_node::Epochs, kore_node::DiskLocation)>();
         disk.lines.extend(samples::files().expect("a disk in memory does not fail"));
         peers.trace::<(Hello, HelloResponse, kore_node::Envelope, NodeRequest, NodeResponse)>();
         peers.lines.insert(samples::frame());

@@ -68,6 +68,7 @@ pub fn workers(id: NodeId, nodes: u32, incarnation: Incarnation, disk: DiskState
         incarnation,
         previous: None,
         last_flush: None,
+        may_have_original: false,
         disk,
         boot: None,
         shards: SHARDS,

@@ -181,6 +181,7 @@ mod tests {
             boot: None,
             previous: None,
             last_flush: None,
+            may_have_original: false,
             id: NodeId(3),
             incarnation: Incarnation(1),
             disk: DiskState::New,

@@ -15,6 +15,8 @@
 //! committed entry that any process of its node had a part in.** Three sets of responses do:
 //!
 //! - Those of every holder, if the map names every member of the newest membership that they report.
+//!   One whose volume is late is passed over, unless our disk [may be a copy](crate::DiskLocation) whose
+//!   original could go on with it.
 //! - Those that show a leader to be the latest, whose log has all that ever committed. So a node that
 //!   is leaving the group, which may be dead, need not respond.
 //! - Those of a quorum, if the [disk is complete](super::complete_disk).
@@ -142,6 +144,7 @@ impl RaftGroup {
             unanswered,
             self.majority_with_data_loss(probation, cx),
             self.unplaced_members(probation, cx),
+            self.quorum_of_the_original(probation, cx),
         ];
         reasons.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default()
     }
@@ -295,6 +298,7 @@ impl RaftGroup {
         let has_heard_all = || {
             recovery.unanswered().next().is_none()
                 && self.unplaced_members(probation, cx).is_empty()
+                && self.quorum_of_the_original(probation, cx).is_empty()
         };
         recovery.has_found_latest_leader(cx.id())
             || ((has_heard_all() || self.is_excused(probation, cx))
@@ -336,6 +340,20 @@ impl RaftGroup {
             .filter(|&it| !cx.is_holder(it, self.group) && !cx.state.map.is_retired(it))
             .filter(|it| probation.without_replica.get(it) != Some(&cx.state.map.version))
             .collect()
+    }
+
+    /// The voters that we would pass over, if our disk may be a copy and its original could form a
+    /// quorum with them. They have not met us, so their real disks would take it for the latest.
+    fn quorum_of_the_original(&self, probation: &Probation, cx: &Context) -> Vec<NodeId> {
+        if !cx.state.config.may_have_original {
+            return Vec::new();
+        }
+        let mut quorum = self.newest_membership(probation).majority_where(|&node| {
+            node == cx.id()
+                || (cx.is_gone(node) && !probation.recovery.responses.contains_key(&node))
+        });
+        quorum.retain(|&node| node != cx.id());
+        quorum
     }
 
     /// Whether the map gives the group to no other member, not even one whose volume is late.
@@ -380,7 +398,7 @@ impl RaftGroup {
         let has_lost = |node: &NodeId| match probation.recovery.responses.get(node) {
             Some(response) => response.incomplete,
             None if *node == cx.id() => has_lost_data(cx) || self.is_blank_founder(cx),
-            None => cx.state.empty_disk_peers.contains(node) || cx.state.map.is_retired(*node),
+            None => cx.is_gone(*node),
         };
         let membership = self.newest_membership(probation);
         if self.is_group_restored(probation, cx) {

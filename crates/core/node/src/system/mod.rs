@@ -568,7 +568,9 @@ impl SystemWorker {
     fn write_mark(&mut self, map: &ClusterMap, cx: &mut Context) {
         self.marks += 1;
         let mark = WalMark::new(cx.state.config.incarnation, self.marks, self.is_proven(map));
-        self.was_proven |= mark.proven;
+        if mark.proven && !std::mem::replace(&mut self.was_proven, true) {
+            cx.effects.push(Effect::Proven);
+        }
         if !(mark.proven && self.on_probation.is_empty()) && has_mark_scopes(map) {
             let scope = WalRecord::MarkScope(self.mark_scope(cx).into());
             cx.state.wal.append(GroupId::Control, &scope);

@@ -136,8 +136,8 @@ impl GrpcClient {
         self.received(activity)
     }
 
-    pub async fn trust_disk(mut self) -> Result<(), Error> {
-        let done = self.grpc.trust_disk(pb::Unit {}).await;
+    pub async fn trust_disk(mut self, original_is_gone: bool) -> Result<(), Error> {
+        let done = self.grpc.trust_disk(pb::TrustDiskRequest { original_is_gone }).await;
         self.received(done).map(|pb::Unit {}| ())
     }
 

@@ -56,14 +56,30 @@ impl GrpcService {
         action: &str,
         run: impl FnOnce(),
     ) -> Reply<pb::Unit> {
+        let attempt = || {
+            run();
+            Ok(())
+        };
+        self.audited_attempt(request, action, attempt).await
+    }
+
+    /// The same, for an action that the node may refuse.
+    async fn audited_attempt(
+        &self,
+        request: &Request<impl Sync>,
+        action: &str,
+        run: impl FnOnce() -> Result<(), Invalid>,
+    ) -> Reply<pb::Unit> {
         let (principal, needed) = (self.principal(request)?, Permission::cluster(Right::Admin));
         self.0.node.auth.check_in_touch(&principal).map_err(to_status)?;
-        let done = self
-            .0
-            .node
-            .auth
-            .audited(&principal, needed, action, async { run() }, |()| "done".into());
-        done.await.map_err(|why| to_status(why.into()))?;
+        let done =
+            self.0.node.auth.audited(&principal, needed, action, async { run() }, |result| {
+                match result {
+                    Ok(()) => "done".into(),
+                    Err(why) => why.to_string(),
+                }
+            });
+        done.await.and_then(|result| result).map_err(|why| to_status(why.into()))?;
         reply(pb::Unit {})
     }
 
@@ -203,12 +219,10 @@ impl Kore for GrpcService {
         reply(self.0.activity().await)
     }
 
-    async fn trust_disk(&self, request: Request<pb::Unit>) -> Reply<pb::Unit> {
-        self.audited_action(&request, "trust disk", || {
-            warn!("an operator declares that this disk has forgotten nothing");
-            self.0.node.inbox(WorkerId::SYSTEM).post([Input::TrustDisk]);
-        })
-        .await
+    async fn trust_disk(&self, request: Request<pb::TrustDiskRequest>) -> Reply<pb::Unit> {
+        let is_gone = request.get_ref().original_is_gone;
+        let action = if is_gone { "trust disk whose original is gone" } else { "trust disk" };
+        self.audited_attempt(&request, action, || self.0.node.trust_disk(is_gone)).await
     }
 
     async fn rebuild(&self, request: Request<pb::RebuildRequest>) -> Reply<pb::Unit> {

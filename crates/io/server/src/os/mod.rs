@@ -2,6 +2,7 @@
 
 pub mod clock;
 pub mod machine;
+pub mod machine_id;
 pub mod mounts;
 pub mod poller;
 pub mod restart;

@@ -2,7 +2,7 @@
 //! peer we may talk with. See `journal/identity.md`.
 //!
 //! A peer's epoch is saved before it takes effect, so a restart cannot let a fenced process back
-//! in.
+//! in. The same file ends with the [`DiskLocation`], which earlier releases neither write nor read.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use kore_model::{NodeId, Response, Timestamp};
-use kore_node::{Epoch, EpochOrder, Epochs, Incarnation};
+use kore_node::{DiskLocation, Epoch, EpochOrder, Epochs, Incarnation, MachineId};
 use kore_storage::{Disk, epochs};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -29,9 +29,15 @@ pub struct Fence {
     /// The epochs that callers wait to have saved. A node may meet a thousand peers at once, so one
     /// write saves them all.
     unsaved: parking_lot::Mutex<Epochs>,
-    disk: Mutex<Arc<dyn Disk>>,
+    file: Mutex<EpochsFile>,
     /// The peers that have accepted this process.
     accepted_by: parking_lot::Mutex<BTreeSet<NodeId>>,
+}
+
+#[derive(Clone)]
+struct EpochsFile {
+    disk: Arc<dyn Disk>,
+    location: Option<DiskLocation>,
 }
 
 impl Fence {
@@ -43,23 +49,42 @@ impl Fence {
         wall: Timestamp,
     ) -> Result<Self, Error> {
         let copies = epochs::read(&*disk);
-        let copies = copies.iter().filter_map(|bytes| postcard::from_bytes(bytes).ok());
-        let mut saved = copies.fold(Epochs::default(), Epochs::merge);
-        let epoch = saved.begin(node, incarnation, wall);
-        match save(&*disk, &saved) {
-            // Our own epoch need not be durable: a peer that knows a later one will tell us.
-            Ok(()) | Err(kore_storage::Error::Full) => {}
-            Err(error) => return Err(error.into()),
-        }
+        let copies = copies.iter().filter_map(|bytes| postcard::take_from_bytes(bytes).ok());
+        let (copies, rests): (Vec<Epochs>, Vec<_>) = copies.unzip();
+        // The first copy is written first.
+        let location = rests.iter().find_map(|rest| postcard::from_bytes(rest).ok()?);
+        let mut saved = copies.into_iter().fold(Epochs::default(), Epochs::merge);
+        let (epoch, file) = (saved.begin(node, incarnation, wall), EpochsFile { disk, location });
+        // Our own epoch need not be durable: a peer that knows a later one will tell us.
+        file.save_unless_full(&saved)?;
         let (saved, unsaved) = (ArcSwap::from_pointee(saved), parking_lot::Mutex::default());
         Ok(Self {
             epoch,
             node,
             saved,
             unsaved,
-            disk: Mutex::new(disk),
+            file: Mutex::new(file),
             accepted_by: Default::default(),
         })
+    }
+
+    /// Records that the disk runs on this machine, and returns whether it has moved.
+    pub fn locate(&mut self, machine: MachineId) -> Result<bool, Error> {
+        let file = self.file.get_mut();
+        let location = DiskLocation::at_start(file.location, machine);
+        if file.location.replace(location) != Some(location) {
+            file.save_unless_full(&self.saved.load())?;
+        }
+        Ok(location.has_moved)
+    }
+
+    /// Records that the peers have met this process, so that no original can go on any longer.
+    pub async fn note_proven(&self) {
+        let mut file = self.file.lock().await;
+        file.location = file.location.map(DiskLocation::once_proven);
+        let (copy, saved) = (file.clone(), self.saved.load_full());
+        let saved = spawn_blocking(move || copy.save_unless_full(&saved)).await;
+        saved.expect("a panic ends the process").unwrap_or_else(|error| halt(error));
     }
 
     pub fn of(&self, peer: NodeId) -> Option<Epoch> {
@@ -94,13 +119,13 @@ impl Fence {
         if self.compare(peer, epoch) == EpochOrder::Newer {
             self.unsaved.lock().raise(peer, epoch);
             // The timeout keeps callers from piling up behind a disk that hangs.
-            let disk = timeout(HANDSHAKE_TIMEOUT, self.disk.lock()).await?;
+            let file = timeout(HANDSHAKE_TIMEOUT, self.file.lock()).await?;
             let mut raised = Epochs::clone(&self.saved.load());
             raised.raise(peer, epoch);
             if raised != **self.saved.load() {
                 let raised = raised.merge(std::mem::take(&mut self.unsaved.lock()));
-                let disk = Arc::clone(&disk);
-                match spawn_blocking(move || save(&*disk, &raised).map(|()| raised)).await? {
+                let file = file.clone();
+                match spawn_blocking(move || file.save(&raised).map(|()| raised)).await? {
                     Ok(raised) => self.saved.store(Arc::new(raised)),
                     Err(full @ kore_storage::Error::Full) => return Err(io::Error::other(full)),
                     Err(error) => halt(error),
@@ -133,6 +158,17 @@ impl Fence {
     }
 }
 
-fn save(disk: &dyn Disk, epochs: &Epochs) -> kore_storage::Result<()> {
-    epochs::write(disk, &postcard::to_stdvec(epochs).expect("numbers can be encoded"))
+impl EpochsFile {
+    fn save(&self, epochs: &Epochs) -> kore_storage::Result<()> {
+        let bytes = postcard::to_stdvec(&(epochs, self.location)).expect("numbers can be encoded");
+        epochs::write(&*self.disk, &bytes)
+    }
+
+    /// For what may wait until the next save, which comes before any new peer is accepted.
+    fn save_unless_full(&self, epochs: &Epochs) -> kore_storage::Result<()> {
+        match self.save(epochs) {
+            Err(kore_storage::Error::Full) => Ok(()),
+            saved => saved,
+        }
+    }
 }

@@ -57,6 +57,7 @@ fn config(id: u32) -> NodeConfig {
         incarnation,
         previous: None,
         last_flush: None,
+        may_have_original: false,
         disk,
         boot: None,
         shards: 1,

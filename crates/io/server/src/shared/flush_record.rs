@@ -3,6 +3,7 @@
 //!
 //! - A process holds the file's lock until it ends, so no other reads a record that may still move.
 //! - A process overwrites the record before its workers start, so no two go on from one record.
+//! - A process voids the records of its disk's copies at other paths, unless their processes run.
 //! - A record from another boot is ignored.
 //! - The file may be deleted at any time. That costs at most a wait after the next restart.
 
@@ -16,7 +17,7 @@ use std::time::{Duration, Instant};
 use kore_control::DiskId;
 use kore_node::{Epoch, FlushRecord, Incarnation, WalPosition};
 use rustix::fs::OFlags;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 const PREFIX: &str = "kore-flush-";
 /// The record's fields: the boot, the epoch's two, the position and a checksum.
@@ -33,6 +34,8 @@ const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 /// The locked file of one data directory's record.
 pub struct FlushRecordFile {
     file: File,
+    path: PathBuf,
+    disk: DiskId,
     boot: u64,
     epoch: Epoch,
 }
@@ -49,23 +52,36 @@ impl FlushRecordFile {
         if !MEMORY_FILE_SYSTEMS.contains(&(rustix::fs::statfs(dir)?.f_type as u32)) {
             return Err(io::Error::other("it is not on a memory file system"));
         }
-        let name = xxh3_64_with_seed(data_dir.canonicalize()?.as_os_str().as_bytes(), disk.0);
-        let file = open_own(&dir.join(format!("{PREFIX}{name:016x}")), true)?;
+        let name = xxh3_64(data_dir.canonicalize()?.as_os_str().as_bytes());
+        let path = dir.join(format!("{}{name:016x}", prefix_of(disk)));
         let deadline = Instant::now() + LOCK_TIMEOUT;
-        loop {
+        let file = loop {
+            let file = open_own(&path, true)?;
             match file.try_lock() {
                 Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
                     std::thread::sleep(Duration::from_millis(10))
                 }
-                locked => break locked?,
+                // Another process has voided it meanwhile.
+                Ok(()) if file.metadata()?.nlink() == 0 => {}
+                locked => break locked.map(|()| file)?,
             }
-        }
+        };
         delete_oldest(dir, PREFIX);
         // Take the page now, so that no later write can fail for want of room.
         if file.metadata()?.len() == 0 {
             file.write_all_at(&[0; 8 * FIELDS], 0)?;
         }
-        Ok(Self { file, boot, epoch })
+        Ok(Self { file, path, disk, boot, epoch })
+    }
+
+    /// Deletes the records of this disk's other copies, so that none goes on without knowing what this
+    /// process does. Returns whether it left one whose process runs, which it does not if `forces`.
+    pub fn void_copies(&self, forces: bool) -> bool {
+        let dir = self.path.parent().expect("the file is in a directory");
+        let mut copies = records_in(dir, &prefix_of(self.disk));
+        copies.retain(|path| *path != self.path && !delete_unless_held(path));
+        copies.retain(|path| !(forces && fs::remove_file(path).is_ok()));
+        !copies.is_empty()
     }
 
     /// The record that is in the file, if it is from this boot.
@@ -112,20 +128,28 @@ pub fn open_own(path: &Path, creates: bool) -> io::Result<File> {
     }
 }
 
-/// Deletes the records that are beyond [`RECORDS_MAX`], unless their processes still run.
-pub fn delete_oldest(dir: &Path, prefix: &str) {
+fn prefix_of(disk: DiskId) -> String {
+    format!("{PREFIX}{:016x}-", disk.0)
+}
+
+fn records_in(dir: &Path, prefix: &str) -> Vec<PathBuf> {
     let entries = fs::read_dir(dir).into_iter().flatten().flatten();
     let records = entries.filter(|it| it.file_name().as_bytes().starts_with(prefix.as_bytes()));
-    let mut paths: Vec<PathBuf> = records.map(|it| it.path()).collect();
+    records.map(|it| it.path()).collect()
+}
+
+/// Returns whether no record of ours is left at the path.
+fn delete_unless_held(path: &Path) -> bool {
+    let Ok(file) = open_own(path, false) else { return true };
+    file.try_lock().is_ok() && fs::remove_file(path).is_ok()
+}
+
+/// Deletes the records that are beyond [`RECORDS_MAX`], unless their processes still run.
+pub fn delete_oldest(dir: &Path, prefix: &str) {
+    let mut paths = records_in(dir, prefix);
     let Some(excess) = paths.len().checked_sub(RECORDS_MAX) else { return };
     paths.sort_by_cached_key(|path| fs::symlink_metadata(path).and_then(|it| it.modified()).ok());
-    for path in &paths[..excess] {
-        if let Ok(file) = open_own(path, false)
-            && file.try_lock().is_ok()
-        {
-            _ = fs::remove_file(path);
-        }
-    }
+    paths[..excess].iter().for_each(|path| _ = delete_unless_held(path));
 }
 
 #[cfg(test)]
@@ -157,6 +181,27 @@ pub mod tests {
         assert_eq!(open(&dir, 1, 1).unwrap().read(), Some(record));
         assert_eq!(open(&dir, 1, 2).unwrap().read(), None);
         assert_eq!(open(&dir, 2, 1).unwrap().read(), None);
+    }
+
+    #[test]
+    fn a_copy_at_another_path_voids_the_record_of_its_original() {
+        let (dir, elsewhere) = (memory_dir(), memory_dir());
+        let [original, other_disk] = [1, 2].map(|disk| open(&dir, disk, 1).unwrap());
+        [&original, &other_disk].into_iter().for_each(|it| it.write(Some(512)).unwrap());
+        let copy = FlushRecordFile::open(dir.path(), (DiskId(1), elsewhere.path()), 1, EPOCH);
+        let copy = copy.unwrap();
+        assert!(copy.void_copies(false), "the original runs");
+        drop((original, other_disk));
+
+        assert!(!copy.void_copies(false));
+        assert!(open(&dir, 2, 1).unwrap().read().is_some());
+        let original = open(&dir, 1, 1).unwrap();
+        assert_eq!(original.read(), None);
+
+        original.write(Some(512)).unwrap();
+        assert!(!copy.void_copies(true));
+        drop(original);
+        assert_eq!(open(&dir, 1, 1).unwrap().read(), None);
     }
 
     #[test]

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 
 use kore_control::{ClusterMap, ClusterVersion, GroupId};
-use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Response, Term};
+use kore_model::{Instant, Invalid, NodeId, NotAttempted, PartitionId, Response, Term};
 use kore_node::{Input, Job, NodeConfig, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
 use kore_wire::ClusterDescription;
 use tokio::sync::{Notify, oneshot, watch};
+use tracing::warn;
 
 use super::inbox::{Inbox, RequestCost, Submission};
 use super::load::NodeLoad;
@@ -19,6 +20,7 @@ use crate::cluster::hot_partitions::HotPartitions;
 use crate::cluster::view::LocalView;
 use crate::os::clock;
 use crate::security::{Authorizer, Security};
+use crate::shared::flush_record::FlushRecordFile;
 use crate::{Error, halt};
 
 /// A running node, as the threads around its workers see it: their inboxes, its stores, and its
@@ -48,6 +50,11 @@ pub struct Node {
     pub is_stopping: AtomicBool,
     /// Notified once the workers have halted, and recorded that.
     pub stopped: Notify,
+    /// Notified once every replica has been past probation.
+    pub proven: Notify,
+    /// See [`kore_node::DiskLocation::has_moved`].
+    pub has_moved: AtomicBool,
+    pub flush_record: Option<Arc<FlushRecordFile>>,
     pub network_delay: NetworkDelay,
     /// The highest cluster version that this process can follow.
     pub max_version: ClusterVersion,
@@ -85,6 +92,9 @@ impl Node {
             is_disk_full: false.into(),
             is_stopping: false.into(),
             stopped: Notify::new(),
+            proven: Notify::new(),
+            has_moved: false.into(),
+            flush_record: None,
             network_delay: NetworkDelay::default(),
         })
     }
@@ -98,6 +108,28 @@ impl Node {
 
     pub fn set_worker(&self, partition: PartitionId, worker: WorkerId) {
         self.workers[partition.0 as usize].store(worker.0 as u16, Relaxed);
+    }
+
+    /// Takes an operator's word that the disk has forgotten nothing, unless it may be a copy whose
+    /// original could still go on without what it writes.
+    pub fn trust_disk(&self, original_is_gone: bool) -> Result<(), Invalid> {
+        let refuse = |reason: &str| {
+            Err(Invalid::Malformed(format!(
+                "the disk of node {} {reason}, so it may be a copy whose original could undo its \
+                 writes. Start the nodes that it waits for. Or make sure that no other copy of it \
+                 runs or will ever be started, and add --original-is-gone",
+                self.id
+            )))
+        };
+        if self.has_moved.load(Relaxed) && !original_is_gone {
+            return refuse("has come from another machine, container or runtime directory");
+        }
+        if self.flush_record.as_ref().is_some_and(|it| it.void_copies(original_is_gone)) {
+            return refuse("is in use by another process on its machine too");
+        }
+        warn!(original_is_gone, "an operator declares that this disk has forgotten nothing");
+        self.inbox(WorkerId::SYSTEM).post([Input::TrustDisk]);
+        Ok(())
     }
 
     /// Ends the process if it is too old for a cluster whose target is `needed`.

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::flags::ServerConfig;
 use crate::cluster::node_info::FormerCluster;
-use crate::disk::flush_record::{delete_oldest, open_own};
+use crate::shared::flush_record::{delete_oldest, open_own};
 use crate::shared::node::Node;
 
 const PREFIX: &str = "kore-members-";

@@ -43,7 +43,7 @@ use crate::fanout::Fanout;
 use crate::listener::kafka::KafkaListener;
 use crate::listener::native::NativeListener;
 use crate::os::threads::Runtimes;
-use crate::os::{clock, machine, mounts, sockets};
+use crate::os::{clock, machine, machine_id, mounts, sockets};
 use crate::peer::forwarder::Forwarder;
 use crate::peer::{Fence, Peers, packet_loss};
 use crate::security::Security;
@@ -178,10 +178,14 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     };
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
-    let fence = Fence::open(disk.clone(), id, Incarnation(rand::random()), clock::wall())?;
+    let mut fence = Fence::open(disk.clone(), id, Incarnation(rand::random()), clock::wall())?;
     let record = open_flush_record(options, identity.disk, &fence);
+    let has_moved =
+        fence.locate(machine_id::read(record.as_ref().map(|_| &*options.runtime_dir)))?;
+    let has_running_copy = record.as_ref().is_some_and(|it| it.void_copies(false));
     let config = NodeConfig {
         last_flush: record.as_ref().and_then(FlushRecordFile::read),
+        may_have_original: has_moved || has_running_copy,
         ..node_config(options, id, &fence, disk_state(&wal, is_new))
     };
     let checkpoints = Checkpoints::open(disk.clone())?;
@@ -194,6 +198,8 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     node.network_delay = NetworkDelay::start(options.network_delay).map_err(Error::Thread)?;
     node.load = Arc::new(NodeLoad::new(options.fast_gets));
     node.max_version = options.max_version;
+    node.has_moved = has_moved.into();
+    node.flush_record = record.map(Arc::new);
     let node = Arc::new(node);
 
     let peers = Peers::new(node.clone(), fence, address.clone());
@@ -212,7 +218,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     );
 
     let began = Instant::now();
-    threads::start(&peers, &api, Worker::all(&config, map), wal, record, runtimes, options)?;
+    threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, options)?;
     info!(took = ?began.elapsed(), "replayed the log");
     let (me, members) = (listener.node_info(), node.view.map().nodes().count());
     if runtimes.peers.block_on(joining::minority_founds(&node.security, &me, members)) {
@@ -250,6 +256,9 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     // Backfill gets half of the rate, because old events are the less urgent part of catching up.
     runtimes.clients.spawn(fanout.clone().backfill(options.catch_up_bytes_per_second / 2));
     runtimes.peers.spawn(peers.clone().close_idle_channels());
+    if has_moved {
+        runtimes.peers.spawn(settle_when_proven(peers.clone()));
+    }
     listener.open(peers.clone(), api.clone().open());
 
     runtimes.clients.spawn(fanout.notifier.clone().run(node.load.clone()));
@@ -267,6 +276,13 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     runtimes.peers.spawn(joining::handle_retirement(node.clone(), listener.node_info()));
     runtimes.peers.spawn(announce_when_ready(node.clone(), api, address, kafka_address));
     Ok(node)
+}
+
+async fn settle_when_proven(peers: Arc<Peers>) {
+    peers.node.proven.notified().await;
+    peers.fence.note_proven().await;
+    peers.node.has_moved.store(false, Relaxed);
+    info!("the disk had moved, and its peers have now met it here");
 }
 
 async fn announce_when_ready(node: Arc<Node>, api: Arc<Api>, address: String, kafka: String) {
@@ -308,6 +324,7 @@ fn node_config(options: &ServerConfig, id: NodeId, fence: &Fence, disk: DiskStat
         incarnation: fence.epoch.incarnation,
         previous: fence.previous(id),
         last_flush: None,
+        may_have_original: false,
         disk,
         boot: clock::boot(),
         shards: options.shards,

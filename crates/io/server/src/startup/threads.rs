@@ -20,7 +20,6 @@ use crate::os::machine;
 use crate::os::poller::Poller;
 use crate::os::threads::{Runtimes, spawn, spawn_background};
 use crate::peer::Peers;
-use crate::shared::flush_record::FlushRecordFile;
 use crate::shared::node::Node;
 use crate::worker::driver::{DiskHandles, WorkerDriver};
 use crate::worker::event_loop::EventLoop;
@@ -39,7 +38,6 @@ pub fn start(
     api: &Arc<Api>,
     workers: Vec<Worker>,
     wal: Wal,
-    record: Option<FlushRecordFile>,
     runtimes: &Runtimes,
     options: &ServerConfig,
 ) -> Result<(), Error> {
@@ -106,7 +104,14 @@ pub fn start(
         room = room.saturating_sub(chunk.len() as u64);
         room > 0
     }));
-    Flusher::start(wal, flush_queue, node.clone(), record.map(Arc::new), space, options.flusher())?;
+    Flusher::start(
+        wal,
+        flush_queue,
+        node.clone(),
+        node.flush_record.clone(),
+        space,
+        options.flusher(),
+    )?;
     replayed.wait();
     start_gauges(node, api, ledger, options)?;
     let tasks: [(_, fn(&Node)); 5] = [

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, DiskId};
 use kore_model::{Instant, NodeId, Timestamp};
-use kore_node::{Boot, DiskState, Epochs, FlushRecord, Incarnation, Now};
+use kore_node::{Boot, DiskLocation, DiskState, Epochs, FlushRecord, Incarnation, Now};
 use kore_storage::MemoryDisk;
 use tracing::info;
 
@@ -33,6 +33,7 @@ pub struct Host {
     /// The node's ID and first map, once the disk has joined.
     pub(super) identity: Option<(NodeId, ClusterMap)>,
     pub(super) epochs: Epochs,
+    pub(super) location: Option<DiskLocation>,
     /// The flush record of each disk that has run here since the machine last lost power.
     pub(super) flush_records: BTreeMap<u64, FlushRecord>,
     pub(super) unmounted: Option<Volume>,
@@ -71,6 +72,7 @@ impl Host {
             disk_id,
             identity: None,
             epochs: Epochs::default(),
+            location: None,
             flush_records: BTreeMap::new(),
             unmounted: None,
             heartbeats: 0,

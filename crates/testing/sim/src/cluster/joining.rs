@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, ClusterMember, DiskId, ReplicaReports};
 use kore_model::NodeId;
-use kore_node::{DiskState, Epochs, Incarnation};
+use kore_node::{DiskLocation, DiskState, Epochs, Incarnation};
 use kore_storage::MemoryDisk;
 use tracing::info;
 
@@ -25,6 +25,7 @@ pub(super) struct Volume {
     disk_id: DiskId,
     identity: Option<(NodeId, ClusterMap)>,
     epochs: Epochs,
+    location: Option<DiskLocation>,
 }
 
 impl Cluster {
@@ -55,6 +56,7 @@ impl Cluster {
             disk_id: host.disk_id,
             identity: host.identity.clone(),
             epochs: host.epochs.clone(),
+            location: host.location,
         }
     }
 
@@ -63,7 +65,7 @@ impl Cluster {
         let host = &mut self[host];
         (host.disk, host.events_disk) = (volume.disk, volume.events_disk);
         (host.disk_id, host.identity) = (volume.disk_id, volume.identity);
-        host.epochs = volume.epochs;
+        (host.epochs, host.location) = (volume.epochs, volume.location);
     }
 
     fn take_volume(&mut self, host: HostId) -> Volume {
@@ -77,6 +79,7 @@ impl Cluster {
             disk_id: replace(&mut host.disk_id, disk_id),
             identity: host.identity.take(),
             epochs: take(&mut host.epochs),
+            location: host.location.take(),
         }
     }
 

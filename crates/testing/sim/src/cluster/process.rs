@@ -11,8 +11,8 @@ use kore_model::{
     ClockStatus, NodeId, PartitionId, Resource, Slowness, Term, Timestamp, UnsettledPart,
 };
 use kore_node::{
-    Caller, DiskState, Effect, Epoch, FlushRecord, Incarnation, Input, LocalReplicaStatus,
-    NodeConfig, WalPosition, Worker, WorkerId, WorkerStatus,
+    Caller, DiskLocation, DiskState, Effect, Epoch, FlushRecord, Incarnation, Input,
+    LocalReplicaStatus, MachineId, NodeConfig, WalPosition, Worker, WorkerId, WorkerStatus,
 };
 use kore_storage::EventStore;
 use kore_wire::{ClusterDescription, Leadership};
@@ -209,8 +209,16 @@ impl Cluster {
         effects.into_iter().map(status).collect()
     }
 
-    /// An operator declares that the host's disk has forgotten nothing.
+    /// An operator declares that the host's disk has forgotten nothing. It is refused if the disk has
+    /// moved.
     pub fn trust_disk(&mut self, host: HostId) {
+        if !self[host].location.is_some_and(|it| it.has_moved) {
+            self.trust_moved_disk(host);
+        }
+    }
+
+    /// The same, with the word that the disk's original is gone.
+    pub fn trust_moved_disk(&mut self, host: HostId) {
         self.post(host, WorkerId::SYSTEM, Input::TrustDisk);
     }
 
@@ -228,7 +236,10 @@ impl Cluster {
         let wall = self.clocks(host).wall;
         let epoch = self[host].epochs.begin(node, incarnation, wall);
         let (disk, record) = (self[host].disk_id.0, FlushRecord { epoch, flushed: None });
+        let location = DiskLocation::at_start(self[host].location, MachineId(host.0 as u64));
+        self[host].location = Some(location);
         let config = NodeConfig {
+            may_have_original: location.has_moved,
             id: node,
             incarnation,
             previous: self[host].epochs.previous(node),
@@ -488,6 +499,9 @@ impl Cluster {
                 Effect::EventsEpoch { .. }
                 | Effect::SlowNodes(_)
                 | Effect::LeaderElsewhere { .. } => {}
+                Effect::Proven => {
+                    self[host].location = self[host].location.map(DiskLocation::once_proven)
+                }
                 Effect::Stopped => self.kill(host),
                 Effect::Repaired => self.forget_damage(host),
             }

@@ -32,6 +32,9 @@ pub struct Trust {
     /// You are sure that each disk is the one that its node last wrote to
     #[arg(long)]
     yes: bool,
+    /// For a disk that has come from another machine: no other copy of it runs or will ever be started
+    #[arg(long, conflicts_with = "always")]
+    original_is_gone: bool,
 }
 
 #[derive(clap::Args)]
@@ -65,7 +68,11 @@ impl Trust {
             Scope { address: Some(ref address), .. } => {
                 ask("trusting a disk", WARNING)?;
                 let client = connection.open_at(vec![address.clone()]).await?;
-                client.trust_disk(address).await.map_err(failure)?;
+                let told = match self.original_is_gone {
+                    true => client.trust_moved_disk(address).await,
+                    false => client.trust_disk(address).await,
+                };
+                told.map_err(failure)?;
                 Trusted::One { trusted: address.clone() }
             }
             Scope { always: Some(always), .. } => {
@@ -87,7 +94,10 @@ impl Trust {
                 if !waiting.is_empty() {
                     ask("trusting these disks", WARNING)?;
                 }
-                let tell = |it: &&MemberStatus| client.trust_disk_of(&status.map, it.node);
+                let tell = async |it: &&MemberStatus| match self.original_is_gone {
+                    true => client.trust_moved_disk_of(&status.map, it.node).await,
+                    false => client.trust_disk_of(&status.map, it.node).await,
+                };
                 let told = join_all(waiting.iter().map(tell)).await;
                 told.into_iter().collect::<Result<(), _>>().map_err(failure)?;
                 Trusted::All { trusted: waiting.iter().map(|it| it.address.clone()).collect() }

@@ -1,5 +1,9 @@
 //! Restarts while another node is down, at the same address or at another.
 
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+
 use crate::support::load::Load;
 use crate::support::{Kore, key, until};
 
@@ -112,4 +116,69 @@ async fn trust_is_not_taken_back_until_every_node_knows() {
     kore.run("cluster trust-disk --always off --timeout 60s").text();
     let node = kore.client.to_builder().connect([kore.nodes.address(2)]).await.unwrap();
     assert!(!node.map().trusts_disks);
+}
+
+/// Node 1 is killed while node 3 is down, and starts from a copy at another path.
+async fn start_a_copy_of_node_1(kore: &mut Kore, flags: &[String]) {
+    kore.client.put(key("k"), "pending").await.unwrap();
+    kore.run("cluster status --wait 60s").text();
+    kore.nodes.kill(2);
+    kore.nodes.kill(0);
+    // The node follows a link to its data directory, and so has another path.
+    let (dir, elsewhere) = (kore.nodes.data_dir(0), kore.nodes.dir().join("copy"));
+    assert!(Command::new("cp").arg("-a").args([&dir, &elsewhere]).status().unwrap().success());
+    fs::rename(&dir, kore.nodes.dir().join("original")).unwrap();
+    symlink(elsewhere, dir).unwrap();
+    kore.nodes.options_mut().own_flags = vec![flags.to_vec(), Vec::new(), Vec::new()];
+    kore.nodes.restart(0).unwrap();
+    expect_to_wait(kore, 3).await;
+}
+
+async fn expect_to_wait(kore: &Kore, for_node: u32) {
+    until("node 1 waits", async || {
+        let status = kore.run("cluster status --timeout 2s").stdout;
+        status.contains(&format!("Node 1 waits to hear from node {for_node},"))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_original_undoes_nothing_that_its_trusted_copy_on_the_same_machine_wrote() {
+    let mut kore = Kore::start(3).await;
+    start_a_copy_of_node_1(&mut kore, &[]).await;
+    kore.run(&format!("cluster trust-disk {} --yes", kore.nodes.address(0))).text();
+    until("it commits", async || kore.client.put(key("k"), "paid").await.is_ok()).await;
+
+    kore.nodes.kill_all();
+    fs::remove_file(kore.nodes.data_dir(0)).unwrap();
+    fs::rename(kore.nodes.dir().join("original"), kore.nodes.data_dir(0)).unwrap();
+    [0, 2].into_iter().for_each(|node| kore.nodes.restart(node).unwrap());
+    expect_to_wait(&kore, 2).await;
+    kore.run("cluster status --wait 5s").failed(1, &[]);
+    expect_to_wait(&kore, 2).await;
+    kore.nodes.restart(1).unwrap();
+    expect_health(&mut kore).await;
+    assert_eq!(kore.value(&key("k")).await.unwrap(), "paid");
+}
+
+/// Another runtime directory is as far from the original's flush record as another machine is.
+#[tokio::test]
+async fn a_disk_from_another_machine_is_trusted_only_if_its_original_is_gone() {
+    let (mut kore, memory) = (Kore::start(3).await, tempfile::tempdir_in("/dev/shm").unwrap());
+    start_a_copy_of_node_1(&mut kore, &[format!("--runtime-dir={}", memory.path().display())])
+        .await;
+    let trust = format!("cluster trust-disk {} --yes", kore.nodes.address(0));
+    kore.run(&trust).failed(2, &["another machine", "--original-is-gone"]);
+    kore.nodes.restart(0).unwrap();
+    expect_to_wait(&kore, 3).await;
+    kore.run("cluster trust-disk --all --yes").failed(2, &["node 1", "--original-is-gone"]);
+    kore.run("cluster trust-disk --all --yes --original-is-gone").text();
+    until("it commits", async || kore.client.put(key("k"), "paid").await.is_ok()).await;
+
+    // From now on this machine is the disk's own.
+    until("the node has saved that", async || kore.run(&trust).code == 0).await;
+    kore.nodes.forget_flush_records();
+    kore.nodes.restart(0).unwrap();
+    expect_to_wait(&kore, 3).await;
+    kore.run(&trust).text();
 }

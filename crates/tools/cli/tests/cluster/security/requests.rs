@@ -185,7 +185,9 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
             Rpc::ListUsers => grpc.list_users(unit).await.map(|_| None)?,
             Rpc::NodeStatus => grpc.node_status(unit).await.map(|_| None)?,
             Rpc::NodeActivity => grpc.node_activity(unit).await.map(|_| None)?,
-            Rpc::TrustDisk => grpc.trust_disk(unit).await.map(|_| None)?,
+            Rpc::TrustDisk => {
+                grpc.trust_disk(pb::TrustDiskRequest::default()).await.map(|_| None)?
+            }
             Rpc::Rebuild => grpc.rebuild(pb::RebuildRequest::default()).await.map(|_| None)?,
             Rpc::ListUnsettled => {
                 grpc.list_unsettled(pb::ListUnsettledRequest::default()).await.map(|_| None)?
