@@ -51,4 +51,4 @@ attestor had fallen silent. No restart waits two seconds for a silent neighbour.
 ## What it cannot see
 
 - A copy on another machine, which is why [that copy holds back](bug-132-original-after-its-clone.md).
-- Memory that is restored along with the disk restores the record too.
+- Memory that is restored along with the disk restores the record too. See [bug 23](bug-023-resumed-machine.md).

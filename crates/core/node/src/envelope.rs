@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::shard::TransferMessage;
 use crate::system::{MapChanges, MapQuestion, NodeHeartbeat, Pressure};
-use crate::{CheckpointCursor, Corrupt, replica};
+use crate::{CheckpointCursor, Corrupt, HeartbeatId, replica};
 
 /// A message from one node to another, with the Raft group that it concerns. The driver delivers it
 /// to that group's worker.
@@ -117,6 +117,10 @@ impl Envelope {
 
     pub fn is_heartbeat(&self) -> bool {
         matches!(self.body, PeerMessage::Heartbeat(_))
+    }
+
+    pub fn heartbeat_id(&self) -> Option<HeartbeatId> {
+        if let PeerMessage::Heartbeat(heartbeat) = &self.body { Some(heartbeat.id()) } else { None }
     }
 
     /// Whether a system worker sends it to nodes that are not its neighbours. Such an envelope may

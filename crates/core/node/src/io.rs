@@ -81,6 +81,7 @@ pub enum Input {
     /// A peer's message. It goes to the worker that holds the envelope's group, or to one that used
     /// to. The sender may be a member that our map does not have yet. A driver exchanges envelopes
     /// only with the process whose epoch is the latest that it has saved: see [`crate::Epochs`].
+    /// Nor does it if either process has gone back in time: see [`crate::RollbackDetector`].
     Peer { from: NodeId, envelope: Envelope },
     /// Tells the system worker what has happened to a connection with a peer.
     Link { peer: NodeId, link: LinkEvent },

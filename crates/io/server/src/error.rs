@@ -67,6 +67,8 @@ pub enum Error {
          of one data directory: to add a node, give it an empty directory and its own address"
     )]
     Duplicate,
+    #[error("this machine was resumed from a snapshot of its memory; start the node again")]
+    Resumed,
     #[error(transparent)]
     Storage(#[from] kore_storage::Error),
     #[error("cannot replay the write-ahead log at position {position}: {cause}")]

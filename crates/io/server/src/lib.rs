@@ -55,7 +55,9 @@ pub use startup::run;
 /// The formats that the server itself decodes, exported for tests and for `kore restore`.
 pub mod formats {
     pub use crate::api::parse_http;
-    pub use crate::peer::handshake::{Hello, HelloResponse, MAGIC as PEER_MAGIC};
+    pub use crate::peer::handshake::{
+        ConnectionPurpose, DialerInfo, Hello, HelloResponse, MAGIC as PEER_MAGIC,
+    };
     pub use crate::shared::peer_frames::{FrameReader, put as put_frame};
     pub use crate::startup::identity::{ClusterMembership, Identity};
 }

@@ -20,7 +20,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         MetadataChange::Join { disk: DiskId(4), address: "newcomer:1".into(), rack: "".into() };
     let hello = Hello::Admit(histories[0].map.cluster, MetadataProposal { token: 1, change });
     let epoch = Epoch { number: 1, incarnation: Incarnation(1) };
-    let accepted = HelloResponse::Accepted { epoch, accepted_before: Some(epoch) };
+    let accepted = HelloResponse::Accepted { epoch, accepted_before: Some(epoch), echo: None };
     let greetings = [postcard::to_stdvec(&hello), postcard::to_stdvec(&accepted)];
     let mut bodies: Vec<_> = greetings.into_iter().flatten().collect();
     bodies.extend(histories.iter().flat_map(|rig| &rig.envelopes).map(encode));

@@ -641,32 +641,66 @@ fn a_copy_from_a_clean_stop_does_not_go_on_with_a_volume_that_has_just_been_moun
     only_b_knows(world)
 }
 
-/// A's process does not restart, so it is never on probation.
+/// C has heard heartbeats that A's process does not remember sending.
+#[test]
+fn a_machine_that_is_resumed_from_a_snapshot_undoes_no_write() -> Judgement {
+    only_b_knows(a_machine_that_has_been_resumed(lagging)?)
+}
+
+#[test]
+fn nor_if_it_first_runs_on_for_longer_than_it_went_back() -> Judgement {
+    let mut world = a_machine_that_has_been_resumed(lagging)?;
+    world.cluster.isolate(A);
+    world.run_for(30 * A_MOMENT)?;
+    only_b_knows(world)
+}
+
+#[test]
+fn nor_if_the_peer_that_heard_it_has_restarted() -> Judgement {
+    let mut world = a_machine_that_has_been_resumed(lagging)?;
+    world.cluster.kill(C);
+    only_b_knows(world)
+}
+
+#[test]
+fn nor_if_only_its_hypervisor_knows() -> Judgement {
+    let mut world = a_machine_that_has_been_resumed(cut_off)?;
+    world.cluster[A].generation += 1;
+    only_b_knows(world)
+}
+
+/// To A and C, this is a pause of A's machine in which B has died.
 #[test]
 #[should_panic(expected = "known issue 23")]
-fn a_machine_that_is_resumed_from_a_snapshot_undoes_no_write() {
-    let [mut world, twin] = [(); 2].map(|()| {
-        let mut world = an_order_that_is_pending().unwrap();
-        lagging(&mut world);
-        commit(&mut world, "due").unwrap();
-        world.run_for(A_MOMENT).unwrap();
-        // The workers and the disk come to rest.
-        let beats = world.cluster[A].heartbeats;
-        world.expect("A sends a heartbeat", |it| it.cluster[A].heartbeats > beats).unwrap();
-        world.run_for(Duration::from_millis(4)).unwrap();
-        world
-    });
-    commit(&mut world, "paid").unwrap();
-    world.run_for(A_MOMENT).unwrap();
+fn a_resumed_machine_undoes_no_write_though_nobody_heard_it() {
+    let mut world = a_machine_that_has_been_resumed(cut_off).unwrap();
     world.accept_loss();
-    world.cluster.cut_power(B);
-    world.cluster.pause(A);
-    world.run_for(A_MOMENT).unwrap();
-    world.resume_from_snapshot(A, twin);
     world.cluster.network.heal();
     if let Response::Row(row) = world.call(Request::Get(order()), CALL_TIMEOUT).unwrap() {
         assert_eq!(row.unwrap().value, "paid", "known issue 23");
     }
+}
+
+/// A and B have committed a write since the snapshot, and B has lost power.
+fn a_machine_that_has_been_resumed(set_c_aside: fn(&mut World)) -> Judgement<World> {
+    let until_the_snapshot = || {
+        let mut world = an_order_that_is_pending()?;
+        set_c_aside(&mut world);
+        commit(&mut world, "due")?;
+        world.run_for(A_MOMENT)?;
+        // The workers and the disk come to rest.
+        let beats = world.cluster[A].heartbeats;
+        world.expect("A sends a heartbeat", |it| it.cluster[A].heartbeats > beats)?;
+        world.run_for(Duration::from_millis(4)).map(|()| world)
+    };
+    let (mut world, twin) = (until_the_snapshot()?, until_the_snapshot()?);
+    commit(&mut world, "paid")?;
+    world.run_for(A_MOMENT)?;
+    world.cluster.cut_power(B);
+    world.cluster.pause(A);
+    world.run_for(A_MOMENT)?;
+    world.resume_from_snapshot(A, twin);
+    Ok(world)
 }
 
 /// The write is gone in any case, but no node may answer as if it had never been made.

@@ -38,8 +38,10 @@ pub fn boot() -> Option<Boot> {
     let id = read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
     // A time namespace shifts the uptime, so a namespace with other offsets counts as another boot.
     let offsets = read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+    // So does a machine that was resumed from a snapshot, since its memory has gone back.
+    let generation = super::generation::read().map(|it| it.to_string()).unwrap_or_default();
     let (at, uptime) = (instant(), clock_gettime(ClockId::Boottime).try_into().ok()?);
-    Some(Boot { id: xxh3_64((id + &offsets).as_bytes()), uptime, at })
+    Some(Boot { id: xxh3_64((id + &offsets + &generation).as_bytes()), uptime, at })
 }
 
 /// The next multiple of `period`. Ticks keep to this grid, so lateness does not add up and missed

@@ -1,6 +1,7 @@
 //! Thin wrappers of the operating system: clocks, threads, sockets, epoll and `/proc`.
 
 pub mod clock;
+pub mod generation;
 pub mod machine;
 pub mod machine_id;
 pub mod mounts;

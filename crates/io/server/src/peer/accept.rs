@@ -123,6 +123,7 @@ pub async fn serve(
             } else if dialer.accepted == Some(peers.fence.epoch) {
                 peers.fence.note_accepted_by(dialer.node);
             }
+            peers.rollback.check(dialer.echo);
             match check_dialer(&dialer, peers).await? {
                 Some(response) => response,
                 None => return serve_envelopes(socket, dialer, peers).await,
@@ -200,7 +201,9 @@ async fn serve_envelopes(
     enable_keepalive(&socket, dialer.purpose == ConnectionPurpose::System)?;
     reset_on_close(&socket, true)?;
     let (epoch, accepted_before) = (peers.fence.epoch, peers.fence.previous(dialer.node));
-    handshake::respond(&mut socket, &HelloResponse::Accepted { epoch, accepted_before }).await?;
+    let echo = peers.rollback.echo_for(dialer.node);
+    handshake::respond(&mut socket, &HelloResponse::Accepted { epoch, accepted_before, echo })
+        .await?;
     if let ConnectionPurpose::Shards(lane) = dialer.purpose {
         // We may send on this connection without ever dialling. So take from the hello what
         // `HelloResponse::Accepted` would have told us.
@@ -243,7 +246,10 @@ async fn read_system_connection(
         while let Some(body) = frames.take()? {
             peers.fence.check(from, epoch)?;
             let envelope = Envelope::decode(body).map_err(malformed)?;
-            had_heartbeat |= envelope.is_heartbeat();
+            if let Some(heartbeat) = envelope.heartbeat_id() {
+                peers.rollback.note_heard(from, heartbeat);
+                had_heartbeat = true;
+            }
             if envelope.is_padding() {
                 continue;
             }

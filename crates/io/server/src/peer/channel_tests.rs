@@ -167,6 +167,7 @@ async fn a_node_that_is_dialled_learns_which_of_its_processes_the_dialler_accept
             expected_disk,
             accepted,
             accepted_before,
+            echo: None,
             address,
             target_version: map.target_cluster_version,
             max_version: map.target_cluster_version,

@@ -30,6 +30,7 @@ pub async fn dial(
         expected_disk: member.disk,
         accepted: peers.fence.of(peer),
         accepted_before: peers.fence.previous(peer),
+        echo: peers.rollback.echo_for(peer),
         address: peers.address.clone(),
         target_version: map.target_cluster_version,
         max_version: peers.node.max_version,
@@ -41,7 +42,8 @@ pub async fn dial(
             }
         })?;
     match response {
-        HelloResponse::Accepted { epoch, accepted_before } => {
+        HelloResponse::Accepted { epoch, accepted_before, echo } => {
+            peers.rollback.check(echo);
             if let Some(earlier) = accepted_before {
                 post_accepted_before(peers, earlier);
             }

@@ -19,6 +19,7 @@ mod inbound;
 mod lane;
 mod outbound;
 pub mod packet_loss;
+mod rollback;
 mod system;
 #[cfg(test)]
 pub mod tests;
@@ -32,6 +33,7 @@ use kore_tls::MaybeTlsStream;
 use socket2::{SockRef, TcpKeepalive};
 
 use self::channel::Channels;
+use self::rollback::RollbackGuard;
 use crate::shared::node::Node;
 pub use accept::{LocalNode, serve};
 pub use fence::Fence;
@@ -57,12 +59,21 @@ pub struct Peers {
     pub address: String,
     /// Some peer has taken this process for its node's latest.
     pub is_accepted: AtomicBool,
+    rollback: RollbackGuard,
     channels: Channels,
 }
 
 impl Peers {
-    pub fn new(node: Arc<Node>, fence: Fence, address: String) -> Arc<Self> {
+    /// `generation` is the hypervisor's, from before the flush record was read.
+    pub fn new(
+        node: Arc<Node>,
+        fence: Fence,
+        generation: Option<u64>,
+        address: String,
+    ) -> Arc<Self> {
+        let record = node.flush_record.clone();
         Arc::new(Self {
+            rollback: RollbackGuard::new(fence.epoch.incarnation, generation, record),
             node,
             fence,
             address,

@@ -72,6 +72,9 @@ impl PeerOutbox {
     }
 
     pub fn put(&mut self, peer: NodeId, envelope: &Envelope) {
+        if let Some(heartbeat) = envelope.heartbeat_id() {
+            self.peers.rollback.note_sent(heartbeat);
+        }
         let is_bulk = envelope.snapshot_chunk_end().is_some();
         let lane = self.lane.map(|usual| if is_bulk { PeerLane::Bulk } else { usual });
         let lane = lane.or_else(|| self.broadcast_lane(peer, envelope));

@@ -34,7 +34,8 @@ use crate::shared::peer_frames;
 
 const INCARNATION: Incarnation = Incarnation(7);
 const EPOCH: Epoch = Epoch { number: 1, incarnation: INCARNATION };
-const ACCEPTED: HelloResponse = HelloResponse::Accepted { epoch: EPOCH, accepted_before: None };
+const ACCEPTED: HelloResponse =
+    HelloResponse::Accepted { epoch: EPOCH, accepted_before: None, echo: None };
 const LATER: Epoch = Epoch { number: 2, incarnation: Incarnation(3) };
 
 /// Node 1 sends, and node 2 is at `address`.
@@ -86,7 +87,7 @@ pub fn node_with(id: u32, map: ClusterMap, epochs: &MemoryDisk) -> Arc<Peers> {
     let checkpoints = Checkpoints::open(disk).unwrap();
     let address = map.members[&NodeId(id)].address.clone();
     let node = Node::new(&config(id), map, events, checkpoints, Arc::default());
-    Peers::new(Arc::new(node.unwrap()), fence.unwrap(), address)
+    Peers::new(Arc::new(node.unwrap()), fence.unwrap(), None, address)
 }
 
 /// Lets the listener serve this node's peers.
@@ -214,6 +215,7 @@ async fn dial_as(epoch: Epoch, address: &str) -> (MaybeTlsStream, HelloResponse)
         expected_disk,
         accepted: None,
         accepted_before: None,
+        echo: None,
         address: own_address(address).await,
         target_version: ClusterVersion::LATEST,
         max_version: ClusterVersion::LATEST,
@@ -250,6 +252,17 @@ async fn only_an_orderly_end_between_frames_is_reported_as_an_end() {
         end_with(dial_as_system_worker(&address).await, bytes).await;
         assert_eq!(posted(&peer), expected);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_handshake_echoes_the_last_heartbeat_that_was_heard() {
+    let (_peer, address) = listening_peer().await;
+    let (mut bytes, heartbeat) = (Vec::new(), heartbeat());
+    peer_frames::put(&mut bytes, |out| heartbeat.encode(out));
+    end_with(dial_as_system_worker(&address).await, &bytes).await;
+    let response = dial_as(EPOCH, &address).await.1;
+    let expected = heartbeat.heartbeat_id();
+    assert!(matches!(response, HelloResponse::Accepted { echo, .. } if echo == expected));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -464,7 +477,8 @@ async fn workers_are_told_which_process_a_peer_accepted_before_this_one() {
     let _outbox = send_heartbeat(&sender);
     let mut peer = MaybeTlsStream::plain(listener.accept().await.unwrap().0);
     handshake::read_hello(&mut peer).await.unwrap();
-    let accepted = HelloResponse::Accepted { epoch: EPOCH, accepted_before: Some(LATER) };
+    let accepted =
+        HelloResponse::Accepted { epoch: EPOCH, accepted_before: Some(LATER), echo: None };
     handshake::respond(&mut peer, &accepted).await.unwrap();
 
     assert!(peer.read(&mut [0]).await.unwrap() > 0);

@@ -6,7 +6,10 @@
 //! - A process voids the records of its disk's copies at other paths, unless their processes run.
 //! - A record from another boot is ignored.
 //! - The file may be deleted at any time. That costs at most a wait after the next restart.
+//!
+//! After the record come the last heartbeats that were heard, for [`kore_node::RollbackDetector`].
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -15,13 +18,18 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use kore_control::DiskId;
-use kore_node::{Epoch, FlushRecord, Incarnation, WalPosition};
+use kore_model::NodeId;
+use kore_node::{Epoch, FlushRecord, HeartbeatId, Incarnation, Rollback, WalPosition};
 use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
 const PREFIX: &str = "kore-flush-";
 /// The record's fields: the boot, the epoch's two, the position and a checksum.
 const FIELDS: usize = 5;
+/// Each heartbeat's fields: the peer, its incarnation and when it sent the heartbeat.
+const HEARD_BYTES: usize = 8 * 3;
+/// As many as fit in the record's page. In a larger cluster, peers share a slot.
+const HEARD_SLOTS: usize = (4096 - 8 * FIELDS) / HEARD_BYTES;
 const NO_FLUSH: u64 = u64::MAX;
 /// A process that is ending may release its data directory a moment before this file.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -69,7 +77,7 @@ impl FlushRecordFile {
         delete_oldest(dir, PREFIX);
         // Take the page now, so that no later write can fail for want of room.
         if file.metadata()?.len() == 0 {
-            file.write_all_at(&[0; 8 * FIELDS], 0)?;
+            file.write_all_at(&[0; 8 * FIELDS + HEARD_SLOTS * HEARD_BYTES], 0)?;
         }
         Ok(Self { file, path, disk, boot, epoch })
     }
@@ -100,11 +108,45 @@ impl FlushRecordFile {
     /// Replaces the record with this process's. A node that cannot must stop, or the record would
     /// fit a disk that lacks later flushes.
     pub fn write(&self, flushed: Option<u64>) -> io::Result<()> {
+        self.file.write_all_at(self.encode(flushed).as_flattened(), 0)
+    }
+
+    /// Leaves the next process what is due after a rollback. It takes a new file, since the flusher
+    /// may still be writing to this one.
+    pub fn void(&self, rollback: Rollback) -> io::Result<()> {
+        if self.file.metadata()?.nlink() > 0 {
+            fs::remove_file(&self.path)?;
+        }
+        let Some(record) = rollback.flush_record(self.epoch) else { return Ok(()) };
+        let mut page = self.encode(record.flushed.map(|it| it.0)).as_flattened().to_vec();
+        page.resize(8 * FIELDS + HEARD_SLOTS * HEARD_BYTES, 0);
+        open_own(&self.path, true)?.write_all_at(&page, 0)
+    }
+
+    pub fn write_heard(&self, peer: NodeId, HeartbeatId { incarnation, sent }: HeartbeatId) {
+        let fields = [peer.0.into(), incarnation.0, sent.0].map(u64::to_le_bytes);
+        let at = 8 * FIELDS + peer.0 as usize % HEARD_SLOTS * HEARD_BYTES;
+        // The page is there already, so this cannot fail unless the record's own write does too.
+        _ = self.file.write_all_at(fields.as_flattened(), at as u64);
+    }
+
+    pub fn read_heard(&self) -> BTreeMap<NodeId, HeartbeatId> {
+        let mut slots = [[[0; 8]; 3]; HEARD_SLOTS];
+        _ = self.file.read_at(slots.as_flattened_mut().as_flattened_mut(), 8 * FIELDS as u64);
+        let slots = slots.into_iter().map(|fields| fields.map(u64::from_le_bytes));
+        let heard = slots.filter(|&[peer, ..]| peer != 0).map(|[peer, incarnation, sent]| {
+            let (incarnation, sent) = (Incarnation(incarnation), kore_model::Instant(sent));
+            (NodeId(peer as u32), HeartbeatId { incarnation, sent })
+        });
+        heard.collect()
+    }
+
+    fn encode(&self, flushed: Option<u64>) -> [[u8; 8]; FIELDS] {
         let Epoch { number, incarnation } = self.epoch;
         let fields = [self.boot, number, incarnation.0, flushed.unwrap_or(NO_FLUSH), 0];
         let mut fields = fields.map(u64::to_le_bytes);
         fields[FIELDS - 1] = xxh3_64(fields[..FIELDS - 1].as_flattened()).to_le_bytes();
-        self.file.write_all_at(fields.as_flattened(), 0)
+        fields
     }
 }
 
@@ -202,6 +244,21 @@ pub mod tests {
         assert!(!copy.void_copies(true));
         drop(original);
         assert_eq!(open(&dir, 1, 1).unwrap().read(), None);
+    }
+
+    #[test]
+    fn the_next_process_knows_what_was_heard_and_of_a_rollback() {
+        let dir = memory_dir();
+        let heard = HeartbeatId { incarnation: Incarnation(5), sent: kore_model::Instant(6) };
+        open(&dir, 1, 1).unwrap().write_heard(NodeId(200), heard);
+        assert_eq!(open(&dir, 1, 1).unwrap().read_heard(), [(NodeId(200), heard)].into());
+
+        for rollback in [Rollback::Heard, Rollback::NewGeneration] {
+            let resumed = open(&dir, 1, 1).unwrap();
+            resumed.void(rollback).unwrap();
+            resumed.write(Some(512)).unwrap();
+            assert_eq!(open(&dir, 1, 1).unwrap().read(), rollback.flush_record(EPOCH));
+        }
     }
 
     #[test]

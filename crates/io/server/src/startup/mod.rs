@@ -43,7 +43,7 @@ use crate::fanout::Fanout;
 use crate::listener::kafka::KafkaListener;
 use crate::listener::native::NativeListener;
 use crate::os::threads::Runtimes;
-use crate::os::{clock, machine, machine_id, mounts, sockets};
+use crate::os::{clock, generation, machine, machine_id, mounts, sockets};
 use crate::peer::forwarder::Forwarder;
 use crate::peer::{Fence, Peers, packet_loss};
 use crate::security::Security;
@@ -179,6 +179,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
     let mut fence = Fence::open(disk.clone(), id, Incarnation(rand::random()), clock::wall())?;
+    let generation = generation::read();
     let record = open_flush_record(options, identity.disk, &fence);
     let has_moved =
         fence.locate(machine_id::read(record.as_ref().map(|_| &*options.runtime_dir)))?;
@@ -202,7 +203,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     node.flush_record = record.map(Arc::new);
     let node = Arc::new(node);
 
-    let peers = Peers::new(node.clone(), fence, address.clone());
+    let peers = Peers::new(node.clone(), fence, generation, address.clone());
     let forwarder = Forwarder::new(node.clone());
     let (gauges, memory) =
         (Arc::new(ResourceGauges::default()), ClientMemory::new(options.memory_limit));

@@ -1,11 +1,11 @@
 //! Cloned nodes, and the handshake by which a node fences all but one process of each peer.
 //!
-//! The rules are those of [`kore_node::Epochs`]. Here every envelope has a handshake of its own,
-//! which takes no time.
+//! The rules are those of [`kore_node::Epochs`] and [`kore_node::RollbackDetector`].
+//! Here every envelope has a handshake of its own, which takes no time.
 
 use std::time::Duration;
 
-use kore_node::{Epoch, EpochOrder, Input};
+use kore_node::{Epoch, EpochOrder, Input, Rollback};
 use tracing::info;
 
 use super::{Cluster, Due, HostId};
@@ -40,7 +40,29 @@ impl Cluster {
 
     /// Whether the two running processes will talk. One that learns that it is fenced stops.
     pub(super) fn shake_hands(&mut self, sender: HostId, receiver: HostId) -> bool {
-        self.accepts(receiver, sender) && self.accepts(sender, receiver)
+        self.accepts(receiver, sender)
+            && self.accepts(sender, receiver)
+            && !self.has_gone_back(receiver, sender)
+            && !self.has_gone_back(sender, receiver)
+    }
+
+    fn has_gone_back(&mut self, host: HostId, peer: HostId) -> bool {
+        let (node, generation) = (self.running(host).node, Some(self[host].generation));
+        let echo = self.running(peer).rollback.echo_for(node);
+        let process = self.running(host);
+        let Some(rollback) = process.rollback.check(echo, generation) else { return false };
+        let due = Due::GoneBack(host, process.incarnation, rollback);
+        self.schedule.after(Duration::ZERO, due);
+        true
+    }
+
+    pub(super) fn start_again(&mut self, host: HostId, rollback: Rollback) {
+        info!("{host} finds that it was resumed from a snapshot: {rollback:?}");
+        let (record, disk) =
+            (rollback.flush_record(self.running(host).epoch), self[host].disk_id.0);
+        self.kill(host);
+        self[host].flush_records = record.map(|record| (disk, record)).into_iter().collect();
+        self.start(host);
     }
 
     fn accepts(&mut self, host: HostId, other: HostId) -> bool {

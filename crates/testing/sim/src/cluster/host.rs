@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, DiskId};
 use kore_model::{Instant, NodeId, Timestamp};
-use kore_node::{Boot, DiskLocation, DiskState, Epochs, FlushRecord, Incarnation, Now};
+use kore_node::{
+    Boot, DiskLocation, DiskState, Epochs, FlushRecord, HeartbeatId, Incarnation, Now,
+};
 use kore_storage::MemoryDisk;
 use tracing::info;
 
@@ -36,6 +38,10 @@ pub struct Host {
     pub(super) location: Option<DiskLocation>,
     /// The flush record of each disk that has run here since the machine last lost power.
     pub(super) flush_records: BTreeMap<u64, FlushRecord>,
+    /// The last heartbeat from each peer, which is kept with the flush records.
+    pub(super) heard: BTreeMap<NodeId, HeartbeatId>,
+    /// The hypervisor's count of resumes. One that keeps no count never changes it.
+    pub generation: u64,
     pub(super) unmounted: Option<Volume>,
     /// How many rounds of heartbeats its system workers have sent, all told.
     pub heartbeats: u64,
@@ -74,6 +80,8 @@ impl Host {
             epochs: Epochs::default(),
             location: None,
             flush_records: BTreeMap::new(),
+            heard: BTreeMap::new(),
+            generation: 0,
             unmounted: None,
             heartbeats: 0,
             heartbeats_without_time: None,
@@ -169,6 +177,7 @@ impl Cluster {
             self.stop(host, HostState::Off);
             self[host].power_cuts += 1;
             self[host].flush_records.clear();
+            self[host].heard.clear();
             let seed = self.rng.bits();
             self[host].disk.crash(seed);
             self[host].events_disk.crash(seed);

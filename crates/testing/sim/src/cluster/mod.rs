@@ -84,6 +84,8 @@ pub(crate) enum Due {
     Plan(HostId, Incarnation),
     /// The process has been told of this later epoch of its node.
     Fenced(HostId, Incarnation, Epoch),
+    /// The process has found that its machine was resumed from a snapshot.
+    GoneBack(HostId, Incarnation, kore_node::Rollback),
     Start(HostId),
     /// A packet arrives, for whichever process of its node then runs on the host.
     Arrival(HostId, Box<Packet>),
@@ -255,6 +257,7 @@ impl Cluster {
             | Due::Checkpointed(host, incarnation)
             | Due::Plan(host, incarnation)
             | Due::Fenced(host, incarnation, _)
+            | Due::GoneBack(host, incarnation, _)
             | Due::Join(host, incarnation) => (host, incarnation),
         };
         if self[host].incarnation() != Some(incarnation) {
@@ -270,6 +273,7 @@ impl Cluster {
             Due::Plan(..) => self.plan(host),
             Due::Join(..) => self.try_to_join(host),
             Due::Fenced(.., later) => self.stop_fenced(host, later),
+            Due::GoneBack(.., rollback) => self.start_again(host, rollback),
             Due::Arrival(..) | Due::Start(_) => unreachable!("these are for no one process"),
         }
         set_trace_context(self.now(), None);

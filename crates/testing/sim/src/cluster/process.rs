@@ -12,7 +12,8 @@ use kore_model::{
 };
 use kore_node::{
     Caller, DiskLocation, DiskState, Effect, Epoch, FlushRecord, Incarnation, Input,
-    LocalReplicaStatus, MachineId, NodeConfig, WalPosition, Worker, WorkerId, WorkerStatus,
+    LocalReplicaStatus, MachineId, NodeConfig, RollbackDetector, WalPosition, Worker, WorkerId,
+    WorkerStatus,
 };
 use kore_storage::EventStore;
 use kore_wire::{ClusterDescription, Leadership};
@@ -34,6 +35,7 @@ pub struct Process {
     pub node: NodeId,
     pub incarnation: Incarnation,
     pub(super) epoch: Epoch,
+    pub(super) rollback: RollbackDetector,
     pub map: Arc<ClusterMap>,
     pub is_paused: bool,
     pub is_stopping: bool,
@@ -286,7 +288,9 @@ impl Cluster {
                 stalled_until: Time::ZERO,
             }
         });
+        let (generation, heard) = (Some(self[host].generation), self[host].heard.clone());
         let process = Process {
+            rollback: RollbackDetector::new(incarnation, generation, heard),
             epoch,
             node,
             incarnation: config.incarnation,
@@ -318,6 +322,12 @@ impl Cluster {
     }
 
     pub(super) fn post(&mut self, host: HostId, worker: WorkerId, input: Input) {
+        if let Input::Peer { from, envelope } = &input
+            && let Some(heartbeat) = envelope.heartbeat_id()
+            && self.running(host).rollback.note_heard(*from, heartbeat)
+        {
+            self[host].heard.insert(*from, heartbeat);
+        }
         self.running(host).threads[worker.0].inbox.push(input);
         self.schedule_wake(host, worker);
     }

@@ -1,8 +1,16 @@
 //! Restarts while another node is down, at the same address or at another.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::symlink;
 use std::process::Command;
+
+use kore_model::{Instant, NodeId};
+use kore_node::HeartbeatId;
+use kore_server::formats::{
+    ConnectionPurpose, DialerInfo, Hello, HelloResponse, PEER_MAGIC, put_frame,
+};
 
 use crate::support::load::Load;
 use crate::support::{Kore, key, until};
@@ -142,6 +150,13 @@ async fn expect_to_wait(kore: &Kore, for_node: u32) {
     .await;
 }
 
+/// Every start waits for a moment, until it has heard a quorum.
+async fn expect_to_keep_waiting(kore: &Kore, for_node: u32) {
+    expect_to_wait(kore, for_node).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    expect_to_wait(kore, for_node).await;
+}
+
 #[tokio::test]
 async fn an_original_undoes_nothing_that_its_trusted_copy_on_the_same_machine_wrote() {
     let mut kore = Kore::start(3).await;
@@ -153,9 +168,7 @@ async fn an_original_undoes_nothing_that_its_trusted_copy_on_the_same_machine_wr
     fs::remove_file(kore.nodes.data_dir(0)).unwrap();
     fs::rename(kore.nodes.dir().join("original"), kore.nodes.data_dir(0)).unwrap();
     [0, 2].into_iter().for_each(|node| kore.nodes.restart(node).unwrap());
-    expect_to_wait(&kore, 2).await;
-    kore.run("cluster status --wait 5s").failed(1, &[]);
-    expect_to_wait(&kore, 2).await;
+    expect_to_keep_waiting(&kore, 2).await;
     kore.nodes.restart(1).unwrap();
     expect_health(&mut kore).await;
     assert_eq!(kore.value(&key("k")).await.unwrap(), "paid");
@@ -181,4 +194,46 @@ async fn a_disk_from_another_machine_is_trusted_only_if_its_original_is_gone() {
     kore.nodes.restart(0).unwrap();
     expect_to_wait(&kore, 3).await;
     kore.run(&trust).text();
+}
+
+/// The test plays node 3, which has heard a heartbeat that node 1 has yet to send.
+#[tokio::test]
+async fn a_node_that_has_forgotten_a_heartbeat_starts_again_and_waits_for_all_its_peers() {
+    let mut kore = Kore::start(3).await;
+    kore.client.put(key("k"), "kept").await.unwrap();
+    kore.run("cluster status --wait 60s").text();
+    kore.nodes.kill(2);
+    let (map, address) = (kore.client.map(), kore.nodes.address(0));
+    let disk = map.members[&NodeId(1)].disk;
+    let Some(HelloResponse::Epoch(epoch)) = greet(address, &Hello::GetEpoch(disk)) else {
+        panic!("node 1 gave no epoch");
+    };
+    let hello = Hello::Envelopes(DialerInfo {
+        cluster: map.cluster,
+        node: NodeId(3),
+        epoch,
+        purpose: ConnectionPurpose::System,
+        expected_disk: disk,
+        accepted: Some(epoch),
+        accepted_before: None,
+        echo: Some(HeartbeatId { incarnation: epoch.incarnation, sent: Instant(u64::MAX) }),
+        address: kore.nodes.address(2).into(),
+        target_version: map.target_cluster_version,
+        max_version: map.target_cluster_version,
+    });
+    assert!(greet(address, &hello).is_none());
+
+    expect_to_keep_waiting(&kore, 3).await;
+    kore.nodes.restart(2).unwrap();
+    expect_health(&mut kore).await;
+    assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
+}
+
+fn greet(address: &str, hello: &Hello) -> Option<HelloResponse> {
+    let (mut socket, mut bytes) = (TcpStream::connect(address).unwrap(), PEER_MAGIC.to_vec());
+    put_frame(&mut bytes, |out| out.extend(postcard::to_stdvec(hello).unwrap()));
+    socket.write_all(&bytes).unwrap();
+    let mut response = Vec::new();
+    _ = socket.read_to_end(&mut response);
+    postcard::from_bytes(response.get(PEER_MAGIC.len() + size_of::<u32>()..)?).ok()
 }
