@@ -296,7 +296,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-184-one-client-fills-the-pools](bug-184-one-client-fills-the-pools.md) | One client's small groups or fetch sessions keep others' off a node. | None yet. | Open. |
 | [bug-190-link-to-a-replacement](bug-190-link-to-a-replacement.md) | The Rust client took a replacement for the node that it had replaced. | It closes that connection. | Fixed. |
 | [bug-191-calls-sent-after-their-deadlines](bug-191-calls-sent-after-their-deadlines.md) | The Rust client sent calls whose callers had given up. | A call's wait counts against its timeout. | Fixed. |
-| [bug-192-founder-with-no-entry](bug-192-founder-with-no-entry.md) | A founder that never had an entry counts as having forgotten. | None yet. | Open. |
+| [bug-192-founder-with-no-entry](bug-192-founder-with-no-entry.md) | A founder that never had an entry counted as having forgotten. | A node remembers which of the groups that it founded it has left and been given again. | Fixed. |
 | [bug-193-lone-node-behind-its-map](bug-193-lone-node-behind-its-map.md) | A lone node acknowledged changes to the map that it never made. | It restores its saved map. | Fixed. |
 | [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gives out table numbers again. | None yet. | Open. |
 | [bug-220-invitations](bug-220-invitations.md) | Invitations took in a stranger at a lost seed's address, and missed the successor of a removed seed. | A member invites at every seed that is no member, and only a node with the same seeds accepts. | Fixed. |

@@ -15,7 +15,7 @@ use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
 use crate::replica::CatchUpBudget;
 use crate::shard::ScanBudget;
-use crate::system::{DiskEvidence, NodeClocks, Pressure};
+use crate::system::{DiskEvidence, NodeClocks, Pressure, returned_groups};
 use crate::wal::{WalLocation, WorkerWal};
 use crate::{
     Caller, DiskState, Effect, Envelope, Epoch, Incarnation, Input, LocalEnvelope, NodeConfig, Now,
@@ -40,6 +40,8 @@ pub(crate) struct WorkerState {
     /// Whether the disk is new, or an operator has declared that it is to be trusted.
     pub is_disk_trusted: bool,
     pub disk: Arc<DiskEvidence>,
+    /// The groups that the node founded, and may have left and been given again.
+    pub returned: BTreeSet<GroupId>,
     /// The processes of this node that peers had accepted before this one.
     pub accepted_before: BTreeSet<Epoch>,
     /// The last two incarnations of each peer that this process has heard, the latest first. Both
@@ -101,6 +103,7 @@ impl WorkerState {
             clock: None,
             is_disk_trusted: config.disk == DiskState::New,
             disk: Arc::default(),
+            returned: BTreeSet::new(),
             accepted_before: BTreeSet::new(),
             met: BTreeMap::new(),
             may_have_lost_map: false,
@@ -152,7 +155,10 @@ impl WorkerState {
     /// Updates this view from another worker's message.
     pub fn learn(&mut self, message: &LocalMessage) {
         match message {
-            LocalMessage::Map(map) => self.map = Arc::clone(map),
+            LocalMessage::Map(map) => {
+                self.returned.extend(returned_groups(self.config.id, &self.map, map));
+                self.map = Arc::clone(map)
+            }
             LocalMessage::Clock(clock) => self.clock = Some(*clock),
             LocalMessage::PeerSilent(peer) => _ = self.silent_peers.insert(*peer),
             LocalMessage::PeerHeard(peer) => _ = self.silent_peers.remove(peer),
@@ -174,7 +180,10 @@ impl WorkerState {
             LocalMessage::Fetching(shard, false) => _ = self.fetching_shards.remove(shard),
             LocalMessage::SlowNodes(nodes) => self.slow_nodes.clone_from(nodes),
             LocalMessage::Unreachable(is_it) => self.is_unreachable = *is_it,
-            LocalMessage::DiskEvidence(evidence) => self.disk = Arc::clone(evidence),
+            LocalMessage::DiskEvidence(evidence) => {
+                self.returned.clone_from(&evidence.returned);
+                self.disk = Arc::clone(evidence)
+            }
             LocalMessage::MapInDoubt => self.may_have_lost_map = true,
             LocalMessage::MapConfirmed => self.may_have_lost_map = false,
             LocalMessage::Halt

@@ -382,40 +382,36 @@ fn a_new_replica_on_probation_does_not_make_a_restart_wait_in_other_groups() {
     });
 }
 
-/// Runs every seed, and reports how many fail.
-/// C has never had an entry, and only B has forgotten. But after two moves C cannot tell that from
-/// having left the group and returned, so it counts as having lost data too.
+/// C has never had an entry, and only B has forgotten. The group has moved twice, but C has never
+/// left it, and knows that through any number of restarts.
 #[test]
-#[should_panic(expected = "known issue 192")]
-fn a_founder_that_never_had_an_entry_does_not_count_as_having_forgotten() {
-    let story = || -> Judgement<bool> {
-        let mut world = World::bootstrap_after(Shape::plain(4, 1), 0, |world| {
-            world.cluster.network.intercept(|packet| match packet.envelope.group() {
-                P0 if [C, D].map(node).contains(&packet.to) => Delivery::Drop,
-                _ => Delivery::Pass,
-            })
-        })?;
-        let copy = world.cluster.copy_disk(B);
-        commit(&mut world, "paid")?;
-        world.cluster.kill(B);
-        world.run_for(A_MOMENT)?;
-        boot(&mut world, B)?;
-        world.run_for(A_WHILE)?;
-        // D gets no entries either, so the voters stay the same.
-        start_move(&mut world, &[A, B, D])?;
-        start_move(&mut world, &[A, B, C])?;
-        world.run_for(A_WHILE)?;
-        assert_eq!(replica(&mut world, C).last_index.0, 0);
+fn a_founder_that_never_had_an_entry_does_not_count_as_having_forgotten() -> Judgement {
+    let mut world = World::bootstrap_after(Shape::plain(4, 1), 0, |world| {
+        world.cluster.network.intercept(|packet| match packet.envelope.group() {
+            P0 if [C, D].map(node).contains(&packet.to) => Delivery::Drop,
+            _ => Delivery::Pass,
+        })
+    })?;
+    let copy = world.cluster.copy_disk(B);
+    commit(&mut world, "paid")?;
+    world.cluster.kill(B);
+    world.run_for(A_MOMENT)?;
+    boot(&mut world, B)?;
+    world.run_for(A_WHILE)?;
+    // D gets no entries either, so the voters stay the same.
+    start_move(&mut world, &[A, B, D])?;
+    start_move(&mut world, &[A, B, C])?;
+    world.cluster.cut_power(C);
+    boot(&mut world, C)?;
+    world.run_for(A_WHILE)?;
+    assert_eq!(replica(&mut world, C).last_index.0, 0);
 
-        world.cluster.hosts().for_each(|host| world.cluster.kill(host));
-        world.cluster.put_back(B, &copy);
-        world.cluster.network.heal();
-        world.cluster.hosts().for_each(|host| world.cluster.start(host));
-        world.run_until(6 * A_WHILE, |world| !world.cluster.leaders(P0).is_empty())
-    };
-    assert!(story().unwrap(), "known issue 192: the partition has no leader");
+    world.cluster.hosts().for_each(|host| world.cluster.kill(host));
+    world.cluster.put_back(B, &copy);
+    it_is_paid_once_all_are_back(world)
 }
 
+/// Runs every seed, and reports how many fail.
 fn for_each_seed(test: fn(u64) -> Judgement) {
     let fails = |&seed: &u64| match std::panic::catch_unwind(|| test(seed)) {
         Ok(judgement) => judgement.inspect_err(|why| println!("seed {seed}: {why}")).is_err(),

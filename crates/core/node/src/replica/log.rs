@@ -77,6 +77,8 @@ pub(crate) struct LogStorage {
     replayed_base: LogId,
     /// The least floor for probation: the group's log reaches this far, though we discarded ours.
     pub(super) least_floor: LogId,
+    /// Whether replay had to give up the entries that it found.
+    was_lost: bool,
 }
 
 /// What one replayed WAL record means for the group's state.
@@ -117,6 +119,11 @@ impl LogStorage {
     /// Whether the WAL has no record of this replica.
     pub fn is_blank(&self) -> bool {
         self.truncation.is_none()
+    }
+
+    /// Whether this log takes the place of one that had diverged, or was damaged.
+    pub(super) fn has_lost_entries(&self) -> bool {
+        self.was_lost || self.least_floor > LogId::default()
     }
 
     /// Whether the log is as a restore from a backup has left it. Any other replica has voted, or
@@ -300,6 +307,7 @@ impl LogStorage {
             let truncation = self.truncation.map(|(_, location)| (0, location));
             *self = Self { hard_state: self.hard_state.clone(), truncation, ..Self::default() };
         }
+        self.was_lost = is_lost;
         self.hard_state.commit = self.applied;
         is_lost
     }

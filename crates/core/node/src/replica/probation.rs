@@ -433,9 +433,11 @@ impl RaftGroup {
     }
 
     /// Whether we are a founder that may have left the group and returned, and has no log yet. Our
-    /// empty log makes us a voter, but the group's log is with the other holders.
+    /// empty log makes us a voter, but the group's log is with the other holders. One that has
+    /// never discarded a log only lags, however often the group has moved.
     fn is_blank_founder(&self, cx: &Context) -> bool {
         self.last_log_id() == LogId::default()
+            && (cx.state.returned.contains(&self.group) || self.raft.store().has_lost_entries())
             && self.is_voter(cx)
             && cx.state.map.placement(self.group).is_some_and(|it| it.moves > 1)
             && !self.is_only_holder(cx)

@@ -30,6 +30,8 @@ pub(crate) struct MarkScope {
     /// Set while the incarnation has met no peer. Its successor then continues from the same
     /// incarnation as it does.
     pub inherited: Option<Incarnation>,
+    /// Those of the incomplete groups of which the node may have discarded a log.
+    pub returned: Vec<GroupId>,
 }
 
 /// Unused. Earlier releases ended their WAL with it at a clean stop, and that must still be read.

@@ -45,7 +45,7 @@ use self::neighbours::Neighbours;
 pub(crate) use self::neighbours::NodeHeartbeat;
 pub(crate) use self::pressure::Pressure;
 use self::pressure::PressureReports;
-pub(crate) use self::previous_incarnation::DiskEvidence;
+pub(crate) use self::previous_incarnation::{DiskEvidence, returned_groups};
 use self::previous_incarnation::{PreviousIncarnation, gained_groups};
 use self::slow_node::{SAMPLE_PERIOD, SlowNodeDetector};
 use self::speed::SpeedGauges;
@@ -206,7 +206,8 @@ impl SystemWorker {
                 if cx.state.config.disk == DiskState::Damaged || self.map_at.is_none() {
                     announce(LocalMessage::MapInDoubt, cx);
                 }
-                let previous = std::mem::take(&mut self.previous);
+                let mut previous = std::mem::take(&mut self.previous);
+                previous.replay_map(self.node, &replayed, &map);
                 let evidence = previous.judge(&cx.state.config, &replayed, cx.state.wal.end());
                 announce(LocalMessage::DiskEvidence(evidence.into()), cx);
                 self.on_probation = gained_groups(cx.id(), None, &map).collect();
@@ -332,6 +333,8 @@ impl SystemWorker {
                 map.placement(group).is_some_and(|it| it.is_held_by(self.node))
             });
             self.on_probation.extend(gained_groups(cx.id(), Some(&cx.state.map), map));
+            // The mark comes before the map is installed.
+            cx.state.returned.extend(returned_groups(self.node, &cx.state.map, map));
         }
         if let Some(proven) = self.control.replica.as_mut().and_then(|it| it.take_proven(cx)) {
             self.note_probation_ended(&[proven]);
@@ -560,7 +563,14 @@ impl SystemWorker {
         let inherited = disk.predecessor.filter(|_| self.is_alone);
         let is_inherited = |group: &GroupId| inherited.is_some() && disk.complete.contains(group);
         let incomplete = self.on_probation.keys().copied().filter(|it| !is_inherited(it)).collect();
-        MarkScope { incomplete, is_old: cx.state.is_disk_old() && !self.was_proven, inherited }
+        let returned = cx.state.returned.iter().copied();
+        let returned = returned.filter(|it| self.on_probation.contains_key(it)).collect();
+        MarkScope {
+            returned,
+            incomplete,
+            is_old: cx.state.is_disk_old() && !self.was_proven,
+            inherited,
+        }
     }
 
     /// Writes the next mark, which speaks for `map`, the last in the WAL. The heartbeats go out when

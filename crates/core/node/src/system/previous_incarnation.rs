@@ -27,6 +27,7 @@ pub(super) struct PreviousIncarnation {
     next_scope: Option<MarkScope>,
     /// The groups that maps have given the node since that mark, which does not speak for them.
     gained: Vec<GroupId>,
+    returned: Vec<GroupId>,
 }
 
 /// What the node knows of its disk at the start, before it has met any peer.
@@ -40,6 +41,8 @@ pub(crate) struct DiskEvidence {
     pub complete: BTreeSet<GroupId>,
     /// The groups in which the predecessor was on probation.
     pub unproven: BTreeSet<GroupId>,
+    /// Those of them that it may have left and been given again.
+    pub returned: BTreeSet<GroupId>,
     /// Whether the disk is known to lack something that an earlier incarnation acted on.
     pub is_old: bool,
 }
@@ -55,6 +58,7 @@ impl PreviousIncarnation {
 
     pub fn replay_map(&mut self, node: NodeId, old: &ClusterMap, new: &ClusterMap) {
         self.gained.extend(gained_groups(node, Some(old), new).map(|(group, _)| group));
+        self.returned.extend(returned_groups(node, old, new));
     }
 
     /// Weighs the evidence, given the replayed `map` and the position at which the WAL `end`s.
@@ -63,10 +67,13 @@ impl PreviousIncarnation {
         let is_proven = self.mark.as_ref().is_some_and(|(it, _)| it.proven);
         let scope = self.mark.and_then(|(_, scope)| scope);
         let held = || map.groups().filter(|(_, placement)| placement.is_held_by(config.id));
-        let MarkScope { incomplete, is_old: was_old, inherited } = scope.unwrap_or_else(|| {
-            let incomplete = held().map(|(group, _)| group).filter(|_| !is_proven).collect();
-            MarkScope { incomplete, ..MarkScope::default() }
-        });
+        let MarkScope { incomplete, is_old: was_old, inherited, returned } =
+            scope.unwrap_or_else(|| {
+                let incomplete: Vec<_> =
+                    held().map(|(group, _)| group).filter(|_| !is_proven).collect();
+                MarkScope { returned: incomplete.clone(), incomplete, ..MarkScope::default() }
+            });
+        let returned = returned.into_iter().chain(self.returned).collect();
         let unproven: BTreeSet<_> = incomplete.into_iter().chain(self.gained).collect();
 
         // The record of an earlier incarnation says nothing, because the disk has run elsewhere
@@ -92,7 +99,7 @@ impl PreviousIncarnation {
             rare!("a disk had its last flush");
         }
         let predecessor = inherited.or(writer);
-        DiskEvidence { writer, predecessor, complete, unproven, is_old }
+        DiskEvidence { writer, predecessor, complete, unproven, returned, is_old }
     }
 }
 
@@ -107,4 +114,15 @@ pub(super) fn gained_groups<'a>(
         move |group| old.and_then(|it| it.placement(group)).is_some_and(|it| it.is_held_by(node));
     let held = new.groups().filter(move |(_, placement)| placement.is_held_by(node));
     held.filter(move |&(group, _)| !was_held(group)).map(|(group, it)| (group, it.moves))
+}
+
+/// The gained groups that the node founded, and that the `old` map had placed elsewhere. A node
+/// discards a log only on the word of such a map.
+pub(crate) fn returned_groups<'a>(
+    node: NodeId,
+    old: &'a ClusterMap,
+    new: &'a ClusterMap,
+) -> impl Iterator<Item = GroupId> + 'a {
+    let gained = gained_groups(node, Some(old), new).map(|(group, _)| group);
+    gained.filter(move |&group| old.placement(group).is_some_and(|it| it.founders.contains(&node)))
 }
