@@ -7,7 +7,7 @@ Both had the old map, and went on without 100 acknowledged keys.
 
 **Cause.** A node reads the setting from the map on the very disk that is in doubt. Only a peer's newer map overrides that.
 
-**Fix.** The command asks each member for its map, until its timeout. The change itself is still made at once. The first
+**Fix.** `Client::always_trust_disks`, which the command calls, asks each member for its map, until its timeout. The change itself is still made at once. The first
 reproduction took the command's success for granted. It now starts the absent node until the command succeeds, and deletes
 the flush records at the restore. No key is lost.
 

@@ -11,6 +11,7 @@ use kore_control::{
 use kore_health::ClusterHealth;
 use kore_model::{
     Name, NodeId, NotAttempted, Response, Retention, StreamInfo, StreamPartition, Timestamp,
+    UnknownOutcome,
 };
 use kore_wire::{Leadership, NodeStatus};
 
@@ -120,8 +121,46 @@ impl Client {
 
     /// Declares that no disk is ever replaced with an old copy or cloned, or takes that back. If one
     /// is while this holds, acknowledged writes can be lost.
+    ///
+    /// Taking it back succeeds only once every member knows, since one that does not would still go
+    /// on with an old copy of another's disk. [`Error::Unreachable`] names those that may not.
     pub async fn always_trust_disks(&self, is_on: bool) -> Result<(), Error> {
-        self.change(MetadataChange::TrustDisks(is_on)).await
+        self.change(MetadataChange::TrustDisks(is_on)).await?;
+        if is_on {
+            return Ok(());
+        }
+        // The change has been made, so no failure from here on may say that nothing was attempted.
+        let map = self.latest_map().await.map_err(|_| UnknownOutcome::TimedOut)?;
+        let deadline = tokio::time::Instant::now() + self.timeout;
+        let asked: Vec<_> = map.nodes().map(|(node, _)| self.lacks(&map, node, deadline)).collect();
+        let lacking: Vec<_> = stream::iter(asked).buffered(ASKED_AT_ONCE).collect().await;
+        let name = |node: NodeId| (map.members[&node].address.clone(), format!("node {node}"));
+        let (addresses, nodes): (Vec<_>, Vec<_>) = lacking.into_iter().flatten().map(name).unzip();
+        if nodes.is_empty() {
+            return Ok(());
+        }
+        let why = format!("the setting is off, but may not have reached {}", nodes.join(", "));
+        Err(Error::Unreachable { address: addresses.join(", "), why })
+    }
+
+    /// Returns the node, unless it shows a map as new as `map` by the deadline.
+    async fn lacks(
+        &self,
+        map: &ClusterMap,
+        node: NodeId,
+        deadline: tokio::time::Instant,
+    ) -> Option<NodeId> {
+        let has_it = || async {
+            let (target, older) = (self.driver.member(map, node), map.version - 1);
+            let theirs = GrpcClient::ask(target, self.timeout, |it| it.describe(older)).await;
+            theirs.is_ok_and(|it| it.node == node && it.map.is_some())
+        };
+        let wait = async {
+            while !has_it().await {
+                tokio::time::sleep(MAP_POLL).await;
+            }
+        };
+        tokio::time::timeout_at(deadline, wait).await.is_err().then_some(node)
     }
 
     /// Makes an upgrade final, if every node can follow the version. It takes effect soon after this

@@ -1,21 +1,15 @@
 //! `kore cluster trust-disk`: an operator's word that disks are not old copies.
 
 use std::fmt;
-use std::time::Duration;
 
 use futures::future::join_all;
 use kore_client::{ClusterStatus, Error, MemberStatus};
-use kore_control::{ClusterMap, ClusterMember};
-use kore_model::NodeId;
 use serde::Serialize;
-use tokio::time::{sleep, timeout};
 
 use crate::confirm::confirm;
 use crate::connection::Connection;
 use crate::failure::{CHECK_NODES, Failure, Kind};
 use crate::output::{Output, note};
-
-const POLL_PERIOD: Duration = Duration::from_millis(100);
 
 pub const WARNING: &str = "\
 If the disk is an old copy, such as a restored backup or a rolled-back snapshot, trusting it can \
@@ -80,11 +74,8 @@ impl Trust {
                     ask("trusting all disks", ALWAYS_WARNING)?;
                 }
                 let client = connection.open().await?;
-                client.always_trust_disks(always).await.map_err(failure)?;
-                if !always {
-                    await_distrust(connection, &*client.latest_map().await.map_err(failure)?)
-                        .await?;
-                }
+                let told = client.always_trust_disks(always).await;
+                told.map_err(if always { failure } else { failure_to_distrust })?;
                 Trusted::Always { always }
             }
             Scope { .. } => {
@@ -107,29 +98,11 @@ impl Trust {
     }
 }
 
-/// Waits until every member has a map as new as `map`. One that lacks it would still go on with an
-/// old copy of another's disk.
-async fn await_distrust(connection: &Connection, map: &ClusterMap) -> Result<(), Failure> {
-    let lacks_it = async |(node, member): (NodeId, &ClusterMember)| {
-        let has_it = async || {
-            let theirs = connection.open_at(vec![member.address.clone()]).await.map(|it| it.map());
-            theirs.is_ok_and(|it| it.cluster == map.cluster && it.version >= map.version)
-        };
-        let wait = async {
-            while !has_it().await {
-                sleep(POLL_PERIOD).await;
-            }
-        };
-        timeout(connection.timeout, wait).await.is_err().then(|| format!("node {node}"))
-    };
-    let lacking = Vec::from_iter(join_all(map.nodes().map(lacks_it)).await.into_iter().flatten());
-    if lacking.is_empty() {
-        return Ok(());
-    }
-    let message = format!("the setting is off, but may not have reached {}", lacking.join(", "));
-    Err(Failure::new(Kind::Unknown, message)
+fn failure_to_distrust(error: Error) -> Failure {
+    let Error::Unreachable { why, .. } = error else { return failure(error) };
+    Failure::new(Kind::Unknown, why)
         .advise("Restore no disk from a snapshot until this command succeeds.")
-        .advise("Start or remove the nodes that it names, and repeat it."))
+        .advise("Start or remove the nodes that it names, and repeat it.")
 }
 
 /// The nodes that wait for a peer.

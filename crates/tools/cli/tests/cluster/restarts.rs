@@ -119,6 +119,8 @@ async fn trust_is_not_taken_back_until_every_node_knows() {
         run.stderr.contains("may not have reached node 3")
     })
     .await;
+    let library = kore.client.with_timeout(std::time::Duration::from_secs(2));
+    assert!(library.always_trust_disks(false).await.is_err());
 
     kore.nodes.restart(2).unwrap();
     kore.run("cluster trust-disk --always off --timeout 60s").text();
