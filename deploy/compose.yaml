@@ -26,7 +26,7 @@ services:
       - --data-dir=/var/lib/kore/data
       - --partitions=16
       - --insecure
-    volumes: ["kore-1:/var/lib/kore"]
+    volumes: ["kore-1:/var/lib/kore", "flush-records:/dev/shm"]
     ports: ["127.0.0.1:7480:7480"]
 
   kore-2:
@@ -39,7 +39,7 @@ services:
       - --data-dir=/var/lib/kore/data
       - --partitions=16
       - --insecure
-    volumes: ["kore-2:/var/lib/kore"]
+    volumes: ["kore-2:/var/lib/kore", "flush-records:/dev/shm"]
     ports: ["127.0.0.1:7481:7480"]
 
   kore-3:
@@ -52,10 +52,14 @@ services:
       - --data-dir=/var/lib/kore/data
       - --partitions=16
       - --insecure
-    volumes: ["kore-3:/var/lib/kore"]
+    volumes: ["kore-3:/var/lib/kore", "flush-records:/dev/shm"]
     ports: ["127.0.0.1:7482:7480"]
 
 volumes:
   kore-1:
   kore-2:
   kore-3:
+  # A container's own /dev/shm ends with it. This one lasts while any node runs, so a node that
+  # restarts need not wait for one that is down.
+  flush-records:
+    driver_opts: { type: tmpfs, device: tmpfs, o: "size=16m,mode=1777" }
