@@ -65,7 +65,8 @@ impl Judge {
                 "--release -p kore-sim --test fast_gets \
                  --test old_disk --test catch_up --test groups --test clocks --test retention \
                  --test trust_disk --test identity --test health --test late_votes \
-                 --test queues --test slow_node --test lost_majority --test backup",
+                 --test queues --test slow_node --test lost_majority --test backup \
+                 --test restarts --test lost_log",
                 name,
             ),
             Self::Unit(name) => test("-p kore-node --lib", name),

@@ -3,15 +3,18 @@
 //! A and B commit a write that C misses. A forgets it, B goes away, and C comes back. A and C are
 //! a majority, and neither has the write. They must wait for B.
 
+mod order;
+
 use std::time::Duration;
 
-use bytes::Bytes;
 use kore_control::{GroupId, MetadataChange};
-use kore_model::{Batch, Event, Key, NodeId, PartitionId, Request, RequestId, Response};
-use kore_node::LocalReplicaStatus;
+use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_sim::{
-    CALL_TIMEOUT, Cluster, Delivery, DiskDamage, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE,
-    World,
+    CALL_TIMEOUT, Cluster, Delivery, DiskDamage, FOR_EVER, HostId, Judgement, Shape, TABLE, World,
+};
+
+use self::order::{
+    A_MOMENT, boot, commit, order, replica, status, stop_cleanly, terminate, update,
 };
 
 const A: HostId = HostId(0);
@@ -19,9 +22,6 @@ const B: HostId = HostId(1);
 const C: HostId = HostId(2);
 const NODE_A: NodeId = NodeId(1);
 const NODE_C: NodeId = NodeId(3);
-
-/// Several heartbeats.
-const A_MOMENT: Duration = Duration::from_millis(300);
 
 #[test]
 fn an_old_disk_while_the_third_was_cut_off() -> Judgement {
@@ -849,57 +849,6 @@ fn an_order_that_is_pending() -> Judgement<World> {
     commit(&mut world, "pending")?;
     world.run_for(3 * A_MOMENT)?;
     Ok(world)
-}
-
-/// The machines are then switched off.
-fn stop_cleanly(world: &mut World, hosts: &[HostId]) -> Judgement {
-    terminate(world, hosts)?;
-    hosts.iter().for_each(|&host| world.cluster.cut_power(host));
-    Ok(())
-}
-
-/// As SIGTERM does, with the server's grace period.
-fn terminate(world: &mut World, hosts: &[HostId]) -> Judgement {
-    hosts.iter().for_each(|&host| world.cluster.begin_stopping(host));
-    world.run_for(Duration::from_millis(500))?;
-    hosts.iter().for_each(|&host| world.cluster.finish_stopping(host));
-    world
-        .expect("they stop", |it| hosts.iter().all(|&host| it.cluster[host].process().is_none()))?;
-    world.run_for(5 * A_MOMENT)
-}
-
-fn boot(world: &mut World, host: HostId) -> Judgement {
-    world.cluster.start(host);
-    world.expect("it has both its replicas", |world| world.cluster.status(host).len() == 2)
-}
-
-fn replica(world: &mut World, host: HostId) -> LocalReplicaStatus {
-    let mut replicas = world.cluster.status(host).into_iter();
-    replicas.find(|replica| replica.group != GroupId::Control).expect("every node has one")
-}
-
-fn order() -> Key {
-    Key::new(TABLE, "order/7")
-}
-
-fn update(world: &World, status: &'static str) -> Request {
-    let label = world.history.next_id().label(0);
-    let id = RequestId::chosen(label.clone(), FOR_EVER);
-    let event = Event::new("merchant/1", label);
-    Request::Batch(Batch::new().with_id(id).put(order(), status).append(STREAM, event))
-}
-
-fn commit(world: &mut World, status: &'static str) -> Judgement {
-    let response = world.call(update(world, status), CALL_TIMEOUT)?;
-    assert!(matches!(response, Response::Final(Ok(_))), "{status}: {response:?}");
-    Ok(())
-}
-
-fn status(world: &mut World) -> Judgement<Bytes> {
-    match world.call(Request::Get(order()), CALL_TIMEOUT)? {
-        Response::Row(Some(row)) => Ok(row.value),
-        response => panic!("the order has no status: {response:?}"),
-    }
 }
 
 /// Neither node reads the order or takes a write, for longer than any election takes.

@@ -3,25 +3,27 @@
 //! At no time has more than one node forgotten anything. The tests make the planner's changes
 //! themselves, so that they choose the nodes.
 
+mod order;
+
 use std::time::Duration;
 
-use bytes::Bytes;
 use kore_control::{GroupId, MetadataChange, PlacementChange};
-use kore_model::{Batch, Event, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::{LocalReplicaStatus, Urgency};
-use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
+
+use self::order::{
+    A_MOMENT, P0, boot, commit, order, replica, status, stop_cleanly, terminate, update,
+};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
 const C: HostId = HostId(2);
 const D: HostId = HostId(3);
 const E: HostId = HostId(4);
-const P0: GroupId = GroupId::Partition(PartitionId(0));
 const P1: GroupId = GroupId::Partition(PartitionId(1));
 
 const SEEDS: u64 = 10;
-/// Several heartbeats.
-const A_MOMENT: Duration = Duration::from_millis(300);
 const A_WHILE: Duration = Duration::from_secs(5);
 
 /// B's copy ends with a clean stop, which names C as the peer that every successor must hear. But a
@@ -31,7 +33,7 @@ fn a_copy_from_a_clean_stop_does_not_go_on_with_a_peer_that_has_left() {
     for_each_seed(|seed| {
         let mut world = an_order_that_is_pending(Shape::plain(5, 1), seed)?;
         world.cluster.isolate(A);
-        stop_cleanly(&mut world, B)?;
+        stop_cleanly(&mut world, &[B])?;
         let copy = world.cluster.copy_disk(B);
         world.cluster.network.heal();
 
@@ -69,11 +71,11 @@ fn nor_with_a_peer_whose_volume_was_late() {
     for_each_seed(|seed| {
         let mut world = an_order_that_is_pending(Shape::plain(3, 1), seed)?;
         world.cluster.isolate(A);
-        stop_cleanly(&mut world, B)?;
+        stop_cleanly(&mut world, &[B])?;
         let copy = world.cluster.copy_disk(B);
         world.cluster.network.heal();
         commit(&mut world, "pending")?;
-        stop_cleanly(&mut world, C)?;
+        stop_cleanly(&mut world, &[C])?;
 
         world.cluster.unmount(C);
         world.cluster.start(C);
@@ -135,6 +137,37 @@ fn an_old_disk_waits_for_a_voter_that_only_the_log_of_a_peer_names() {
         [B, C].into_iter().for_each(|host| world.cluster.start(host));
         it_is_paid_once_all_are_back(world)
     });
+}
+
+/// A copy of A's disk runs on another machine. D joins the group without meeting it, so nothing
+/// tells D that the original is old.
+#[test]
+fn a_peer_that_has_joined_since_does_not_excuse_an_original() -> Judgement {
+    let mut world = an_order_that_is_pending(Shape::plain(5, 1), 0)?;
+    world.cluster.kill(A);
+    let clone = world.cluster.start_clone(A);
+    [B, C, E].into_iter().for_each(|peer| world.cluster.network.misdirect(peer, A, clone));
+    world.cluster.network.cut(clone, D);
+    world.run_for(A_WHILE)?;
+    let moved = MetadataChange::StartMoves(vec![PlacementChange {
+        group: P0,
+        after: 0,
+        to: [B, A, D].map(node).into(),
+    }]);
+    world.cluster.begin_stopping(clone);
+    world.run_for(A_WHILE)?;
+    alter(&mut world, moved)?;
+    world.run_for(A_WHILE)?;
+    assert_eq!(replica(&mut world, D).voters, [A, B, D].map(node));
+    lag(&mut world, D);
+    let response = world.ask(B, update(&world, "paid"), A_WHILE)?;
+    assert!(matches!(response, Some(Response::Final(Ok(_)))), "{response:?}");
+
+    world.cluster.destroy_clone();
+    [B, C, E].into_iter().for_each(|host| world.cluster.cut_power(host));
+    world.cluster.network.heal();
+    world.cluster.start(A);
+    it_is_paid_once_all_are_back(world)
 }
 
 /// B's disk is complete, so B and C are a majority that has forgotten nothing.
@@ -369,7 +402,7 @@ fn a_new_replica_on_probation_does_not_make_a_restart_wait_in_other_groups() {
         world.run_for(A_MOMENT)?;
         assert!(replica(&mut world, B).on_probation);
         if seed % 2 == 0 {
-            terminate(&mut world, B)?;
+            terminate(&mut world, &[B])?;
         } else {
             world.cluster.kill(B);
         }
@@ -521,57 +554,6 @@ fn lag(world: &mut World, host: HostId) {
     });
 }
 
-/// The machine is then switched off.
-fn stop_cleanly(world: &mut World, host: HostId) -> Judgement {
-    terminate(world, host)?;
-    world.cluster.cut_power(host);
-    Ok(())
-}
-
-/// As SIGTERM does, with the server's grace period.
-fn terminate(world: &mut World, host: HostId) -> Judgement {
-    world.cluster.begin_stopping(host);
-    world.run_for(Duration::from_millis(500))?;
-    world.cluster.finish_stopping(host);
-    world.expect("it stops", |it| it.cluster[host].process().is_none())?;
-    world.run_for(5 * A_MOMENT)
-}
-
-fn boot(world: &mut World, host: HostId) -> Judgement {
-    world.cluster.start(host);
-    world.expect("it has the partition", |world| {
-        world.cluster.status(host).iter().any(|it| it.group == P0)
-    })
-}
-
 fn node(host: HostId) -> NodeId {
     NodeId(host.0 as u32 + 1)
-}
-
-fn replica(world: &mut World, host: HostId) -> LocalReplicaStatus {
-    world.cluster.status(host).into_iter().find(|it| it.group == P0).expect("it has a replica")
-}
-
-fn order() -> Key {
-    Key::new(TABLE, "order/7")
-}
-
-fn update(world: &World, status: &'static str) -> Request {
-    let label = world.history.next_id().label(0);
-    let id = RequestId::chosen(label.clone(), FOR_EVER);
-    let event = Event::new("merchant/1", label);
-    Request::Batch(Batch::new().with_id(id).put(order(), status).append(STREAM, event))
-}
-
-fn commit(world: &mut World, status: &'static str) -> Judgement {
-    let response = world.call(update(world, status), CALL_TIMEOUT)?;
-    assert!(matches!(response, Response::Final(Ok(_))), "{status}: {response:?}");
-    Ok(())
-}
-
-fn status(world: &mut World) -> Judgement<Bytes> {
-    match world.call(Request::Get(order()), CALL_TIMEOUT)? {
-        Response::Row(Some(row)) => Ok(row.value),
-        response => panic!("the order has no status: {response:?}"),
-    }
 }
