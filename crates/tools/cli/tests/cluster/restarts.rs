@@ -183,10 +183,10 @@ async fn a_disk_from_another_machine_is_trusted_only_if_its_original_is_gone() {
     start_a_copy_of_node_1(&mut kore, &[format!("--runtime-dir={}", memory.path().display())])
         .await;
     let trust = format!("cluster trust-disk {} --yes", kore.nodes.address(0));
-    kore.run(&trust).failed(2, &["another machine", "--original-is-gone"]);
+    kore.run(&trust).failed(4, &["another machine", "--original-is-gone"]);
     kore.nodes.restart(0).unwrap();
     expect_to_wait(&kore, 3).await;
-    kore.run("cluster trust-disk --all --yes").failed(2, &["node 1", "--original-is-gone"]);
+    kore.run("cluster trust-disk --all --yes").failed(4, &["node 1", "--original-is-gone"]);
     kore.run("cluster trust-disk --all --yes --original-is-gone").text();
     until("it commits", async || kore.client.put(key("k"), "paid").await.is_ok()).await;
 
@@ -237,5 +237,6 @@ fn greet(address: &str, hello: &Hello) -> Option<HelloResponse> {
     socket.write_all(&bytes).unwrap();
     let mut response = Vec::new();
     _ = socket.read_to_end(&mut response);
-    postcard::from_bytes(response.get(PEER_MAGIC.len() + size_of::<u32>()..)?).ok()
+    // A frame begins with its length and its checksum.
+    postcard::from_bytes(response.get(PEER_MAGIC.len() + 8..)?).ok()
 }
