@@ -36,6 +36,13 @@ node deletes the oldest files that no process holds once there are 1,024.
 
 A record that the disk does not reach shows that the disk is old. Not even `trust-disk --always on` then excuses it.
 
+## The model
+
+`node/tests/restart_model.rs` tries this rule in every order of commits, moves, stale maps, late volumes, copies, reboots and trust.
+It loses no write. It loses one when the fix of any of bugs 15 to 20 is taken out, or any of the three parts of bug 132's, or the
+peers' epochs, or the test of whether a peer would know. It takes a round and an election as one step each, and only one node's disk
+is copied. `probation_model.rs` has the terms and the rounds.
+
 ## What it costs
 
 These restarts now wait for an absent replica, and did not before:
