@@ -123,6 +123,14 @@ impl Envelope {
         if let PeerMessage::Heartbeat(heartbeat) = &self.body { Some(heartbeat.id()) } else { None }
     }
 
+    /// Whether the two are one kind of message, such as a vote. The simulator loses one kind at a time.
+    pub fn is_like(&self, other: &Self) -> bool {
+        match (&self.body, &other.body) {
+            (PeerMessage::Replica(ours), PeerMessage::Replica(theirs)) => ours.is_like(theirs),
+            (ours, theirs) => std::mem::discriminant(ours) == std::mem::discriminant(theirs),
+        }
+    }
+
     /// Whether a system worker sends it to nodes that are not its neighbours. Such an envelope may
     /// be lost or overtaken, as a shard's may, so it needs no connection of its own.
     pub fn is_broadcast(&self) -> bool {

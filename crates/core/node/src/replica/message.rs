@@ -118,6 +118,13 @@ impl Message {
         commit.map(LogIndex)
     }
 
+    pub fn is_like(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Raft(ours), Self::Raft(theirs)) => ours.kind == theirs.kind,
+            _ => std::mem::discriminant(self) == std::mem::discriminant(other),
+        }
+    }
+
     pub fn urgency(&self) -> Urgency {
         let Self::Raft(message) = self else { return Urgency::Now };
         match message.kind {

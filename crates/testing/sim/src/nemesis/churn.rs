@@ -3,18 +3,61 @@
 
 use std::time::Duration;
 
-use kore_control::{GroupId, MetadataChange, NodeState};
+use kore_control::{GroupId, MetadataChange, NodeState, PlacementChange};
+use kore_model::{NodeId, PartitionId};
 use tracing::info;
 
 use super::{Fault, Nemesis};
 use crate::{Cluster, HostId};
 
-pub(super) const CHURN: [Fault; 7] = {
+pub(super) const CHURN: [Fault; 8] = {
     use Fault::*;
-    [AddNode, Drain, Undrain, Remove, ChooseVoters, Death, PlannedStop]
+    [AddNode, Drain, Undrain, Remove, ChooseVoters, Death, PlannedStop, MoveToFounder]
 };
 
 impl Nemesis {
+    /// Gives a partition back to the founders that have left it, or first takes it from them. The
+    /// volume of a present replica is then often late.
+    pub(super) fn move_to_founder(&mut self, cluster: &mut Cluster, span: Duration) {
+        let group = PartitionId(self.rng.within(0..cluster.shape().settings.partitions)).into();
+        let Some(placement) = cluster.map().placement(group).cloned() else { return };
+        let has_left = placement.founders.iter().any(|&node| !placement.is_held_by(node));
+        if !has_left {
+            let others = cluster.map().nodes().map(|(node, _)| node);
+            let others: Vec<_> = others.filter(|&node| !placement.is_held_by(node)).collect();
+            self.start_move(cluster, group, &others);
+        }
+        let after = if has_left { Duration::ZERO } else { span + Duration::from_secs(2) };
+        self.then(after, move |nemesis, cluster| {
+            nemesis.start_move(cluster, group, &placement.founders);
+            let replicas = cluster.map().placement(group).map(|it| it.replicas.clone());
+            let voter = nemesis.rng.pick_if_any(&replicas.unwrap_or_default());
+            if let Some(voter) = voter.filter(|_| nemesis.rng.percent(50)) {
+                nemesis.boot_without_volume(cluster, cluster.host_of(voter), span);
+            }
+        });
+    }
+
+    /// Moves the group to as many of these nodes as are available, and keeps its other replicas.
+    fn start_move(&mut self, cluster: &mut Cluster, group: GroupId, nodes: &[NodeId]) {
+        let map = cluster.map();
+        let Some(placement) = map.placement(group) else { return };
+        let is_available =
+            |node: &&NodeId| map.members.get(node).is_some_and(|it| it.is_available());
+        let kept = placement.replicas.iter().filter(|node| !nodes.contains(node));
+        let to = nodes.iter().filter(is_available).chain(kept).take(placement.replicas.len());
+        let change = PlacementChange { group, after: placement.moves, to: to.copied().collect() };
+        let is_whole = change.to.len() == placement.replicas.len();
+        if let Some(&leader) = cluster.leaders(GroupId::Control).first().filter(|_| is_whole) {
+            info!("the nemesis plans {change:?}");
+            cluster.alter_cluster(
+                leader,
+                self.rng.bits(),
+                MetadataChange::StartMoves(vec![change]),
+            );
+        }
+    }
+
     pub(super) fn churn(
         &mut self,
         fault: Fault,

@@ -68,9 +68,12 @@ pub enum Fault {
     CleanStopMany,
     CleanStopTrap,
     LostMajority,
+    LostKind,
+    RefusedPort,
+    MoveToFounder,
 }
 
-const FAULTS: [Fault; 24] = {
+const FAULTS: [Fault; 26] = {
     use Fault::*;
     [
         Kill,
@@ -97,6 +100,8 @@ const FAULTS: [Fault; 24] = {
         OldDiskTrap,
         LostTxnMessages,
         DeposedLeader,
+        LostKind,
+        RefusedPort,
     ]
 };
 
@@ -373,6 +378,9 @@ impl Nemesis {
             }
             Fault::OldDiskTrap => self.begin_old_disk_trap(cluster),
             Fault::LostTxnMessages => self.lose_txn_messages(cluster, 2 * span),
+            Fault::LostKind => self.lose_one_kind(cluster, victim, 2 * span),
+            Fault::RefusedPort => self.refuse_port(cluster, victim, span),
+            Fault::MoveToFounder => self.move_to_founder(cluster, span),
             Fault::DeposedLeader => self.wake_deposed_leader(cluster),
             Fault::NoVolume => self.boot_without_volume(cluster, victim, span),
             Fault::ClonedNode => self.clone_node(cluster, victim, span),

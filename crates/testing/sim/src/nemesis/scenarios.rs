@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use kore_control::GroupId;
 use kore_model::PartitionId;
+use kore_node::Envelope;
+use tracing::info;
 
 use super::{Nemesis, Stop};
 use crate::{Cluster, Delivery, HostId};
@@ -57,6 +59,46 @@ impl Nemesis {
     /// linger, and overtake each other.
     pub(super) fn lose_txn_messages(&mut self, cluster: &mut Cluster, span: Duration) {
         self.intercept(cluster, None, span);
+    }
+
+    /// Loses every message of one kind, to or from the victim or everywhere. Kinds are counted as they
+    /// first appear, so a rare one is as likely as a common one. The victim often restarts meanwhile.
+    pub(super) fn lose_one_kind(&mut self, cluster: &mut Cluster, victim: HostId, span: Duration) {
+        let (node, lost) = (cluster[victim].node(), self.rng.within(0..12));
+        let (to, from) = self.rng.pick(&[(node, None), (None, node), (None, None)]);
+        let mut kinds: Vec<Envelope> = Vec::new();
+        cluster.network.intercept(move |packet| {
+            if to.is_some_and(|it| it != packet.to) || from.is_some_and(|it| it != packet.from) {
+                return Delivery::Pass;
+            }
+            if kinds.len() <= lost && !kinds.iter().any(|it| it.is_like(&packet.envelope)) {
+                kinds.push(packet.envelope.clone());
+                if kinds.len() > lost {
+                    info!("messages like this are lost: {packet:?}");
+                }
+            }
+            let is_lost = kinds.get(lost).is_some_and(|it| it.is_like(&packet.envelope));
+            if is_lost { Delivery::Drop } else { Delivery::Pass }
+        });
+        self.undo(span, |cluster| cluster.network.intercept(|_| Delivery::Pass));
+        if self.rng.percent(40) {
+            self.stop(cluster, victim, Cluster::kill, span / 20);
+        }
+    }
+
+    /// A firewall tells some peers that nothing listens at the victim's address, while it runs.
+    pub(super) fn refuse_port(&mut self, cluster: &mut Cluster, victim: HostId, span: Duration) {
+        let peers = cluster.hosts().filter(|&host| host != victim && self.rng.percent(60));
+        let refusals: Vec<_> = peers.map(|peer| (peer, victim)).collect();
+        let mut cuts = refusals.clone();
+        if self.rng.percent(50) {
+            cuts.extend(refusals.iter().map(|&(peer, _)| (victim, peer)));
+        }
+        self.cut(cluster, cuts, span);
+        cluster.network.refusals.extend(&refusals);
+        self.undo(span, move |cluster| {
+            cluster.network.refusals.retain(|it| !refusals.contains(it))
+        });
     }
 
     /// Pauses a leader while it is replaced. When it resumes, it hears from everyone but its own
