@@ -34,4 +34,6 @@ operator, so every trust would take that long. And an original that starts withi
 **Cost.** Trusting a disk that has moved takes one more flag. A disk that moves while another replica of three is lost waits for an
 operator. Starting a copy on the same machine makes the stopped original wait for all its peers.
 
-**What it rests on.** The operator's word, and that two machines differ in one of those names.
+**What it rests on.** The operator's word, and that two machines differ in one of those names. The word is that a disk is the one that
+its node last wrote to. The model shows that this matters even if the later copy wrote nothing: if the original is trusted after that
+copy has run, the copy can go on by its own flush record. The original cannot refuse, since it may have met no peer when it is trusted.
