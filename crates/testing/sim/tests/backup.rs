@@ -12,7 +12,7 @@ fn a_fixed_set_of_runs_with_backups_passes() {
             |violation| format!("cargo xtask sim --backups --seed {seed} --trace\n{violation}");
         kore_sim::run_with_backups(seed, None).map_err(replay)
     };
-    let reports: Result<Vec<_>, _> = (0..40).into_par_iter().map(run).collect();
+    let reports: Result<Vec<_>, _> = (0..80).into_par_iter().map(run).collect();
     let reports = reports.unwrap_or_else(|failure| panic!("{failure}"));
     assert!(reports.iter().map(|report| report.backups).sum::<u64>() > 100);
     assert_eq!(run(0).unwrap(), reports[0]);
