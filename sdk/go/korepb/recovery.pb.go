@@ -158,6 +158,52 @@ func (x *RebuildRequest) GetOrders() []*RebuildOrder {
 	return nil
 }
 
+type TrustDiskRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Declares that no other copy of the disk runs or will ever be started. Without it, the node
+	// refuses if its disk has come from another machine, or if another copy runs on its own.
+	OriginalIsGone bool `protobuf:"varint,1,opt,name=original_is_gone,json=originalIsGone,proto3" json:"original_is_gone,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TrustDiskRequest) Reset() {
+	*x = TrustDiskRequest{}
+	mi := &file_kore_v1_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustDiskRequest) ProtoMessage() {}
+
+func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
+func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TrustDiskRequest) GetOriginalIsGone() bool {
+	if x != nil {
+		return x.OriginalIsGone
+	}
+	return false
+}
+
 // Tells a replica to go on as its group's only voter. It is ignored if the replica knows of a
 // leader, or if its term or the group's `Placement.moves` differs.
 type RebuildOrder struct {
@@ -176,7 +222,7 @@ type RebuildOrder struct {
 
 func (x *RebuildOrder) Reset() {
 	*x = RebuildOrder{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[2]
+	mi := &file_kore_v1_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -188,7 +234,7 @@ func (x *RebuildOrder) String() string {
 func (*RebuildOrder) ProtoMessage() {}
 
 func (x *RebuildOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[2]
+	mi := &file_kore_v1_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -201,7 +247,7 @@ func (x *RebuildOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildOrder.ProtoReflect.Descriptor instead.
 func (*RebuildOrder) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{2}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RebuildOrder) GetPartition() uint32 {
@@ -249,7 +295,7 @@ type ListUnsettledRequest struct {
 
 func (x *ListUnsettledRequest) Reset() {
 	*x = ListUnsettledRequest{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[3]
+	mi := &file_kore_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +307,7 @@ func (x *ListUnsettledRequest) String() string {
 func (*ListUnsettledRequest) ProtoMessage() {}
 
 func (x *ListUnsettledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[3]
+	mi := &file_kore_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +320,7 @@ func (x *ListUnsettledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnsettledRequest.ProtoReflect.Descriptor instead.
 func (*ListUnsettledRequest) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListUnsettledRequest) GetRebuilt() []uint32 {
@@ -293,7 +339,7 @@ type UnsettledList struct {
 
 func (x *UnsettledList) Reset() {
 	*x = UnsettledList{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[4]
+	mi := &file_kore_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +351,7 @@ func (x *UnsettledList) String() string {
 func (*UnsettledList) ProtoMessage() {}
 
 func (x *UnsettledList) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[4]
+	mi := &file_kore_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +364,7 @@ func (x *UnsettledList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsettledList.ProtoReflect.Descriptor instead.
 func (*UnsettledList) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UnsettledList) GetParts() []*UnsettledPart {
@@ -346,7 +392,7 @@ type UnsettledPart struct {
 
 func (x *UnsettledPart) Reset() {
 	*x = UnsettledPart{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[5]
+	mi := &file_kore_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +404,7 @@ func (x *UnsettledPart) String() string {
 func (*UnsettledPart) ProtoMessage() {}
 
 func (x *UnsettledPart) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[5]
+	mi := &file_kore_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +417,7 @@ func (x *UnsettledPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsettledPart.ProtoReflect.Descriptor instead.
 func (*UnsettledPart) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UnsettledPart) GetBatch() string {
@@ -426,7 +472,7 @@ type UnsettledPart_Write struct {
 
 func (x *UnsettledPart_Write) Reset() {
 	*x = UnsettledPart_Write{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[6]
+	mi := &file_kore_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +484,7 @@ func (x *UnsettledPart_Write) String() string {
 func (*UnsettledPart_Write) ProtoMessage() {}
 
 func (x *UnsettledPart_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[6]
+	mi := &file_kore_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +497,7 @@ func (x *UnsettledPart_Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsettledPart_Write.ProtoReflect.Descriptor instead.
 func (*UnsettledPart_Write) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{5, 0}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *UnsettledPart_Write) GetTable() uint32 {
@@ -478,7 +524,7 @@ type UnsettledPart_Event struct {
 
 func (x *UnsettledPart_Event) Reset() {
 	*x = UnsettledPart_Event{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[7]
+	mi := &file_kore_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +536,7 @@ func (x *UnsettledPart_Event) String() string {
 func (*UnsettledPart_Event) ProtoMessage() {}
 
 func (x *UnsettledPart_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[7]
+	mi := &file_kore_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +549,7 @@ func (x *UnsettledPart_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsettledPart_Event.ProtoReflect.Descriptor instead.
 func (*UnsettledPart_Event) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{5, 1}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *UnsettledPart_Event) GetStream() uint32 {
@@ -534,7 +580,9 @@ const file_kore_v1_recovery_proto_rawDesc = "" +
 	"\x11has_lost_majority\x18\x05 \x01(\bR\x0fhasLostMajority\x12#\n" +
 	"\ris_rebuilding\x18\x06 \x01(\bR\fisRebuilding\"?\n" +
 	"\x0eRebuildRequest\x12-\n" +
-	"\x06orders\x18\x01 \x03(\v2\x15.kore.v1.RebuildOrderR\x06orders\"\x9e\x01\n" +
+	"\x06orders\x18\x01 \x03(\v2\x15.kore.v1.RebuildOrderR\x06orders\"<\n" +
+	"\x10TrustDiskRequest\x12(\n" +
+	"\x10original_is_gone\x18\x01 \x01(\bR\x0eoriginalIsGone\"\x9e\x01\n" +
 	"\fRebuildOrder\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -574,22 +622,23 @@ func file_kore_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_kore_v1_recovery_proto_rawDescData
 }
 
-var file_kore_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_kore_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_kore_v1_recovery_proto_goTypes = []any{
 	(*RecoveryStatus)(nil),       // 0: kore.v1.RecoveryStatus
 	(*RebuildRequest)(nil),       // 1: kore.v1.RebuildRequest
-	(*RebuildOrder)(nil),         // 2: kore.v1.RebuildOrder
-	(*ListUnsettledRequest)(nil), // 3: kore.v1.ListUnsettledRequest
-	(*UnsettledList)(nil),        // 4: kore.v1.UnsettledList
-	(*UnsettledPart)(nil),        // 5: kore.v1.UnsettledPart
-	(*UnsettledPart_Write)(nil),  // 6: kore.v1.UnsettledPart.Write
-	(*UnsettledPart_Event)(nil),  // 7: kore.v1.UnsettledPart.Event
+	(*TrustDiskRequest)(nil),     // 2: kore.v1.TrustDiskRequest
+	(*RebuildOrder)(nil),         // 3: kore.v1.RebuildOrder
+	(*ListUnsettledRequest)(nil), // 4: kore.v1.ListUnsettledRequest
+	(*UnsettledList)(nil),        // 5: kore.v1.UnsettledList
+	(*UnsettledPart)(nil),        // 6: kore.v1.UnsettledPart
+	(*UnsettledPart_Write)(nil),  // 7: kore.v1.UnsettledPart.Write
+	(*UnsettledPart_Event)(nil),  // 8: kore.v1.UnsettledPart.Event
 }
 var file_kore_v1_recovery_proto_depIdxs = []int32{
-	2, // 0: kore.v1.RebuildRequest.orders:type_name -> kore.v1.RebuildOrder
-	5, // 1: kore.v1.UnsettledList.parts:type_name -> kore.v1.UnsettledPart
-	6, // 2: kore.v1.UnsettledPart.writes:type_name -> kore.v1.UnsettledPart.Write
-	7, // 3: kore.v1.UnsettledPart.events:type_name -> kore.v1.UnsettledPart.Event
+	3, // 0: kore.v1.RebuildRequest.orders:type_name -> kore.v1.RebuildOrder
+	6, // 1: kore.v1.UnsettledList.parts:type_name -> kore.v1.UnsettledPart
+	7, // 2: kore.v1.UnsettledPart.writes:type_name -> kore.v1.UnsettledPart.Write
+	8, // 3: kore.v1.UnsettledPart.events:type_name -> kore.v1.UnsettledPart.Event
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -602,14 +651,14 @@ func file_kore_v1_recovery_proto_init() {
 	if File_kore_v1_recovery_proto != nil {
 		return
 	}
-	file_kore_v1_recovery_proto_msgTypes[2].OneofWrappers = []any{}
+	file_kore_v1_recovery_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_recovery_proto_rawDesc), len(file_kore_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
