@@ -27,6 +27,12 @@ class RebuildRequest(_message.Message):
     orders: _containers.RepeatedCompositeFieldContainer[RebuildOrder]
     def __init__(self, orders: _Optional[_Iterable[_Union[RebuildOrder, _Mapping]]] = ...) -> None: ...
 
+class TrustDiskRequest(_message.Message):
+    __slots__ = ("original_is_gone",)
+    ORIGINAL_IS_GONE_FIELD_NUMBER: _ClassVar[int]
+    original_is_gone: bool
+    def __init__(self, original_is_gone: bool = ...) -> None: ...
+
 class RebuildOrder(_message.Message):
     __slots__ = ("partition", "term", "moves", "map_version", "lost")
     PARTITION_FIELD_NUMBER: _ClassVar[int]
