@@ -1,8 +1,8 @@
 # Retries, dead letters and static members
 
 **A failing event is found by bisection, retried in place while its partition is paused, and then appended to a
-dead-letter stream in the same batch as its offset. All of that is in the client. Only static membership needed
-the coordinator.**
+dead-letter stream in the same batch as its offset. All of that is in the client. Only static membership and
+the count of crashes need the coordinator.**
 
 ## The problem
 
@@ -21,8 +21,8 @@ The choices below were argued, and not measured against each other.
 | Move it to a retry stream for each delay, as Spring Kafka can. | lost at the first failure | More streams and consumers to run. |
 | Have the server count deliveries, as Kafka's share groups do. | none | State for each event in the log. |
 
-A refund that overtakes its payment is worse than a partition that waits for a second. The price of the choice
-is that attempts are counted in memory, so an event that crashes the process is never given up on.
+A refund that overtakes its payment is worse than a partition that waits for a second. Attempts are counted in memory.
+An event that crashes the process was at first never given up on, so the coordinator now [counts crashes](bug-270-crashing-event.md).
 
 ## How the event is found
 

@@ -28,6 +28,8 @@ type ownedPartition struct {
 	isPaused      bool
 	// deferredSeek takes effect once the partition has been initialized.
 	deferredSeek *uint64
+	// isPastCrashes is set once a processor has committed events here, past all that were in a crash.
+	isPastCrashes bool
 }
 
 func newOwnedPartitions() ownedPartitions {

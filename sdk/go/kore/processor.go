@@ -34,8 +34,8 @@ type Handler func(ctx context.Context, records []Record) (*Batch, error)
 type RetryPolicy struct {
 	// DeadLetters is the stream for the events that it gives up on. It is required, and must exist.
 	DeadLetters string
-	// Attempts is how many times an event is tried by itself. The default is 5. The count starts
-	// again in another process.
+	// Attempts is how many times an event is tried by itself. The default is 5. Failures are counted in
+	// each process. Crashes are counted by the group, which allows for at least 3 and at most 100.
 	Attempts int
 	// Backoff is the wait after the first attempt, 100 ms by default. It doubles up to BackoffMax,
 	// 30 seconds by default.
@@ -157,13 +157,15 @@ func (p *processor) process(ctx context.Context, records []Record) error {
 		if runs = runs[1:]; len(run) == 0 {
 			continue
 		}
-		// The handler gets a copy, so that it cannot reorder the events whose offsets are committed.
-		batch, err := p.handler(ctx, slices.Clone(run))
+		batch, isSuspect, err := p.handle(ctx, run)
 		if err == nil {
 			err = p.commit(ctx, run, batch)
 		}
 		switch {
 		case err == nil:
+			for _, r := range run {
+				p.consumer.owned.partitions[r.Partition].isPastCrashes = !isSuspect
+			}
 		case ctx.Err() != nil || isTransient(err) || isFatal(err):
 			return err
 		case len(run) > 1:
@@ -197,6 +199,9 @@ func (p *processor) fail(ctx context.Context, r Record, cause error) (isHeld boo
 	}
 	failed.attempts++
 	isDead := failed.attempts >= p.policy.Attempts || errors.Is(cause, ErrDeadLetter)
+	if crashed, ok := cause.(crashError); ok {
+		failed.attempts, isDead = crashed.count, true
+	}
 	slog.Warn("kore: an event failed", "group", c.config.Group, "partition", r.Partition, "offset", r.Offset,
 		"attempts", failed.attempts, "dead", isDead, "error", cause)
 	if isDead {

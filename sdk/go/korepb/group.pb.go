@@ -83,7 +83,7 @@ func (x GroupSummary_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupSummary_State.Descriptor instead.
 func (GroupSummary_State) EnumDescriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{7, 0}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // A request for the group's coordinator. That is the leader of the partition to which the group's
@@ -101,6 +101,7 @@ type GroupRequest struct {
 	//	*GroupRequest_ResetOffsets
 	//	*GroupRequest_Describe
 	//	*GroupRequest_Delete
+	//	*GroupRequest_HandlerCall
 	Request       isGroupRequest_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -211,6 +212,15 @@ func (x *GroupRequest) GetDelete() *Unit {
 	return nil
 }
 
+func (x *GroupRequest) GetHandlerCall() *HandlerCall {
+	if x != nil {
+		if x, ok := x.Request.(*GroupRequest_HandlerCall); ok {
+			return x.HandlerCall
+		}
+	}
+	return nil
+}
+
 type isGroupRequest_Request interface {
 	isGroupRequest_Request()
 }
@@ -247,6 +257,11 @@ type GroupRequest_Delete struct {
 	Delete *Unit `protobuf:"bytes,8,opt,name=delete,proto3,oneof"`
 }
 
+type GroupRequest_HandlerCall struct {
+	// The response is `crashes`.
+	HandlerCall *HandlerCall `protobuf:"bytes,9,opt,name=handler_call,json=handlerCall,proto3,oneof"`
+}
+
 func (*GroupRequest_Heartbeat) isGroupRequest_Request() {}
 
 func (*GroupRequest_Leave) isGroupRequest_Request() {}
@@ -258,6 +273,136 @@ func (*GroupRequest_ResetOffsets) isGroupRequest_Request() {}
 func (*GroupRequest_Describe) isGroupRequest_Request() {}
 
 func (*GroupRequest_Delete) isGroupRequest_Request() {}
+
+func (*GroupRequest_HandlerCall) isGroupRequest_Request() {}
+
+// Says that a member is about to call its handler, or that the handler has returned. If the member
+// leaves or is removed in between, the coordinator takes that call for a crash.
+type HandlerCall struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Stream string                 `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	// The events of the call, with one range for each partition. If empty, the handler has returned.
+	Events []*HandlerCall_Range `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
+	// No other handler of this process is being called with an event whose `Crashes.count` is above 0.
+	// Without this, a call with such an event is answered but not recorded.
+	IsExclusive   bool `protobuf:"varint,4,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandlerCall) Reset() {
+	*x = HandlerCall{}
+	mi := &file_kore_v1_group_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandlerCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandlerCall) ProtoMessage() {}
+
+func (x *HandlerCall) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_group_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandlerCall.ProtoReflect.Descriptor instead.
+func (*HandlerCall) Descriptor() ([]byte, []int) {
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HandlerCall) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *HandlerCall) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *HandlerCall) GetEvents() []*HandlerCall_Range {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *HandlerCall) GetIsExclusive() bool {
+	if x != nil {
+		return x.IsExclusive
+	}
+	return false
+}
+
+// The crashes that the events of a `HandlerCall` have been in.
+type Crashes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Some of the events were in a call that crashed. Call the handler with one at a time.
+	IsSuspect bool `protobuf:"varint,1,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
+	// For a single event, how many calls with it alone have crashed, since one last returned.
+	Count         uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Crashes) Reset() {
+	*x = Crashes{}
+	mi := &file_kore_v1_group_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Crashes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Crashes) ProtoMessage() {}
+
+func (x *Crashes) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_group_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Crashes.ProtoReflect.Descriptor instead.
+func (*Crashes) Descriptor() ([]byte, []int) {
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Crashes) GetIsSuspect() bool {
+	if x != nil {
+		return x.IsSuspect
+	}
+	return false
+}
+
+func (x *Crashes) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
 
 // Joins a group, or keeps a member in it. This is a long poll: if the member's assignment is
 // unchanged, the coordinator delays the response for a quarter of the session timeout, up to one
@@ -297,7 +442,7 @@ type GroupHeartbeat struct {
 
 func (x *GroupHeartbeat) Reset() {
 	*x = GroupHeartbeat{}
-	mi := &file_kore_v1_group_proto_msgTypes[1]
+	mi := &file_kore_v1_group_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +454,7 @@ func (x *GroupHeartbeat) String() string {
 func (*GroupHeartbeat) ProtoMessage() {}
 
 func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[1]
+	mi := &file_kore_v1_group_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +467,7 @@ func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHeartbeat.ProtoReflect.Descriptor instead.
 func (*GroupHeartbeat) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{1}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupHeartbeat) GetMember() string {
@@ -401,7 +546,7 @@ type ClientInfo struct {
 
 func (x *ClientInfo) Reset() {
 	*x = ClientInfo{}
-	mi := &file_kore_v1_group_proto_msgTypes[2]
+	mi := &file_kore_v1_group_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +558,7 @@ func (x *ClientInfo) String() string {
 func (*ClientInfo) ProtoMessage() {}
 
 func (x *ClientInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[2]
+	mi := &file_kore_v1_group_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +571,7 @@ func (x *ClientInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientInfo.ProtoReflect.Descriptor instead.
 func (*ClientInfo) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{2}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClientInfo) GetId() string {
@@ -453,7 +598,7 @@ type CommittedOffsets struct {
 
 func (x *CommittedOffsets) Reset() {
 	*x = CommittedOffsets{}
-	mi := &file_kore_v1_group_proto_msgTypes[3]
+	mi := &file_kore_v1_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +610,7 @@ func (x *CommittedOffsets) String() string {
 func (*CommittedOffsets) ProtoMessage() {}
 
 func (x *CommittedOffsets) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[3]
+	mi := &file_kore_v1_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +623,7 @@ func (x *CommittedOffsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedOffsets.ProtoReflect.Descriptor instead.
 func (*CommittedOffsets) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{3}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommittedOffsets) GetOffsets() []*CommittedOffsets_Entry {
@@ -497,6 +642,7 @@ type GroupResponse struct {
 	//	*GroupResponse_Offsets
 	//	*GroupResponse_Description
 	//	*GroupResponse_Error
+	//	*GroupResponse_Crashes
 	Response      isGroupResponse_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -504,7 +650,7 @@ type GroupResponse struct {
 
 func (x *GroupResponse) Reset() {
 	*x = GroupResponse{}
-	mi := &file_kore_v1_group_proto_msgTypes[4]
+	mi := &file_kore_v1_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +662,7 @@ func (x *GroupResponse) String() string {
 func (*GroupResponse) ProtoMessage() {}
 
 func (x *GroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[4]
+	mi := &file_kore_v1_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +675,7 @@ func (x *GroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupResponse.ProtoReflect.Descriptor instead.
 func (*GroupResponse) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{4}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupResponse) GetResponse() isGroupResponse_Response {
@@ -584,6 +730,15 @@ func (x *GroupResponse) GetError() *GroupError {
 	return nil
 }
 
+func (x *GroupResponse) GetCrashes() *Crashes {
+	if x != nil {
+		if x, ok := x.Response.(*GroupResponse_Crashes); ok {
+			return x.Crashes
+		}
+	}
+	return nil
+}
+
 type isGroupResponse_Response interface {
 	isGroupResponse_Response()
 }
@@ -608,6 +763,10 @@ type GroupResponse_Error struct {
 	Error *GroupError `protobuf:"bytes,5,opt,name=error,proto3,oneof"`
 }
 
+type GroupResponse_Crashes struct {
+	Crashes *Crashes `protobuf:"bytes,6,opt,name=crashes,proto3,oneof"`
+}
+
 func (*GroupResponse_Done) isGroupResponse_Response() {}
 
 func (*GroupResponse_Assigned) isGroupResponse_Response() {}
@@ -617,6 +776,8 @@ func (*GroupResponse_Offsets) isGroupResponse_Response() {}
 func (*GroupResponse_Description) isGroupResponse_Response() {}
 
 func (*GroupResponse_Error) isGroupResponse_Response() {}
+
+func (*GroupResponse_Crashes) isGroupResponse_Response() {}
 
 // The partitions that a member owns.
 type Assignment struct {
@@ -634,7 +795,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_kore_v1_group_proto_msgTypes[5]
+	mi := &file_kore_v1_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +807,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[5]
+	mi := &file_kore_v1_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +820,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{5}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Assignment) GetGeneration() uint32 {
@@ -698,7 +859,7 @@ type GroupError struct {
 
 func (x *GroupError) Reset() {
 	*x = GroupError{}
-	mi := &file_kore_v1_group_proto_msgTypes[6]
+	mi := &file_kore_v1_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +871,7 @@ func (x *GroupError) String() string {
 func (*GroupError) ProtoMessage() {}
 
 func (x *GroupError) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[6]
+	mi := &file_kore_v1_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +884,7 @@ func (x *GroupError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupError.ProtoReflect.Descriptor instead.
 func (*GroupError) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{6}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupError) GetReason() isGroupError_Reason {
@@ -895,7 +1056,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_kore_v1_group_proto_msgTypes[7]
+	mi := &file_kore_v1_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1068,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[7]
+	mi := &file_kore_v1_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1081,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{7}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupSummary) GetGroup() string {
@@ -964,7 +1125,7 @@ type GroupDescription struct {
 
 func (x *GroupDescription) Reset() {
 	*x = GroupDescription{}
-	mi := &file_kore_v1_group_proto_msgTypes[8]
+	mi := &file_kore_v1_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1137,7 @@ func (x *GroupDescription) String() string {
 func (*GroupDescription) ProtoMessage() {}
 
 func (x *GroupDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[8]
+	mi := &file_kore_v1_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1150,7 @@ func (x *GroupDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDescription.ProtoReflect.Descriptor instead.
 func (*GroupDescription) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{8}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupDescription) GetSummary() *GroupSummary {
@@ -1030,7 +1191,7 @@ type ListGroupsRequest struct {
 
 func (x *ListGroupsRequest) Reset() {
 	*x = ListGroupsRequest{}
-	mi := &file_kore_v1_group_proto_msgTypes[9]
+	mi := &file_kore_v1_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1203,7 @@ func (x *ListGroupsRequest) String() string {
 func (*ListGroupsRequest) ProtoMessage() {}
 
 func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[9]
+	mi := &file_kore_v1_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1216,7 @@ func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ListGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{9}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListGroupsRequest) GetOptions() *CallOptions {
@@ -1077,7 +1238,7 @@ type GroupList struct {
 
 func (x *GroupList) Reset() {
 	*x = GroupList{}
-	mi := &file_kore_v1_group_proto_msgTypes[10]
+	mi := &file_kore_v1_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1250,7 @@ func (x *GroupList) String() string {
 func (*GroupList) ProtoMessage() {}
 
 func (x *GroupList) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[10]
+	mi := &file_kore_v1_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1263,7 @@ func (x *GroupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupList.ProtoReflect.Descriptor instead.
 func (*GroupList) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{10}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupList) GetGroups() []*GroupSummary {
@@ -1129,7 +1290,7 @@ type GroupRequest_Partitions struct {
 
 func (x *GroupRequest_Partitions) Reset() {
 	*x = GroupRequest_Partitions{}
-	mi := &file_kore_v1_group_proto_msgTypes[11]
+	mi := &file_kore_v1_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1302,7 @@ func (x *GroupRequest_Partitions) String() string {
 func (*GroupRequest_Partitions) ProtoMessage() {}
 
 func (x *GroupRequest_Partitions) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[11]
+	mi := &file_kore_v1_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,6 +1325,67 @@ func (x *GroupRequest_Partitions) GetPartitions() []*StreamPartitionRef {
 	return nil
 }
 
+type HandlerCall_Range struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The offsets of the first event and of the last.
+	First         uint64 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandlerCall_Range) Reset() {
+	*x = HandlerCall_Range{}
+	mi := &file_kore_v1_group_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandlerCall_Range) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandlerCall_Range) ProtoMessage() {}
+
+func (x *HandlerCall_Range) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_group_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandlerCall_Range.ProtoReflect.Descriptor instead.
+func (*HandlerCall_Range) Descriptor() ([]byte, []int) {
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *HandlerCall_Range) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *HandlerCall_Range) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *HandlerCall_Range) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type CommittedOffsets_Entry struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition *StreamPartitionRef    `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -1177,7 +1399,7 @@ type CommittedOffsets_Entry struct {
 
 func (x *CommittedOffsets_Entry) Reset() {
 	*x = CommittedOffsets_Entry{}
-	mi := &file_kore_v1_group_proto_msgTypes[12]
+	mi := &file_kore_v1_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1411,7 @@ func (x *CommittedOffsets_Entry) String() string {
 func (*CommittedOffsets_Entry) ProtoMessage() {}
 
 func (x *CommittedOffsets_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[12]
+	mi := &file_kore_v1_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1424,7 @@ func (x *CommittedOffsets_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedOffsets_Entry.ProtoReflect.Descriptor instead.
 func (*CommittedOffsets_Entry) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{3, 0}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *CommittedOffsets_Entry) GetPartition() *StreamPartitionRef {
@@ -1240,7 +1462,7 @@ type GroupDescription_Member struct {
 
 func (x *GroupDescription_Member) Reset() {
 	*x = GroupDescription_Member{}
-	mi := &file_kore_v1_group_proto_msgTypes[14]
+	mi := &file_kore_v1_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1474,7 @@ func (x *GroupDescription_Member) String() string {
 func (*GroupDescription_Member) ProtoMessage() {}
 
 func (x *GroupDescription_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[14]
+	mi := &file_kore_v1_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1487,7 @@ func (x *GroupDescription_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDescription_Member.ProtoReflect.Descriptor instead.
 func (*GroupDescription_Member) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{8, 0}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *GroupDescription_Member) GetMember() string {
@@ -1300,7 +1522,7 @@ var File_kore_v1_group_proto protoreflect.FileDescriptor
 
 const file_kore_v1_group_proto_rawDesc = "" +
 	"\n" +
-	"\x13kore/v1/group.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x15kore/v1/outcome.proto\x1a\x14kore/v1/stream.proto\"\xdc\x03\n" +
+	"\x13kore/v1/group.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x15kore/v1/outcome.proto\x1a\x14kore/v1/stream.proto\"\x97\x04\n" +
 	"\fGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x127\n" +
@@ -1309,13 +1531,27 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\rfetch_offsets\x18\x05 \x01(\v2 .kore.v1.GroupRequest.PartitionsH\x00R\ffetchOffsets\x12@\n" +
 	"\rreset_offsets\x18\x06 \x01(\v2\x19.kore.v1.CommittedOffsetsH\x00R\fresetOffsets\x12+\n" +
 	"\bdescribe\x18\a \x01(\v2\r.kore.v1.UnitH\x00R\bdescribe\x12'\n" +
-	"\x06delete\x18\b \x01(\v2\r.kore.v1.UnitH\x00R\x06delete\x1aI\n" +
+	"\x06delete\x18\b \x01(\v2\r.kore.v1.UnitH\x00R\x06delete\x129\n" +
+	"\fhandler_call\x18\t \x01(\v2\x14.kore.v1.HandlerCallH\x00R\vhandlerCall\x1aI\n" +
 	"\n" +
 	"Partitions\x12;\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1b.kore.v1.StreamPartitionRefR\n" +
 	"partitionsB\t\n" +
-	"\arequest\"\xed\x02\n" +
+	"\arequest\"\xe5\x01\n" +
+	"\vHandlerCall\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\x122\n" +
+	"\x06events\x18\x03 \x03(\v2\x1a.kore.v1.HandlerCall.RangeR\x06events\x12!\n" +
+	"\fis_exclusive\x18\x04 \x01(\bR\visExclusive\x1aO\n" +
+	"\x05Range\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\">\n" +
+	"\aCrashes\x12\x1d\n" +
+	"\n" +
+	"is_suspect\x18\x01 \x01(\bR\tisSuspect\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xed\x02\n" +
 	"\x0eGroupHeartbeat\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12+\n" +
 	"\x06client\x18\x02 \x01(\v2\x13.kore.v1.ClientInfoR\x06client\x12\x16\n" +
@@ -1338,13 +1574,14 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\x05Entry\x129\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1b.kore.v1.StreamPartitionRefR\tpartition\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1a\n" +
-	"\bmetadata\x18\x03 \x01(\tR\bmetadata\"\x96\x02\n" +
+	"\bmetadata\x18\x03 \x01(\tR\bmetadata\"\xc4\x02\n" +
 	"\rGroupResponse\x12#\n" +
 	"\x04done\x18\x01 \x01(\v2\r.kore.v1.UnitH\x00R\x04done\x121\n" +
 	"\bassigned\x18\x02 \x01(\v2\x13.kore.v1.AssignmentH\x00R\bassigned\x125\n" +
 	"\aoffsets\x18\x03 \x01(\v2\x19.kore.v1.CommittedOffsetsH\x00R\aoffsets\x12=\n" +
 	"\vdescription\x18\x04 \x01(\v2\x19.kore.v1.GroupDescriptionH\x00R\vdescription\x12+\n" +
-	"\x05error\x18\x05 \x01(\v2\x13.kore.v1.GroupErrorH\x00R\x05errorB\n" +
+	"\x05error\x18\x05 \x01(\v2\x13.kore.v1.GroupErrorH\x00R\x05error\x12,\n" +
+	"\acrashes\x18\x06 \x01(\v2\x10.kore.v1.CrashesH\x00R\acrashesB\n" +
 	"\n" +
 	"\bresponse\"\xb0\x01\n" +
 	"\n" +
@@ -1418,67 +1655,73 @@ func file_kore_v1_group_proto_rawDescGZIP() []byte {
 }
 
 var file_kore_v1_group_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kore_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_kore_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_kore_v1_group_proto_goTypes = []any{
 	(GroupSummary_State)(0),         // 0: kore.v1.GroupSummary.State
 	(*GroupRequest)(nil),            // 1: kore.v1.GroupRequest
-	(*GroupHeartbeat)(nil),          // 2: kore.v1.GroupHeartbeat
-	(*ClientInfo)(nil),              // 3: kore.v1.ClientInfo
-	(*CommittedOffsets)(nil),        // 4: kore.v1.CommittedOffsets
-	(*GroupResponse)(nil),           // 5: kore.v1.GroupResponse
-	(*Assignment)(nil),              // 6: kore.v1.Assignment
-	(*GroupError)(nil),              // 7: kore.v1.GroupError
-	(*GroupSummary)(nil),            // 8: kore.v1.GroupSummary
-	(*GroupDescription)(nil),        // 9: kore.v1.GroupDescription
-	(*ListGroupsRequest)(nil),       // 10: kore.v1.ListGroupsRequest
-	(*GroupList)(nil),               // 11: kore.v1.GroupList
-	(*GroupRequest_Partitions)(nil), // 12: kore.v1.GroupRequest.Partitions
-	(*CommittedOffsets_Entry)(nil),  // 13: kore.v1.CommittedOffsets.Entry
-	nil,                             // 14: kore.v1.Assignment.PartitionsEntry
-	(*GroupDescription_Member)(nil), // 15: kore.v1.GroupDescription.Member
-	(*CallOptions)(nil),             // 16: kore.v1.CallOptions
-	(*Unit)(nil),                    // 17: kore.v1.Unit
-	(*NotAttempted)(nil),            // 18: kore.v1.NotAttempted
-	(*StreamPartitionRef)(nil),      // 19: kore.v1.StreamPartitionRef
+	(*HandlerCall)(nil),             // 2: kore.v1.HandlerCall
+	(*Crashes)(nil),                 // 3: kore.v1.Crashes
+	(*GroupHeartbeat)(nil),          // 4: kore.v1.GroupHeartbeat
+	(*ClientInfo)(nil),              // 5: kore.v1.ClientInfo
+	(*CommittedOffsets)(nil),        // 6: kore.v1.CommittedOffsets
+	(*GroupResponse)(nil),           // 7: kore.v1.GroupResponse
+	(*Assignment)(nil),              // 8: kore.v1.Assignment
+	(*GroupError)(nil),              // 9: kore.v1.GroupError
+	(*GroupSummary)(nil),            // 10: kore.v1.GroupSummary
+	(*GroupDescription)(nil),        // 11: kore.v1.GroupDescription
+	(*ListGroupsRequest)(nil),       // 12: kore.v1.ListGroupsRequest
+	(*GroupList)(nil),               // 13: kore.v1.GroupList
+	(*GroupRequest_Partitions)(nil), // 14: kore.v1.GroupRequest.Partitions
+	(*HandlerCall_Range)(nil),       // 15: kore.v1.HandlerCall.Range
+	(*CommittedOffsets_Entry)(nil),  // 16: kore.v1.CommittedOffsets.Entry
+	nil,                             // 17: kore.v1.Assignment.PartitionsEntry
+	(*GroupDescription_Member)(nil), // 18: kore.v1.GroupDescription.Member
+	(*CallOptions)(nil),             // 19: kore.v1.CallOptions
+	(*Unit)(nil),                    // 20: kore.v1.Unit
+	(*NotAttempted)(nil),            // 21: kore.v1.NotAttempted
+	(*StreamPartitionRef)(nil),      // 22: kore.v1.StreamPartitionRef
 }
 var file_kore_v1_group_proto_depIdxs = []int32{
-	16, // 0: kore.v1.GroupRequest.options:type_name -> kore.v1.CallOptions
-	2,  // 1: kore.v1.GroupRequest.heartbeat:type_name -> kore.v1.GroupHeartbeat
-	12, // 2: kore.v1.GroupRequest.fetch_offsets:type_name -> kore.v1.GroupRequest.Partitions
-	4,  // 3: kore.v1.GroupRequest.reset_offsets:type_name -> kore.v1.CommittedOffsets
-	17, // 4: kore.v1.GroupRequest.describe:type_name -> kore.v1.Unit
-	17, // 5: kore.v1.GroupRequest.delete:type_name -> kore.v1.Unit
-	3,  // 6: kore.v1.GroupHeartbeat.client:type_name -> kore.v1.ClientInfo
-	13, // 7: kore.v1.CommittedOffsets.offsets:type_name -> kore.v1.CommittedOffsets.Entry
-	17, // 8: kore.v1.GroupResponse.done:type_name -> kore.v1.Unit
-	6,  // 9: kore.v1.GroupResponse.assigned:type_name -> kore.v1.Assignment
-	4,  // 10: kore.v1.GroupResponse.offsets:type_name -> kore.v1.CommittedOffsets
-	9,  // 11: kore.v1.GroupResponse.description:type_name -> kore.v1.GroupDescription
-	7,  // 12: kore.v1.GroupResponse.error:type_name -> kore.v1.GroupError
-	14, // 13: kore.v1.Assignment.partitions:type_name -> kore.v1.Assignment.PartitionsEntry
-	18, // 14: kore.v1.GroupError.not_attempted:type_name -> kore.v1.NotAttempted
-	17, // 15: kore.v1.GroupError.unknown_outcome:type_name -> kore.v1.Unit
-	17, // 16: kore.v1.GroupError.invalid_name:type_name -> kore.v1.Unit
-	17, // 17: kore.v1.GroupError.unknown_group:type_name -> kore.v1.Unit
-	17, // 18: kore.v1.GroupError.unknown_member:type_name -> kore.v1.Unit
-	17, // 19: kore.v1.GroupError.incompatible:type_name -> kore.v1.Unit
-	17, // 20: kore.v1.GroupError.invalid_timeout:type_name -> kore.v1.Unit
-	17, // 21: kore.v1.GroupError.not_empty:type_name -> kore.v1.Unit
-	17, // 22: kore.v1.GroupError.instance_replaced:type_name -> kore.v1.Unit
-	0,  // 23: kore.v1.GroupSummary.state:type_name -> kore.v1.GroupSummary.State
-	8,  // 24: kore.v1.GroupDescription.summary:type_name -> kore.v1.GroupSummary
-	15, // 25: kore.v1.GroupDescription.members:type_name -> kore.v1.GroupDescription.Member
-	16, // 26: kore.v1.ListGroupsRequest.options:type_name -> kore.v1.CallOptions
-	8,  // 27: kore.v1.GroupList.groups:type_name -> kore.v1.GroupSummary
-	19, // 28: kore.v1.GroupRequest.Partitions.partitions:type_name -> kore.v1.StreamPartitionRef
-	19, // 29: kore.v1.CommittedOffsets.Entry.partition:type_name -> kore.v1.StreamPartitionRef
-	3,  // 30: kore.v1.GroupDescription.Member.client:type_name -> kore.v1.ClientInfo
-	19, // 31: kore.v1.GroupDescription.Member.partitions:type_name -> kore.v1.StreamPartitionRef
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	19, // 0: kore.v1.GroupRequest.options:type_name -> kore.v1.CallOptions
+	4,  // 1: kore.v1.GroupRequest.heartbeat:type_name -> kore.v1.GroupHeartbeat
+	14, // 2: kore.v1.GroupRequest.fetch_offsets:type_name -> kore.v1.GroupRequest.Partitions
+	6,  // 3: kore.v1.GroupRequest.reset_offsets:type_name -> kore.v1.CommittedOffsets
+	20, // 4: kore.v1.GroupRequest.describe:type_name -> kore.v1.Unit
+	20, // 5: kore.v1.GroupRequest.delete:type_name -> kore.v1.Unit
+	2,  // 6: kore.v1.GroupRequest.handler_call:type_name -> kore.v1.HandlerCall
+	15, // 7: kore.v1.HandlerCall.events:type_name -> kore.v1.HandlerCall.Range
+	5,  // 8: kore.v1.GroupHeartbeat.client:type_name -> kore.v1.ClientInfo
+	16, // 9: kore.v1.CommittedOffsets.offsets:type_name -> kore.v1.CommittedOffsets.Entry
+	20, // 10: kore.v1.GroupResponse.done:type_name -> kore.v1.Unit
+	8,  // 11: kore.v1.GroupResponse.assigned:type_name -> kore.v1.Assignment
+	6,  // 12: kore.v1.GroupResponse.offsets:type_name -> kore.v1.CommittedOffsets
+	11, // 13: kore.v1.GroupResponse.description:type_name -> kore.v1.GroupDescription
+	9,  // 14: kore.v1.GroupResponse.error:type_name -> kore.v1.GroupError
+	3,  // 15: kore.v1.GroupResponse.crashes:type_name -> kore.v1.Crashes
+	17, // 16: kore.v1.Assignment.partitions:type_name -> kore.v1.Assignment.PartitionsEntry
+	21, // 17: kore.v1.GroupError.not_attempted:type_name -> kore.v1.NotAttempted
+	20, // 18: kore.v1.GroupError.unknown_outcome:type_name -> kore.v1.Unit
+	20, // 19: kore.v1.GroupError.invalid_name:type_name -> kore.v1.Unit
+	20, // 20: kore.v1.GroupError.unknown_group:type_name -> kore.v1.Unit
+	20, // 21: kore.v1.GroupError.unknown_member:type_name -> kore.v1.Unit
+	20, // 22: kore.v1.GroupError.incompatible:type_name -> kore.v1.Unit
+	20, // 23: kore.v1.GroupError.invalid_timeout:type_name -> kore.v1.Unit
+	20, // 24: kore.v1.GroupError.not_empty:type_name -> kore.v1.Unit
+	20, // 25: kore.v1.GroupError.instance_replaced:type_name -> kore.v1.Unit
+	0,  // 26: kore.v1.GroupSummary.state:type_name -> kore.v1.GroupSummary.State
+	10, // 27: kore.v1.GroupDescription.summary:type_name -> kore.v1.GroupSummary
+	18, // 28: kore.v1.GroupDescription.members:type_name -> kore.v1.GroupDescription.Member
+	19, // 29: kore.v1.ListGroupsRequest.options:type_name -> kore.v1.CallOptions
+	10, // 30: kore.v1.GroupList.groups:type_name -> kore.v1.GroupSummary
+	22, // 31: kore.v1.GroupRequest.Partitions.partitions:type_name -> kore.v1.StreamPartitionRef
+	22, // 32: kore.v1.CommittedOffsets.Entry.partition:type_name -> kore.v1.StreamPartitionRef
+	5,  // 33: kore.v1.GroupDescription.Member.client:type_name -> kore.v1.ClientInfo
+	22, // 34: kore.v1.GroupDescription.Member.partitions:type_name -> kore.v1.StreamPartitionRef
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_group_proto_init() }
@@ -1497,16 +1740,18 @@ func file_kore_v1_group_proto_init() {
 		(*GroupRequest_ResetOffsets)(nil),
 		(*GroupRequest_Describe)(nil),
 		(*GroupRequest_Delete)(nil),
+		(*GroupRequest_HandlerCall)(nil),
 	}
-	file_kore_v1_group_proto_msgTypes[1].OneofWrappers = []any{}
-	file_kore_v1_group_proto_msgTypes[4].OneofWrappers = []any{
+	file_kore_v1_group_proto_msgTypes[3].OneofWrappers = []any{}
+	file_kore_v1_group_proto_msgTypes[6].OneofWrappers = []any{
 		(*GroupResponse_Done)(nil),
 		(*GroupResponse_Assigned)(nil),
 		(*GroupResponse_Offsets)(nil),
 		(*GroupResponse_Description)(nil),
 		(*GroupResponse_Error)(nil),
+		(*GroupResponse_Crashes)(nil),
 	}
-	file_kore_v1_group_proto_msgTypes[6].OneofWrappers = []any{
+	file_kore_v1_group_proto_msgTypes[8].OneofWrappers = []any{
 		(*GroupError_NotAttempted)(nil),
 		(*GroupError_UnknownOutcome)(nil),
 		(*GroupError_InvalidName)(nil),
@@ -1517,14 +1762,14 @@ func file_kore_v1_group_proto_init() {
 		(*GroupError_NotEmpty)(nil),
 		(*GroupError_InstanceReplaced)(nil),
 	}
-	file_kore_v1_group_proto_msgTypes[14].OneofWrappers = []any{}
+	file_kore_v1_group_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_group_proto_rawDesc), len(file_kore_v1_group_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

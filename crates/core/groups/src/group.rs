@@ -46,13 +46,16 @@ pub struct Ownership<'a> {
 }
 
 impl Group {
-    /// Returns the value of the group's row. The instance names of native members, or a Kafka
-    /// group's `unused_since`, follow the rest, and only if there are any. So a version that does
-    /// not know of them can still read the row.
+    /// Returns the value of the group's row. The instance names of native members and their crashed
+    /// calls, or a Kafka group's `unused_since`, follow the rest, and only if there are any. So a
+    /// version that does not know of them can still read the row.
     pub fn encode(&self) -> Vec<u8> {
         let row = postcard::to_stdvec(self).expect("memory has no limit");
         let extended = match (&self.members, self.unused_since) {
             (Members::Native(native), _) => match native.instances() {
+                instances if native.crashed_calls.ranges() > 0 => {
+                    postcard::to_extend(&(instances, &native.crashed_calls), row)
+                }
                 instances if instances.is_empty() => Ok(row),
                 instances => postcard::to_extend(&instances, row),
             },
@@ -68,7 +71,11 @@ impl Group {
         match &mut group.members {
             _ if rest.is_empty() => {}
             Members::Native(native) => {
-                native.restore_instances(postcard::from_bytes(rest).expect(VALID))
+                let (instances, rest) = postcard::take_from_bytes(rest).expect(VALID);
+                native.restore_instances(instances);
+                if !rest.is_empty() {
+                    native.crashed_calls = postcard::from_bytes(rest).expect(VALID);
+                }
             }
             Members::Classic(_) => {
                 group.unused_since = Some(postcard::from_bytes(rest).expect(VALID))
@@ -79,6 +86,11 @@ impl Group {
 
     pub fn owners(&self) -> impl Iterator<Item = Ownership<'_>> {
         self.members.owners().filter(|owner| self.metadata.streams.has(owner.stream_partition.0))
+    }
+
+    /// Whether a handler has crashed on events that the group has yet to pass.
+    pub fn has_crashes(&self) -> bool {
+        matches!(&self.members, Members::Native(it) if it.crashed_calls.any_in(&self.metadata.streams))
     }
 
     pub fn summary(&self) -> GroupSummary {
@@ -121,6 +133,12 @@ impl Members {
     ) -> Result<(), GroupError> {
         match request {
             GroupRequest::Heartbeat(heartbeat) => return self.heartbeat(caller, &heartbeat, cx),
+            GroupRequest::HandlerCall(call) => {
+                let Self::Native(native) = self else { return Err(GroupError::UnknownMember) };
+                let crashes = native.handler_call(call, cx)?;
+                cx.reply(caller, Ok(GroupResponse::Crashes(crashes)));
+                return Ok(());
+            }
             GroupRequest::Join(join) => return self.join(caller, join, cx),
             GroupRequest::Sync(sync) => return self.classic_mut()?.sync(caller, sync, cx),
             GroupRequest::ClassicHeartbeat(identity) => {
@@ -189,6 +207,12 @@ impl Members {
         };
         let offsets = offsets.into_iter().map(locate).collect::<Result<Vec<_>, GroupError>>()?;
         cx.changes.offsets.extend(offsets);
+        // After a reset, each event has all its attempts again.
+        if let Self::Native(native) = self
+            && take(&mut native.crashed_calls).ranges() > 0
+        {
+            cx.mark_changed();
+        }
         Ok(())
     }
 

@@ -21,6 +21,7 @@
 mod classic;
 mod context;
 mod coordinator;
+mod crashes;
 mod footprint;
 mod group;
 mod io;
@@ -37,11 +38,12 @@ pub use io::{
 };
 pub use limits::OFFSET_METADATA_BYTES;
 
-/// The private type that this crate encodes into a group's row.
+/// The private types that this crate encodes into a group's row.
 /// `kore-formats` traces them, so list any new one here.
 #[doc(hidden)]
 #[derive(serde::Deserialize)]
 #[expect(dead_code, reason = "only the layout is wanted")]
 pub struct EncodedTypes {
     group: group::Group,
+    crashed_calls: crashes::CrashedCalls,
 }

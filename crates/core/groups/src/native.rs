@@ -13,13 +13,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_model::group::{
-    Assignment, ClientInfo, GroupError, GroupHeartbeat, GroupResponse, GroupState,
-    MemberDescription,
+    Assignment, ClientInfo, Crashes, GroupError, GroupHeartbeat, GroupResponse, GroupState,
+    HandlerCall, MemberDescription,
 };
 use kore_model::{Generation, Name, StreamId, StreamPartition};
 use serde::{Deserialize, Serialize};
 
 use crate::context::GroupContext;
+use crate::crashes::{Call, CrashedCalls};
 use crate::group::Ownership;
 use crate::streams::TrackedStreams;
 use crate::{GroupCaller, TICK, limits};
@@ -28,6 +29,9 @@ use crate::{GroupCaller, TICK, limits};
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct NativeMembers {
     by_stream: BTreeMap<StreamId, Subscribers>,
+    /// They are saved apart from the rest. See [`crate::group::Group::encode`].
+    #[serde(skip)]
+    pub crashed_calls: CrashedCalls,
 }
 
 /// The members that subscribe to one stream. There is at least one.
@@ -58,6 +62,9 @@ struct Member {
     /// Its heartbeat, which is a long poll for a new assignment.
     #[serde(skip)]
     parked: Option<GroupCaller>,
+    /// The call of its handler that it has announced, and that has not returned.
+    #[serde(skip)]
+    call: Option<Call>,
 }
 
 impl NativeMembers {
@@ -97,6 +104,29 @@ impl NativeMembers {
             subscribers.balance(cx);
         }
         Ok(())
+    }
+
+    pub fn handler_call(
+        &mut self,
+        HandlerCall { member: name, stream, events, is_exclusive }: HandlerCall,
+        cx: &mut GroupContext,
+    ) -> Result<Crashes, GroupError> {
+        let stream = cx.map.catalog.stream(&stream)?.id;
+        let member = self.by_stream.get_mut(&stream).and_then(|it| it.members.get_mut(&name));
+        let (ranges, mut crashes) = (self.crashed_calls.ranges(), Crashes::default());
+        if events.is_empty() {
+            self.crashed_calls.on_returned(&name, member.and_then(|it| it.call.take()));
+        } else {
+            let member = member.filter(|it| events.keys().all(|partition| it.holds(partition)));
+            let member = member.ok_or(GroupError::UnknownMember)?;
+            let call = Call::new(name, stream, events);
+            crashes = self.crashed_calls.before(&call);
+            member.call = call.goes_ahead(crashes, is_exclusive).then_some(call);
+        }
+        if self.crashed_calls.ranges() != ranges {
+            cx.mark_changed();
+        }
+        Ok(crashes)
     }
 
     pub fn leave(&mut self, member: &Name, cx: &mut GroupContext) -> Result<(), GroupError> {
@@ -236,7 +266,10 @@ impl NativeMembers {
         let subscribers = self.by_stream.entry(stream.id);
         let subscribers =
             subscribers.or_insert(Subscribers { partitions, members: BTreeMap::new() });
-        if let Some(old) = replaced.and_then(|name| subscribers.members.remove(&name)) {
+        if let Some(mut old) = replaced.and_then(|name| subscribers.members.remove(&name)) {
+            if let Some(call) = old.call.take() {
+                self.crashed_calls.add(call, &cx.metadata.streams);
+            }
             member.take_over(old, cx);
         }
         subscribers.members.insert(heartbeat.member.clone(), member);
@@ -254,6 +287,9 @@ impl NativeMembers {
             subscribers.members.retain(|name, member| {
                 let stays = !must_leave(name, member);
                 cx.reply(member.parked.take_if(|_| !stays), Err(GroupError::UnknownMember));
+                if let Some(call) = member.call.take_if(|_| !stays) {
+                    self.crashed_calls.add(call, &cx.metadata.streams);
+                }
                 stays
             });
             if subscribers.members.len() < before {
@@ -310,6 +346,10 @@ impl Member {
 
     fn held(&self) -> impl Iterator<Item = (&StreamPartition, &Generation)> {
         self.assignment.partitions.iter().chain(&self.releasing)
+    }
+
+    fn holds(&self, partition: &StreamPartition) -> bool {
+        self.assignment.partitions.contains_key(partition) || self.releasing.contains_key(partition)
     }
 
     fn answer(&mut self, cx: &mut GroupContext) {

@@ -218,8 +218,9 @@ impl GroupStore {
     }
 
     /// Whether it is time to check if the group has any committed offset. It is true for one tick.
+    /// A group whose first events crash its processor has none, and stays so that it can count.
     pub fn is_idle_check_due(&self) -> bool {
-        self.idle == IDLE_GROUP_TIMEOUT && self.saving.is_none()
+        self.idle == IDLE_GROUP_TIMEOUT && self.saving.is_none() && !self.group.has_crashes()
     }
 
     /// Deletes the group, which the check found to have no committed offsets. Only a change since

@@ -33,7 +33,8 @@ const APPEND: RepeatedFields = RepeatedFields(&[(3, RepeatedFields(&[(3, NONE)])
 const OFFSET_COMMIT: RepeatedFields = RepeatedFields(&[(4, NONE)]);
 const BATCH: RepeatedFields =
     RepeatedFields(&[(3, NONE), (4, NONE), (5, NONE), (6, APPEND), (7, OFFSET_COMMIT)]);
-const GROUP_REQUEST: RepeatedFields = RepeatedFields(&[(3, SMALL), (5, ONE_LIST), (6, ONE_LIST)]);
+const GROUP_REQUEST: RepeatedFields =
+    RepeatedFields(&[(3, SMALL), (5, ONE_LIST), (6, ONE_LIST), (9, RepeatedFields(&[(3, NONE)]))]);
 /// A message that is never large if it is valid. Each of its bytes counts as an element, so none of
 /// its lists can be overlooked, packed or not. No field has the number zero.
 const SMALL: RepeatedFields = RepeatedFields(&[(0, NONE)]);

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use kore_model::group::{
-    Assignment, ClientInfo, GroupDescription, GroupError, GroupHeartbeat, GroupRequest,
-    GroupResponse, GroupResult, GroupState, GroupSubscription, GroupSummary, MemberDescription,
-    StreamPartitionRef,
+    Assignment, ClientInfo, Crashes, GroupDescription, GroupError, GroupHeartbeat, GroupRequest,
+    GroupResponse, GroupResult, GroupState, GroupSubscription, GroupSummary, HandlerCall,
+    MemberDescription, StreamPartitionRef,
 };
 use kore_model::{
     CommittedOffset, Generation, Invalid, Name, Offset, PartitionId, StreamPartition,
@@ -29,6 +29,7 @@ pub struct GroupCall {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum NativeGroupRequest {
     Heartbeat(GroupHeartbeat),
+    HandlerCall(HandlerCall),
     Leave(Name),
     /// Reads the committed offsets of these partitions, or of all if the list is empty.
     FetchOffsets(Vec<StreamPartitionRef>),
@@ -56,6 +57,7 @@ impl From<NativeGroupRequest> for GroupRequest {
     fn from(request: NativeGroupRequest) -> Self {
         match request {
             NativeGroupRequest::Heartbeat(heartbeat) => Self::Heartbeat(heartbeat),
+            NativeGroupRequest::HandlerCall(call) => Self::HandlerCall(call),
             NativeGroupRequest::Leave(member) => Self::Leave { member, instance: None },
             NativeGroupRequest::FetchOffsets(of) => {
                 Self::FetchOffsets(Some(of).filter(|of| !of.is_empty()))
@@ -74,6 +76,7 @@ impl From<GroupCall> for pb::GroupRequest {
         use group_request::{Partitions, Request};
         let request = match request {
             NativeGroupRequest::Heartbeat(heartbeat) => Request::Heartbeat(heartbeat.into()),
+            NativeGroupRequest::HandlerCall(call) => Request::HandlerCall(call.into()),
             NativeGroupRequest::Leave(member) => Request::Leave(member.into()),
             NativeGroupRequest::FetchOffsets(of) => {
                 Request::FetchOffsets(Partitions { partitions: each(of) })
@@ -93,6 +96,7 @@ impl TryFrom<pb::GroupRequest> for GroupCall {
         use group_request::Request;
         let request = match required(call.request, "the request")? {
             Request::Heartbeat(heartbeat) => NativeGroupRequest::Heartbeat(heartbeat.into()),
+            Request::HandlerCall(call) => NativeGroupRequest::HandlerCall(call.into()),
             Request::Leave(member) => NativeGroupRequest::Leave(member.into()),
             Request::FetchOffsets(of) => NativeGroupRequest::FetchOffsets(each(of.partitions)),
             Request::ResetOffsets(offsets) => NativeGroupRequest::ResetOffsets(offsets.try_into()?),
@@ -137,6 +141,26 @@ impl From<pb::GroupHeartbeat> for GroupHeartbeat {
             acked_generation: Generation(heartbeat.acked_generation),
             instance: heartbeat.instance.map(Into::into),
         }
+    }
+}
+
+impl From<HandlerCall> for pb::HandlerCall {
+    fn from(HandlerCall { member, stream, events, is_exclusive }: HandlerCall) -> Self {
+        let range = |(StreamPartition(partition), (Offset(first), Offset(last)))| {
+            pb::handler_call::Range { partition, first, last }
+        };
+        let events = events.into_iter().map(range).collect();
+        Self { member: member.into(), stream: stream.into(), events, is_exclusive }
+    }
+}
+
+impl From<pb::HandlerCall> for HandlerCall {
+    fn from(pb::HandlerCall { member, stream, events, is_exclusive }: pb::HandlerCall) -> Self {
+        let range = |pb::handler_call::Range { partition, first, last }| {
+            (StreamPartition(partition), (Offset(first), Offset(last)))
+        };
+        let events = events.into_iter().map(range).collect();
+        Self { member: member.into(), stream: stream.into(), events, is_exclusive }
     }
 }
 
@@ -207,6 +231,9 @@ impl From<GroupResult> for pb::GroupResponse {
                 Response::Offsets(offsets.into())
             }
             Ok(GroupResponse::Described(description)) => Response::Description(description.into()),
+            Ok(GroupResponse::Crashes(Crashes { is_suspect, count })) => {
+                Response::Crashes(pb::Crashes { is_suspect, count })
+            }
             Ok(GroupResponse::Joined(_) | GroupResponse::Synced(_) | GroupResponse::Listed(_)) => {
                 return Self::default();
             }
@@ -223,6 +250,9 @@ impl TryFrom<pb::GroupResponse> for GroupResult {
         use group_response::Response;
         Ok(Ok(match required(message.response, "the response")? {
             Response::Done(_) => GroupResponse::Done,
+            Response::Crashes(pb::Crashes { is_suspect, count }) => {
+                GroupResponse::Crashes(Crashes { is_suspect, count })
+            }
             Response::Assigned(pb::Assignment { generation, partitions }) => {
                 let assigned = |(p, generation)| (StreamPartition(p), Generation(generation));
                 let partitions = partitions.into_iter().map(assigned).collect();

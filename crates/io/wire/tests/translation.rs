@@ -244,8 +244,9 @@ fn every_kind_of_message_survives_the_wire() {
 #[test]
 fn group_requests_and_responses_survive_the_wire() {
     use kore_model::group::{
-        Assignment, ClientInfo, GroupDescription, GroupError, GroupHeartbeat, GroupResponse,
-        GroupState, GroupSubscription, GroupSummary, MemberDescription, StreamPartitionRef,
+        Assignment, ClientInfo, Crashes, GroupDescription, GroupError, GroupHeartbeat,
+        GroupResponse, GroupState, GroupSubscription, GroupSummary, HandlerCall, MemberDescription,
+        StreamPartitionRef,
     };
 
     let (partition, client) = (StreamPartition(1), ClientInfo { id: "c".into(), host: "h".into() });
@@ -264,6 +265,12 @@ fn group_requests_and_responses_survive_the_wire() {
     };
     let requests = [
         NativeGroupRequest::Heartbeat(heartbeat),
+        NativeGroupRequest::HandlerCall(HandlerCall {
+            member: "m".into(),
+            stream: "s".into(),
+            events: [(partition, (Offset(5), Offset(7)))].into(),
+            is_exclusive: true,
+        }),
         NativeGroupRequest::Leave("m".into()),
         NativeGroupRequest::FetchOffsets(vec![partition_ref.clone()]),
         NativeGroupRequest::ResetOffsets(offsets.clone()),
@@ -295,6 +302,7 @@ fn group_requests_and_responses_survive_the_wire() {
     }]);
     survives::<pb::GroupResponse, _>([
         Ok(GroupResponse::Done),
+        Ok(GroupResponse::Crashes(Crashes { is_suspect: true, count: 2 })),
         Ok(GroupResponse::Assigned(Assignment { generation, partitions })),
         Ok(GroupResponse::Offsets(offsets)),
         Ok(GroupResponse::Described(GroupDescription {

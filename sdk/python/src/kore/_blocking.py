@@ -14,6 +14,7 @@ from ._batch import Batch, Headers
 from ._client import DEFAULT_RETENTION, AsyncClient
 from ._config import Config, GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
+from ._crashes import HandlerExited
 from ._errors import KoreError, NotAttemptedError
 from ._loop_thread import LoopThread
 from ._tail import AsyncTail
@@ -138,7 +139,7 @@ class Client:
         async def run() -> None:
             task = asyncio.create_task(self._client.process(config, policy, hand_over))
             asyncio.wrap_future(stopping).add_done_callback(lambda _: task.cancel())
-            with suppress(asyncio.CancelledError):
+            with suppress(asyncio.CancelledError, HandlerExited):
                 await task
 
         running = self._loop.submit(run())
@@ -155,6 +156,13 @@ class Client:
                     result.set_exception(RuntimeError(repr(error)))
                 except Exception as error:
                     result.set_exception(error)
+                except KeyboardInterrupt:
+                    raise
+                except BaseException:
+                    # Stopping the processor instead would say that the handler has not crashed.
+                    result.set_exception(HandlerExited())
+                    running.result()
+                    raise
         finally:
             stopping.set_result(None)
             running.result()

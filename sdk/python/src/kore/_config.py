@@ -84,7 +84,10 @@ class RetryPolicy:
     dead_letters: str
     """The stream for the events that it gives up on. It must exist."""
     attempts: int = 5
-    """How many times an event is tried by itself. The count starts again in another process."""
+    """How many times an event is tried by itself.
+
+    Failures are counted in each process. Crashes are counted by the group, which allows for 3 to 100.
+    """
     backoff: Duration = 0.1
     """The wait after the first attempt. It doubles up to `backoff_max`."""
     backoff_max: Duration = 30.0

@@ -47,6 +47,8 @@ class Owned:
     """None for the oldest event."""
     is_paused: bool = False
     deferred_seek: int | None = None
+    is_past_crashes: bool = False
+    """Whether a processor has committed events here, past all that were in a crash."""
 
 
 class OwnedPartitions:

@@ -13,6 +13,7 @@ from typing import NoReturn, TypeAlias
 from ._batch import Batch
 from ._config import GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
+from ._crashes import Crashed, announced
 from ._errors import KoreError, NotAttemptedError, Reason, is_outage
 from ._session import log
 from ._values import Record, to_seconds
@@ -24,6 +25,7 @@ _EVENT_HEADERS_MAX = 128
 # A poll that has only passed removed events ends after this, so that their offsets are committed.
 _POLL_SECONDS_MAX = 1.0
 _FAULTS_OF_AN_EVENT = (Reason.TOO_LARGE, Reason.MALFORMED, Reason.UNKNOWN_PARTITION, Reason.ID_REUSED)
+_SIGNS_OF_A_REBALANCE = (Reason.FENCED, Reason.OFFSET_MOVED, Reason.UNKNOWN_MEMBER)
 
 
 class DeadLetter(Exception):
@@ -94,9 +96,7 @@ class Processor:
             if not run:
                 continue
             try:
-                # The handler gets a copy, so that it cannot reorder the events whose offsets are committed.
-                result = self._handler(list(run))
-                await self._commit(run, await result if inspect.isawaitable(result) else result)
+                await self._attempt(run)
             except Exception as error:
                 if _is_transient(error) or _is_fatal(error):
                     raise
@@ -104,6 +104,15 @@ class Processor:
                     runs.extendleft([run[len(run) // 2 :], run[: len(run) // 2]])
                 elif await self._fail(run[0], error):
                     held.add(run[0].partition)
+
+    async def _attempt(self, records: list[Record]) -> None:
+        async with announced(self._consumer, self._policy, records) as is_suspect:
+            # The handler gets a copy, so that it cannot reorder the events whose offsets are committed.
+            result = self._handler(list(records))
+            batch = await result if inspect.isawaitable(result) else result
+        await self._commit(records, batch)
+        for partition in {it.partition for it in records}:
+            self._consumer._owned.partitions[partition].is_past_crashes = not is_suspect
 
     async def _commit(self, records: list[Record], batch: Batch | None) -> None:
         commits = self._consumer._owned.commits_for(records)
@@ -114,8 +123,8 @@ class Processor:
         failure, policy = self._failures.get(record.partition), self._policy
         if failure is None or failure.offset != record.offset:
             failure = self._failures[record.partition] = _Failure(record.offset)
-        failure.attempts += 1
-        is_dead = failure.attempts >= policy.attempts or isinstance(cause, DeadLetter)
+        failure.attempts = cause.count if isinstance(cause, Crashed) else failure.attempts + 1
+        is_dead = failure.attempts >= policy.attempts or isinstance(cause, DeadLetter | Crashed)
         log.warning(
             "group %s failed at offset %d of partition %d, in attempt %d%s",
             *(self._config.group, record.offset, record.partition, failure.attempts),
@@ -133,7 +142,7 @@ class Processor:
 
 
 def _is_transient(error: Exception) -> bool:
-    is_rebalance = isinstance(error, KoreError) and error.reason in (Reason.FENCED, Reason.OFFSET_MOVED)
+    is_rebalance = isinstance(error, KoreError) and error.reason in _SIGNS_OF_A_REBALANCE
     return is_rebalance or is_outage(error) or isinstance(error, TemporaryFailure)
 
 

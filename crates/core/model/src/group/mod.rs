@@ -6,10 +6,10 @@ mod request;
 mod response;
 
 pub use request::{
-    ClientInfo, GroupHeartbeat, GroupProtocol, GroupRequest, GroupSubscription, JoinGroup,
-    MemberAssignment, MemberIdentity, StreamPartitionRef, SyncGroup,
+    ClientInfo, GroupHeartbeat, GroupProtocol, GroupRequest, GroupSubscription, HandlerCall,
+    JoinGroup, MemberAssignment, MemberIdentity, OffsetRanges, StreamPartitionRef, SyncGroup,
 };
 pub use response::{
-    Assignment, GroupDescription, GroupError, GroupResponse, GroupResult, GroupState, GroupSummary,
-    JoinGroupResult, JoinedMember, MemberDescription, SyncGroupResult,
+    Assignment, Crashes, GroupDescription, GroupError, GroupResponse, GroupResult, GroupState,
+    GroupSummary, JoinGroupResult, JoinedMember, MemberDescription, SyncGroupResult,
 };

@@ -3,18 +3,20 @@
 //! A *native* member uses Kore's own protocol. A *classic* member uses Kafka's classic group
 //! protocol.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommittedOffset, Generation, Name, StreamPartition};
+use crate::{CommittedOffset, Generation, Name, Offset, StreamPartition};
 
 /// A request for a group's coordinator.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupRequest {
-    /// A native member's heartbeat. It is that member's only request, apart from leaving.
+    /// A native member's heartbeat.
     Heartbeat(GroupHeartbeat),
+    HandlerCall(HandlerCall),
     /// Kafka's JoinGroup. The response waits until the other members have joined too.
     Join(JoinGroup),
     /// Kafka's SyncGroup. The response waits until the group's leader has sent the assignments.
@@ -85,6 +87,22 @@ impl GroupHeartbeat {
         (session_timeout / 4).min(Duration::from_secs(1))
     }
 }
+
+/// Says that a native member is about to call its handler, or that the handler has returned. If the
+/// member leaves or is removed in between, the coordinator takes that call for a crash.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HandlerCall {
+    pub member: Name,
+    pub stream: Name,
+    /// If empty, the handler has returned.
+    pub events: OffsetRanges,
+    /// No other handler of the process is being called with an event that has crashed one by itself.
+    /// Without this, a call with such an event is answered but not recorded.
+    pub is_exclusive: bool,
+}
+
+/// The offsets of the first and the last of some events, in each of their partitions.
+pub type OffsetRanges = BTreeMap<StreamPartition, (Offset, Offset)>;
 
 /// The partitions that a native member wants its group to read. All members that subscribe to one
 /// stream must give the same partitions.

@@ -24,6 +24,16 @@ pub enum GroupResponse {
     Offsets(Vec<(StreamPartitionRef, CommittedOffset)>),
     Described(GroupDescription),
     Listed(Vec<GroupSummary>),
+    Crashes(Crashes),
+}
+
+/// The crashes that the events of a [`super::HandlerCall`] have been in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Crashes {
+    /// Some of the events were in a call that crashed, so the handler must get one at a time.
+    pub is_suspect: bool,
+    /// For a single event, how many calls with it alone have crashed, since one last returned.
+    pub count: u32,
 }
 
 /// Why a [`super::GroupRequest`] failed.

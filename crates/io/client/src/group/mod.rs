@@ -5,6 +5,7 @@ mod builder;
 mod committer;
 mod consumer;
 mod coordinator;
+mod crashes;
 mod dead_letter;
 mod position;
 mod processor;

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use tracing::warn;
 
 use super::consumer::is_transient;
+use super::crashes::{Announcer, Verdict};
 use super::{Consumer, ConsumerBuilder, DeadLetter};
 use crate::{CommitError, CommitFailure, ConsumerRecord, Error};
 
@@ -23,7 +24,8 @@ use crate::{CommitError, CommitFailure, ConsumerRecord, Error};
 pub struct RetryPolicy {
     /// The stream for the events that it gives up on.
     pub dead_letters: Name,
-    /// How many times an event is tried by itself. The count starts again in another process.
+    /// How many times an event is tried by itself. Failures are counted in each process. Crashes are
+    /// counted by the group, which allows for at least 3 and at most 100.
     pub attempts: u32,
     /// The wait after the first attempt, which doubles after each further one.
     pub backoff: Duration,
@@ -69,6 +71,7 @@ pub struct EventFailure {
 pub struct Processor {
     consumer: Consumer,
     policy: RetryPolicy,
+    announcer: Announcer,
     /// The last event that failed in each partition, and its number of attempts.
     failed: BTreeMap<StreamPartition, (Offset, u32)>,
     /// When each paused partition is due for its retry.
@@ -93,7 +96,13 @@ impl ConsumerBuilder {
         }
         self.client.stream(&policy.dead_letters).await?;
         let consumer = Self { auto_commit_interval: None, ..self }.join().await?;
-        Ok(Processor { consumer, policy, failed: BTreeMap::new(), retries: BTreeMap::new() })
+        Ok(Processor {
+            consumer,
+            policy,
+            announcer: Announcer::default(),
+            failed: BTreeMap::new(),
+            retries: BTreeMap::new(),
+        })
     }
 }
 
@@ -112,17 +121,15 @@ impl Processor {
         mut handler: impl AsyncFnMut(&[ConsumerRecord]) -> Result<Batch, EventError>,
     ) -> Result<Progress, Error> {
         let (mut progress, mut held) = (Progress::default(), BTreeSet::new());
+        // The last call may have been cancelled inside its handler.
+        self.announcer.end(&mut self.consumer).await;
         let mut pending = self.poll().await?;
         while let Some(mut events) = pending.pop() {
             events.retain(|event| !held.contains(&event.partition));
             if events.is_empty() {
                 continue;
             }
-            let result = match handler(&events).await {
-                Ok(batch) => self.commit(&events, batch).await,
-                Err(error) => Err(error),
-            };
-            let (error, is_retryable) = match result {
+            let (error, is_retryable) = match self.attempt(&events, &mut handler).await {
                 Ok(()) => {
                     progress.processed += events.len();
                     continue;
@@ -166,7 +173,8 @@ impl Processor {
     }
 
     /// Leaves the group, so that the other members get its partitions at once.
-    pub async fn leave(self) -> Result<(), Error> {
+    pub async fn leave(mut self) -> Result<(), Error> {
+        self.announcer.end(&mut self.consumer).await;
         self.consumer.leave().await
     }
 
@@ -190,6 +198,32 @@ impl Processor {
             .into_iter()
             .partition(|event| seen.insert(event.partition) && self.attempts_at(event) > 0);
         Ok([rest].into_iter().chain(failed.into_iter().map(|event| vec![event])).collect())
+    }
+
+    async fn attempt(
+        &mut self,
+        events: &[ConsumerRecord],
+        handler: &mut impl AsyncFnMut(&[ConsumerRecord]) -> Result<Batch, EventError>,
+    ) -> Result<(), EventError> {
+        match self.announcer.begin(&mut self.consumer, &self.policy, events).await? {
+            Verdict::Split => Err(EventError::Retry("the events were in a crash".into())),
+            Verdict::Dead(crashes) => {
+                self.failed.insert(events[0].partition, (events[0].record.offset, crashes - 1));
+                Err(EventError::DeadLetter(format!("the handler crashed {crashes} times")))
+            }
+            Verdict::Call { is_suspect, exclusive } => {
+                let batch = handler(events).await;
+                self.announcer.end(&mut self.consumer).await;
+                drop(exclusive);
+                self.commit(events, batch?).await?;
+                for run in
+                    events.chunk_by(|a, b| a.partition == b.partition).filter(|_| !is_suspect)
+                {
+                    self.consumer.owned.set_past_crashes(run[0].partition);
+                }
+                Ok(())
+            }
+        }
     }
 
     async fn commit(&mut self, events: &[ConsumerRecord], batch: Batch) -> Result<(), EventError> {

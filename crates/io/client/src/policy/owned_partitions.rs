@@ -28,6 +28,8 @@ struct OwnedPartition {
     is_paused: bool,
     /// A seek that takes effect once the partition has been initialized.
     deferred_seek: Option<Offset>,
+    /// A processor has committed events here, past all that were in a crash.
+    is_past_crashes: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,8 +45,13 @@ impl OwnedPartitions {
         self.partitions
             .retain(|partition, it| assignment.partitions.get(partition) == Some(&it.generation));
         for (&partition, &generation) in &assignment.partitions {
-            let new =
-                OwnedPartition { generation, cursor: None, is_paused: false, deferred_seek: None };
+            let new = OwnedPartition {
+                generation,
+                cursor: None,
+                is_paused: false,
+                deferred_seek: None,
+                is_past_crashes: false,
+            };
             self.partitions.entry(partition).or_insert(new);
         }
     }
@@ -83,6 +90,14 @@ impl OwnedPartitions {
 
     pub fn is_paused(&self, partition: StreamPartition) -> bool {
         self.partitions.get(&partition).is_some_and(|owned| owned.is_paused)
+    }
+
+    pub fn set_past_crashes(&mut self, partition: StreamPartition) {
+        self.partitions.entry(partition).and_modify(|owned| owned.is_past_crashes = true);
+    }
+
+    pub fn is_past_crashes(&self, partition: StreamPartition) -> bool {
+        self.partitions.get(&partition).is_some_and(|owned| owned.is_past_crashes)
     }
 
     /// Moves the position, and with it the offset that the next commit has. That is never less than

@@ -175,7 +175,9 @@ impl Authorizer {
         use GroupRequest::*;
         let (right, streams): (_, Vec<&Name>) = match request {
             Heartbeat(beat) => (Right::Write, vec![&beat.subscription.stream]),
-            Join(_) | Sync(_) | ClassicHeartbeat(_) | Leave { .. } => (Right::Write, Vec::new()),
+            Join(_) | Sync(_) | ClassicHeartbeat(_) | HandlerCall(_) | Leave { .. } => {
+                (Right::Write, Vec::new())
+            }
             CommitOffsets { offsets, .. } => {
                 (Right::Write, offsets.iter().map(|(it, _)| &it.stream).collect())
             }

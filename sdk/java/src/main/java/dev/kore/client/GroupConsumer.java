@@ -1,7 +1,9 @@
 package dev.kore.client;
 
+import dev.kore.proto.v1.Crashes;
 import dev.kore.proto.v1.GroupRequest;
 import dev.kore.proto.v1.GroupResponse;
+import dev.kore.proto.v1.HandlerCall;
 import dev.kore.proto.v1.Page;
 import dev.kore.proto.v1.PartitionCommit;
 import dev.kore.proto.v1.StreamInfo;
@@ -232,6 +234,14 @@ public final class GroupConsumer implements AutoCloseable {
         Thread.currentThread().interrupt();
       }
     }
+  }
+
+  Crashes announce(HandlerCall.Builder call) {
+    call.setMember(member()).setStream(config.stream);
+    var request = GroupRequest.newBuilder().setGroup(config.group).setHandlerCall(call);
+    return Query.group(router, request, GroupResponse.ResponseCase.CRASHES)
+        .await(timeout)
+        .getCrashes();
   }
 
   private void sendLeave() {

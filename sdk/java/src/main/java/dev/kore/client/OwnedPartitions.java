@@ -35,6 +35,9 @@ final class OwnedPartitions {
     /** Takes effect once the partition has been initialized. */
     Long deferredSeek;
 
+    /** Set once a processor has committed events here, past all that were in a crash. */
+    boolean isPastCrashes;
+
     Owned(int generation) {
       this.generation = generation;
     }

@@ -30,7 +30,7 @@ final class Processor {
   private final GroupConsumer consumer;
   private final GroupConfig config;
   private final RetryPolicy policy;
-  private final Handler handler;
+  private final Announcer announcer;
 
   /** The last event that failed in each partition. */
   private final Map<Integer, Failed> failed = new HashMap<>();
@@ -39,7 +39,7 @@ final class Processor {
     this.consumer = consumer;
     this.config = config;
     this.policy = policy;
-    this.handler = handler;
+    announcer = new Announcer(consumer, policy, handler);
   }
 
   void run() throws InterruptedException {
@@ -104,7 +104,11 @@ final class Processor {
           runs.pop().stream().filter(it -> !held.contains(it.partition())).toList();
       try {
         if (!run.isEmpty()) {
-          commit(run, handler.handle(run));
+          Announcer.Handled handled = announcer.handle(run);
+          commit(run, handled.batch());
+          for (StreamRecord it : run) {
+            consumer.owned.partitions.get(it.partition()).isPastCrashes = !handled.isSuspect();
+          }
         }
       } catch (InterruptedException e) {
         throw e;
@@ -138,6 +142,10 @@ final class Processor {
   private boolean countAttempt(StreamRecord record, Exception cause) {
     int attempts = attemptsAt(record) + 1;
     boolean isDead = attempts >= policy.attempts() || cause instanceof Handler.DeadLetterException;
+    if (cause instanceof Announcer.CrashedException crashed) {
+      attempts = crashed.count;
+      isDead = true;
+    }
     failed.put(
         record.partition(),
         new Failed(
@@ -200,6 +208,7 @@ final class Processor {
       return e.isRetryable()
           || e.reason() == Reason.TOO_OLD
           || e.reason() == Reason.FENCED
+          || e.reason() == Reason.UNKNOWN_MEMBER
           || e.reason() == Reason.OFFSET_MOVED;
     }
     return failure instanceof Handler.TemporaryException;

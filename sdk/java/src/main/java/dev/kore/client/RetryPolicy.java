@@ -7,8 +7,8 @@ import java.util.Objects;
  * Says what {@link KoreClient#process} does with an event that fails.
  *
  * @param deadLetters the stream for the events that it gives up on, which must exist
- * @param attempts how many times an event is tried by itself; the count starts again in another
- *     process
+ * @param attempts how many times an event is tried by itself; failures are counted in each process,
+ *     and crashes by the group, which allows for at least 3 and at most 100
  * @param backoff the wait after the first attempt, which doubles up to {@code backoffMax}
  */
 public record RetryPolicy(String deadLetters, int attempts, Duration backoff, Duration backoffMax) {

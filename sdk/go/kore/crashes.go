@@ -1,0 +1,76 @@
+package kore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/kore/sdk/go/korepb"
+)
+
+// exclusiveCall is held for a call with an event that has crashed a handler by itself. Otherwise the
+// slow event of one processor would be blamed for each crash of another in the same process.
+var exclusiveCall = make(chan struct{}, 1)
+
+// crashError is the failure of events that the handler was not given, because of earlier crashes.
+type crashError struct{ count int }
+
+func (e crashError) Error() string { return fmt.Sprintf("the handler crashed %d times", e.count) }
+
+// handle calls the handler, and tells the group's coordinator so that it can count a crash.
+//
+// A crash makes a partition change its owner, and the next owner meets the same events first. So a
+// member announces calls only until it has committed events in each of their partitions.
+func (p *processor) handle(ctx context.Context, records []Record) (batch *Batch, isSuspect bool, err error) {
+	owned := &p.consumer.owned
+	// The handler gets a copy, so that it cannot reorder the events whose offsets are committed.
+	if !slices.ContainsFunc(records, func(r Record) bool { return !owned.partitions[r.Partition].isPastCrashes }) {
+		batch, err = p.handler(ctx, slices.Clone(records))
+		return batch, false, err
+	}
+	crashes, err := p.announce(ctx, records, false)
+	count := int(crashes.GetCount())
+	// One unrelated kill must not make a dead letter, and a coordinator keeps only so many.
+	if count >= min(max(p.policy.Attempts, 3), 100) || crashes.GetIsSuspect() && len(records) > 1 {
+		return nil, true, crashError{count}
+	}
+	if count > 0 {
+		select {
+		case exclusiveCall <- struct{}{}:
+			defer func() { <-exclusiveCall }()
+		case <-ctx.Done():
+			return nil, true, ctx.Err()
+		}
+		_, err = p.announce(ctx, records, true)
+	}
+	if err == nil {
+		batch, err = p.handler(ctx, slices.Clone(records))
+	}
+	// A panic must skip this. If it fails, the next announcement replaces the call.
+	p.announce(context.WithoutCancel(ctx), nil, false)
+	return batch, crashes.GetIsSuspect(), err
+}
+
+// announce says that the handler is about to get these events or, with none, that it has returned.
+func (p *processor) announce(ctx context.Context, records []Record, isExclusive bool) (*korepb.Crashes, error) {
+	c := p.consumer
+	call := &korepb.HandlerCall{Member: c.member, Stream: c.config.Stream, IsExclusive: isExclusive}
+	ranges := map[uint32]*korepb.HandlerCall_Range{}
+	for _, r := range records {
+		if ranges[r.Partition] == nil {
+			ranges[r.Partition] = &korepb.HandlerCall_Range{Partition: r.Partition, First: r.Offset}
+			call.Events = append(call.Events, ranges[r.Partition])
+		}
+		ranges[r.Partition].Last = r.Offset
+	}
+	response, err := c.client.callGroup(ctx, &korepb.GroupRequest{Group: c.config.Group, Request: &korepb.GroupRequest_HandlerCall{HandlerCall: call}}, 0)
+	switch {
+	case errors.Is(err, Malformed):
+		// An older node does not know the request.
+		return nil, nil
+	case errors.Is(err, unknownMember):
+		return nil, Fenced
+	}
+	return response.GetCrashes(), err
+}

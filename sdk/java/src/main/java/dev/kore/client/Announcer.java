@@ -1,0 +1,117 @@
+package dev.kore.client;
+
+import dev.kore.proto.v1.Crashes;
+import dev.kore.proto.v1.HandlerCall;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Calls a handler, and tells the group's coordinator so that it can count a crash.
+ *
+ * <p>A crash makes a partition change its owner, and the next owner meets the same events first. So
+ * a member announces calls only until it has committed events in each of their partitions.
+ */
+final class Announcer {
+  /**
+   * Held for a call with an event that has crashed a handler by itself. Otherwise the slow event of
+   * one processor would be blamed for each crash of another in the same process.
+   */
+  private static final Semaphore EXCLUSIVE = new Semaphore(1);
+
+  /** The failure of events that the handler was not given, because of earlier crashes. */
+  static final class CrashedException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    final int count;
+
+    CrashedException(int count) {
+      super("the handler crashed " + count + " times", null, false, false);
+      this.count = count;
+    }
+  }
+
+  /**
+   * @param isSuspect whether the events were in a call that crashed
+   */
+  record Handled(Batch batch, boolean isSuspect) {}
+
+  private final GroupConsumer consumer;
+  private final Handler handler;
+  private final int crashesMax;
+
+  Announcer(GroupConsumer consumer, RetryPolicy policy, Handler handler) {
+    this.consumer = consumer;
+    this.handler = handler;
+    // One unrelated kill must not make a dead letter, and a coordinator keeps only so many.
+    crashesMax = Math.min(Math.max(policy.attempts(), 3), 100);
+  }
+
+  Handled handle(List<StreamRecord> records) throws Exception {
+    if (records.stream().allMatch(it -> consumer.owned.partitions.get(it.partition()).isPastCrashes)) {
+      return new Handled(handler.handle(records), false);
+    }
+    boolean isCalling = true;
+    boolean isExclusive = false;
+    try {
+      Crashes crashes = announce(records, false);
+      if (crashes.getCount() >= crashesMax || crashes.getIsSuspect() && records.size() > 1) {
+        isCalling = false;
+        throw new CrashedException(crashes.getCount());
+      }
+      if (crashes.getCount() > 0) {
+        EXCLUSIVE.acquire();
+        isExclusive = true;
+        announce(records, true);
+      }
+      return new Handled(handler.handle(records), crashes.getIsSuspect());
+    } catch (Error crash) {
+      isCalling = false;
+      throw crash;
+    } finally {
+      if (isCalling) {
+        end();
+      }
+      if (isExclusive) {
+        EXCLUSIVE.release();
+      }
+    }
+  }
+
+  private void end() {
+    // An interrupt is the usual way to end a processor, and is no crash.
+    boolean wasInterrupted = Thread.interrupted();
+    try {
+      announce(List.of(), false);
+    } catch (KoreException ignored) {
+      // The next announcement replaces the call.
+    }
+    if (wasInterrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Says that the handler is about to get these events or, with none, that it has returned. */
+  private Crashes announce(List<StreamRecord> records, boolean isExclusive) {
+    var ranges = new TreeMap<Integer, HandlerCall.Range.Builder>();
+    for (StreamRecord it : records) {
+      ranges
+          .computeIfAbsent(
+              it.partition(),
+              partition ->
+                  HandlerCall.Range.newBuilder().setPartition(partition).setFirst(it.offset()))
+          .setLast(it.offset());
+    }
+    var call = HandlerCall.newBuilder().setIsExclusive(isExclusive);
+    ranges.values().forEach(call::addEvents);
+    try {
+      return consumer.announce(call);
+    } catch (NotAttemptedException e) {
+      if (e.reason() != Reason.MALFORMED) {
+        throw e;
+      }
+      // An older node does not know the request.
+      return Crashes.getDefaultInstance();
+    }
+  }
+}
