@@ -39,8 +39,8 @@ would pass now that failed before. It read the edits, and did not plant bugs to 
 - One of Go's tests was split before its first commit, so the review could not compare it with the original. Its tests
   of remote coordinators and of follower reads both check exact counts and offsets. The second does not check that the
   tail went back to the leader, though its name says so.
-- The limit on a pause has no ceiling. If every library's calls paused for a whole freeze, it would pass.
-- A library may answer that it lacks `inspect` or `scan`, and skip those cases.
+- The limit on a pause has no ceiling. If every library's calls paused for a whole freeze, it would pass. It has since been given one of 5 seconds, and each fault lasts for 6.
+- A library may answer that it lacks `inspect` or `scan`, and skip those cases. That has since been taken back.
 
 ## What the whole suite then found
 

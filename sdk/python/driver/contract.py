@@ -104,5 +104,4 @@ def error_json(error: Exception) -> Json:
             return {"kind": "not_attempted", "reason": error.reason, "message": str(error)}
         case kore.UnknownOutcomeError():
             return {"kind": "unknown", "reason": error.reason, "message": str(error)}
-    kind = "unsupported" if isinstance(error, NotImplementedError) else "other"
-    return {"kind": kind, "reason": kind, "message": repr(error)}
+    return {"kind": "other", "reason": "other", "message": repr(error)}

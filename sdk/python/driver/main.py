@@ -4,6 +4,7 @@ import json
 import os
 import sys
 import threading
+from contextlib import suppress
 from typing import Any
 
 from contract import Json, batch_from, error_json, id_from, key_from, receipt_json, record_json, row_json, text
@@ -55,6 +56,16 @@ class Driver:
             case "poll":
                 records = await result(readers[it["reader"]].poll(it["wait_ms"] / 1000))
                 return {"records": [record_json(record) for record in records]}
+            case "abandon_commit":
+                reader, batch = readers[it["reader"]], batch_from(it["batch"])
+                if isinstance(reader, kore.AsyncConsumer):
+                    reader.commit(batch).close()
+                else:
+                    # Only a signal can cancel a blocking call. One with no valid ID ends at the same point.
+                    with suppress(AttributeError, TypeError):
+                        reader.commit(batch, id=object())
+            case "process":
+                await self.process(it)
             case "commit_offsets":
                 await result(readers[it["reader"]].commit_offsets())
             case "close":
@@ -72,6 +83,25 @@ class Driver:
             case op:
                 raise NotImplementedError(op)
         return {}
+
+    async def process(self, it: Json) -> None:
+        async def handler(records: list[kore.Record]) -> kore.Batch:
+            batch = kore.Batch()
+            if it["has_outage"]:
+                await result(self.client.commit(batch.add(kore.Key(it["table"], "outage"), 1)))
+                raise kore.TemporaryFailure
+            for record in records:
+                if record.value == b"crash":
+                    sys.exit(1)
+                batch.add(kore.Key(it["table"], record.value or b""), 1)
+            return batch
+
+        config = kore.GroupConfig(it["group"], it["stream"], instance="only")
+        policy = kore.RetryPolicy(it["dead_letters"], attempts=it["attempts"])
+        try:
+            await result(self.client.process(config, policy, lambda records: self.mode.adapt(handler(records))))
+        except SystemExit:
+            os._exit(1)
 
 
 def main() -> None:

@@ -29,6 +29,10 @@ class Tasks:
     def start(self, work: Work) -> Future[Any]:
         return asyncio.run_coroutine_threadsafe(work, self._loop)
 
+    def adapt(self, work: Work) -> Any:
+        """What a handler of this client returns, to do the work."""
+        return work
+
     async def wait(self, future: Future[Any]) -> Any:
         return await asyncio.wrap_future(future)
 
@@ -44,6 +48,9 @@ class Threads:
 
     def start(self, work: Work) -> Future[Any]:
         return self._pool.submit(self._run, work)
+
+    def adapt(self, work: Work) -> Any:
+        return self._run(work)
 
     @staticmethod
     def _run(work: Work) -> Any:

@@ -114,6 +114,10 @@ impl Driver {
         reply.map_err(|failure| anyhow!("{}: {asked:.300} failed: {failure:?}", self.name))
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.waiting.lock().is_none()
+    }
+
     /// Returns the user and system time that the driver has used.
     pub fn cpu_time(&self) -> Result<Duration> {
         cpu_time(self.process.id().context("the driver has ended")?)

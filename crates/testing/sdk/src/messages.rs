@@ -43,9 +43,14 @@ pub enum Op {
         reader: String,
         wait_ms: u64,
     },
+    AbandonCommit {
+        reader: String,
+        batch: Batch,
+    },
     CommitOffsets {
         reader: String,
     },
+    Process(ProcessorJob),
     Close {
         reader: String,
     },
@@ -245,9 +250,18 @@ pub enum FailureKind {
     Aborted,
     NotAttempted,
     Unknown,
-    Unsupported,
     #[default]
     Other,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProcessorJob {
+    pub stream: String,
+    pub group: String,
+    pub table: String,
+    pub dead_letters: String,
+    pub attempts: u32,
+    pub has_outage: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

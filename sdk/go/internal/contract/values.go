@@ -151,8 +151,6 @@ func ErrorObject(err error) Object {
 	)
 	result := Object{"kind": "other", "reason": "error", "message": err.Error()}
 	switch {
-	case err == errors.ErrUnsupported:
-		result["kind"] = "unsupported"
 	case errors.As(err, &notAttempted):
 		result["kind"], result["reason"] = "not_attempted", string(notAttempted.Reason)
 	case errors.As(err, &unknown):

@@ -26,9 +26,12 @@ type request struct {
 	Stream           string
 	Group            string
 	Partition        uint32
-	SessionTimeoutMs int64 `json:"session_timeout_ms"`
-	FromEnd          bool  `json:"from_end"`
-	WaitMs           int64 `json:"wait_ms"`
+	SessionTimeoutMs int64  `json:"session_timeout_ms"`
+	FromEnd          bool   `json:"from_end"`
+	WaitMs           int64  `json:"wait_ms"`
+	DeadLetters      string `json:"dead_letters"`
+	Attempts         int
+	HasOutage        bool `json:"has_outage"`
 	Workers          int
 	Groups           int
 	DurationMs       int64 `json:"duration_ms"`
@@ -132,6 +135,13 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 			err = nil
 		}
 		return object{"records": contract.Each(records, contract.RecordObject)}, err
+	case "abandon_commit":
+		ctx, cancel := context.WithCancel(ctx)
+		cancel()
+		open.(*kore.Consumer).Commit(ctx, r.Batch.Build())
+		return object{}, nil
+	case "process":
+		return nil, d.process(ctx, r)
 	case "commit_offsets":
 		return object{}, open.(*kore.Consumer).CommitOffsets(ctx)
 	case "close":
@@ -144,4 +154,28 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 		return runOrders(ctx, d.client, r)
 	}
 	return nil, errors.ErrUnsupported
+}
+
+func (d *driver) process(ctx context.Context, r request) error {
+	defer func() {
+		if recover() != nil {
+			os.Exit(1)
+		}
+	}()
+	config := kore.GroupConfig{Group: r.Group, Stream: r.Stream, Instance: "only"}
+	policy := kore.RetryPolicy{DeadLetters: r.DeadLetters, Attempts: r.Attempts}
+	return d.client.Process(ctx, config, policy, func(ctx context.Context, records []kore.Record) (*kore.Batch, error) {
+		batch := kore.NewBatch()
+		if r.HasOutage {
+			_, err := d.client.Commit(ctx, batch.Add(kore.Key{Table: r.Table, Name: "outage"}, 1))
+			return nil, errors.Join(err, kore.ErrTemporary)
+		}
+		for _, record := range records {
+			if string(record.Value) == "crash" {
+				panic("a crash")
+			}
+			batch.Add(kore.Key{Table: r.Table, Name: string(record.Value)}, 1)
+		}
+		return batch, nil
+	})
 }

@@ -5,12 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use kore_client::{Client, Fetch, Start, StreamChange, Token};
-use kore_model::{Compaction, Retention, StreamPartition};
-use kore_sdk_tests::messages::{
-    Done, FailureKind, Found, Id, Op, Polled, Receipt, Record, Scanned, ScannedRow,
-};
+use kore_model::{Batch, Compaction, Event, Retention, StreamPartition};
+use kore_sdk_tests::messages::{Done, Found, Op, Polled, Receipt, Record, Scanned, ScannedRow};
 use serde_json::{Value, json};
 
+use super::processors::{Processors, counter};
 use crate::driver::{Access, Driver, Library};
 
 pub const FORBIDDEN_TABLE: &str = "secrets";
@@ -41,25 +40,22 @@ pub async fn run(
     report("an aborted batch is an error, and says why", cases.aborts().await)?;
     report("a request ID applies once", cases.request_ids().await)?;
     report("a consumer goes back after an abort", cases.rewinds().await)?;
+    report("a cancelled commit skips no event", cases.abandoned_commit().await)?;
     report("a poll takes the whole backlog", cases.backlog().await)?;
     report("readers miss nothing in partitions that are added", cases.added_partitions().await)?;
     report("a member commits past what compaction has removed", cases.compacted_end().await)?;
     report("a stream may be dropped and created again", cases.recreated_stream().await)?;
     report("a wrong token is refused", wrong_token(library, access).await)?;
-    let mut skipped = String::new();
-    let (id, table, prefix) =
-        (Id::Chosen { chosen: "none".into(), keep_ms: 1 }, cases.name.clone(), "none".into());
-    if cases.supports(Op::Inspect { id }).await? {
-        report("an outcome can be looked up, and made final", cases.outcomes().await)?;
-    } else {
-        skipped += ", and lacks `inspect`";
-    }
-    if cases.supports(Op::Scan { table, prefix }).await? {
-        report("a scan gives each row once", cases.scans().await)?;
-    } else {
-        skipped += ", and lacks `scan`";
-    }
-    println!("{} passes the fixed cases{skipped}", library.name);
+    report("an outcome can be looked up, and made final", cases.outcomes().await)?;
+    report("a scan gives each row once", cases.scans().await)?;
+    let processors = Processors { library, access, admin };
+    report(
+        "a processor commits past what compaction has removed",
+        processors.compacted_end().await,
+    )?;
+    report("an event that crashes its processor is a dead letter", processors.crashes().await)?;
+    report("restarts during an outage make no dead letter", processors.restarts().await)?;
+    println!("{} passes the fixed cases", library.name);
     Ok(())
 }
 
@@ -70,6 +66,32 @@ async fn wrong_token(library: &Library, access: &Access) -> Result<()> {
         Err(failure) if failure.reason == "unauthenticated" => Ok(()),
         other => bail!("it got {:?}", other.map(|_| "a connection")),
     }
+}
+
+/// Creates a stream of three events. The last two are a key and its tombstone, and both are purged.
+pub async fn create_with_purged_end(admin: &Client, name: &str) -> Result<()> {
+    let soon = Duration::from_millis(1);
+    let compaction = Compaction { tombstone_age: soon, min_lag: Duration::ZERO, max_lag: soon };
+    let retention = Retention { compaction: Some(compaction), ..Retention::default() };
+    admin.create_stream(name, Some(1), retention).await?;
+    let tombstone = Event { value: None, ..Event::new("b", "") };
+    let events = [Event::new("a", "kept"), Event::new("b", "purged"), tombstone];
+    admin.commit(events.into_iter().fold(Batch::new(), |batch, it| batch.append(name, it))).await?;
+    let fetch = Fetch::new(name, StreamPartition(0), Start::OLDEST);
+    let is_purged = async || {
+        let page = admin.fetch(fetch.clone()).await?;
+        Ok(page.next.0 == 3 && page.records().count() == 1)
+    };
+    until("the tombstone is purged", is_purged).await
+}
+
+pub async fn until(what: &str, is_so: impl AsyncFn() -> Result<bool>) -> Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !is_so().await? {
+        ensure!(Instant::now() < deadline, "it waited in vain until {what}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    Ok(())
 }
 
 impl Cases<'_> {
@@ -109,11 +131,13 @@ impl Cases<'_> {
         let append = |stream, partition| {
             commit(json!({"events": [{"stream": stream, "partition": partition}]}))
         };
+        let appends = [0, 3].map(|it| json!({"stream": self.name, "partition": it}));
         for (request, reason) in [
             (get("app.missing"), "unknown_table"),
             (get(FORBIDDEN_TABLE), "permission_denied"),
             (append("app.missing", 0), "unknown_stream"),
             (append(&self.name, 3), "unknown_partition"),
+            (commit(json!({"events": appends})), "unknown_partition"),
             (json!({"op": "tail", "reader": "none", "stream": "app.missing"}), "unknown_stream"),
             (commit(json!({"writes": [self.put("k", &"x".repeat((1 << 20) + 1))]})), "too_large"),
             (commit(json!({"writes": [self.put("k", "1"), self.put("k", "2")]})), "malformed"),
@@ -171,7 +195,12 @@ impl Cases<'_> {
             .await?;
 
         let old = json!({"id": {"generated": "00000000000100000000000000000001"}, "writes": [self.put("old", "x")]});
-        self.fails(commit(old), json!({"kind": "unknown", "reason": "too_old"})).await
+        // It may have committed long ago, so nothing may say that it has not.
+        let ask = |op| json!({"op": op, "id": old["id"]});
+        for request in [commit(old.clone()), ask("inspect"), ask("cancel")] {
+            self.fails(request, json!({"kind": "unknown", "reason": "too_old"})).await?;
+        }
+        Ok(())
     }
 
     async fn rewinds(&self) -> Result<()> {
@@ -195,6 +224,30 @@ impl Cases<'_> {
         ensure!(group.description.members.is_empty(), "the member did not leave");
         ensure!(group.lag() == Some(0), "the group's lag is {:?}", group.lag());
         Ok(())
+    }
+
+    /// The batch adds the number of its events to a counter. It may commit all the same.
+    async fn abandoned_commit(&self) -> Result<()> {
+        let group = format!("{}.hasty", self.name);
+        let join = json!({"op": "join", "reader": "hasty", "stream": self.name, "group": group, "session_timeout_ms": 30_000});
+        self.done(join).await?;
+        let count = |op, events: usize| {
+            let add = json!({"kind": "add", "key": self.key("hasty"), "delta": events});
+            json!({"op": op, "reader": "hasty", "batch": {"writes": [add]}})
+        };
+        self.poll("hasty", 3).await?;
+        self.done(count("abandon_commit", 3)).await?;
+        self.done(json!({"op": "commit_offsets", "reader": "hasty"})).await?;
+        let has_read_all = async || {
+            let Polled { records } =
+                self.driver.ok(Op::Poll { reader: "hasty".into(), wait_ms: 100 }).await?;
+            _ = self.driver.ask::<Value>(op(count("commit", records.len()))?).await?;
+            Ok(self.admin.describe_group(&*group).await?.lag() == Some(0))
+        };
+        until("the group has read all", has_read_all).await?;
+        let counted = counter(self.admin, &self.name, "hasty").await?;
+        ensure!(counted == 3, "{counted} of 3 events had their effects");
+        self.done(json!({"op": "close", "reader": "hasty"})).await
     }
 
     /// A member that commits after each poll would otherwise fall ever further behind a stream that
@@ -249,25 +302,9 @@ impl Cases<'_> {
         self.done(json!({"op": "close", "reader": "late"})).await
     }
 
-    /// The stream's last events are a key and its tombstone, which are both purged.
     async fn compacted_end(&self) -> Result<()> {
-        let (name, soon) = (format!("{}.compacted", self.name), Duration::from_millis(1));
-        let compaction = Compaction { tombstone_age: soon, min_lag: Duration::ZERO, max_lag: soon };
-        let retention = Retention { compaction: Some(compaction), ..Retention::default() };
-        self.admin.create_stream(&*name, Some(1), retention).await?;
-        let event = |key, value: Option<&str>| json!({"stream": name, "key": key, "value": value});
-        let events = [event("a", Some("1")), event("b", Some("1")), event("b", None)];
-        self.commit(json!({"events": events})).await?;
-        let fetch = Fetch::new(&*name, StreamPartition(0), Start::OLDEST);
-        let is_purged = async || -> Result<bool> {
-            let page = self.admin.fetch(fetch.clone()).await?;
-            Ok(page.next.0 == 3 && page.records().count() == 1)
-        };
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while !is_purged().await? {
-            ensure!(Instant::now() < deadline, "the tombstone was not purged");
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
+        let name = format!("{}.compacted", self.name);
+        create_with_purged_end(self.admin, &name).await?;
         let join = json!({"op": "join", "reader": "folder", "stream": name, "group": name, "session_timeout_ms": 30_000});
         self.done(join).await?;
         self.poll_until_committed("folder", &name, 3).await?;
@@ -339,11 +376,6 @@ impl Cases<'_> {
         Ok(())
     }
 
-    async fn supports(&self, op: Op) -> Result<bool> {
-        let reply = self.driver.ask::<Value>(op).await?;
-        Ok(!reply.is_err_and(|failure| failure.kind == FailureKind::Unsupported))
-    }
-
     fn key(&self, key: &str) -> Value {
         json!({"table": self.name, "key": key})
     }
@@ -382,10 +414,7 @@ impl Cases<'_> {
     async fn fails(&self, request: Value, expected: Value) -> Result<()> {
         let asked = request.to_string();
         let reply = self.driver.ask::<Value>(op(request)?).await?;
-        let got = match &reply {
-            Err(failure) if failure.kind != FailureKind::Unsupported => json!(failure),
-            _ => Value::Null,
-        };
+        let got = json!(reply.as_ref().err());
         let mut fields = expected.as_object().into_iter().flatten();
         ensure!(
             fields.all(|(field, value)| got[field] == *value),

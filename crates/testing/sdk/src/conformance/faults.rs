@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::recording::{Phase, Recording};
 
 /// A client that waits for the node to come back, and not for an election, pauses this long.
-const FAULT_LASTS: Duration = Duration::from_secs(3);
+const FAULT_LASTS: Duration = Duration::from_secs(6);
 const CALM: Duration = Duration::from_secs(1);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 

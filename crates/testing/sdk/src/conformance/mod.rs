@@ -4,9 +4,12 @@
 mod cases;
 mod fast_clock;
 mod faults;
+mod processors;
+mod proxy;
 mod readers;
 mod recording;
 mod short_ids;
+mod slow_node;
 mod writers;
 
 use std::path::PathBuf;
@@ -32,6 +35,9 @@ const GRANTS: [&str; 3] =
     ["read,write:table:app.*", "read,write:stream:app.*", "read,write:group:app.*"];
 const WRITERS_PER_LIBRARY: usize = 6;
 const PAUSE_LIMIT: Duration = Duration::from_secs(1);
+/// No machine is busy enough to excuse this. It is less than a fault lasts, so a library that waits
+/// for the node to come back fails, even if every other does the same.
+const PAUSE_CEILING: Duration = Duration::from_secs(5);
 
 /// Run every library through fixed cases, and then through killed and frozen leaders
 #[derive(clap::Args)]
@@ -46,7 +52,8 @@ pub struct Args {
     #[arg(long, default_value_t = 2)]
     rounds: usize,
     /// Fail on any pause over a second. Otherwise such a pause must also be twice the reference's,
-    /// or three times that of the quickest library's calls, because a busy machine delays the elections themselves
+    /// or three times that of the quickest library's calls, because a busy machine delays the elections themselves.
+    /// A pause over 5 seconds always fails
     #[arg(long)]
     strict: bool,
     /// Where to write the history and the nodes' logs
@@ -65,6 +72,7 @@ struct Drivers {
 impl Args {
     pub async fn run(self) -> Result<()> {
         fast_clock::run(&self.kore, &self.libraries).await?;
+        slow_node::run(&self.kore, &self.libraries).await?;
         _ = std::fs::remove_dir_all(self.out.join("cluster"));
         let mut cluster = Cluster::start(Options {
             partitions: PARTITIONS,
@@ -145,7 +153,7 @@ impl Args {
         }
         let busy_pauses = self.libraries.iter().map(|it| recording.pause(&it.name, Role::Writer));
         let election = busy_pauses.min().unwrap_or_default();
-        let excused = (3 * election).min(2 * longest[0].1);
+        let excused = (3 * election).min(2 * longest[0].1).min(PAUSE_CEILING);
         let limit = if self.strict { PAUSE_LIMIT } else { PAUSE_LIMIT.max(excused) };
         for (name, pause) in longest {
             ensure!(pause <= limit, "{name} paused for {pause:.2?}, and the limit is {limit:.2?}");

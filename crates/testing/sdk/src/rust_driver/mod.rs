@@ -1,6 +1,7 @@
 //! The Rust client's driver. It is the reference for the others.
 
 mod orders;
+mod processor;
 
 use std::collections::HashMap;
 use std::io::Write;
@@ -108,6 +109,19 @@ impl RustDriver {
                 let done = self.put(name, Reader::Consumer(consumer));
                 committed?;
                 done
+            }
+            Op::AbandonCommit { reader: name, batch } => {
+                let Reader::Consumer(mut consumer) = self.take(&name)? else {
+                    anyhow::bail!("{name} is a tail")
+                };
+                drop(consumer.commit(batch.try_into()?));
+                self.put(name, Reader::Consumer(consumer))
+            }
+            Op::Process(job) => {
+                // The future of a handler that borrows its events cannot be shown to be `Send`.
+                let (client, runtime) = (client.clone(), tokio::runtime::Handle::current());
+                let run = move || runtime.block_on(processor::run(client, job));
+                match tokio::task::spawn_blocking(run).await?? {}
             }
             Op::Close { reader } => {
                 if let Reader::Consumer(consumer) = self.take(&reader)? {

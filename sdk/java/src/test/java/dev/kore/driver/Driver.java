@@ -7,11 +7,14 @@ import com.google.gson.JsonParser;
 import dev.kore.client.Batch;
 import dev.kore.client.GroupConfig;
 import dev.kore.client.GroupConsumer;
+import dev.kore.client.Handler;
 import dev.kore.client.Key;
 import dev.kore.client.KoreClient;
+import dev.kore.client.RetryPolicy;
 import dev.kore.client.Scan;
 import dev.kore.client.Start;
 import dev.kore.client.Tail;
+import dev.kore.client.UnknownOutcomeException;
 import java.io.BufferedReader;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -120,6 +123,20 @@ public final class Driver {
             reader instanceof Tail tail ? tail.poll(wait) : ((GroupConsumer) reader).poll(wait);
         yield Values.object("records", records.stream().map(Values::of).toList());
       }
+      case "abandon_commit" -> {
+        Thread.currentThread().interrupt();
+        try {
+          ((GroupConsumer) reader).commit(batch);
+        } catch (UnknownOutcomeException expected) {
+          // The suite finds out whether it has committed.
+        }
+        Thread.interrupted();
+        yield Map.of();
+      }
+      case "process" -> {
+        process(request);
+        yield Map.of();
+      }
       case "commit_offsets" -> {
         ((GroupConsumer) reader).commitOffsets();
         yield Map.of();
@@ -131,6 +148,33 @@ public final class Driver {
       case "orders" -> new Orders(client, request).run();
       default -> throw new UnsupportedOperationException();
     };
+  }
+
+  private void process(JsonObject request) throws InterruptedException {
+    String table = Values.text(request, "table");
+    Handler handler =
+        records -> {
+          var batch = new Batch();
+          if (request.get("has_outage").getAsBoolean()) {
+            client.commit(batch.add(Key.of(table, "outage"), 1));
+            throw new Handler.TemporaryException("an outage", null);
+          }
+          for (var it : records) {
+            if (it.event().text().equals("crash")) {
+              throw new StackOverflowError();
+            }
+            batch.add(Key.of(table, it.event().text()), 1);
+          }
+          return batch;
+        };
+    var config = new GroupConfig(Values.text(request, "group"), Values.text(request, "stream"));
+    var policy = RetryPolicy.deadLettersTo(Values.text(request, "dead_letters"));
+    int attempts = (int) Values.number(request, "attempts");
+    try {
+      client.process(config.instance("only"), policy.withAttempts(attempts), handler);
+    } catch (StackOverflowError crash) {
+      Runtime.getRuntime().halt(1);
+    }
   }
 
   private Object open(String name, AutoCloseable reader) {

@@ -172,7 +172,7 @@ public final class Values {
     if (!(failure instanceof KoreException known)) {
       return object(
           "kind",
-          failure instanceof UnsupportedOperationException ? "unsupported" : "other",
+          "other",
           "reason",
           "error",
           "message",
