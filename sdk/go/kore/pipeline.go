@@ -16,10 +16,15 @@ const (
 	unsentBytesMax = 64 << 20
 	// keptBytesMax is the largest write buffer that is kept for reuse.
 	keptBytesMax = 1 << 20
+	// The writer writes as soon as it has encoded writeBytes.
+	writeBytes = 64 << 10
 )
 
 // pipeline is one logged-in connection for calls. It never reconnects. Each copy that it accepts
 // gets exactly one result, unless the caller abandons it first.
+//
+// A node counts a call's timeout from its arrival. So the time that a call waits here is taken off its
+// timeout, and a call with none left is not sent.
 type pipeline struct {
 	socket net.Conn
 	// wake tells the writer of unsent bytes, or that the pipeline has closed.
@@ -27,13 +32,27 @@ type pipeline struct {
 
 	mu                sync.Mutex
 	isClosed          bool
-	unsent            []byte
+	unsent            sendQueue
 	inFlight          map[uint64]*attempt
 	lastCorrelationID uint64
 	lastHeard         time.Duration
 	// dueSince is when the first call since the node last sent anything was made, or 0. It outlives
 	// that call, so that calls with short timeouts still show a silence.
 	dueSince time.Duration
+}
+
+// sendQueue has the messages that have yet to be written, and their bytes one after another.
+type sendQueue struct {
+	messages []queuedMessage
+	bytes    []byte
+}
+
+// queuedMessage is the body of a call or, without a correlation ID, a whole frame.
+type queuedMessage struct {
+	correlationID uint64
+	options       callOptions
+	since         time.Duration
+	end           int
 }
 
 // attempt is one copy of a request, in flight. Its times are readings of [monotonic].
@@ -68,7 +87,7 @@ func (p *pipeline) send(a *attempt, now time.Duration, options callOptions, body
 	if p.isClosed {
 		return 0, notLeader
 	}
-	if len(p.unsent) > unsentBytesMax {
+	if len(p.unsent.bytes) > unsentBytesMax {
 		return 0, Busy
 	}
 	if p.dueSince == 0 && a.due == now {
@@ -76,10 +95,11 @@ func (p *pipeline) send(a *attempt, now time.Duration, options callOptions, body
 	}
 	p.lastCorrelationID++
 	p.inFlight[p.lastCorrelationID] = a
-	if len(p.unsent) == 0 {
+	if len(p.unsent.messages) == 0 {
 		signal(p.wake)
 	}
-	p.unsent = appendCall(p.unsent, p.lastCorrelationID, options, body)
+	p.unsent.bytes = append(p.unsent.bytes, body...)
+	p.unsent.messages = append(p.unsent.messages, queuedMessage{p.lastCorrelationID, options, now, len(p.unsent.bytes)})
 	return p.lastCorrelationID, ""
 }
 
@@ -87,7 +107,8 @@ func (p *pipeline) send(a *attempt, now time.Duration, options callOptions, body
 func (p *pipeline) describe(knownVersion uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.unsent, _ = appendFrame(p.unsent, describeCall(knownVersion))
+	p.unsent.bytes, _ = appendFrame(p.unsent.bytes, describeCall(knownVersion))
+	p.unsent.messages = append(p.unsent.messages, queuedMessage{end: len(p.unsent.bytes)})
 	signal(p.wake)
 }
 
@@ -133,25 +154,38 @@ func (p *pipeline) close() {
 	p.review(func(*attempt) Reason { return Interrupted })
 }
 
-// write sends all the calls that are ready in one system call, until the pipeline closes.
+// write sends the calls that are ready together, until the pipeline closes.
 func (p *pipeline) write() {
-	var spare []byte
+	var spare sendQueue
+	var out []byte
 	for range p.wake {
 		// Callers that are already runnable can then add their calls to this write.
 		runtime.Gosched()
 		p.mu.Lock()
 		sending, isClosed := p.unsent, p.isClosed
-		p.unsent = spare[:0]
+		p.unsent = sendQueue{spare.messages[:0], spare.bytes[:0]}
 		p.mu.Unlock()
 		if isClosed {
 			return
 		}
-		if _, err := p.socket.Write(sending); err != nil {
-			p.close()
-			return
+		now, start := monotonic(), 0
+		for i, m := range sending.messages {
+			body := sending.bytes[start:m.end]
+			if start = m.end; m.correlationID == 0 {
+				out = append(out, body...)
+			} else if m.options.timeout -= now - m.since; m.options.timeout > 0 {
+				out = appendCall(out, m.correlationID, m.options, body)
+			}
+			if len(out) >= writeBytes || i+1 == len(sending.messages) {
+				if _, err := p.socket.Write(out); err != nil {
+					p.close()
+					return
+				}
+				now, out = monotonic(), out[:0]
+			}
 		}
-		if spare = sending; cap(spare) > keptBytesMax {
-			spare = nil
+		if spare = sending; cap(spare.bytes) > keptBytesMax {
+			spare, out = sendQueue{}, nil
 		}
 	}
 }

@@ -43,6 +43,8 @@ class Connection(asyncio.Protocol):
         self.transport: asyncio.Transport
         self.on_frame: Callable[[bytes], None] = lambda frame: None
         self.on_close: Callable[[], None] = lambda: None
+        self.on_writable: Callable[[], None] = lambda: None
+        self.is_writable = True
         self.last_heard = monotonic()
         self.failure: Exception | None = None
         self._partial = bytearray()
@@ -53,6 +55,14 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close(exc)
+
+    def pause_writing(self) -> None:
+        self.is_writable = False
+
+    def resume_writing(self) -> None:
+        self.is_writable = True
+        # The transport calls this in the middle of its own write.
+        asyncio.get_running_loop().call_soon(self.on_writable)
 
     def data_received(self, data: bytes) -> None:
         self.last_heard = monotonic()

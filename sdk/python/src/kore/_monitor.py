@@ -57,7 +57,6 @@ class Monitor:
                     node.suspected_at = None
                     router.changed.notify()
                 silent_since = pipeline.silent_since()
-                pipeline.count_unsent()
                 self._review_calls(node, pipeline, now)
                 is_busy = is_busy or bool(pipeline.in_flight) or pipeline.is_full()
                 if has_lasted(node.refreshing_since, _REFRESH_TIMEOUT):

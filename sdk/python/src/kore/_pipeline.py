@@ -1,10 +1,16 @@
-"""The calls in flight on one connection. Each copy that it accepts gets exactly one result."""
+"""The calls in flight on one connection. Each copy that it accepts gets exactly one result.
+
+A node counts a call's timeout from its arrival. So the time that a call waits here is taken off its timeout,
+and a call with none left is not sent.
+"""
 
 from __future__ import annotations
 
 import asyncio
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from time import monotonic
 
 from ._codec import call_frame, frame
 from ._connection import PIPELINE_OPENING, Connection
@@ -14,6 +20,8 @@ from .v1.cluster_pb2 import DescribeRequest
 
 # The bound on the calls that wait for a stalled socket. Further calls are busy.
 _UNSENT_BYTES_MAX = 64 << 20
+# A flush writes as soon as it has encoded this many bytes.
+_WRITE_BYTES = 64 << 10
 
 
 def describe_frame(known_version: int) -> bytes:
@@ -39,12 +47,13 @@ class Pipeline:
         self._learn = learn
         self._loop = asyncio.get_running_loop()
         self._last_id = 0
-        self._unsent: list[bytes] = []
+        # Each is a call's body, its correlation ID and the end of its timeout, or a whole frame and zeros.
+        self._unsent: deque[tuple[bytes, int, float]] = deque()
         self._unsent_bytes = 0
         # When the first call since the node last sent anything was made. It outlives that call, so that
         # calls with short timeouts still show a silence.
         self._due_since = 0.0
-        connection.on_frame = self._receive
+        connection.on_frame, connection.on_writable = self._receive, self._flush
         self.write(PIPELINE_OPENING)
 
     def is_full(self) -> bool:
@@ -54,26 +63,29 @@ class Pipeline:
         if attempt.due == now and self._due_since <= self.connection.last_heard:
             self._due_since = now
         self._last_id += 1
-        self.write(call_frame(self._last_id, timeout_ms, body))
+        self.write(body, self._last_id, now + timeout_ms / 1000)
         self.in_flight[self._last_id] = attempt
         return self._last_id
 
-    def write(self, data: bytes) -> None:
+    def write(self, data: bytes, correlation_id: int = 0, ends: float = 0) -> None:
         """All the calls of one turn of the event loop share a system call."""
         if not self._unsent:
             self._loop.call_soon(self._flush)
-        self._unsent.append(data)
+        self._unsent.append((data, correlation_id, ends))
         self._unsent_bytes += len(data)
 
     def _flush(self) -> None:
-        if self.connection.failure is None:
-            self.connection.transport.write(b"".join(self._unsent))
-        self._unsent.clear()
-        self.count_unsent()
-
-    def count_unsent(self) -> None:
-        if not self._unsent and self.connection.failure is None:
-            self._unsent_bytes = self.connection.transport.get_write_buffer_size()
+        while self._unsent and self.connection.is_writable and self.connection.failure is None:
+            frames, size, now = [], 0, monotonic()
+            while self._unsent and size < _WRITE_BYTES:
+                data, correlation_id, ends = self._unsent.popleft()
+                size += len(data)
+                if not correlation_id:
+                    frames.append(data)
+                elif ends > now:
+                    frames.append(call_frame(correlation_id, max(int((ends - now) * 1000), 1), data))
+            self._unsent_bytes -= size
+            self.connection.transport.write(b"".join(frames))
 
     def finish(self, correlation_id: int, result: CallResponse | Reason) -> bool:
         attempt = self.in_flight.pop(correlation_id, None)

@@ -15,6 +15,9 @@ import java.util.function.Function;
 /**
  * One logged-in connection for calls, with a thread that writes and one that reads. It never
  * reconnects. Each copy that it accepts ends exactly once, and never under a lock.
+ *
+ * <p>A node counts a call's timeout from its arrival. So the time that a call waits here is taken
+ * off its timeout, and a call with none left is not sent.
  */
 final class Pipeline {
   /** Bounds the calls that wait for a stalled socket. Further calls are busy. */
@@ -27,13 +30,40 @@ final class Pipeline {
    */
   record Copy(Call<?> call, int group, long due, long deadline) {}
 
+  /**
+   * A message that has yet to be written.
+   *
+   * @param call null if the message has no timeout
+   */
+  private record Queued(byte[] frame, dev.kore.proto.v1.Call call, long since) {
+    /** Returns the frame to write now, which is empty if the call has no time left. */
+    byte[] frameAt(long now) {
+      long waitedMs = (now - since) / Time.MS;
+      if (call == null || waitedMs <= 0) {
+        return frame;
+      }
+      var shorter = call.toBuilder();
+      var options =
+          call.hasGroup()
+              ? shorter.getGroupBuilder().getOptionsBuilder()
+              : call.hasAlterCluster()
+                  ? shorter.getAlterClusterBuilder().getOptionsBuilder()
+                  : shorter.getOptionsBuilder();
+      if (options.getTimeoutMs() <= waitedMs) {
+        return new byte[0];
+      }
+      options.setTimeoutMs(options.getTimeoutMs() - (int) waitedMs);
+      return Connection.frame(shorter.build());
+    }
+  }
+
   private final Connection connection;
   private final Executor background;
   private final AtomicLong lastCorrelationId = new AtomicLong();
   private final Thread writer = Threads.create("writer", this::write);
 
   private final Map<Long, Copy> inFlight = new HashMap<>();
-  private List<byte[]> unsent = new ArrayList<>();
+  private List<Queued> unsent = new ArrayList<>();
   private int unsentBytes;
   private boolean isClosed;
   private long lastHeard = Time.now();
@@ -71,7 +101,7 @@ final class Pipeline {
       }
       inFlight.put(correlationId, copy);
       isFirst = unsent.isEmpty();
-      unsent.add(frame);
+      unsent.add(new Queued(frame, message, now));
       unsentBytes += frame.length;
     }
     if (isFirst) {
@@ -82,7 +112,7 @@ final class Pipeline {
 
   /** Asks for the node's view of the cluster. The response goes to the router. */
   synchronized void describe(long knownVersion) {
-    unsent.add(Connection.describe(knownVersion));
+    unsent.add(new Queued(Connection.describe(knownVersion), null, 0));
     LockSupport.unpark(writer);
   }
 
@@ -142,7 +172,7 @@ final class Pipeline {
 
   /** Sends all the calls that are ready together, and never waits for more. */
   private void write() {
-    List<byte[]> sending = new ArrayList<>();
+    List<Queued> sending = new ArrayList<>();
     try {
       connection.out.write(Connection.PIPELINE);
       while (true) {
@@ -150,7 +180,7 @@ final class Pipeline {
           if (isClosed) {
             return;
           }
-          List<byte[]> spare = sending;
+          List<Queued> spare = sending;
           sending = unsent;
           unsent = spare;
           unsentBytes = 0;
@@ -159,8 +189,8 @@ final class Pipeline {
           LockSupport.park(this);
           continue;
         }
-        for (byte[] frame : sending) {
-          connection.out.write(frame);
+        for (Queued message : sending) {
+          connection.out.write(message.frameAt(Time.now()));
         }
         connection.out.flush();
         sending.clear();
