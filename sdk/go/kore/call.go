@@ -30,6 +30,9 @@ type request struct {
 	// batch is set if the request may go to a remote coordinator.
 	batch *Batch
 	id    RequestID
+	// hasPartitions is set if the request can name a stream's partitions. It reports whether the map
+	// has them all.
+	hasPartitions func(*clusterMap) bool
 	// isAboutNames is set if a refusal for an unknown name is authoritative.
 	isAboutNames bool
 	// isRepeatable is set for a read or a group request. Its caller has no use for the knowledge that
@@ -221,7 +224,7 @@ func (c *call) prepareRetry(lost Reason, refusal *NotAttemptedError) error {
 // handleInvalid returns the error for a mistake in the request, or nil if the mistake was only that
 // of a stale map. A name is reported as unknown only after a barrier through the control group.
 func (c *call) handleInvalid(refusal *NotAttemptedError, isFromOwnMap bool) error {
-	isStreamStale := isFromOwnMap && refusal.Reason == UnknownPartition
+	isStreamStale := (isFromOwnMap || c.hasPartitions != nil) && refusal.Reason == UnknownPartition
 	if refusal.Reason == IDFromFuture {
 		c.client.router.clock.isWallFast.Store(true)
 		c.client.router.refreshClock()
@@ -241,7 +244,8 @@ func (c *call) handleInvalid(refusal *NotAttemptedError, isFromOwnMap bool) erro
 	if isFromOwnMap {
 		return nil
 	}
-	if refusal.Reason == UnknownTable && !m.tables[refusal.Detail] || refusal.Reason == UnknownStream && m.streams[refusal.Detail] == nil {
+	if refusal.Reason == UnknownTable && !m.tables[refusal.Detail] || refusal.Reason == UnknownStream && m.streams[refusal.Detail] == nil ||
+		isStreamStale && !c.hasPartitions(m) {
 		return c.fail(refusal)
 	}
 	c.wait(nil, min(backoff(c.copies-1), c.deadline-monotonic()))

@@ -90,7 +90,8 @@ func (c *Client) commitAs(ctx context.Context, batch *Batch, id RequestID) (*Rec
 		return nil, invalid(Malformed, "%v", e.err)
 	}
 	route := func(m *clusterMap) (group, *NotAttemptedError) { return m.home(batch) }
-	r, err := c.do(ctx, request{route: route, body: e.out, batch: batch, id: id})
+	hasPartitions := func(m *clusterMap) bool { return m.hasPartitions(batch, id) }
+	r, err := c.do(ctx, request{route: route, body: e.out, batch: batch, id: id, hasPartitions: hasPartitions})
 	if err != nil {
 		return nil, err
 	}
@@ -179,7 +180,12 @@ func (c *Client) Append(ctx context.Context, stream string, event Event) (EventO
 func (c *Client) EndOffset(ctx context.Context, stream string, partition uint32) (uint64, error) {
 	of := &korepb.StreamPartitionRef{Stream: stream, Partition: partition}
 	route := func(m *clusterMap) (group, *NotAttemptedError) { return m.groupOfPartition(stream, partition) }
-	r, err := c.ask(ctx, route, &korepb.Call{Request: &korepb.Call_EndOffset{EndOffset: of}})
+	body, err := proto.Marshal(&korepb.Call{Request: &korepb.Call_EndOffset{EndOffset: of}})
+	if err != nil {
+		return 0, invalid(Malformed, "%v", err)
+	}
+	hasPartitions := func(m *clusterMap) bool { return partition < m.streams[stream].GetPartitions() }
+	r, err := c.do(ctx, request{route: route, body: body, isRepeatable: true, hasPartitions: hasPartitions})
 	if err != nil {
 		return 0, err
 	}

@@ -128,6 +128,28 @@ func (m *clusterMap) home(b *Batch) (group, *NotAttemptedError) {
 	return m.groupOfKey(b.conditions[0].key), nil
 }
 
+// hasPartitions reports whether each partition that the batch names exists. Routing looks only at the
+// first.
+func (m *clusterMap) hasPartitions(b *Batch, id RequestID) bool {
+	_, refusal := m.groupOfID(id)
+	hasAll := refusal == nil
+	check := func(stream string, partition uint32) {
+		hasAll = hasAll && partition < m.streams[stream].GetPartitions()
+	}
+	for _, event := range b.events {
+		check(event.stream, event.partition)
+	}
+	for _, condition := range b.conditions {
+		if condition.kind == expectNextOffset {
+			check(condition.stream, condition.partition)
+		}
+	}
+	for _, commit := range b.offsets.GetPartitions() {
+		check(b.offsets.Stream, commit.Partition)
+	}
+	return hasAll
+}
+
 // partitionOf is the default partitioner of Kafka's Java client.
 func partitionOf[T string | []byte](key T, partitions uint32) uint32 {
 	return (murmur2(key) & 0x7fffffff) % partitions

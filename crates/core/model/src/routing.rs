@@ -113,6 +113,26 @@ impl Catalog {
         }
     }
 
+    /// Checks that each partition that the batch names exists. Routing looks only at the first.
+    pub fn check_partitions(&self, batch: &Batch) -> Result<(), Invalid> {
+        let check = |stream, partition| self.raft_partition(self.stream(stream)?, partition);
+        for append in &batch.events {
+            append.partition.map(|it| check(&append.stream, it)).transpose()?;
+        }
+        for condition in &batch.conditions {
+            if let Condition::NextOffset { stream, partition, .. } = condition {
+                check(stream, *partition)?;
+            }
+        }
+        for commit in &batch.offset_commits {
+            commit
+                .partitions
+                .iter()
+                .try_for_each(|it| check(&commit.stream, it.partition).map(drop))?;
+        }
+        batch.id.as_ref().map(|id| self.partition_of_id(id)).transpose().map(drop)
+    }
+
     /// Returns the partition whose leader serves the request.
     pub fn route(&self, request: &Request) -> Result<PartitionId, Invalid> {
         match request {

@@ -200,6 +200,13 @@ class _Call:
         if refusal.reason is Reason.ID_FROM_FUTURE:
             self.router.clock.is_fast = True
             self.router.request_refresh(CONTROL)
+        if refusal.reason is Reason.UNKNOWN_PARTITION and self.kind in ("batch", "end_offset"):
+            latest = await self._latest_map()
+            self.route(latest)
+            latest.check_partitions(self.request.batch)
+            if self.id is not None:
+                latest.group_of_id(self.id)
+            return
         if self.kind == "alter_cluster" or refusal.reason not in _MISSING_NAMES:
             raise refusal
         latest = await self._latest_map()

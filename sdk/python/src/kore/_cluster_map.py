@@ -71,6 +71,15 @@ class ClusterMap:
             raise NotAttemptedError(Reason.UNKNOWN_PARTITION, detail)
         return (info.first + partition) % self.partitions
 
+    def check_partitions(self, batch: batch_pb2.Batch) -> None:
+        """Raises unless each partition that the batch names exists. Routing looks only at the first."""
+        named = [(it.stream, it.partition) for it in batch.events]
+        offsets = [it.next_offset for it in batch.conditions if it.HasField("next_offset")]
+        named += [(it.stream, it.partition) for it in offsets]
+        named += [(commit.stream, it.partition) for commit in batch.offset_commits for it in commit.partitions]
+        for stream, partition in named:
+            self.group_of_partition(stream, partition)
+
     def home(self, batch: batch_pb2.Batch) -> int:
         """The partition that decides the batch."""
         if batch.events:

@@ -142,9 +142,12 @@ impl PendingCall {
 
     /// Returns the batch, if the next copy may go to a remote coordinator.
     pub fn batch_for_remote(&self) -> Option<&Batch> {
+        self.batch().filter(|_| !self.must_send_to_home && !self.is_awaiting_barrier())
+    }
+
+    fn batch(&self) -> Option<&Batch> {
         let ClientTask::Request(request) = &self.task else { return None };
-        let Request::Batch(batch) = &**request else { return None };
-        (!self.must_send_to_home && !self.is_awaiting_barrier()).then_some(batch)
+        if let Request::Batch(batch) = &**request { Some(batch) } else { None }
     }
 
     /// Whether this is a remote coordinator's response that the batch must go to its home.
@@ -294,6 +297,9 @@ impl PendingCall {
         let missing = match &self.last_refusal {
             Some(NotAttempted::Invalid(Invalid::UnknownTable(name))) => catalog.table(name).err(),
             Some(NotAttempted::Invalid(Invalid::UnknownStream(name))) => catalog.stream(name).err(),
+            Some(NotAttempted::Invalid(Invalid::UnknownPartition { .. })) => {
+                self.batch().and_then(|batch| catalog.check_partitions(batch).err())
+            }
             _ => None,
         };
         let missing = missing.or_else(|| self.group(catalog).err());

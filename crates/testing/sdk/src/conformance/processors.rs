@@ -103,7 +103,9 @@ impl Processors<'_> {
 
     pub async fn catch_up(&self, job: &ProcessorJob) -> Result<()> {
         let (mut end, admin) = (0, self.admin);
-        for partition in 0..admin.describe().await?.catalog.stream(&job.stream.as_str().into())?.partitions {
+        for partition in
+            0..admin.describe().await?.catalog.stream(&job.stream.as_str().into())?.partitions
+        {
             end += admin.end_offset(&*job.stream, StreamPartition(partition)).await?.0;
         }
         let has_read_all = async || {

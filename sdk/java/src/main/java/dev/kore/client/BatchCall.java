@@ -90,6 +90,29 @@ final class BatchCall extends Call<Receipt> {
   }
 
   @Override
+  boolean namesPartitions() {
+    return true;
+  }
+
+  @Override
+  void checkPartitions(ClusterMap map) {
+    batch.getEventsList().forEach(map::groupOf);
+    for (var condition : batch.getConditionsList()) {
+      if (condition.hasNextOffset()) {
+        var next = condition.getNextOffset();
+        map.groupOf(map.stream(next.getStream()), next.getPartition());
+      }
+    }
+    for (OffsetCommit commit : batch.getOffsetCommitsList()) {
+      var stream = map.stream(commit.getStream());
+      commit.getPartitionsList().forEach(it -> map.groupOf(stream, it.getPartition()));
+    }
+    if (id != null) {
+      map.groupOf(id);
+    }
+  }
+
+  @Override
   int coordinator(ClusterMap map, int home, long now) {
     return router.hotHomes.coordinator(map, home, batch, now);
   }

@@ -97,6 +97,14 @@ abstract class Call<T> {
     return false;
   }
 
+  /** Returns whether a node's {@link Reason#UNKNOWN_PARTITION} may only mean a stale map. */
+  boolean namesPartitions() {
+    return false;
+  }
+
+  /** Throws unless the map has the partitions that the request names, besides its route. */
+  void checkPartitions(ClusterMap map) {}
+
   /** Returns whether a refusal for an unknown name is authoritative. */
   boolean isAboutNames() {
     return false;
@@ -313,7 +321,7 @@ abstract class Call<T> {
     boolean isMissing =
         reason == Reason.UNKNOWN_TABLE
             || reason == Reason.UNKNOWN_STREAM
-            || isFromOwnMap && reason == Reason.UNKNOWN_PARTITION;
+            || (isFromOwnMap || namesPartitions()) && reason == Reason.UNKNOWN_PARTITION;
     if (reason == Reason.ID_FROM_FUTURE) {
       correctClock(refusal);
     } else if (isMissing && !isAboutNames()) {
@@ -353,13 +361,16 @@ abstract class Call<T> {
   private void checkName(NotAttemptedException refusal, boolean isFromOwnMap, ClusterMap latest) {
     try {
       coordinator(latest, route(latest), Time.now());
+      checkPartitions(latest);
     } catch (NotAttemptedException still) {
       refuse(still);
       return;
     }
     Set<String> names =
         refusal.reason() == Reason.UNKNOWN_TABLE ? latest.tables : latest.streams.keySet();
-    if (isFromOwnMap || names.contains(refusal.detail)) {
+    if (isFromOwnMap
+        || refusal.reason() == Reason.UNKNOWN_PARTITION
+        || names.contains(refusal.detail)) {
       router.after(isFromOwnMap ? 0 : Time.backoff(copies - 1), this::attempt);
     } else {
       refuse(refusal);

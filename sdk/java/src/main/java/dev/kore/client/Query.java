@@ -83,6 +83,11 @@ final class Query<T> extends Call<T> {
   }
 
   @Override
+  boolean namesPartitions() {
+    return request(CallOptions.getDefaultInstance()).hasEndOffset();
+  }
+
+  @Override
   boolean isRepeatable() {
     return true;
   }
