@@ -6,7 +6,9 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::{FindCoordinatorRequest, InitProducerIdRequest, ProduceRequest};
 use kore_local::Options;
-use kore_model::{Event, Header, Offset, Retention, Timestamp, limits};
+use kore_model::{
+    Batch, Event, Header, Key, Offset, PRODUCERS, Retention, StreamPartition, Timestamp, limits,
+};
 use tokio::io::AsyncWriteExt;
 
 use super::wire::*;
@@ -225,6 +227,44 @@ async fn a_producer_goes_on_after_record_batches_that_it_has_given_up() {
     assert_eq!(insist(&mut wire, ten(10)).await, Err(Code::OutOfOrderSequenceNumber));
     let all = numbers(first + 20);
     assert_eq!(kore.values(0).await, [&all[..10], &all[first as usize..]].concat());
+}
+
+/// The connection remembers the row, so its first try aborts, and that is final for its request ID.
+#[tokio::test]
+async fn a_record_batch_that_aborted_when_its_row_was_lost_is_appended_once() {
+    let id_window = Some(Duration::from_secs(3600));
+    let kore = Kore::start_with(Options { id_window, ..Kore::options(1) }).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    assert_eq!(insist(&mut wire, ten(0)).await, Ok(0));
+    let catalog = &kore.client.map().catalog;
+    let stream = catalog.stream(&STREAM.into()).unwrap();
+    let partition = catalog.raft_partition(stream, StreamPartition(0)).unwrap();
+    let mut routing_keys = (0..).map(|n: u64| n.to_string());
+    let routing_key = routing_keys.find(|it| catalog.partition_of_key(it.as_bytes()) == partition);
+    let row =
+        Key::new(PRODUCERS, format!("{}/{PRODUCER:x}", stream.id)).routed_by(routing_key.unwrap());
+    assert!(kore.client.get(row.clone()).await.unwrap().is_some());
+    kore.client.commit(Batch::new().delete(row)).await.unwrap();
+
+    assert_eq!(wire.produce(0, ten(10)).await, Err(Code::NotLeaderOrFollower));
+    for first in [10, 20, 10] {
+        assert_eq!(insist(&mut wire, ten(first)).await, Ok(first.into()));
+    }
+    assert_eq!(insist(&mut wire, ten_others(10)).await, Err(Code::OutOfOrderSequenceNumber));
+    assert_eq!(kore.values(0).await, numbers(30));
+}
+
+/// A gap takes the producer to the last numbers.
+#[tokio::test]
+async fn retries_are_recognized_where_sequence_numbers_wrap_around() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let firsts = [0, 1 << 30, i32::MAX - 19, i32::MAX - 9, 0, 10];
+    let nth = |n: i32| stamped(PRODUCER, 0, firsts[n as usize], &events(10 * n..10 * n + 10));
+    for n in [0, 1, 2, 3, 4, 5, 2, 3, 4, 5] {
+        assert_eq!(insist(&mut wire, nth(n)).await, Ok(10 * i64::from(n)), "record batch {n}");
+    }
+    assert_eq!(kore.values(0).await, numbers(60));
 }
 
 #[tokio::test]
