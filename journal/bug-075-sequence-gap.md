@@ -15,7 +15,10 @@ duplicates](bug-071-false-duplicates.md). The try after a gap has a request ID o
 may have aborted when the row went back.
 
 **Test.** `a_producer_goes_on_after_record_batches_that_it_has_given_up`, in `cli/tests/cluster/kafka/producing.rs`, and the
-tests of `resumption.rs`.
+tests of `resumption.rs`. The real clients of Java and librdkafka play it in the Kafka conformance suite, with three retries.
 
 **Cost.** A client that retries a later record batch for over three seconds while it holds back an earlier one has the
 earlier one refused.
+
+**Review.** An independent review read the path after a gap for late copies, reused numbers and aborted request IDs, and found no fault. It added
+`a_record_batch_that_aborted_when_its_row_was_lost_is_appended_once` and `retries_are_recognized_where_sequence_numbers_wrap_around`.

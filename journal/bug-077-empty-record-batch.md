@@ -12,3 +12,5 @@ advance past that.
 **Test.** `a_fetch_reads_on_past_a_segment_whose_last_records_are_gone`, in `cli/tests/cluster/kafka/admin.rs`.
 
 **Cost.** None.
+
+KafkaJS itself now reads past such a record batch in the Kafka conformance suite (`mishaps.rs`).

@@ -5,6 +5,7 @@
 
 mod applications;
 mod member;
+mod mishaps;
 mod secured;
 mod story;
 mod tools;
@@ -104,6 +105,7 @@ async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path) ->
     let tools = wait::within(tools::administer(&drivers, &kore));
     let (tools, ()) = tokio::join!(tools, cast.play_calmly());
     cast.judge("the tools", "administer topics and groups", tools);
+    cast.play_mishaps(clients, &drivers, &kore).await;
     cast.spare_slow_clients(clients);
     cast.play_with_kills(&mut cluster).await?;
     cluster.check()?;
@@ -117,6 +119,29 @@ impl Cast {
         self.act("is refused a transaction", Story::transact).await;
         self.act("consumes all, and with read_committed too", Story::consume).await;
         self.act("shares partitions with a new member", Story::rebalance).await;
+    }
+
+    /// Only the clients that have met them play these.
+    async fn play_mishaps(
+        &mut self,
+        clients: &[Client],
+        drivers: &Drivers,
+        kore: &kore_client::Client,
+    ) {
+        let acts = clients.iter().map(async |&client| match client {
+            Client::Java | Client::Python => {
+                let act = mishaps::give_up(client, drivers, kore);
+                Some((client, "goes on after it has given up on records", wait::within(act).await))
+            }
+            Client::Kafkajs => {
+                let act = mishaps::pass_tombstone(client, drivers, kore);
+                Some((client, "reads past a purged tombstone", wait::within(act).await))
+            }
+            _ => None,
+        });
+        for (client, what, outcome) in join_all(acts).await.into_iter().flatten() {
+            self.judge(&client.to_string(), what, outcome);
+        }
     }
 
     /// When KafkaJS loses a broker, it may rejoin its group as a new member, and wait a minute for

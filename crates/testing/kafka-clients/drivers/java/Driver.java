@@ -83,7 +83,11 @@ public class Driver {
     }
 
     private static KafkaProducer<byte[], byte[]> producer(Map<String, Object> settings) {
-        return new KafkaProducer<>(withLogin(settings), new ByteArraySerializer(), new ByteArraySerializer());
+        var all = withLogin(settings);
+        if (System.getenv("DRIVER_RETRIES") != null) {
+            all.put("retries", System.getenv("DRIVER_RETRIES"));
+        }
+        return new KafkaProducer<>(all, new ByteArraySerializer(), new ByteArraySerializer());
     }
 
     private static Map<String, Object> withLogin(Map<String, Object> settings) {

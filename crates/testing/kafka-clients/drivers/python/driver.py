@@ -12,6 +12,8 @@ def produce(brokers, topic, codec, is_like_java):
     settings = {"bootstrap.servers": brokers, "compression.type": codec}
     if is_like_java == "true":
         settings.update({"enable.idempotence": True, "partitioner": "murmur2_random"})
+    if "DRIVER_RETRIES" in os.environ:
+        settings["retries"] = os.environ["DRIVER_RETRIES"]
     producer = Producer({**settings, **login()})
 
     def send(number, time, headers, key, value):

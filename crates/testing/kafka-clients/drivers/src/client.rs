@@ -67,6 +67,7 @@ pub struct Drivers {
     brokers: String,
     logs: PathBuf,
     login: Option<Login>,
+    retries: Option<u32>,
 }
 
 /// What a client needs for SASL/PLAIN over TLS.
@@ -106,12 +107,23 @@ impl Codec {
 impl Drivers {
     /// `home` is where they are installed, and `logs` where each child's complaints go.
     pub fn new(home: &Path, brokers: &[String], logs: &Path) -> Self {
-        Self { home: home.into(), brokers: brokers.join(","), logs: logs.into(), login: None }
+        Self {
+            home: home.into(),
+            brokers: brokers.join(","),
+            logs: logs.into(),
+            login: None,
+            retries: None,
+        }
     }
 
     /// For the clients that [`Client::can_log_in`].
     pub fn with_login(self, login: Login) -> Self {
         Self { login: Some(login), ..self }
+    }
+
+    /// For the producers of Java and Python, which otherwise never give up on a record.
+    pub fn with_retries(self, retries: u32) -> Self {
+        Self { retries: Some(retries), ..self }
     }
 
     /// `name` is for its log.
@@ -253,6 +265,7 @@ impl Drivers {
         if let Some(Login { ca, user, token }) = &self.login {
             command.env("DRIVER_CA", ca).env("DRIVER_USER", user).env("DRIVER_TOKEN", token);
         }
+        command.envs(self.retries.map(|it| ("DRIVER_RETRIES", it.to_string())));
         command
     }
 
