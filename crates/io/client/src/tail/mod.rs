@@ -4,6 +4,7 @@
 //! partition that is down, and meanwhile delivers the others. It ends only after an error that a
 //! retry cannot fix, such as a dropped stream. See `journal/tails.md`.
 
+mod queue;
 mod task;
 
 use std::pin::Pin;
@@ -14,15 +15,10 @@ use futures::{Stream, StreamExt};
 use kore_model::{Name, StreamPartition};
 use kore_records::Record;
 use kore_wire::{Page, PageRecords, ReadPosition, Start};
-use tokio::sync::mpsc;
 
 use self::task::TailTask;
 use crate::transport::AbortOnDrop;
 use crate::{Client, Error};
-
-/// How many pushes may wait for the reader. When the queue is full, flow control stops the nodes
-/// from sending.
-const PUSHES_MAX: usize = 4;
 
 /// A [`Stream`] of events.
 #[derive(Debug)]
@@ -42,7 +38,7 @@ pub struct ConsumerRecord {
 /// A [`Stream`] of pages, for a reader that forwards them undecoded. Some pages are empty.
 #[derive(Debug)]
 pub struct Pages {
-    pushes: mpsc::Receiver<Result<Vec<Page>, Error>>,
+    pushes: queue::Receiver,
     current: std::vec::IntoIter<Page>,
     _task: AbortOnDrop,
 }
@@ -93,7 +89,7 @@ impl Client {
         }
         let pinned: Vec<_> = from.into_iter().map(|from| self.pin_end(&name, from)).collect();
         let from = try_join_all(pinned).await?;
-        let (reader, pushes) = mpsc::channel(PUSHES_MAX);
+        let (reader, pushes) = queue::new();
         let task = TailTask::new(self.clone(), name, stream, from, is_whole);
         let task = AbortOnDrop::spawn(task.run(reader));
         Ok(Pages { pushes, current: Default::default(), _task: task })

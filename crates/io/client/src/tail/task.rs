@@ -12,10 +12,11 @@ use std::time::Duration;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, stream};
 use kore_control::GroupId;
 use kore_model::{Invalid, Name, NodeId, NotAttempted, StreamInfo};
-use kore_wire::{KEEP_ALIVE, Page, PartitionStop, Push, ReadPosition, TailRequest, TailRole};
+use kore_wire::{KEEP_ALIVE, PartitionStop, Push, ReadPosition, TailRequest, TailRole};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::queue::Sender as Reader;
 use crate::policy::{FollowerChoice, NewSubscription, SubscriptionId, TailSubscriptions};
 use crate::transport::{AbortOnDrop, ConnectTarget, PushReader};
 use crate::{Client, Error};
@@ -48,7 +49,6 @@ enum SubscriptionEvent {
 }
 
 type EventSender = mpsc::Sender<(SubscriptionId, SubscriptionEvent)>;
-type Reader = mpsc::Sender<Result<Vec<Page>, Error>>;
 
 /// Opens and closes one tail's subscriptions, and forwards their pages to the reader.
 pub struct TailTask {
@@ -84,10 +84,9 @@ impl TailTask {
         }
     }
 
-    /// Dropping the reader aborts this task, so a failure to send to it needs no handling.
     pub async fn run(mut self, reader: Reader) {
         let Err(error) = self.follow(&reader).await;
-        reader.send(Err(error)).await.ok();
+        reader.send(Err(error)).await;
     }
 
     async fn follow(&mut self, reader: &Reader) -> Result<Infallible, Error> {
@@ -173,7 +172,7 @@ impl TailTask {
         pages.retain(|page| self.subscriptions.accept_page(id, page));
         let needs_reassignment = pages.len() < offered || !stops.is_empty();
         if !pages.is_empty() {
-            reader.send(Ok(pages)).await.ok();
+            reader.send(Ok(pages)).await;
         }
         if needs_reassignment {
             self.stop(id, node, stops).await?;
