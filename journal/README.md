@@ -304,3 +304,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-271-stale-node-and-a-new-partition](bug-271-stale-node-and-a-new-partition.md) | A node that had not heard of a new partition ended processors, or made dead letters. | Check all the request's partitions against the latest map. | Fixed. |
 | [bug-270-crashing-event](bug-270-crashing-event.md) | An event that crashed its processor never became a dead letter. | The coordinator counts the handler's calls that never returned. | Fixed. |
 | [bug-273-rust-member-lags](bug-273-rust-member-lags.md) | A Rust member that committed after each poll fell several commits behind. | Bound a tail's queue in bytes. | Fixed. |
+| [bug-272-new-partition-called-unknown](bug-272-new-partition-called-unknown.md) | A node that was behind called a new partition unknown, over HTTP and in a reset. | Look partitions up as names are. | Fixed. |

@@ -17,3 +17,4 @@ Java are plain calls.
 **Review.** An independent review found a sibling in Rust, Go and Python: after a commit that had failed or been cancelled,
 `commit_offsets` committed the offsets of its events, without their effects. It now rewinds first, as Java's did. The tests are
 `a_commit_of_offsets_leaves_out_the_events_of_a_commit_that_was_cancelled` and the conformance case `rewinds`.
+The case `abandoned_commit` has every library cancel a commit as early as it can.

@@ -14,3 +14,6 @@ stop as one to retry. They check a caller's own partitions before they subscribe
 conformance case `added_partitions` plays the race for each library.
 
 **Cost.** None.
+
+**Review.** An independent review found that the fix held for tails, which the conformance case `stale_map` now shows without a race. Calls had the same flaw in
+[the libraries](bug-271-stale-node-and-a-new-partition.md) and [the server](bug-272-new-partition-called-unknown.md).

@@ -13,3 +13,5 @@ offsets that remain after each poll.
 **Test.** The conformance case `compacted_end`.
 
 **Cost.** None.
+
+**Review.** An independent review added the same case for each library's processor, and found no fault.

@@ -130,23 +130,26 @@ impl Api {
     /// Gives the request to this node's group coordinator, or forwards it unless it is `direct`.
     async fn call_coordinator(&self, mut call: GroupCall, from: Option<SocketAddr>) -> GroupResult {
         let CallOptions { timeout, direct, .. } = call.options;
-        let mut streams = BTreeSet::new();
+        let mut named = BTreeSet::new();
         match &mut call.request {
             NativeGroupRequest::Heartbeat(beat) => {
                 if let Some(from) = from.filter(|_| beat.client.host.is_empty()) {
                     beat.client.host = from.ip().to_string().into();
                 }
-                streams.insert(&beat.subscription.stream);
+                let last = beat.subscription.partitions.iter().max();
+                named.insert((&beat.subscription.stream, last.copied().unwrap_or_default()));
             }
             NativeGroupRequest::ResetOffsets(offsets) => {
-                streams.extend(offsets.iter().map(|it| &it.0.stream))
+                named.extend(offsets.iter().map(|(it, _)| (&it.stream, it.partition)))
             }
             _ => {}
         }
-        // Wait for the streams to reach this node's map, or the coordinator would call a new one
-        // unknown.
+        // Wait for the streams and their partitions to reach this node's map, or the coordinator
+        // would call a new one unknown.
         let find = |map: &Arc<ClusterMap>| {
-            streams.iter().try_for_each(|it| map.catalog.stream(it).map(drop))
+            named.iter().try_for_each(|&(stream, partition)| {
+                map.catalog.raft_partition(map.catalog.stream(stream)?, partition).map(drop)
+            })
         };
         self.forwarder.look_up(timeout / 2, false, find).await?;
         match self.groups.request(call.group.clone(), call.request.clone().into()).await {

@@ -3,6 +3,7 @@
 use futures::StreamExt;
 use kore_client::{Start, StreamChange};
 use kore_model::{Append, Batch, Event, Offset, Retention, StreamPartition};
+use kore_wire::pb;
 
 use crate::groups::{GROUP, poll_until_it_holds, take};
 use crate::support::{Kore, soon, until};
@@ -85,7 +86,7 @@ async fn a_reset_or_a_member_of_some_partitions_makes_the_group_skip_no_new_one(
 /// The subscription comes before the node's map has the partition.
 #[tokio::test]
 async fn a_node_waits_for_a_partition_that_a_reader_has_heard_of_first() {
-    use kore_wire::{Push, ReadPosition, TailRequest, TailRole, pb};
+    use kore_wire::{Push, ReadPosition, TailRequest, TailRole};
 
     let kore = Kore::start(1).await;
     kore.client.create_stream(GROWS, Some(1), Retention::default()).await.unwrap();
@@ -109,4 +110,34 @@ async fn a_node_waits_for_a_partition_that_a_reader_has_heard_of_first() {
         }
     }
     panic!("the node called each new partition unknown");
+}
+
+/// The requests wait in the node's sockets while it is frozen, so they come before the new map.
+#[tokio::test]
+async fn a_node_that_is_behind_does_not_call_a_new_partition_unknown() {
+    let mut kore = Kore::start_with_http(3).await;
+    kore.client.create_stream(GROWS, Some(1), Retention::default()).await.unwrap();
+    for partition in 1..Kore::PARTITIONS {
+        kore.settle().await;
+        let node = partition as usize % 3;
+        let (http, mut plain) = (kore.http(node), kore.plain(node).await);
+        kore.nodes.freeze(node);
+        let change = StreamChange { partitions: Some(partition + 1), ..StreamChange::default() };
+        kore.client.alter_stream(GROWS, change).await.unwrap();
+        let path = format!("/v1/streams/grows/tail?partitions={partition}:0");
+        let of = pb::StreamPartitionRef { stream: GROWS.into(), partition };
+        let offsets =
+            vec![pb::committed_offsets::Entry { partition: Some(of), ..Default::default() }];
+        let request = pb::group_request::Request::ResetOffsets(pb::CommittedOffsets { offsets });
+        let reset = pb::GroupRequest { group: GROUP.into(), options: None, request: Some(request) };
+        let thaw = async {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            kore.nodes.thaw(node);
+        };
+        let (tail, reset, ()) =
+            tokio::join!(http.open("GET", &path, None), plain.group(reset), thaw);
+        assert_ne!(tail.unwrap().status(), 404);
+        let reset = format!("{:?}", reset.unwrap().into_inner());
+        assert!(!reset.contains("UnknownPartition"), "{reset}");
+    }
 }

@@ -14,7 +14,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::stream::{BoxStream, SelectAll};
 use futures::{StreamExt, stream};
-use kore_control::{Permission, Right};
+use kore_control::{ClusterMap, Permission, Right};
 use kore_model::{Header, Name, Offset, StreamPartition, Timestamp, limits};
 use kore_records::{DecodeError, Record};
 use kore_wire::json::data::JsonBytes;
@@ -142,9 +142,12 @@ pub async fn tail(
     let (api, Path(name), Query(parameters)) = (gateway.api()?.clone(), path?, parameters?);
     // Authorize first, or the response would tell any caller whether the stream exists.
     api.node.auth.authorize(&principal, Permission::stream(Right::Read, &name))?;
-    let found =
-        api.forwarder.look_up(LOOK_UP_TIMEOUT, false, |map| map.catalog.stream(&name).copied());
-    let found = found.await?;
+    let last = parameters.positions(1)?.last().expect("a tail has a partition").partition;
+    let find = |map: &Arc<ClusterMap>| {
+        let stream = *map.catalog.stream(&name)?;
+        map.catalog.raft_partition(&stream, last).map(|_| stream)
+    };
+    let found = api.forwarder.look_up(LOOK_UP_TIMEOUT, false, find).await?;
     let from = parameters.positions(found.partitions)?;
     let stream_id = Some(found.id);
     let request =
@@ -205,6 +208,7 @@ fn with_new_partitions(
 }
 
 impl TailParameters {
+    /// Returns the named partitions in order, whether they exist or not, or else all `count`.
     pub fn positions(&self, count: u32) -> Result<Vec<ReadPosition>, HttpError> {
         let start = parse_start(self.from.as_deref().unwrap_or("end"))?;
         let mut starts = BTreeMap::new();
@@ -216,9 +220,6 @@ impl TailParameters {
             let partition: u32 = partition
                 .parse()
                 .map_err(|_| malformed("`partitions` is like `3,4` or `3:120,4:77`"))?;
-            if partition >= count {
-                return Err(kore_model::Invalid::UnknownPartition { partition, count }.into());
-            }
             if starts.insert(partition, start).is_some() {
                 return Err(malformed(format!("partition {partition} is named twice")));
             }
