@@ -13,7 +13,7 @@ Each of these took a node with a limit of 512 MiB past it. The first two needed 
 | Pipelined fetches of a group's offsets | A response was counted only once it was built. | A node reads about 4,096 offsets at a time, or all those of four groups. Other fetches wait. |
 | Small batches that each read 4 MB away from their home | Every replica of the participant keeps the values, and home counts only the request. | The participant's leader looks up the sizes. Beyond 8 MiB for the partition it answers as to a conflict, and the batch tries again. |
 
-The last bound is for each partition, as is a home's bound on its batches. So a client that reads large values on very many partitions at once can still take a multiple of it: see [bug 182](bug-182-reads-on-many-partitions.md).
+The last bound is for each partition. [Bug 182](bug-182-reads-on-many-partitions.md) added one for each shard.
 
 ## The tests
 

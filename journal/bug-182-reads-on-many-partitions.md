@@ -1,10 +1,29 @@
-# Large reads on many partitions can pass the memory limit
+# Large reads on many partitions could pass the memory limit
 
-**This bug is open. A quota of requests slows it.**
+**All of a shard's leaders share one budget for the values that they read as participants, and a home counts what a batch will read there.**
 
-Every replica of a participant keeps the values that an intent has read, until the batch ends. [Bug 97](bug-097-memory-spikes.md) bounded them at 8 MiB and one more
-batch for each partition. Nothing bounds their sum on a node, so a client that reads large values on hundreds of partitions at once can take gigabytes.
+## How it showed
 
-A fix needs a budget for each node that the partitions' leaders know of, as followers keep the values too.
+Every replica of a participant keeps the values that an intent has read until the batch ends, and so does home. [Bug 97](bug-097-memory-spikes.md) bounded them at 8 MiB and one more
+batch for each partition. Nothing bounded their sum, so a client that read on hundreds of partitions at once could take gigabytes. Reads of up to 4 KiB were not counted at all, and nor
+were those at home, though each can be 16 times what its part counts for.
 
-The test is `several_participants_together_keep_no_more_of_what_was_read_than_one`, in the commit crate.
+## The fix
+
+A participant's leader looks up the sizes before it logs a Prepare, and takes them from its shard's budget. That is the shard's budget for batches in flight, divided by the number of
+nodes, because a node also keeps what the leaders on other nodes have read. It is at least 4 MiB, which is what one batch may read, and the last batch may pass it.
+Reads of up to 4 KiB have a reserve on top. The partition counts what its intents have read, so a new leader counts those that it inherits.
+
+A participant that has no room says so, and logs nothing. The coordinator waits for the other votes before it tries again. Otherwise a batch that reads far too much
+would fill the budget by itself in each attempt, and never get its abort.
+
+At home, the values count as part of the batch, against the budget for batches in flight.
+
+## The tests
+
+The simulator's `large_reads.rs` has them. `participants_share_a_budget` replaces a test in the commit crate, whose leaders had no node to share.
+
+## The cost
+
+Intents whose home is down keep their room. If they fill a shard's budget, batches that read over 4 KiB on a participant of that shard are refused as contended until that home is back.
+A home decodes its part of a batch that reads once more.

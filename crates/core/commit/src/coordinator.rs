@@ -27,7 +27,7 @@ const BYTES_MAX: usize = 32 << 20;
 /// together, and their successors must not then be taken for sound ones.
 const OVERDUE_MEMORY: Duration = Duration::from_secs(1);
 /// The largest batch. Its entry must fit in one message between nodes, with room to spare.
-const BATCH_BYTES_MAX: usize = 28 << 20;
+pub(crate) const BATCH_BYTES_MAX: usize = 28 << 20;
 /// The most callers that may wait for one batch, each with its own copy.
 const CALLERS_MAX: usize = 16;
 pub(crate) const BUSY: Response =
@@ -282,6 +282,14 @@ impl<C> Coordinator<C> {
             let before = batch.read_bytes;
             let next = batch.on_vote(from, vote, room, cx);
             self.bytes += batch.read_bytes - before;
+            self.take_step(attempt.sequence, next, cx);
+        }
+    }
+
+    pub fn on_no_room(&mut self, attempt: Attempt, from: PartitionId, cx: &mut TxnContext<C>) {
+        self.overdue_partitions.remove(&from);
+        if let Some(batch) = self.batch_mut(attempt) {
+            let next = batch.on_no_room(from, cx);
             self.take_step(attempt.sequence, next, cx);
         }
     }

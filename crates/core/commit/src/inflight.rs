@@ -53,7 +53,8 @@ pub(crate) struct InflightBatch<C> {
     pub read_bytes: usize,
     pub priority: Priority,
     stage: Stage,
-    /// This attempt's votes, in the order of `plan.away`.
+    /// This attempt's votes, in the order of `plan.away`. A conflict stands for a participant that
+    /// had no room for its reads.
     votes: SmallVec<[Option<Vote>; 2]>,
     /// An earlier attempt may have committed, so the caller must not be told "not attempted".
     pub is_in_doubt: bool,
@@ -200,12 +201,7 @@ impl<C> InflightBatch<C> {
         room: usize,
         cx: &mut TxnContext<C>,
     ) -> NextStep {
-        let vote_timeout = self.vote_timeout();
-        let Stage::Voting { until, .. } = &mut self.stage else { return NextStep::Continue };
-        let index = self.plan.away.binary_search_by_key(&from, |away| away.partition);
-        let Some(index) = index.ok().filter(|&at| self.votes[at].is_none()) else {
-            return NextStep::Continue;
-        };
+        let Some(index) = self.awaited_vote(from) else { return NextStep::Continue };
         if let Vote::Yes { position, ref results } = vote {
             let read = results.read_bytes();
             if self.read_bytes + read > self.plan.read_bytes_max {
@@ -227,17 +223,60 @@ impl<C> InflightBatch<C> {
             Vote::Duplicate(duplicate) => return self.on_duplicate(duplicate, cx),
             Vote::Yes { .. } | Vote::No { .. } => *slot = Some(vote),
         }
+        self.count_votes(cx)
+    }
+
+    /// Handles a participant that had no room for what it would read. That ends the attempt only
+    /// once the others have voted, since they may show that the batch reads too much ever to commit.
+    pub fn on_no_room(&mut self, from: PartitionId, cx: &mut TxnContext<C>) -> NextStep {
+        let Some(index) = self.awaited_vote(from) else { return NextStep::Continue };
+        self.votes[index] = Some(Vote::Conflict);
+        self.count_votes(cx)
+    }
+
+    /// The participant's place in `votes`, if its vote is still wanted.
+    fn awaited_vote(&self, from: PartitionId) -> Option<usize> {
+        let Stage::Voting { .. } = self.stage else { return None };
+        let index = self.plan.away.binary_search_by_key(&from, |away| away.partition);
+        index.ok().filter(|&at| self.votes[at].is_none())
+    }
+
+    /// Settles the votes of the participants that had no room. Returns false if the attempt cannot
+    /// be decided without them.
+    fn settle_missing_reads(&mut self) -> bool {
+        let reason = AbortReason::ReadsTooLarge;
+        let is_too_large = (self.votes.iter().flatten())
+            .any(|vote| matches!(vote, Vote::No { reason: it, .. } if *it == reason));
+        for (away, vote) in self.plan.away.iter().zip(&mut self.votes) {
+            if matches!(vote, Some(Vote::Conflict)) {
+                // Rule 5: the abort must be stored under the request ID.
+                if !is_too_large || away.has_id {
+                    return false;
+                }
+                *vote = Some(Vote::No { position: None, reason: reason.clone() });
+            }
+        }
+        true
+    }
+
+    fn count_votes(&mut self, cx: &mut TxnContext<C>) -> NextStep {
         // Rule 4: even after a No, wait for the other votes. The partition of the request ID may
         // yet report a duplicate, which takes precedence.
         if self.votes.iter().all(Option::is_some) {
             self.suspect = None;
+            if !self.settle_missing_reads() {
+                return self.on_conflict(cx);
+            }
             if self.attempt.is_remote() {
                 self.stage = Stage::Sent { until: cx.now + DECIDE_TIMEOUT };
                 return NextStep::Send(self.build_decide().into());
             }
             self.propose(cx);
         } else if self.suspect.take().is_some() {
-            *until = cx.now + vote_timeout;
+            let vote_timeout = self.vote_timeout();
+            if let Stage::Voting { until, .. } = &mut self.stage {
+                *until = cx.now + vote_timeout;
+            }
             self.send_prepares(false, cx);
         }
         NextStep::Continue

@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kore_model::{Instant, NodeId, PartitionId, Term, Timestamp};
-use kore_partition::{ApplyOutput, ApplyPosition, Attempt, DecideResult, Decision, Vote, rare};
+use kore_partition::{
+    ApplyOutput, ApplyPosition, Attempt, DecideResult, Decision, Partition, Vote, rare,
+};
 
 use crate::coordinator::{Coordinator, Submission};
 use crate::gate::DecideGate;
 use crate::participant::ParticipantRole;
 use crate::resolver::Resolver;
-use crate::{BatchPlan, Message, TxnContext};
+use crate::{BatchPlan, Message, ReadBudget, TxnContext};
 
 /// What a partition's leader does for the commit protocol during one term. `C` identifies a caller.
 #[derive(Clone, Debug, Hash)]
@@ -62,6 +64,11 @@ impl<C> TxnLeader<C> {
         self.coordinator.bytes()
     }
 
+    /// The size of the values that it has read as a participant, or is about to.
+    pub fn read_bytes(&self, partition: &Partition) -> usize {
+        self.participant.read_bytes(partition)
+    }
+
     /// Whether the batch needs a partition whose votes are overdue.
     pub fn would_be_stuck(&self, plan: &BatchPlan) -> bool {
         self.coordinator.overdue_participant(plan).is_some()
@@ -84,10 +91,16 @@ impl<C> TxnLeader<C> {
     }
 
     /// Handles a message from the leader of `from`.
-    pub fn receive(&mut self, from: PartitionId, message: Message, cx: &mut TxnContext<C>) {
+    pub fn receive(
+        &mut self,
+        from: PartitionId,
+        message: Message,
+        reads: &mut ReadBudget,
+        cx: &mut TxnContext<C>,
+    ) {
         match message {
             Message::Prepare { attempt, priority, sub_batch } => {
-                self.participant.prepare(attempt, priority, sub_batch, cx);
+                self.participant.prepare(attempt, priority, sub_batch, reads, cx);
             }
             // This vote is for an earlier leader's attempt. That leader's abort may have overtaken
             // its Prepare, which would leave the intent until the participant's next Inquire. So
@@ -97,9 +110,10 @@ impl<C> TxnLeader<C> {
                     && attempt.term < self.term
                     && !attempt.is_remote() =>
             {
-                self.receive(from, Message::Inquire { attempt, position }, cx);
+                self.receive(from, Message::Inquire { attempt, position }, reads, cx);
             }
             Message::Vote { attempt, vote } => self.coordinator.on_vote(attempt, from, vote, cx),
+            Message::NoRoom { attempt } => self.coordinator.on_no_room(attempt, from, cx),
             Message::Resolve { attempt, position, decision } => {
                 self.participant.resolve(from, attempt, position, decision, cx);
             }

@@ -30,9 +30,11 @@ mod leader;
 mod message;
 mod participant;
 mod plan;
+mod read_budget;
 mod resolver;
 mod session;
 
 pub use leader::TxnLeader;
 pub use message::{Message, TxnAction, TxnContext};
 pub use plan::BatchPlan;
+pub use read_budget::ReadBudget;

@@ -40,6 +40,9 @@ pub enum Message {
     /// Asks for a request ID's outcome, without logging anything. The answer is a Vote: a duplicate
     /// if there is an outcome, and otherwise a conflict.
     LookUp { attempt: Attempt, id: RequestIdPart },
+    /// The answer to a Prepare that was not logged, because the participant had no room for the
+    /// values that it would read.
+    NoRoom { attempt: Attempt },
 }
 
 /// Something that a leader asks its node to do. `C` identifies a caller.

@@ -10,11 +10,12 @@ use std::time::Duration;
 use hashbrown::{HashMap, HashSet};
 use kore_model::{Instant, PartitionId};
 use kore_partition::{
-    Ack, ApplyPosition, Attempt, Decision, PartitionCommand, Priority, RequestIdPart, SubBatch,
-    Unordered, Vote, rare,
+    Ack, ApplyPosition, Attempt, Decision, Partition, PartitionCommand, Priority, RequestIdPart,
+    SubBatch, Unordered, Vote, rare,
 };
 
-use crate::{Message, TxnAction, TxnContext};
+use crate::read_budget::UNCOUNTED_BYTES;
+use crate::{Message, ReadBudget, TxnAction, TxnContext};
 
 /// Intents are checked this often, and home is asked about each one that is seen twice. Nearly all
 /// are resolved within a few milliseconds, with no Inquire.
@@ -29,11 +30,6 @@ const ROTATION_PERIODS: u64 = 5;
 /// With this many conflicts in an inquiry period, a Prepare that would lose one is answered without
 /// being logged. Such a vote promises nothing. With fewer, the log usefully paces the retries.
 const CROWDED_CONFLICTS: u32 = 256;
-/// Every replica keeps what an intent has read, and home cannot know that size in advance. So the
-/// intents that read over `SMALL_READ_BYTES` each may have only `READ_BYTES_MAX` together. A further
-/// one is answered as a conflict, and tries again.
-const SMALL_READ_BYTES: usize = 4 << 10;
-const READ_BYTES_MAX: usize = 8 << 20;
 
 /// The participant's role in two-phase commit.
 #[derive(Clone, Debug, Hash)]
@@ -43,8 +39,9 @@ pub(crate) struct ParticipantRole {
     preparing: Unordered<HashSet<Attempt>>,
     /// The same for Resolves, each with the partition that sent it and awaits the acknowledgement.
     resolving: Unordered<HashMap<Attempt, PartitionId>>,
-    /// The attempts that read much, and how much. Some may have ended.
-    large_reads: Vec<(Attempt, usize)>,
+    /// What the attempts that have yet to vote are expected to read, and the sum of that.
+    expected_reads: Unordered<HashMap<Attempt, usize>>,
+    expected_bytes: usize,
     next_inquiry: Instant,
     /// The partition's positions at the last few checks, latest first. They tell an intent's age.
     past_positions: [ApplyPosition; REMOTE_INQUIRY_PERIODS],
@@ -59,7 +56,8 @@ impl ParticipantRole {
         Self {
             preparing: Unordered::default(),
             resolving: Unordered::default(),
-            large_reads: Vec::new(),
+            expected_reads: Unordered::default(),
+            expected_bytes: 0,
             next_inquiry: cx.now,
             past_positions: [cx.partition.position(); REMOTE_INQUIRY_PERIODS],
             rotation: 0,
@@ -72,6 +70,7 @@ impl ParticipantRole {
         attempt: Attempt,
         priority: Priority,
         sub_batch: SubBatch,
+        reads: &mut ReadBudget,
         cx: &mut TxnContext<C>,
     ) {
         if let Some(vote) = cx.partition.pending_vote(attempt) {
@@ -84,8 +83,15 @@ impl ParticipantRole {
                 rare!("a doomed Prepare was not logged");
                 return self.on_prepared(attempt, Some(Vote::Conflict), cx);
             }
-            if !self.admit_reads(attempt, &sub_batch, cx) {
-                return self.on_prepared(attempt, Some(Vote::Conflict), cx);
+            let bytes = cx.partition.bytes_to_read(&sub_batch);
+            if bytes > UNCOUNTED_BYTES {
+                if !reads.take(bytes, self.read_bytes(cx.partition)) {
+                    self.preparing.remove(&attempt);
+                    return cx.send(attempt.coordinator(), Message::NoRoom { attempt });
+                }
+                self.forget_reads(attempt);
+                self.expected_reads.insert(attempt, bytes);
+                self.expected_bytes += bytes;
             }
             cx.propose(PartitionCommand::Prepare { attempt, priority, sub_batch });
         }
@@ -100,21 +106,12 @@ impl ParticipantRole {
         }
     }
 
-    fn admit_reads<C>(
-        &mut self,
-        attempt: Attempt,
-        sub_batch: &SubBatch,
-        cx: &TxnContext<C>,
-    ) -> bool {
-        let bytes = cx.partition.bytes_to_read(sub_batch);
-        if bytes <= SMALL_READ_BYTES {
-            return true;
-        }
-        let is_live = |it| self.preparing.contains(&it) || cx.partition.has_intent(it);
-        self.large_reads.retain(|&(other, _)| other != attempt && is_live(other));
-        let has_room = self.large_reads.iter().map(|it| it.1).sum::<usize>() < READ_BYTES_MAX;
-        self.large_reads.extend(has_room.then_some((attempt, bytes)));
-        has_room
+    pub fn read_bytes(&self, partition: &Partition) -> usize {
+        self.expected_bytes + partition.intents_read_bytes()
+    }
+
+    fn forget_reads(&mut self, attempt: Attempt) {
+        self.expected_bytes -= self.expected_reads.remove(&attempt).unwrap_or(0);
     }
 
     pub fn on_prepared<C>(&mut self, attempt: Attempt, vote: Option<Vote>, cx: &mut TxnContext<C>) {
@@ -131,6 +128,7 @@ impl ParticipantRole {
             self.inquire(|other| other.home == attempt.home && is_superseded(other), cx);
         }
         if let Some(vote) = vote {
+            self.forget_reads(attempt);
             cx.send(attempt.coordinator(), Message::Vote { attempt, vote });
         }
     }
@@ -153,6 +151,9 @@ impl ParticipantRole {
 
     pub fn on_resolved<C>(&mut self, attempt: Attempt, ack: Option<Ack>, cx: &mut TxnContext<C>) {
         let sender = self.resolving.remove(&attempt);
+        if !self.preparing.contains(&attempt) {
+            self.forget_reads(attempt);
+        }
         if let Some(ack) = ack {
             cx.send(sender.unwrap_or(attempt.home), Message::Ack { attempt, ack });
         }

@@ -13,16 +13,18 @@ use kore_model::{
     PRODUCERS, PartitionCommit, PartitionId, RequestId, StreamInfo, limits,
 };
 use kore_partition::{
-    AddLocking, BatchPart, ChangeRef, IdLifetime, KeyRef, RequestIdPart, RowKey, SubBatch,
-    SubBatchHeader,
+    AddLocking, BatchPart, ChangeRef, IdLifetime, KeyRef, Partition, RequestIdPart, RowKey,
+    SubBatch, SubBatchHeader,
 };
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::coordinator::BATCH_BYTES_MAX;
+
 /// What even an empty part or header counts for in admission control. A part is expensive because
 /// its lock takes longer to acquire and release for each other batch that shares it. So only a few
 /// wide batches may run at once.
-const PART_BYTES: usize = 256;
+pub(crate) const PART_BYTES: usize = 256;
 const HEADER_BYTES: usize = 64;
 /// Enough to encode a typical part or sub-batch header, not counting keys and values.
 const FRAMING_BYTES: usize = 32;
@@ -287,6 +289,16 @@ impl BatchPlan {
     /// What it counts for in admission control.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Also counts the values that it would now read at its home, whose state this is.
+    pub fn count_own_reads(&mut self, home: &Partition) {
+        // A group's coordinator has limits of its own.
+        if self.has_reads && self.read_bytes_max <= limits::READ_BYTES {
+            let bytes = home.bytes_to_read(&self.sub_batch(&self.own));
+            // This may not make a valid batch too large to run.
+            self.bytes += bytes.min(BATCH_BYTES_MAX.saturating_sub(self.bytes));
+        }
     }
 
     pub fn home(&self) -> PartitionId {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_commit::BatchPlan;
+use kore_commit::{BatchPlan, ReadBudget};
 use kore_control::{ClusterMap, GroupId, Placement};
 use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Resource, Response, Timestamp};
 use kore_partition::TimeBounds;
@@ -76,6 +76,7 @@ pub(crate) struct WorkerState {
     pub wal: WorkerWal,
     pub rng: ChaCha8Rng,
     pub scan_budget: ScanBudget,
+    pub read_budget: ReadBudget,
 }
 
 /// What a worker's functions need besides their own state: the time, the worker's view of the
@@ -125,6 +126,7 @@ impl WorkerState {
             wal: WorkerWal::default(),
             rng,
             scan_budget: ScanBudget::default(),
+            read_budget: ReadBudget::new(0, 0),
         }
     }
 

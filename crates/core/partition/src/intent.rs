@@ -30,6 +30,8 @@ pub(crate) struct Intents {
     /// The intents that are [`IntentState::Queued`]. There are nearly always none, and then
     /// releasing a lock has nobody to wake.
     queued: BTreeSet<Attempt>,
+    /// The size of the values that they have read.
+    read_bytes: usize,
 }
 
 /// One attempt's sub-batch on this partition, from its Prepare until its Resolve.
@@ -68,6 +70,15 @@ pub(crate) enum WaitDie {
     Die,
 }
 
+impl Intent {
+    fn read_bytes(&self) -> usize {
+        match &self.state {
+            IntentState::Voted(Vote::Yes { results, .. }) => results.read_bytes(),
+            _ => 0,
+        }
+    }
+}
+
 impl Intents {
     pub fn get(&self, attempt: Attempt) -> Option<&Intent> {
         self.all.get(&attempt)
@@ -77,13 +88,14 @@ impl Intents {
         if matches!(intent.state, IntentState::Queued) {
             self.queued.insert(attempt);
         }
+        self.read_bytes += intent.read_bytes();
         let old = self.all.insert(attempt, intent);
         assert!(old.is_none(), "{attempt} has one intent here at a time");
     }
 
     pub fn take(&mut self, attempt: Attempt) -> Option<Intent> {
         self.queued.remove(&attempt);
-        self.all.remove(&attempt)
+        self.all.remove(&attempt).inspect(|intent| self.read_bytes -= intent.read_bytes())
     }
 }
 
@@ -125,6 +137,11 @@ impl Partition {
         blockers.any(|blocker| self.intents.all[&blocker].priority < priority && stays(blocker))
             // Rule 4: a retry is told its outcome, whatever is locked.
             && sub_batch.id.is_none_or(|id| self.duplicate(&id).is_none())
+    }
+
+    /// The size of the values that the intents have read, and keep.
+    pub fn intents_read_bytes(&self) -> usize {
+        self.intents.read_bytes
     }
 
     /// The size of the values that the sub-batch would read now, and that its intent would keep.

@@ -142,18 +142,6 @@ fn strand(cluster: &mut Cluster, batch: &Batch, away: PartitionId) -> usize {
     intents
 }
 
-/// One node may have a replica of them all.
-#[test]
-#[should_panic(expected = "known issue 182")]
-fn several_participants_together_keep_no_more_of_what_was_read_than_one() {
-    let mut cluster = Cluster::new();
-    let intents = [1, 2, 3].map(PartitionId).map(|away| {
-        let reads = large_reads(&mut cluster, away);
-        strand(&mut cluster, &reads, away)
-    });
-    assert!(intents.iter().sum::<usize>() <= 3, "known issue 182: {intents:?} hold 4 MB each");
-}
-
 #[test]
 fn a_retry_is_told_its_outcome_though_the_participant_has_no_room_for_its_reads() {
     let (mut cluster, away) = (Cluster::new(), PartitionId(1));

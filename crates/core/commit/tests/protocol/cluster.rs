@@ -89,7 +89,10 @@ impl Cluster {
     }
 
     pub fn deliver(&mut self, leader_id: LeaderId, envelope: Envelope) {
-        self.act(leader_id, |leader, cx| leader.receive(envelope.from, envelope.message, cx));
+        let reads = &mut kore_commit::ReadBudget::new(0, 0);
+        self.act(leader_id, |leader, cx| {
+            leader.receive(envelope.from, envelope.message, reads, cx)
+        });
     }
 
     pub fn tick(&mut self, leader_id: LeaderId) {

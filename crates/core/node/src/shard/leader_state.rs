@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kore_commit::{BatchPlan, Message, TxnAction, TxnContext, TxnLeader};
+use kore_commit::{BatchPlan, Message, ReadBudget, TxnAction, TxnContext, TxnLeader};
 use kore_control::{ClusterMap, ClusterVersion, GroupId};
 use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Response, Term};
 use kore_partition::{
@@ -137,6 +137,10 @@ impl LeaderState {
         self.txn_leader.bytes_in_flight()
     }
 
+    pub fn read_bytes(&self, partition: &Partition) -> usize {
+        self.txn_leader.read_bytes(partition)
+    }
+
     pub fn would_be_stuck(&self, plan: &BatchPlan) -> bool {
         self.txn_leader.would_be_stuck(plan)
     }
@@ -156,6 +160,7 @@ impl LeaderState {
         &mut self,
         from: PartitionId,
         message: Message,
+        reads: &mut ReadBudget,
         partition: &Partition,
         now: Instant,
     ) {
@@ -165,7 +170,7 @@ impl LeaderState {
             self.vote_window.on_vote(wait, self.txn_leader.batches_in_flight(), now);
         }
         let txn_cx = &mut TxnContext { now, partition, actions: &mut self.actions };
-        self.txn_leader.receive(from, message, txn_cx);
+        self.txn_leader.receive(from, message, reads, txn_cx);
     }
 
     /// Tells two-phase commit the result of an applied command.

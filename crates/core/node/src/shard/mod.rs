@@ -40,6 +40,7 @@ mod vote_window;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use kore_commit::ReadBudget;
 use kore_control::GroupId;
 use kore_model::{CutResponse, LogIndex, NodeId, NotAttempted, PartitionId, Response, Term};
 use kore_partition::{CheckpointLoader, Partition, rare};
@@ -340,16 +341,19 @@ impl Shard {
 
     /// Starts a job that has left the admission queue, or has skipped it.
     fn start(&mut self, id: PartitionId, request: QueuedRequest, cx: &mut Context) {
-        let QueuedRequest { caller, body, deadline } = request;
+        let QueuedRequest { caller, mut body, deadline } = request;
         if let PartitionSlot::Elsewhere(to) = self.replicas.slot(id) {
             let job = Job { group: id.into(), body, is_from_coordinator: false };
             return cx.forward(to, Input::Job { caller, job, deadline });
         }
         let budget = cx.state.config.queued_bytes;
-        if let (JobBody::Batch(plan), Some(replica)) = (&body, self.replicas.get(id))
-            && !self.in_flight.admit(replica, plan, &self.replicas, budget)
-        {
-            return cx.refuse(caller, leader_state::BUSY);
+        if let (JobBody::Batch(plan), Some(replica)) = (&mut body, self.replicas.get(id)) {
+            if replica.raft.is_leader() {
+                plan.count_own_reads(&replica.applier.partition);
+            }
+            if !self.in_flight.admit(replica, plan, &self.replicas, budget) {
+                return cx.refuse(caller, leader_state::BUSY);
+            }
         }
         let Some(replica) = self.replicas.mark_ready(id) else {
             let leader = self.routes.choose(id, false, cx).filter(|leader| *leader != cx.id());
@@ -361,6 +365,9 @@ impl Shard {
     fn receive(&mut self, from: NodeId, Envelope { group, body }: Envelope, cx: &mut Context) {
         if let PeerMessage::Txn(txn) = &body {
             self.routes.confirm(txn, from, cx);
+            if cx.state.read_budget.is_full() {
+                self.count_reads(cx);
+            }
         }
         if let (PeerMessage::Elected { term }, Some(partition)) = (&body, group.partition())
             && !cx.holds(group)
@@ -457,6 +464,7 @@ impl Shard {
 
     fn tick(&mut self, cx: &mut Context) {
         self.admission.tick(cx);
+        self.count_reads(cx);
         self.in_flight.tick(&mut self.replicas, cx.state.config.queued_bytes, cx.now.instant);
         if self.maintenance_timer.is_due(cx.now.instant, RAFT_TICK) {
             self.run_maintenance(cx);
@@ -475,6 +483,14 @@ impl Shard {
             }
             replica.tick(cx) || is_due
         });
+    }
+
+    /// Brings the budget for reads up to date. A node also keeps what the leaders on other nodes
+    /// have read, so each has only its share.
+    fn count_reads(&self, cx: &mut Context) {
+        let limit = cx.state.config.queued_bytes / cx.state.map.ring.len().max(1);
+        let used = self.replicas.iter().map(PartitionReplica::read_bytes).sum();
+        cx.state.read_budget = ReadBudget::new(limit, used);
     }
 
     /// Divides the log cache among the replicas, starts the checkpoints and snapshot transfers that

@@ -128,6 +128,11 @@ impl PartitionReplica {
         self.leader_state.as_ref().map(|leader_state| leader_state.bytes_in_flight())
     }
 
+    /// The size of the values that this replica has read as the leader of a participant.
+    pub fn read_bytes(&self) -> usize {
+        self.leader_state.as_ref().map_or(0, |it| it.read_bytes(&self.applier.partition))
+    }
+
     /// Whether we lead, and the batch needs a partition whose votes are overdue.
     pub fn would_be_stuck(&self, plan: &BatchPlan) -> bool {
         self.leader_state.as_ref().is_some_and(|it| it.would_be_stuck(plan))
@@ -174,7 +179,8 @@ impl PartitionReplica {
                 leader_state.submit(caller, body, deadline, &self.applier.partition, cx);
             }
             (LeaderInput::Txn(txn), Some(leader_state), _) => {
-                leader_state.receive(txn.from, txn.message, &self.applier.partition, now);
+                let reads = &mut cx.state.read_budget;
+                leader_state.receive(txn.from, txn.message, reads, &self.applier.partition, now);
             }
             (LeaderInput::Job { caller, .. }, ..)
                 if !self.raft.is_leader() && !self.raft.is_candidate() =>

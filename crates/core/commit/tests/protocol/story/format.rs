@@ -33,6 +33,7 @@ impl fmt::Display for Envelope {
             }
             Message::Decided { attempt, .. } => ("result", attempt),
             Message::LookUp { attempt, .. } => ("look up", attempt),
+            Message::NoRoom { attempt } => ("no room", attempt),
             Message::Reopen { attempt } => ("reopen", attempt),
             Message::Open { .. } => return f.write_str("open session"),
             Message::Opened { .. } => return f.write_str("session opened"),

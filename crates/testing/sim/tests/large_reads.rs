@@ -1,0 +1,82 @@
+//! However many partitions a client reads on, the values that a node keeps for it are bounded.
+
+use std::time::Duration;
+
+use kore_model::{
+    AbortReason, Batch, Key, NotAttempted, PartitionId, Request, RequestId, Response, limits,
+};
+use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
+
+const PARTITIONS: u32 = 48;
+/// The most that the simulator gives a node.
+const SHARDS_MAX: u64 = 3;
+const NODES: u64 = 3;
+
+/// Each batch reads 4 MB on one participant. Home's log is stuck, so the intents stay.
+#[test]
+fn participants_share_a_budget() -> Judgement {
+    let mut world = cluster(limits::VALUE_BYTES - 1000)?;
+    world.cluster.network.intercept(|packet| match packet.envelope.group().partition() {
+        Some(PartitionId(0)) => kore_sim::Delivery::Drop,
+        _ => kore_sim::Delivery::Pass,
+    });
+    for away in 1..PARTITIONS {
+        let operation = world.history.begin(reads(&world, [away; 4]));
+        world.send_copy(HostId(0), operation, CALL_TIMEOUT);
+    }
+    world.run_for(Duration::from_millis(200))?;
+    let intents: u64 = world.cluster.status(HostId(1)).iter().map(|it| it.intents).sum();
+    assert!((1..=2 * SHARDS_MAX * NODES).contains(&intents), "{intents} intents hold 4 MB each");
+    Ok(())
+}
+
+#[test]
+fn a_home_counts_what_its_batches_will_read_there() -> Judgement {
+    let mut world = cluster(limits::VALUE_BYTES - 1000)?;
+    let operations = [(); 100].map(|()| world.history.begin(reads(&world, [0; 4])));
+    operations.iter().for_each(|&it| world.send_copy(HostId(0), it, CALL_TIMEOUT));
+    world.run_for(Duration::from_millis(200))?;
+    let is_busy = |it| matches!(it, Some(&Response::NotAttempted(NotAttempted::Busy { .. })));
+    let ran = operations.iter().filter(|&&it| !is_busy(world.history.last_answer(it))).count();
+    assert!((1..50).contains(&ran), "{ran} batches read 4 MB each");
+    Ok(())
+}
+
+/// Neither waits for the room that it has taken itself.
+#[test]
+fn a_batch_at_the_limit_commits_and_one_far_beyond_it_is_aborted() -> Judgement {
+    let mut world = cluster(limits::VALUE_BYTES)?;
+    let response = world.call(reads(&world, [3, 6, 9, 12]), CALL_TIMEOUT)?;
+    assert!(matches!(response, Response::Final(Ok(_))));
+    let response = world.call(reads(&world, 1..PARTITIONS), CALL_TIMEOUT)?;
+    assert_eq!(response, Response::Final(Err(AbortReason::ReadsTooLarge)));
+    world.expect("the intents are gone", |world| {
+        world.cluster.status(HostId(1)).iter().all(|it| it.intents == 0)
+    })
+}
+
+/// A cluster with a value of this size on each partition.
+fn cluster(bytes: usize) -> Judgement<World> {
+    let shape = Shape { queued_bytes: 2 << 20, ..Shape::plain(NODES as _, PARTITIONS) };
+    let (mut world, value) = (World::new(shape, 0)?, bytes::Bytes::from(vec![7; bytes]));
+    world.run_for(Duration::from_secs(3))?;
+    for partition in 0..PARTITIONS {
+        let key = key(&world, partition);
+        let id = RequestId::chosen(key.bytes.clone(), FOR_EVER);
+        world
+            .call(Request::Batch(Batch::new().put(key, value.clone()).with_id(id)), CALL_TIMEOUT)?;
+    }
+    Ok(world)
+}
+
+fn key(world: &World, partition: u32) -> Key {
+    let map = world.cluster.map();
+    let on = |name: &String| map.catalog.partition_of_key(name.as_bytes()).0 == partition;
+    Key::new(TABLE, (0..).map(|n| format!("large/{n}")).find(on).expect("some key is there"))
+}
+
+/// A batch whose home is partition 0, and that reads the value on each of these partitions.
+fn reads(world: &World, partitions: impl IntoIterator<Item = u32>) -> Request {
+    let batch = partitions.into_iter().map(|it| key(world, it)).fold(Batch::new(), Batch::read);
+    Request::Batch(Batch { home: Some(PartitionId(0)), ..batch })
+}
