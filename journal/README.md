@@ -278,7 +278,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-146-old-copy-that-was-starting-over](bug-146-old-copy-that-was-starting-over.md) | A group went on although two of its disks were known to be old. | Such a replica counts as lost. | Fixed. |
 | [bug-151-escrow-convoy](bug-151-escrow-convoy.md) | Escrow adds near their floor all fell back to exclusive locks, and ran out of time. | They lock exclusively in one attempt of eight. | Fixed. |
 | [bug-153-copy-delayed-past-its-id](bug-153-copy-delayed-past-its-id.md) | A copy that is delayed past its chosen ID's time is applied again. | It needs a date in the request. | Open. |
-| [bug-154-chosen-ids-cannot-be-deleted](bug-154-chosen-ids-cannot-be-deleted.md) | Outcomes under chosen IDs can hold a cluster at its memory limit. | It needs a command and a new format. | Open. |
+| [bug-154-chosen-ids-cannot-be-deleted](bug-154-chosen-ids-cannot-be-deleted.md) | Outcomes under chosen IDs could hold a cluster at its memory limit. | `kore cluster forget`. | Fixed. |
 | [bug-155-forwards-fill-the-pool](bug-155-forwards-fill-the-pool.md) | Forwards to many dead partitions crowd out others until their deadlines. | They would have to be ended early. | Open. |
 | [bug-160-woken-leader](bug-160-woken-leader.md) | A leader that woke from a pause used its old time for about 0.3 s. | A follower checks the time before it is used. | Fixed. |
 | [bug-161-lifetimes-that-grow](bug-161-lifetimes-that-grow.md) | A leap of cluster time can prolong a lifetime that began before it. | A row would have to say when its lifetime began. | Open. |

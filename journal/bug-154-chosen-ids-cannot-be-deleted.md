@@ -1,12 +1,28 @@
-# Nobody can free the memory that chosen IDs hold
+# Nobody could free the memory that chosen IDs hold
 
-**This is open. It is what remains of [bug 92](bug-092-outcomes-past-the-limit.md).**
+**`kore cluster forget` frees the values in the outcomes of long-lived chosen IDs, or gives up the IDs themselves. No node does either by itself.**
 
-A user can store outcomes under chosen IDs that are kept for years, each with up to 64 KiB of values that it has read, until a node is near its memory limit. No node
-dies, and nothing is lost. But writes are refused from then on, and root cannot undo it: neither dropping the table nor removing the user frees them. Only a larger limit
-or more nodes help.
+## How it showed
 
-An outcome is a promise that a retry is not applied twice, so no node may drop one by itself. It needs a command by which an operator gives up a user's IDs. A partition
-keeps only each ID's digest, and not its user, so that needs a new format. That has not been built.
+A user could store outcomes under chosen IDs that are kept for years, each with 64 KiB of values that it had read, until a node was near its memory limit. Since
+[bug 92](bug-092-outcomes-past-the-limit.md) no node died of that. But writes were refused from then on, and neither dropping the table nor removing the user freed anything.
 
-The test is `dropping_a_table_frees_the_values_that_outcomes_keep_of_it`.
+## The fix
+
+`forget values` keeps the fact that a batch committed, with its versions and offsets, so no retry is applied twice. The receipt then has no reads at all, which cannot be mistaken for
+absent keys. `forget ids` is for very many small outcomes. It keeps each ID until three minutes after it was stored, since a library may be resending the batch until then.
+
+An operator picks the IDs by the time that they have left. A partition keeps only an ID's digest, so it cannot pick by user. Nor does dropping a table free the values that were read
+from it: a retry would get another receipt, though nobody had agreed to that.
+
+The order is a batch on a built-in table, one for each partition. So it is applied once, at the same place in every replica's log, and near the limit it passes as a delete does.
+It needs `admin:cluster` and cluster version 3, and is audited.
+
+## The tests
+
+`root_frees_a_node_that_outcomes_have_filled` on a real node, and the two tests that begin with `an_operator` in the simulator's `chosen_ids.rs`. They replace a test that expected a
+table's drop to free the values.
+
+## The cost
+
+A shard does nothing else while one of its partitions rewrites those IDs, and the next checkpoint writes them again.

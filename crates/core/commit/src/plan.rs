@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use kore_model::forgetting::FORGETTING;
 use kore_model::start_offsets::START_OFFSETS;
 use kore_model::{
     Batch, Catalog, Condition, Expect, GroupTable, Invalid, Key, Mutation, Name, NotAttempted,
@@ -390,10 +391,10 @@ impl OffsetCommitParts {
 fn is_cleanup(batch: &Batch) -> bool {
     let returns_value =
         |it: &Condition| matches!(it, Condition::Key { expect: Expect::Absent, .. });
-    let deletes = batch
-        .writes
-        .iter()
-        .any(|write| write.mutation == Mutation::Delete || write.key.table == START_OFFSETS);
+    let deletes = batch.writes.iter().any(|write| {
+        write.mutation == Mutation::Delete
+            || [START_OFFSETS, FORGETTING].contains(&&*write.key.table)
+    });
     (deletes || !batch.offset_commits.is_empty())
         && matches!(batch.id, Some(RequestId::Generated(_)))
         && batch.reads.is_empty()

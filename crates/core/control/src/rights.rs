@@ -3,6 +3,7 @@
 use std::fmt;
 
 use derive_more::Display;
+use kore_model::forgetting::FORGETTING;
 use kore_model::{Batch, Condition, Invalid, Mutation, Name, Request, RequestId, limits};
 use serde::{Deserialize, Serialize};
 
@@ -109,7 +110,10 @@ impl<'a> Permission<'a> {
             }
         }
         for write in writes {
-            check(Self::table(Write, &write.key.table))?;
+            check(match write.key.table == FORGETTING {
+                true => Self::cluster(Right::Admin),
+                false => Self::table(Write, &write.key.table),
+            })?;
             match write.mutation {
                 Mutation::Put { .. } | Mutation::Delete => {}
                 // An add also reads: its receipt, or the reason for its abort, can reveal the

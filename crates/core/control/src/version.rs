@@ -44,6 +44,8 @@ impl ClusterVersion {
     pub const SAVED_TERMS: Self = Self(3);
     /// An event segment may have a salt.
     pub const SALTED_SEGMENTS: Self = Self(3);
+    /// A batch may order a partition to forget chosen IDs, or the values in their outcomes.
+    pub const FORGETTING: Self = Self(3);
     /// The highest version that this build can follow.
     pub const LATEST: Self = Self(3);
 }

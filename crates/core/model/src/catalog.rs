@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::forgetting::{FORGETTING, FORGETTING_ID};
 use crate::start_offsets::{START_OFFSETS, START_OFFSETS_ID};
 use crate::{
     Invalid, PartitionId, SkippedTime, StreamId, StreamPartition, TableId, Timestamp, limits,
@@ -116,6 +117,7 @@ impl Catalog {
         let built_in = || match name.as_str() {
             PRODUCERS => Some(PRODUCERS_ID),
             START_OFFSETS => Some(START_OFFSETS_ID),
+            FORGETTING => Some(FORGETTING_ID),
             _ => None,
         };
         let found = self.tables.get(name).copied().or_else(built_in);

@@ -8,6 +8,7 @@ mod catalog;
 pub mod changes;
 mod compaction;
 mod cut;
+pub mod forgetting;
 pub mod group;
 mod ids;
 pub mod limits;

@@ -2,6 +2,7 @@
 
 use kore_commit::BatchPlan;
 use kore_control::{ClusterMap, ClusterVersion, GroupId, MetadataProposal};
+use kore_model::forgetting::ForgetOrder;
 use kore_model::{
     Batch, CutRequest, Invalid, Mutation, Name, PartitionId, Request, Scan, StreamId, TableId,
     limits,
@@ -88,6 +89,9 @@ impl Job {
             Request::Batch(batch) => {
                 if batch.writes.iter().any(|write| matches!(write.mutation, Mutation::Escrow(_))) {
                     map.require(ClusterVersion::ESCROW, "an escrow add")?;
+                }
+                if ForgetOrder::of(request)?.is_some() {
+                    map.require(ClusterVersion::FORGETTING, "forgetting chosen IDs")?;
                 }
                 let can_share = map.cluster_version >= ClusterVersion::EXACT_ESCROW;
                 let escrow = if can_share { AddLocking::Shared } else { AddLocking::Exclusive };

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use derive_more::From;
+use kore_model::forgetting::{FORGETTING_ID, ForgetOrder};
 use kore_model::producer_offsets;
 use kore_model::start_offsets::START_OFFSETS_ID;
 use kore_model::{
@@ -164,6 +165,12 @@ impl Partition {
                     }
                     if key.table == START_OFFSETS_ID {
                         self.raise_start_offset(key, change, version, out);
+                    } else if key.table == FORGETTING_ID {
+                        if let ChangeRef::Put { value, .. } = change
+                            && let Some(order) = ForgetOrder::decode(value)
+                        {
+                            self.request_ids.forget(order, self.time_bounds.latest);
+                        }
                     } else {
                         self.write(key, change, version);
                     }

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use kore_model::forgetting::FORGETTING_ID;
 use kore_model::start_offsets::START_OFFSETS_ID;
 use kore_model::{
     Add, Collection, Event, Expect, Header, Mutation, Offset, StreamId, StreamPartition, TableId,
@@ -96,7 +97,7 @@ impl BatchPart<'_> {
     /// to delete events.
     pub fn adds(&self) -> bool {
         match self {
-            Self::Write(key, _) if key.table == START_OFFSETS_ID => false,
+            Self::Write(key, _) if [START_OFFSETS_ID, FORGETTING_ID].contains(&key.table) => false,
             Self::Event(..) | Self::Write(_, ChangeRef::Put { .. }) => true,
             _ => self.is_add(),
         }

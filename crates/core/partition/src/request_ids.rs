@@ -12,7 +12,8 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use std::time::Duration;
 
 use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
-use kore_model::{FinalOutcome, Timestamp};
+use kore_model::forgetting::{Forget, ForgetOrder};
+use kore_model::{AbortReason, FinalOutcome, FoundState, Timestamp, limits};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -97,6 +98,19 @@ impl StoredOutcome {
         self.fingerprint == id.fingerprint
             || self.fingerprint == RequestIdPart::CANCELLATION
             || id.is_cancellation()
+    }
+
+    /// Leaves out the values that the batch read, or that its failed condition found.
+    fn forget_values(&mut self) {
+        let mut outcome = postcard::from_bytes(&self.outcome).expect("we encoded it");
+        match &mut outcome {
+            FinalOutcome::Ok(receipt) => receipt.reads.clear(),
+            Err(AbortReason::ConditionFailed {
+                found: FoundState::Present { value, .. }, ..
+            }) => *value = None,
+            Err(_) => {}
+        }
+        self.outcome = pack(&outcome);
     }
 
     fn bytes(&self) -> usize {
@@ -200,7 +214,36 @@ impl RequestIds {
 
     /// Moves the time until which each chosen ID is kept.
     pub fn move_chosen(&mut self, millis: i64) {
-        let keys: BTreeSet<_> = self.chosen.values().copied().collect();
+        // A key must stay a multiple of the bucket's length, so it is rounded up.
+        let moved = |key: BucketKey| BucketKey::after(key.0.moved(millis).moved(-1));
+        self.rewrite_chosen(Timestamp(0), |key, _, _| (moved(key), Timestamp(0)));
+    }
+
+    /// Carries out an operator's order. An ID is still kept for as long as the call that stored it
+    /// may be resending its batch, since that caller could do nothing about it.
+    pub fn forget(&mut self, order: ForgetOrder, now: Timestamp) {
+        let after = BucketKey::after(now + order.kept_longer_than).0;
+        self.rewrite_chosen(after, |key, until, stored| match order.what {
+            Forget::Values => {
+                if stored.outcome.len() > INLINE_BYTES {
+                    stored.forget_values();
+                }
+                (key, until)
+            }
+            Forget::Ids => {
+                (key.min(BucketKey::after(until + limits::TIMEOUT + limits::COPY_DELAY)), until)
+            }
+        });
+    }
+
+    /// Stores anew each chosen ID whose bucket's key is later than `after`. `rewrite` gets that key
+    /// and the bucket's `until`, and returns the new ones.
+    fn rewrite_chosen(
+        &mut self,
+        after: Timestamp,
+        rewrite: impl Fn(BucketKey, Timestamp, &mut StoredOutcome) -> (BucketKey, Timestamp),
+    ) {
+        let keys: BTreeSet<_> = self.chosen.values().copied().filter(|it| it.0 > after).collect();
         let mut taken = Vec::new();
         for key in keys {
             let outcomes = self.buckets[&key].outcomes.iter();
@@ -208,12 +251,10 @@ impl RequestIds {
                 outcomes.map(|it| self.chosen.contains_key(&it.digest)).collect();
             taken.push((key, are_chosen, self.remove_with_tombstone(key)));
         }
-        for (key, are_chosen, bucket) in taken {
-            // A key must stay a multiple of the bucket's length, so it is rounded up.
-            let moved = BucketKey::after(key.0.moved(millis).moved(-1));
-            for (stored, is_chosen) in bucket.outcomes.into_iter().zip(are_chosen) {
+        for (key, are_chosen, TimeBucket { until, outcomes, .. }) in taken {
+            for (mut stored, is_chosen) in outcomes.into_iter().zip(are_chosen) {
                 let (key, until) =
-                    if is_chosen { (moved, Timestamp(0)) } else { (key, bucket.until) };
+                    if is_chosen { rewrite(key, until, &mut stored) } else { (key, until) };
                 self.insert(key, until, is_chosen, stored);
                 self.dirty.insert(key);
             }

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, MetadataChange, Permission, Right};
+use kore_model::forgetting::ForgetOrder;
 use kore_model::group::{GroupError, GroupResult};
 use kore_model::{Batch, GeneratedId, NotAttempted, Request, RequestId, Response};
 use kore_node::Job;
@@ -33,7 +34,17 @@ impl Api {
         let response = async {
             self.node.auth.authorize_request(principal, &request)?;
             self.node.auth.charge(principal, permit.cost.request_bytes())?;
-            self.respond(principal, &mut request, options, &mut generated_id, permit.cost).await
+            let order = ForgetOrder::of(&request)?;
+            let run =
+                self.respond(principal, &mut request, options, &mut generated_id, permit.cost);
+            let Some(order) = order else { return run.await };
+            let outcome = |response: &Result<_, _>| match response {
+                Ok(Response::Final(Ok(_)) | Response::Replayed(Ok(_))) => "done".into(),
+                Ok(Response::NotAttempted(why)) | Err(why) => format!("not attempted: {why}"),
+                _ => "unknown".into(),
+            };
+            let needed = Permission::cluster(Right::Admin);
+            Box::pin(self.node.auth.audited(principal, needed, order, run, outcome)).await?
         };
         let response = response
             .await

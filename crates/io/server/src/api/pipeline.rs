@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use kore_model::forgetting::ForgetOrder;
 use kore_model::group::GroupResult;
 use kore_model::{Instant, NotAttempted, Request, Response, UnknownOutcome};
 use kore_node::Job;
@@ -168,7 +169,8 @@ impl Api {
         cost: RequestCost,
         now: Instant,
     ) -> Result<Route, NotAttempted> {
-        if call.options.direct && !principal.may_reroute(&call.request) {
+        let is_audited = ForgetOrder::of(&call.request) != Ok(None);
+        if call.options.direct && !is_audited && !principal.may_reroute(&call.request) {
             self.node.auth.authorize_request(principal, &call.request)?;
             self.node.auth.charge(principal, cost.request_bytes())?;
             let given_id = principal.make_id_private(&mut call.request);

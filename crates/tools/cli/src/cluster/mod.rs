@@ -1,6 +1,7 @@
 //! `kore cluster`.
 
 mod clocks;
+mod forget;
 mod health;
 mod init;
 mod members;
@@ -72,6 +73,12 @@ pub enum Verb {
         #[arg(long)]
         yes: bool,
     },
+    /// Free the memory that chosen request IDs hold, before their time
+    #[command(after_help = format!(
+        "Warning: {}\n\nExample:\n  kore cluster forget values --kept-longer-than 30d --yes",
+        forget::WARNING
+    ))]
+    Forget(forget::Order),
     /// Declare that disks are not old copies, so that restarted nodes stop waiting for their peers
     #[command(after_help = format!(
         "Warning: {}\n\nExamples:\n  kore cluster trust-disk --all\n  \
@@ -125,6 +132,7 @@ impl Verb {
             Self::AcceptClocks { yes } => {
                 clocks::accept(yes, &connection.open().await?, output).await
             }
+            Self::Forget(order) => order.run(&connection.open().await?, output).await,
             Self::Recover(recover) => recover.run(&connection.open().await?, output).await,
             Self::Version => version::show(&connection.open().await?, output).await,
             Self::Upgrade { to, yes } => {
