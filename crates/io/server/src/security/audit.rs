@@ -1,7 +1,8 @@
 //! The audit log: lines of JSON that record each admin action and each refusal.
 //!
 //! The two go to separate files, and refusals are sampled beyond a rate. So a flood of refusals can
-//! neither fill the disk nor push an admin action out of the log.
+//! neither fill the disk nor push an admin action out of the log. Nor can one user's actions push out
+//! another's: see [`super::audit_shares`].
 
 use std::fmt::Display;
 use std::fs::{self, File, OpenOptions};
@@ -19,9 +20,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use tracing::warn;
 
-use super::Protocol;
 use super::principal::Login;
 use super::quota::TokenBucket;
+use super::{Protocol, audit_shares};
 use crate::Error;
 use crate::os::clock;
 
@@ -184,11 +185,11 @@ pub fn describe_change(change: &MetadataChange) -> String {
 
 /// Appends one entry. The file is opened each time, so that `logrotate` or a log shipper may move
 /// it.
-fn append(path: &Path, entry: &AuditEntry, must_sync: bool) {
+fn append(path: &Path, entry: &AuditEntry, is_admin: bool) {
     let line = json(entry);
     let write = || {
         if fs::metadata(path).is_ok_and(|file| file.len() >= FILE_BYTES_MAX) {
-            rotate(path)?;
+            rotate(path, is_admin)?;
         }
         let mut file = open(path)?;
         let (len, mut last) = (file.metadata()?.len(), [b'\n']);
@@ -199,7 +200,7 @@ fn append(path: &Path, entry: &AuditEntry, must_sync: bool) {
         // A full disk or a crash may have cut the last line short.
         let break_first = if last == [b'\n'] { "" } else { "\n" };
         file.write_all(format!("{break_first}{line}\n").as_bytes())?;
-        if must_sync {
+        if is_admin {
             file.sync_data()?;
             if let Some(dir) = path.parent().filter(|_| is_new) {
                 File::open(dir)?.sync_all()?;
@@ -212,8 +213,14 @@ fn append(path: &Path, entry: &AuditEntry, must_sync: bool) {
     }
 }
 
-fn rotate(path: &Path) -> io::Result<()> {
+fn rotate(path: &Path, is_admin: bool) -> io::Result<()> {
     let old = |nth: u32| -> PathBuf { path.with_extension(format!("log.{nth}")) };
+    if is_admin && old(OLD_FILES).exists() {
+        let kept = path.with_extension("log.kept");
+        if let Err(error) = audit_shares::keep(&old(OLD_FILES), &kept, FILE_BYTES_MAX) {
+            warn!(%error, "cannot keep each user's share of the oldest audit file");
+        }
+    }
     for nth in (1..OLD_FILES).rev().filter(|&nth| old(nth).exists()) {
         fs::rename(old(nth), old(nth + 1))?;
     }
@@ -264,19 +271,18 @@ mod tests {
 
     /// Lengthening the file stands for the tens of thousands of actions that would fill it.
     #[test]
-    #[should_panic(expected = "known issue 183")]
     fn a_flood_of_one_user_pushes_out_no_action_of_another() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("admin.log");
         let by = |user: &str| AuditEntry { user: Some(user.into()), ..entry("drop table a") };
-        append(&path, &by("root"), false);
+        append(&path, &by("root"), true);
         for _ in 0..=OLD_FILES {
             open(&path).unwrap().set_len(FILE_BYTES_MAX).unwrap();
-            append(&path, &by("app"), false);
+            append(&path, &by("app"), true);
         }
         let mut files = fs::read_dir(&dir).unwrap().map(|it| it.unwrap().path());
         let is_kept = files.any(|it| fs::read_to_string(it).unwrap().contains(r#""user":"root""#));
-        assert!(is_kept, "known issue 183: root's action was rotated away");
+        assert!(is_kept, "root's action was rotated away");
     }
 
     #[test]

@@ -11,6 +11,7 @@
 //! `docs/security.md` is the operator's guide, and `journal/security.md` explains the design.
 
 mod audit;
+mod audit_shares;
 mod authorizer;
 mod fair_queue;
 mod pending_logins;
