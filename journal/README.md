@@ -293,7 +293,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-181-describe-escapes-the-quota](bug-181-describe-escapes-the-quota.md) | Requests for the cluster map counted against no quota. | They have a bucket of their own. | Fixed. |
 | [bug-182-reads-on-many-partitions](bug-182-reads-on-many-partitions.md) | Large reads away from home were bounded for each partition, and not for a node. | A shard's leaders share one budget. | Fixed. |
 | [bug-183-admin-log-flood](bug-183-admin-log-flood.md) | Any admin could push others' actions out of `admin.log`. | Each user has a share of one more file. | Fixed. |
-| [bug-184-one-client-fills-the-pools](bug-184-one-client-fills-the-pools.md) | One client's small groups or fetch sessions keep others' off a node. | None yet. | Open. |
+| [bug-184-one-client-fills-the-pools](bug-184-one-client-fills-the-pools.md) | One client's small groups or fetch sessions kept others' off a node. | Nobody gets more than four times what is still free. | Fixed. |
 | [bug-190-link-to-a-replacement](bug-190-link-to-a-replacement.md) | The Rust client took a replacement for the node that it had replaced. | It closes that connection. | Fixed. |
 | [bug-191-calls-sent-after-their-deadlines](bug-191-calls-sent-after-their-deadlines.md) | The Rust client sent calls whose callers had given up. | A call's wait counts against its timeout. | Fixed. |
 | [bug-192-founder-with-no-entry](bug-192-founder-with-no-entry.md) | A founder that never had an entry counted as having forgotten. | A node remembers which of the groups that it founded it has left and been given again. | Fixed. |

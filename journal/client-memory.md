@@ -45,6 +45,6 @@ half-send a request. The accounts are a pure type with a property test instead, 
 ## Not done
 
 - Whole requests that wait in a shard or at a home have fixed bounds, and so do HTTP bodies.
-- Kafka's fetch sessions and consumer groups refuse newcomers when full, though large ones first. A
-  client with thousands of small groups can keep new groups off a node.
+- Kafka's fetch sessions and consumer groups refuse newcomers when full, though large ones first. Only
+  a secured node can [keep room for other users](bug-184-one-client-fills-the-pools.md).
 - Each gRPC connection may also hold HTTP/2's window of 1 MiB while its client reads no answers.

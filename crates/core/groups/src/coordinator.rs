@@ -50,14 +50,14 @@ impl GroupCoordinator {
         let partitions = &mut self.partitions;
         let cx = &mut CoordinatorContext { map: view.map, rng: &mut self.rng, effects };
         match input {
-            Input::Request { caller, group, request } => match limits::check_group(&group) {
+            Input::Request { caller, group, request, user } => match limits::check_group(&group) {
                 Ok(()) => {
                     let partition = view.map.catalog.partition_of_group(&group);
                     partitions.serve(
                         view,
                         partition,
                         caller,
-                        Operation::Request(group, request.into()),
+                        Operation::Request(group, request.into(), user),
                         cx,
                     );
                 }
@@ -103,8 +103,8 @@ impl LoadedPartitions {
             Ok(term) => term,
             Err(reason) => return cx.effects.push(Effect::Reply(caller, Err(reason.into()))),
         };
-        if let Operation::Request(group, request) = &operation
-            && !self.has_room(partition, group, request)
+        if let Operation::Request(group, request, user) = &operation
+            && !self.has_room(partition, group, request, user.as_ref())
         {
             return cx.effects.push(Effect::Reply(caller, Err(limits::BUSY)));
         }
@@ -115,12 +115,24 @@ impl LoadedPartitions {
         coordinator.serve(caller, operation, cx);
     }
 
-    fn has_room(&self, partition: PartitionId, group: &Name, request: &GroupRequest) -> bool {
-        let group = self.loaded.get(&partition).and_then(|coordinator| coordinator.group(group));
+    fn has_room(
+        &self,
+        partition: PartitionId,
+        name: &Name,
+        request: &GroupRequest,
+        user: Option<&Name>,
+    ) -> bool {
+        let coordinator = self.loaded.get(&partition);
+        let group = coordinator.and_then(|coordinator| coordinator.group(name));
         let growth = footprint::growth(group, request);
         let Some(bytes_max) = self.bytes_max.filter(|_| growth > 0) else { return true };
-        let bytes: usize = self.loaded.values().map(PartitionCoordinator::bytes).sum();
-        bytes + growth <= footprint::ceiling(group, growth, bytes_max)
+        let bytes_of = |user| growth + self.loaded.values().map(|it| it.bytes(user)).sum::<usize>();
+        let total = bytes_of(None);
+        let is_below_ceiling = total <= footprint::ceiling(group, growth, bytes_max);
+        match coordinator.and_then(|it| it.user_of(name)).or(user) {
+            None => is_below_ceiling,
+            user => footprint::is_within_share(bytes_of(user), total, bytes_max, is_below_ceiling),
+        }
     }
 
     /// Unloads the partition if the term in which it was loaded is over. Returns the term in which

@@ -58,3 +58,11 @@ pub fn ceiling(group: Option<&Group>, growth: usize, bytes_max: usize) -> usize 
         Some(_) => bytes_max,
     }
 }
+
+/// Whether groups of which one user has `own` bytes may grow, when all have `total`. Nobody may have
+/// more than four times what is still free. A user that has under a quarter of that may pass the
+/// ceiling, which others may have reached.
+pub fn is_within_share(own: usize, total: usize, bytes_max: usize, is_below_ceiling: bool) -> bool {
+    let free = bytes_max.saturating_sub(total);
+    own <= if is_below_ceiling { 4 * free } else { free / 4 }
+}

@@ -41,6 +41,8 @@ pub enum Input {
         caller: GroupCaller,
         group: Name,
         request: GroupRequest,
+        /// Whose share a new group counts against. With none, there are no shares.
+        user: Option<Name>,
     },
     /// Asks which groups have their rows on the partition.
     List {

@@ -27,6 +27,11 @@ pub fn groups_per_partition(partitions: u32) -> u32 {
     (16_384 / partitions).max(64)
 }
 
+/// Checks that a user may have one more group on a partition. It must leave room for others.
+pub fn check_share_of_slots(own: usize, free: usize) -> Result<(), Invalid> {
+    at_most("one user's number of groups on one partition", own + 1, 8 * free).map(drop)
+}
+
 pub fn check_group(name: &str) -> Result<(), GroupError> {
     (1..=NAME_BYTES).contains(&name.len()).then_some(()).ok_or(GroupError::InvalidName)
 }

@@ -34,7 +34,8 @@ pub struct PartitionCoordinator {
     epoch: Option<Version>,
     /// The operations that arrived while it was loading.
     waiting: Vec<(GroupCaller, Operation)>,
-    waiting_bytes: usize,
+    /// What they could add, by their users.
+    waiting_bytes: BTreeMap<Option<Name>, usize>,
     stores: BTreeMap<Name, GroupStore>,
     unanswered: BTreeSet<GroupCaller>,
 }
@@ -42,7 +43,8 @@ pub struct PartitionCoordinator {
 /// What a caller wants of a partition's coordinator.
 #[derive(Debug)]
 pub enum Operation {
-    Request(Name, Box<GroupRequest>),
+    /// A group, a request to it, and the user who sent that.
+    Request(Name, Box<GroupRequest>, Option<Name>),
     List,
 }
 
@@ -80,7 +82,7 @@ impl PartitionCoordinator {
             partition,
             epoch: None,
             waiting: Vec::new(),
-            waiting_bytes: 0,
+            waiting_bytes: BTreeMap::new(),
             stores: BTreeMap::new(),
             unanswered: BTreeSet::new(),
         };
@@ -101,9 +103,16 @@ impl PartitionCoordinator {
         self.stores.get(name)?.group()
     }
 
-    /// About the memory that its groups take, with the requests that wait for it to load.
-    pub fn bytes(&self) -> usize {
-        self.waiting_bytes + self.stores.values().map(|store| store.bytes).sum::<usize>()
+    pub fn user_of(&self, group: &Name) -> Option<&Name> {
+        self.stores.get(group)?.user.as_ref()
+    }
+
+    /// About the memory that its groups take, with the requests that wait for it to load. It counts
+    /// only those of `user`, if there is one.
+    pub fn bytes(&self, user: Option<&Name>) -> usize {
+        let stored = self.stores.values().map(|store| (&store.user, &store.bytes));
+        let all = stored.chain(&self.waiting_bytes);
+        all.filter(|(of, _)| user.is_none() || of.as_ref() == user).map(|(_, bytes)| bytes).sum()
     }
 
     pub fn serve(
@@ -113,8 +122,9 @@ impl PartitionCoordinator {
         cx: &mut CoordinatorContext,
     ) {
         if self.epoch.is_none() {
-            if let Operation::Request(_, request) = &operation {
-                self.waiting_bytes += footprint::growth(None, request);
+            if let Operation::Request(_, request, user) = &operation {
+                *self.waiting_bytes.entry(user.clone()).or_default() +=
+                    footprint::growth(None, request);
             }
             return self.waiting.push((caller, operation));
         }
@@ -124,7 +134,9 @@ impl PartitionCoordinator {
                 let groups = self.stores.values().filter_map(GroupStore::group).map(Group::summary);
                 self.reply(caller, Ok(GroupResponse::Listed(groups.collect())), cx);
             }
-            Operation::Request(group, request) => self.handle_request(caller, group, *request, cx),
+            Operation::Request(group, request, user) => {
+                self.handle_request(caller, group, *request, user, cx)
+            }
         }
     }
 
@@ -133,8 +145,12 @@ impl PartitionCoordinator {
         caller: GroupCaller,
         group: Name,
         request: GroupRequest,
+        user: Option<Name>,
         cx: &mut CoordinatorContext,
     ) {
+        use GroupRequest::{CommitOffsets, Heartbeat, Join};
+        let user =
+            user.filter(|_| matches!(request, Join(_) | Heartbeat(_) | CommitOffsets { .. }));
         match request {
             // Run a batch even if there is nothing to read. Only its condition on the epoch row
             // shows that no other coordinator has committed an offset.
@@ -148,8 +164,9 @@ impl PartitionCoordinator {
                     cx,
                 );
             }
-            request => match self.store_for(&group, cx.map) {
+            request => match self.store_for(&group, user.as_ref(), cx.map) {
                 Ok(store) => {
+                    store.user = store.user.take().or(user);
                     store.handle_request(caller, request, cx.map, cx.rng);
                     self.drain_store(&group, cx);
                 }
@@ -235,7 +252,7 @@ impl PartitionCoordinator {
         let [WriteResult::Version(epoch)] = receipt.writes[..] else {
             panic!("it wrote only the epoch row")
         };
-        (self.epoch, self.waiting_bytes) = (Some(epoch), 0);
+        (self.epoch, self.waiting_bytes) = (Some(epoch), BTreeMap::new());
         let rows = (0..).zip(receipt.reads);
         self.stores
             .extend(rows.filter_map(|(slot, row)| Some(GroupStore::load(slot, &row?.value))));
@@ -246,7 +263,12 @@ impl PartitionCoordinator {
 
     /// The group's store. A group that does not exist gets one too, which is dropped again if the
     /// request creates nothing.
-    fn store_for(&mut self, group: &Name, map: &ClusterMap) -> Result<&mut GroupStore, Invalid> {
+    fn store_for(
+        &mut self,
+        group: &Name,
+        user: Option<&Name>,
+        map: &ClusterMap,
+    ) -> Result<&mut GroupStore, Invalid> {
         if !self.stores.contains_key(group) {
             let taken: BTreeSet<u32> = self.stores.values().map(|store| store.slot).collect();
             let slot = slots(map).find(|slot| !taken.contains(slot)).ok_or_else(|| {
@@ -254,6 +276,11 @@ impl PartitionCoordinator {
                     ("the number of groups on one partition".into(), taken.len() as u64);
                 Invalid::TooLarge { what, size: limit + 1, limit }
             })?;
+            if user.is_some() {
+                let own = self.stores.values().filter(|store| store.user.as_ref() == user).count();
+                let free = slots(map).len().saturating_sub(taken.len());
+                limits::check_share_of_slots(own, free)?;
+            }
             self.stores.insert(group.clone(), GroupStore::new(slot, group.clone()));
         }
         Ok(self.stores.get_mut(group).expect("it has one now"))

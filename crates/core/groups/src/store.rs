@@ -44,6 +44,8 @@ pub struct GroupStore {
     group: Group,
     /// The group's footprint at its last change.
     pub bytes: usize,
+    /// Whose share it counts against: the first user to write to it since it was loaded.
+    pub user: Option<Name>,
     /// False before the group's first change, and after it is deleted.
     exists: bool,
     /// The values of the owner rows, as of the last batch that was built.
@@ -92,6 +94,7 @@ impl GroupStore {
             slot,
             group,
             bytes: 0,
+            user: None,
             exists: false,
             owners: BTreeMap::new(),
             streams: TrackedStreams::default(),

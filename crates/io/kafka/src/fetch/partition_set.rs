@@ -140,7 +140,11 @@ impl<H: BrokerBackend> PartitionSet<H> {
             return Ok(unknown_partitions);
         }
         self.partitions.append(&mut new);
-        broker.session_budget.grow_to(&mut self.claim, self.partitions.len() * PARTITION_BYTES)?;
+        broker.session_budget.grow_to(
+            &mut self.claim,
+            self.partitions.len() * PARTITION_BYTES,
+            broker.backend.user(),
+        )?;
         self.rebuild_watchers(&broker.backend);
         Ok(unknown_partitions)
     }

@@ -115,11 +115,13 @@ impl Api {
         self.node.auth.charge(principal, cost.request_bytes())?;
         let group = call.group.clone();
         if matches!(call.request, NativeGroupRequest::Delete) {
-            return self.delete_group(principal, &group, self.call_coordinator(call, from)).await;
+            return self
+                .delete_group(principal, &group, self.call_coordinator(principal, call, from))
+                .await;
         }
         let request = call.request.clone().into();
         self.node.auth.authorize_group(principal, &group, &request).map_err(NotAttempted::from)?;
-        self.call_coordinator(call, from).await
+        self.call_coordinator(principal, call, from).await
     }
 
     /// Authorizes and audits `deletion` as an admin action.
@@ -139,7 +141,12 @@ impl Api {
     }
 
     /// Gives the request to this node's group coordinator, or forwards it unless it is `direct`.
-    async fn call_coordinator(&self, mut call: GroupCall, from: Option<SocketAddr>) -> GroupResult {
+    async fn call_coordinator(
+        &self,
+        principal: &Principal,
+        mut call: GroupCall,
+        from: Option<SocketAddr>,
+    ) -> GroupResult {
         let CallOptions { timeout, direct, .. } = call.options;
         let mut named = BTreeSet::new();
         match &mut call.request {
@@ -163,7 +170,8 @@ impl Api {
             })
         };
         self.forwarder.look_up(timeout / 2, false, find).await?;
-        match self.groups.request(call.group.clone(), call.request.clone().into()).await {
+        match self.groups.request(principal, call.group.clone(), call.request.clone().into()).await
+        {
             Err(GroupError::NotAttempted(NotAttempted::NotLeader { .. })) if !direct => {
                 self.forwarder
                     .client()

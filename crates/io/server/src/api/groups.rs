@@ -24,6 +24,7 @@ use tokio::sync::{Semaphore, oneshot};
 use super::offset_allowance::OffsetAllowance;
 use crate::disk::gauges::ResourceGauges;
 use crate::os::clock;
+use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost};
 use crate::shared::node::Node;
 
@@ -89,7 +90,12 @@ impl GroupService {
     }
 
     /// Answers only for a group that this node coordinates, and forwards nothing.
-    pub async fn request(&self, group: Name, request: GroupRequest) -> GroupResult {
+    pub async fn request(
+        &self,
+        principal: &Principal,
+        group: Name,
+        request: GroupRequest,
+    ) -> GroupResult {
         self.check_room(&group, &request)?;
         let _turn = match &request {
             GroupRequest::FetchOffsets(of) => {
@@ -98,7 +104,8 @@ impl GroupService {
             }
             _ => None,
         };
-        self.call(|caller| Input::Request { caller, group, request }).await
+        let user = principal.share().map(Name::from);
+        self.call(|caller| Input::Request { caller, group, request, user }).await
     }
 
     /// Checks that every replica has room for the offset rows that the request may add.

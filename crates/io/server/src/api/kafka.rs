@@ -147,11 +147,15 @@ impl BrokerBackend for KafkaBackend {
         let Self(api, principal) = self;
         if request == kore_model::group::GroupRequest::Delete {
             return api
-                .delete_group(principal, &group, api.groups.request(group.clone(), request))
+                .delete_group(
+                    principal,
+                    &group,
+                    api.groups.request(principal, group.clone(), request),
+                )
                 .await;
         }
         api.node.auth.authorize_group(principal, &group, &request).map_err(NotAttempted::from)?;
-        api.groups.request(group, request).await
+        api.groups.request(principal, group, request).await
     }
 
     async fn groups(&self) -> Option<Vec<GroupSummary>> {

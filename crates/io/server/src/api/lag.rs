@@ -92,7 +92,8 @@ impl Api {
         &self,
         group: GroupSummary,
     ) -> Option<(GroupSummary, BTreeMap<StreamPartitionRef, Offset>)> {
-        let ask = |request| self.groups.request(group.group.clone(), request);
+        let ask =
+            |request| self.groups.request(&Principal::UNCHECKED, group.group.clone(), request);
         let Ok(GroupResponse::Described(description)) = ask(GroupRequest::Describe).await else {
             return None;
         };

@@ -59,6 +59,11 @@ impl Principal {
     pub fn user(&self) -> Option<&str> {
         Some(self.0.as_ref()?.identity.user()?.0)
     }
+
+    /// Whose share of a pool its requests count against. All that other nodes forward is one share.
+    pub fn share(&self) -> Option<&str> {
+        self.0.as_ref().map(|_| self.user().unwrap_or("(node)"))
+    }
 }
 
 impl CallerIdentity {

@@ -120,7 +120,7 @@ impl BrokerBackend for RigHost {
         let (map, (coordinator, caller)) = (self.map(), &mut *self.coordinator.lock());
         caller.0 += 1;
         let (mut inputs, mut reply) =
-            (vec![Input::Request { caller: *caller, group, request }], None);
+            (vec![Input::Request { caller: *caller, group, request, user: None }], None);
         let mut ticks = (0..TICKS_MAX).map(|_| Input::Tick);
         while let Some(input) = inputs.pop().or_else(|| ticks.next().filter(|_| reply.is_none())) {
             let mut effects = Vec::new();

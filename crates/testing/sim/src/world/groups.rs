@@ -27,7 +27,11 @@ impl World {
         debug!("{host} is asked of {group}: {request:?}");
         let caller = self.history.groups.begin(group.clone(), request.clone());
         if let Some(delay) = self.transit(Endpoint::Client(0), host.into()) {
-            self.post_to_coordinator(host, delay, Input::Request { caller, group, request });
+            self.post_to_coordinator(
+                host,
+                delay,
+                Input::Request { caller, group, request, user: None },
+            );
         }
         caller
     }

@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::kafka::wire::{Wire, batch, events, text};
-use crate::support::{Kore, TEST_TIMEOUT, committed, key, soon, until};
+use crate::support::{Kore, TEST_TIMEOUT, committed, key, soon};
 
 const LIMIT: u64 = 512 << 20;
 
@@ -161,29 +161,16 @@ async fn kafka_groups_with_large_subscriptions() {
     assert_eq!(join("modest".into(), 1000).await, 0);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 184")]
-async fn many_small_groups_of_one_client_leave_room_for_the_group_of_another() {
-    const BYTES: usize = 60_000;
-    let (kore, mut numbers) = (start(1).await, 0..);
-    until("a group is admitted", async || join_group(&kore, "first".into(), 1).await == 0).await;
-    until("all of the greedy client's further groups are refused", async || {
-        let groups = numbers.by_ref().take(64).map(|n| format!("greedy-{n}"));
-        let joins = groups.map(|group| join_group(&kore, group, BYTES));
-        !futures::future::join_all(joins).await.contains(&0)
-    })
-    .await;
-    let code = join_group(&kore, "modest".into(), BYTES).await;
-    assert_eq!(code, 0, "known issue 184: a new group was kept out");
-}
-
 /// Returns the error code of a JoinGroup with this many bytes of metadata.
 async fn join_group(kore: &Kore, group: String, bytes: usize) -> i16 {
+    Wire::to(kore, 0).await.call(3, &join_request(group, bytes)).await.error_code
+}
+
+pub fn join_request(group: String, bytes: usize) -> JoinGroupRequest {
     let protocol = JoinGroupRequestProtocol::default().with_name(text("range"));
-    let request = JoinGroupRequest::default()
+    JoinGroupRequest::default()
         .with_group_id(text(group))
         .with_session_timeout_ms(Duration::from_secs(1800).as_millis() as i32)
         .with_protocol_type(text("consumer"))
-        .with_protocols(vec![protocol.with_metadata(vec![7; bytes].into())]);
-    Wire::to(kore, 0).await.call(3, &request).await.error_code
+        .with_protocols(vec![protocol.with_metadata(vec![7; bytes].into())])
 }

@@ -314,3 +314,30 @@ async fn a_producer_far_over_its_quota_is_slowed_down_and_not_cut_off() {
     }
     assert!(began.elapsed() >= Duration::from_secs(12));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn many_small_groups_of_one_user_leave_room_for_the_group_of_another() {
+    // The first run out of memory, and the second out of rows.
+    for (bytes, partitions) in [(60_000, Kore::PARTITIONS), (1, 256)] {
+        let flags = vec!["--memory-limit=512MiB".into()];
+        let options = kore_local::Options { flags, partitions, secure: true, ..Kore::options(1) };
+        let kore = Kore::start_with(options).await;
+        let greedy = kore.create_user("greedy", "write:group:*").await;
+        let modest = kore.create_user("modest", "write:group:*").await;
+        let join = async |token, group| {
+            let request = crate::memory::join_request(group, bytes);
+            SecureWire::log_in(&kore, token).await.call(3, &request).await.error_code
+        };
+        let map = kore.client.map();
+        let is_on_first = |name: &String| map.catalog.partition_of_group(name).0 == 0;
+        let mut names = (0..).map(|n| format!("group-{n}")).filter(is_on_first);
+        until("a group is admitted", async || join(&greedy, names.next().unwrap()).await == 0)
+            .await;
+        until("all of the greedy user's further groups are refused", async || {
+            let joins = names.by_ref().take(64).map(|group| join(&greedy, group));
+            !futures::future::join_all(joins).await.contains(&0)
+        })
+        .await;
+        assert_eq!(join(&modest, names.next().unwrap()).await, 0, "a new group was kept out");
+    }
+}
