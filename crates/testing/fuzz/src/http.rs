@@ -17,6 +17,12 @@ const IDS: &[&str] = &[
     "idempotency-key:\"pay-1\"\nidempotency-keep:1d 12h",
     "kore-request-id:01a2b3c4d5e6f708192a3b4c5d6e7f80",
 ];
+const LOGINS: &[&str] = &[
+    "host:localhost:7480\nauthorization:Bearer \
+     kore_app_0000000000000000000000000000000000000000000000000000000000000000",
+    "host:[::1]:7480\nauthorization:Basic \
+     OmtvcmVfYXBwXzAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDA=",
+];
 /// The longest whole number of each kind that fits, from which a small change overflows.
 const LONGEST: &[&str] = &["18446744073709551615s", "307445734561825860m15s"];
 const FRACTIONS: &[&str] = &["999ms", "1000ms", "999999999ns1ns"];
@@ -31,6 +37,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let pairs = QUERIES.iter().zip(IDS.iter().cycle());
     let mut seeds: Vec<_> = pairs.map(|(query, id)| request(query, id, BATCH)).collect();
+    seeds.extend(LOGINS.iter().map(|login| request(QUERIES[0], login, BATCH)));
     for seed in &seeds {
         assert_eq!(parse(seed), [true; 3], "{}", String::from_utf8_lossy(seed));
     }

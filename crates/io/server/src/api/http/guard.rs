@@ -155,7 +155,7 @@ async fn log_in(
 
 /// Returns the bearer token, or the password of a basic login. A token names its user, so the basic
 /// login's name is ignored.
-fn token(headers: &HeaderMap) -> Option<String> {
+pub fn token(headers: &HeaderMap) -> Option<String> {
     let (scheme, credentials) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     match &*scheme.to_ascii_lowercase() {
         "bearer" => Some(credentials.trim().into()),
@@ -168,7 +168,7 @@ fn token(headers: &HeaderMap) -> Option<String> {
 }
 
 /// Whether the host is one that an attacker cannot point at this node by DNS rebinding.
-fn is_localhost_or_ip(host: &HeaderValue) -> bool {
+pub fn is_localhost_or_ip(host: &HeaderValue) -> bool {
     Authority::try_from(host.as_bytes()).is_ok_and(|authority| {
         let host = authority.host().trim_matches(['[', ']']);
         host.eq_ignore_ascii_case("localhost") || host.parse::<IpAddr>().is_ok()

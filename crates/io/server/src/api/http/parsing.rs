@@ -1,8 +1,11 @@
 //! The routes' parsers without a node behind them, for the fuzzer.
 
 use axum::extract::Query;
+use axum::http::header::HOST;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Uri};
+use kore_control::Token;
 
+use super::guard;
 use super::scans::ScanParameters;
 use super::streams::{PageParameters, TailParameters};
 use super::tables::{self, BatchParameters, GetParameters};
@@ -22,7 +25,8 @@ pub fn parse_http(target: &[u8], headers: &[(&[u8], &[u8])], body: &[u8]) -> [bo
         HeaderName::from_bytes(name).ok().zip(HeaderValue::from_bytes(value).ok())
     };
     let headers: HeaderMap = headers.iter().filter_map(header).collect();
-    let takes_headers =
+    let has_user = guard::token(&headers).is_none_or(|it| Token::from(&*it).user().is_some());
+    let takes_headers = has_user & headers.get(HOST).is_none_or(guard::is_localhost_or_ip) &
         tables::check_content_type(&headers).is_ok() & tables::request_id(&headers).is_ok();
     [takes_query, takes_headers, tables::parse_batch(body).is_ok()]
 }
