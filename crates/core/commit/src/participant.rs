@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
-use kore_model::{Instant, PartitionId};
+use kore_model::{AbortReason, Instant, PartitionId};
 use kore_partition::{
     Ack, ApplyPosition, Attempt, Decision, Partition, PartitionCommand, Priority, RequestIdPart,
     SubBatch, Unordered, Vote, rare,
@@ -40,7 +40,7 @@ pub(crate) struct ParticipantRole {
     /// The same for Resolves, each with the partition that sent it and awaits the acknowledgement.
     resolving: Unordered<HashMap<Attempt, PartitionId>>,
     /// What the attempts that have yet to vote are expected to read, and the sum of that.
-    expected_reads: Unordered<HashMap<Attempt, usize>>,
+    expected_reads: Unordered<HashMap<Attempt, ExpectedReads>>,
     expected_bytes: usize,
     next_inquiry: Instant,
     /// The partition's positions at the last few checks, latest first. They tell an intent's age.
@@ -49,6 +49,14 @@ pub(crate) struct ParticipantRole {
     rotation: u64,
     /// How many votes were conflicts in the last inquiry period, and in this one.
     conflicts: [u32; 2],
+}
+
+/// What the leader has found that a Prepare would read.
+#[derive(Clone, Copy, Debug, Hash)]
+struct ExpectedReads {
+    bytes: usize,
+    /// Whether it was logged with the batch's own limit on reads, and not with a lower one.
+    has_own_limit: bool,
 }
 
 impl ParticipantRole {
@@ -75,7 +83,7 @@ impl ParticipantRole {
     ) {
         if let Some(vote) = cx.partition.pending_vote(attempt) {
             rare!("a vote was repeated");
-            cx.send(attempt.coordinator(), Message::Vote { attempt, vote: vote.clone() });
+            self.send_vote(attempt, vote.clone(), cx);
         } else if !cx.partition.has_intent(attempt) && self.preparing.insert(attempt) {
             let stays = |other| !self.resolving.contains_key(&other);
             let is_crowded = self.conflicts.iter().any(|&count| count >= CROWDED_CONFLICTS);
@@ -83,16 +91,10 @@ impl ParticipantRole {
                 rare!("a doomed Prepare was not logged");
                 return self.on_prepared(attempt, Some(Vote::Conflict), cx);
             }
-            let bytes = cx.partition.bytes_to_read(&sub_batch);
-            if bytes > UNCOUNTED_BYTES {
-                if !reads.take(bytes, self.read_bytes(cx.partition)) {
-                    self.preparing.remove(&attempt);
-                    return cx.send(attempt.coordinator(), Message::NoRoom { attempt });
-                }
-                self.forget_reads(attempt);
-                self.expected_reads.insert(attempt, bytes);
-                self.expected_bytes += bytes;
-            }
+            let Some(sub_batch) = self.admit_reads(attempt, sub_batch, reads, cx.partition) else {
+                self.preparing.remove(&attempt);
+                return cx.send(attempt.coordinator(), Message::NoRoom { attempt });
+            };
             cx.propose(PartitionCommand::Prepare { attempt, priority, sub_batch });
         }
     }
@@ -110,8 +112,39 @@ impl ParticipantRole {
         self.expected_bytes + partition.intents_read_bytes()
     }
 
-    fn forget_reads(&mut self, attempt: Attempt) {
-        self.expected_bytes -= self.expected_reads.remove(&attempt).unwrap_or(0);
+    /// Takes room for what the sub-batch would read now. The values may grow before it is applied,
+    /// so this returns it with a limit that keeps it to about that room.
+    fn admit_reads(
+        &mut self,
+        attempt: Attempt,
+        sub_batch: SubBatch,
+        reads: &mut ReadBudget,
+        partition: &Partition,
+    ) -> Option<SubBatch> {
+        let Some(bytes) = partition.bytes_to_read(&sub_batch) else { return Some(sub_batch) };
+        if bytes > UNCOUNTED_BYTES && !reads.take(bytes, self.read_bytes(partition)) {
+            return None;
+        }
+        let limited = sub_batch.with_read_limit(bytes + bytes / 4 + 2 * UNCOUNTED_BYTES);
+        self.forget_reads(attempt);
+        self.expected_reads
+            .insert(attempt, ExpectedReads { bytes, has_own_limit: limited.is_none() });
+        self.expected_bytes += bytes;
+        Some(limited.unwrap_or(sub_batch))
+    }
+
+    fn forget_reads(&mut self, attempt: Attempt) -> Option<ExpectedReads> {
+        self.expected_reads.remove(&attempt).inspect(|it| self.expected_bytes -= it.bytes)
+    }
+
+    /// A batch that has passed only a leader's lower limit must try again, and not be aborted. So
+    /// must one of which we no longer know which limit it had.
+    fn send_vote<C>(&mut self, attempt: Attempt, mut vote: Vote, cx: &mut TxnContext<C>) {
+        let has_own_limit = self.forget_reads(attempt).is_some_and(|it| it.has_own_limit);
+        if !has_own_limit && matches!(vote, Vote::No { reason: AbortReason::ReadsTooLarge, .. }) {
+            vote = Vote::Conflict;
+        }
+        cx.send(attempt.coordinator(), Message::Vote { attempt, vote });
     }
 
     pub fn on_prepared<C>(&mut self, attempt: Attempt, vote: Option<Vote>, cx: &mut TxnContext<C>) {
@@ -128,8 +161,7 @@ impl ParticipantRole {
             self.inquire(|other| other.home == attempt.home && is_superseded(other), cx);
         }
         if let Some(vote) = vote {
-            self.forget_reads(attempt);
-            cx.send(attempt.coordinator(), Message::Vote { attempt, vote });
+            self.send_vote(attempt, vote, cx);
         }
     }
 

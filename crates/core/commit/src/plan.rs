@@ -296,7 +296,7 @@ impl BatchPlan {
     pub fn count_own_reads(&mut self, home: &Partition) {
         // A group's coordinator has limits of its own.
         if self.has_reads && self.read_bytes_max <= limits::READ_BYTES {
-            let bytes = home.bytes_to_read(&self.sub_batch(&self.own));
+            let bytes = home.bytes_to_read(&self.sub_batch(&self.own)).unwrap_or(0);
             // This may not make a valid batch too large to run.
             self.bytes += bytes.min(BATCH_BYTES_MAX.saturating_sub(self.bytes));
         }

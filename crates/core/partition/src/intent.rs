@@ -144,21 +144,19 @@ impl Partition {
         self.intents.read_bytes
     }
 
-    /// The size of the values that the sub-batch would read now, and that its intent would keep.
-    pub fn bytes_to_read(&self, sub_batch: &SubBatch) -> usize {
-        let (sub_batch, mut bytes) = (sub_batch.open(), 0);
-        // Rule 4: a retry reads nothing, and is told its outcome.
-        if sub_batch.id.is_some_and(|id| self.duplicate(&id).is_some()) {
-            return 0;
-        }
+    /// The size of the values that the sub-batch would read now, and that its intent would keep. It
+    /// is `None` if the sub-batch would read nothing whatever the rows were.
+    pub fn bytes_to_read(&self, sub_batch: &SubBatch) -> Option<usize> {
+        let (sub_batch, mut bytes) = (sub_batch.open(), None);
         for (_, part) in sub_batch.parts() {
             if let crate::BatchPart::Read(key) = part
-                && bytes <= sub_batch.read_bytes_max
+                && bytes <= Some(sub_batch.read_bytes_max)
             {
-                bytes += self.read(key).map_or(0, |row| row.value.len());
+                *bytes.get_or_insert(0) += self.row(key).map_or(0, |row| row.value.len());
             }
         }
-        bytes
+        // Rule 4: a retry reads nothing, and is told its outcome.
+        bytes.filter(|_| sub_batch.id.is_none_or(|id| self.duplicate(&id).is_none()))
     }
 
     /// Creates an intent, and adds it to the back of the queue of each lock that it needs.

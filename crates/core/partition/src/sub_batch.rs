@@ -150,6 +150,18 @@ impl SubBatch {
         Self(bytes.into())
     }
 
+    /// The same sub-batch with a lower limit on what it reads, or `None` if `limit` is not lower.
+    pub fn with_read_limit(&self, limit: usize) -> Option<Self> {
+        let (header, rest): (SubBatchHeader, _) =
+            postcard::take_from_bytes(&self.0).expect("a sub-batch is valid");
+        (limit < header.read_bytes_max()).then(|| {
+            let mut bytes = Vec::with_capacity(self.len() + size_of::<u64>());
+            crate::encode(&SubBatchHeader { read_limit: Some(limit as u32), ..header }, &mut bytes);
+            bytes.extend_from_slice(rest);
+            Self(bytes.into())
+        })
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.0.len()
     }

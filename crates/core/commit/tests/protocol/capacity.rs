@@ -169,3 +169,31 @@ fn a_retry_is_told_its_outcome_though_the_participant_has_no_room_for_its_reads(
     strand(&mut cluster, &reads, away);
     assert!(call(&mut cluster, 2) == outcome, "the retry was not told the outcome");
 }
+
+/// The put is in the log, and not yet applied, when the leader looks up what the batch would read.
+#[test]
+fn values_that_grow_before_a_prepare_is_applied_are_not_kept_and_the_batch_tries_again() {
+    let (mut cluster, away) = (Cluster::new(), PartitionId(1));
+    submit(&mut cluster, away, 0, &format!("put large@1 {}", "x".repeat(4000)));
+    let reads = notation::batch(&vec!["read large@1"; 1000].join(", ")).unwrap();
+    let plan = BatchPlan::new(&CATALOG, &Batch { home: Some(HOME), ..reads }).unwrap();
+    cluster.submit(LeaderId::Leader(HOME), 1, plan, Duration::from_secs(5));
+    let (mut votes, mut answer) = (Vec::new(), None);
+    while !cluster.outputs.is_empty() {
+        for output in std::mem::take(&mut cluster.outputs) {
+            match output {
+                ClusterOutput::Sent(it) => {
+                    if let kore_commit::Message::Vote { vote, .. } = &it.message {
+                        votes.push(matches!(vote, kore_partition::Vote::Yes { .. }));
+                    }
+                    cluster.deliver(LeaderId::Leader(it.to), it);
+                }
+                ClusterOutput::Replied(1, response) => answer = Some(response),
+                _ => {}
+            }
+        }
+        while cluster.commit(HOME).or(cluster.commit(away)).is_some() {}
+    }
+    assert_eq!(votes, [false, true]);
+    assert!(matches!(answer, Some(Response::Final(Ok(_)))));
+}

@@ -26,7 +26,9 @@ pub fn parse_http(target: &[u8], headers: &[(&[u8], &[u8])], body: &[u8]) -> [bo
     };
     let headers: HeaderMap = headers.iter().filter_map(header).collect();
     let has_user = guard::token(&headers).is_none_or(|it| Token::from(&*it).user().is_some());
-    let takes_headers = has_user & headers.get(HOST).is_none_or(guard::is_localhost_or_ip) &
-        tables::check_content_type(&headers).is_ok() & tables::request_id(&headers).is_ok();
+    let takes_headers = has_user
+        & headers.get(HOST).is_none_or(guard::is_localhost_or_ip)
+        & tables::check_content_type(&headers).is_ok()
+        & tables::request_id(&headers).is_ok();
     [takes_query, takes_headers, tables::parse_batch(body).is_ok()]
 }
