@@ -24,6 +24,7 @@ use std::time::{Duration, Instant};
 use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
 
+pub use self::page_policy::purge;
 use self::page_policy::{BLOCK_BYTES, PagePolicy};
 pub use self::thread_cache::{Allocator, with_thread_cache};
 
@@ -97,7 +98,7 @@ fn run_prefaulter(limit: u64) {
             }
         } else if now >= next_purge {
             next_purge = now + PURGE_INTERVAL;
-            page_policy::purge();
+            purge();
         }
         sleep(CHECK_INTERVAL);
     }

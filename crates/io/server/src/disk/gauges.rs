@@ -5,7 +5,7 @@
 //! progress, deletes, and the checkpoints without which the log could never be trimmed.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kore_model::Resource;
 use kore_node::{Input, RewriteRoom, WorkerId};
@@ -28,6 +28,7 @@ const AT_LIMIT_ENTER: u64 = 95;
 const AT_LIMIT_LEAVE: u64 = 90;
 /// Memory that clients have released stays exempt for about this many readings.
 const EXEMPTION_DECAY_READINGS: u64 = 50;
+const PURGE_PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(400);
 /// The pause after a reading, as a multiple of its CPU time. Measuring a large directory is slow,
@@ -97,7 +98,15 @@ pub fn monitor_memory(
     transient: impl Fn() -> u64,
 ) {
     let mut exempt: u64 = 0;
-    repeat_reading(|| {
+    // The allocator returns free memory only while it is busy, and a node near its limit may be idle.
+    let mut next_purge = Instant::now();
+    let purge = || {
+        if gauges.read().memory.is_near && Instant::now() >= next_purge {
+            kore_heap::purge();
+            next_purge = Instant::now() + PURGE_PAUSE;
+        }
+    };
+    repeat_reading(purge, || {
         let used = kore_heap::resident_bytes().unwrap_or(0);
         // The allocator takes some seconds to give back what is freed.
         exempt = transient().max(exempt - exempt.div_ceil(EXEMPTION_DECAY_READINGS));
@@ -116,22 +125,27 @@ pub fn monitor_disk(
     measure: impl Fn() -> u64,
 ) {
     let (mut is_large, mut room) = (false, RewriteRoom::Ample);
-    repeat_reading(|| {
-        let (used, limit) = (measure(), limit());
-        is_large = is_near(used, 0, limit, is_large);
-        let threshold = limit / 100 * if is_large { AT_LIMIT_ENTER } else { NEAR_LIMIT_ENTER };
-        let assessment = ledger.assess(used, limit, threshold, &node.checkpoints.draft_bytes());
-        if std::mem::replace(&mut room, assessment.room) != assessment.room {
-            node.inboxes.iter().for_each(|inbox| inbox.post([Input::RewriteRoom(room)]));
-        }
-        let (mut readings, is_near) = (gauges.0.lock(), is_large || assessment.is_near);
-        readings.update_disk_limit(node, used, limit);
-        readings.record(node, Resource::Disk, ResourceUsage { used, limit, is_near });
-    });
+    repeat_reading(
+        || {},
+        || {
+            let (used, limit) = (measure(), limit());
+            is_large = is_near(used, 0, limit, is_large);
+            let threshold = limit / 100 * if is_large { AT_LIMIT_ENTER } else { NEAR_LIMIT_ENTER };
+            let assessment = ledger.assess(used, limit, threshold, &node.checkpoints.draft_bytes());
+            if std::mem::replace(&mut room, assessment.room) != assessment.room {
+                node.inboxes.iter().for_each(|inbox| inbox.post([Input::RewriteRoom(room)]));
+            }
+            let (mut readings, is_near) = (gauges.0.lock(), is_large || assessment.is_near);
+            readings.update_disk_limit(node, used, limit);
+            readings.record(node, Resource::Disk, ResourceUsage { used, limit, is_near });
+        },
+    );
 }
 
-fn repeat_reading(mut read: impl FnMut()) {
+/// The time that `prepare` takes does not lengthen the pauses.
+fn repeat_reading(mut prepare: impl FnMut(), mut read: impl FnMut()) {
     loop {
+        prepare();
         let before = thread_cpu();
         read();
         let least = if batching_delay::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE_MIN };
