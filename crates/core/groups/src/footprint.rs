@@ -24,7 +24,7 @@ pub fn of_group(group: &Group) -> usize {
 }
 
 pub fn of_protocols(protocols: &[GroupProtocol]) -> usize {
-    protocols.iter().map(|it| it.name.len() + it.metadata.len()).sum()
+    protocols.iter().map(|it| size_of_val(it) + it.name.len() + it.metadata.len()).sum()
 }
 
 /// How many bytes the request could add to the group. A member that rejoins unchanged adds none.
@@ -65,4 +65,15 @@ pub fn ceiling(group: Option<&Group>, growth: usize, bytes_max: usize) -> usize 
 pub fn is_within_share(own: usize, total: usize, bytes_max: usize, is_below_ceiling: bool) -> bool {
     let free = bytes_max.saturating_sub(total);
     own <= if is_below_ceiling { 4 * free } else { free / 4 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn protocols_with_no_bytes_take_memory_too() {
+        let protocols = vec![GroupProtocol { name: "".into(), metadata: Default::default() }; 32];
+        assert!(of_protocols(&protocols) >= size_of_val(&*protocols));
+    }
 }
