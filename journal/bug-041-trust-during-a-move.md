@@ -11,7 +11,7 @@ it never did.
 
 **Fix.** A leader whose log has a gap sends its committed term history to the holders that are not in the group. One whose
 state is in that history drops any stored events beyond its state, and marks its store with the new epoch. If it applies
-another entry, the mark goes back. A leaving replica that has entries which the group has lost stays unread, as before.
+another entry, the mark goes back. For a leaving replica that has entries which the group has lost, see [bug 210](bug-210-diverged-replica-drops-shared-events.md).
 
 **Test.** `trusting_disks_during_a_move_strands_no_events`, in `sim/tests/after_recovery.rs`.
 

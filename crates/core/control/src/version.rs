@@ -40,7 +40,7 @@ impl ClusterVersion {
     pub const SAFE_RECOVERY: Self = Self(3);
     /// A node's write-ahead log may say which of its replicas are on probation.
     pub const MARK_SCOPES: Self = Self(3);
-    /// A partition's checkpoint may hold its term history.
+    /// A partition's checkpoint may hold its term history, and where its epochs began.
     pub const SAVED_TERMS: Self = Self(3);
     /// An event segment may have a salt.
     pub const SALTED_SEGMENTS: Self = Self(3);

@@ -296,6 +296,12 @@ pub enum Effect {
         partition: PartitionId,
         next_offsets: BTreeMap<StreamId, Offset>,
     },
+    /// Durably drop all the partition's events but those before these offsets. The replica has
+    /// diverged, and only those are in its leader's history too.
+    KeepShared {
+        partition: PartitionId,
+        ends: BTreeMap<StreamId, Offset>,
+    },
     /// The partition's stored events now all belong to this epoch's history. A replica in another
     /// epoch may hold other events at the same offsets, so no hole may be filled from it. An epoch
     /// can begin twice, so it is named by its first term in the log. That is 0 for epoch 0, at a

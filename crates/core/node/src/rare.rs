@@ -52,6 +52,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a restoring replica dropped its backlog",
     "a replica on probation denied a short log its vote",
     "a replica on probation learned of a later term",
+    "a replica that had diverged kept its shared events",
     "a replica that had diverged started over",
     "a replica was discarded",
     "a resolve found its intent gone",

@@ -21,7 +21,9 @@ use crate::locks::{Lock, LockMode, LockTarget, Locks};
 use crate::request_ids::RequestIdDelta;
 use crate::retime::Timeline;
 use crate::table::{Expiry, RowRef, Table, TableDelta};
-use crate::{ApplyPosition, Attempt, Collection, Partition, TimeBounds, TxnRecord, Unordered};
+use crate::{
+    ApplyPosition, Attempt, Collection, EpochStart, Partition, TimeBounds, TxnRecord, Unordered,
+};
 
 /// A block is closed at this size, so only a large item makes it outgrow its capacity.
 const BLOCK_BYTES: usize = BLOCK_CAPACITY - (4 << 10);
@@ -45,6 +47,9 @@ pub(crate) enum Item<'a> {
     Membership(#[serde(with = "serde_bytes")] &'a [u8]),
     Timeline(Timeline),
     TermHistory(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// It goes only with a term history, which is written from a later cluster version on.
+    EpochStarts(Vec<EpochStart>),
+    FormerHistory(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// The last item of a checkpoint: its log position, and the state that is too small to track as
@@ -178,6 +183,10 @@ impl Partition {
         }
         if !self.term_history.is_empty() {
             slice.push(&Item::TermHistory(&self.term_history));
+            slice.push(&Item::EpochStarts(self.epoch_starts.clone()));
+        }
+        if !self.former_history.is_empty() {
+            slice.push(&Item::FormerHistory(&self.former_history));
         }
         let timeline = self.timeline.map(Item::Timeline);
         for item in intents.chain(locks).chain(records).chain(timeline).chain([end]) {
@@ -220,6 +229,8 @@ impl CheckpointLoader {
                 Item::TxnRecord(attempt, record) => _ = self.records.insert(attempt, record),
                 Item::Membership(entry) => self.partition.set_membership(entry),
                 Item::TermHistory(history) => self.partition.set_term_history(history.into()),
+                Item::EpochStarts(starts) => self.partition.epoch_starts = starts,
+                Item::FormerHistory(history) => self.partition.set_former_history(history.into()),
                 Item::Timeline(timeline) => self.partition.timeline = Some(timeline),
                 Item::End(end) => self.load_end(end),
             }
@@ -242,6 +253,9 @@ impl CheckpointLoader {
         let mut tables = take(&mut partition.tables);
         let kept = end.tables.into_iter().map(|id| (id, tables.remove(&id).unwrap_or_default()));
         partition.tables = kept.collect();
+        if end.index > LogIndex(0) {
+            partition.former_history.clear();
+        }
         (partition.index, partition.term) = (end.index, end.term);
         (partition.time_bounds, partition.position) = (end.time_bounds, end.position);
         (partition.next_offsets, partition.dropped) = (end.next_offsets, end.dropped);

@@ -51,7 +51,9 @@ impl Partition {
             // Entries may have been lost before a new epoch. Clients may still hold the versions
             // that they gave out, so skip past any such version.
             self.position.0 = self.position.0.max(term.0);
+            self.note_epoch_start();
         }
+        self.former_history.clear();
         (self.index, self.term) = (self.index.next(), term);
     }
 

@@ -4,10 +4,52 @@
 //! (`kore cluster trust-disk`). Committed entries may be missing just before that point. See
 //! `journal/trust-disk.md`.
 
-use kore_model::Term;
+use std::collections::BTreeMap;
+
+use kore_model::{LogIndex, Offset, StreamId, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::Partition;
 
 /// A group that holds a million elections also enters the next epoch, though it has lost nothing.
 const EPOCH_SHIFT: u32 = 20;
+
+/// How many [`EpochStart`]s a partition keeps. Each has an offset for every stream.
+const STARTS_MAX: usize = 4;
+
+/// Where a partition stood when its log entered a new epoch. Any history that has the same entry
+/// has the same events before these offsets.
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub struct EpochStart {
+    /// The term and the index of the last entry before the epoch.
+    pub after: (Term, LogIndex),
+    pub next_offsets: BTreeMap<StreamId, Offset>,
+}
+
+impl Partition {
+    /// The starts of the latest epochs, oldest first.
+    pub fn epoch_starts(&self) -> &[EpochStart] {
+        &self.epoch_starts
+    }
+
+    /// Which history the stored events of an empty state are from, or no bytes. The partition does
+    /// not interpret it. Its first entry clears it.
+    pub fn former_history(&self) -> &[u8] {
+        &self.former_history
+    }
+
+    pub fn set_former_history(&mut self, history: Vec<u8>) {
+        self.former_history = history;
+    }
+
+    pub(crate) fn note_epoch_start(&mut self) {
+        if self.epoch_starts.len() == STARTS_MAX {
+            self.epoch_starts.remove(0);
+        }
+        let next_offsets = self.next_offsets.clone();
+        self.epoch_starts.push(EpochStart { after: (self.term, self.index), next_offsets });
+    }
+}
 
 /// The epoch of a term. It is 0 in a group for which no disk was ever trusted.
 pub fn epoch(term: Term) -> u64 {

@@ -43,7 +43,7 @@ pub use command::{
     ApplyPosition, Attempt, Decide, Decision, PartitionCommand, Priority, SessionId, TimeBounds,
 };
 pub use entry::EntryBuilder;
-pub use epoch::{epoch, first_term};
+pub use epoch::{EpochStart, epoch, first_term};
 pub use kore_model::Collection;
 pub use local_read::{LocalRead, ReadTime};
 pub use locks::AddLocking;

@@ -16,8 +16,8 @@ use crate::retime::Timeline;
 use crate::table::{RowRef, Table};
 use crate::tears::TearDetector;
 use crate::{
-    ApplyOutput, ApplyPosition, Attempt, Collection, Duplicate, KeyRef, RequestIdPart, TimeBounds,
-    TxnRecord, Unordered, rare,
+    ApplyOutput, ApplyPosition, Attempt, Collection, Duplicate, EpochStart, KeyRef, RequestIdPart,
+    TimeBounds, TxnRecord, Unordered, rare,
 };
 
 /// The replicated state of one partition. It changes only by applying committed entries.
@@ -45,6 +45,9 @@ pub struct Partition {
     pub(crate) membership: Vec<u8>,
     /// See [`Self::term_history`].
     pub(crate) term_history: Vec<u8>,
+    pub(crate) epoch_starts: Vec<EpochStart>,
+    /// See [`Self::former_history`].
+    pub(crate) former_history: Vec<u8>,
     pub(crate) changes: PendingChanges,
     pub(crate) tears: TearDetector,
 }
@@ -84,6 +87,8 @@ impl Partition {
             records: Unordered::default(),
             membership: Vec::new(),
             term_history: Vec::new(),
+            epoch_starts: Vec::new(),
+            former_history: Vec::new(),
             changes: PendingChanges::default(),
             tears: TearDetector::default(),
         }

@@ -41,6 +41,7 @@ impl Partition {
         self.index = RESTORED_INDEX;
         self.membership.clear();
         self.term_history.clear();
+        self.epoch_starts.clear();
         self.start_full_checkpoint();
         self
     }

@@ -261,6 +261,51 @@ fn trusting_disks_during_a_move_strands_no_events() -> Judgement {
     Ok(())
 }
 
+/// The cluster goes back to old disks, and moves the partition. The new replicas lose the old events.
+/// The old ones return with their later disks, so they have diverged, and they get no more entries.
+#[test]
+fn leaving_replicas_that_have_diverged_still_supply_the_events_that_are_shared() -> Judgement {
+    let shape = Shape { log_bytes: 64 << 10, segment_bytes: 4096, ..Shape::plain(6, 1) };
+    let mut world = World::new(shape, 0)?;
+    let (old, new) = ([A, B, C], [3, 4, 5].map(HostId));
+    write(&mut world, 600)?;
+    world.run_for(CHECKPOINT_PERIOD_MAX + A_WHILE)?;
+    let stream = (world.cluster.map().catalog.streams[STREAM].id, PartitionId(0));
+    let events = world.cluster.stored(A, stream).0;
+    let before: Vec<_> =
+        world.cluster.hosts().map(|host| (host, world.cluster.copy_disk(host))).collect();
+    write(&mut world, 5)?;
+    world.run_for(A_WHILE)?;
+    write(&mut world, 1)?;
+    world.run_for(A_WHILE)?;
+    let diverged = old.map(|host| (host, world.cluster.copy_disk(host)));
+
+    world.accept_loss();
+    before.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+    world.cluster.hosts().for_each(|host| world.cluster.start(host));
+    start_move(&mut world, [4, 5, 6])?;
+    world.run_for(CHECKPOINT_PERIOD_MAX + A_WHILE)?;
+    diverged.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+    for host in new {
+        world.cluster.cut_power(host);
+        let disk = &world.cluster[host].events_disk;
+        disk.files().iter().for_each(|(path, _)| disk.delete(path));
+    }
+    new.into_iter().for_each(|host| world.cluster.start(host));
+    new.into_iter().for_each(|host| world.cluster.trust_disk(host));
+    world.run_for(2 * A_WHILE)?;
+    assert!(!world.cluster.leaders(GROUP).is_empty());
+    old.into_iter().for_each(|host| world.cluster.start(host));
+    world.run_for(3 * A_WHILE)?;
+    write(&mut world, 3)?;
+    world.run_for(A_WHILE)?;
+    for host in new {
+        let (stored, end) = world.cluster.stored(host, stream);
+        assert!(stored.starts_with(&events) && end.0 == 603, "{host} has events up to {end}");
+    }
+    Ok(())
+}
+
 fn start_move<const N: usize>(world: &mut World, to: [u32; N]) -> Judgement {
     let change = PlacementChange { group: GROUP, after: 0, to: to.map(NodeId).into() };
     world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT)?;

@@ -22,7 +22,7 @@
 use std::cmp::Ordering;
 
 use kore_model::{LogIndex, NodeId, Term};
-use kore_partition::{Partition, RESTORED_INDEX, first_term, rare};
+use kore_partition::{EpochStart, Partition, RESTORED_INDEX, first_term, rare};
 use raft::eraftpb::HardState;
 use raft::{INVALID_ID, StateRole};
 use serde::{Deserialize, Serialize};
@@ -87,6 +87,11 @@ impl RaftGroup {
         (state.index <= self.applied() && history.contains(state)).then(encode)
     }
 
+    /// Records where the state's latest epochs began, for [`Self::send_history`].
+    pub fn set_epoch_starts(&mut self, starts: &[EpochStart]) {
+        self.epoch_starts = starts.into();
+    }
+
     /// Whether we are a voter, by our log and by any checkpoint that is ahead of it. Such a
     /// checkpoint cannot be installed if it has us removed, and we cannot lead without it.
     pub(super) fn is_electable(&self, cx: &Context) -> bool {
@@ -98,6 +103,11 @@ impl RaftGroup {
     /// the group, and its owner must call [`Self::discard_diverged`].
     pub fn has_diverged(&self) -> bool {
         self.diverged.is_some()
+    }
+
+    /// The gap at which we have diverged.
+    pub fn divergence(&self) -> Option<EpochGap> {
+        self.diverged
     }
 
     /// Looks for proof in a leader's message that we have diverged, and returns whether we have.
@@ -177,7 +187,11 @@ impl RaftGroup {
         let is_member =
             |node: &NodeId| membership.has_voter(*node) || membership.learners.contains(node);
         for node in cx.peers(self.group).into_iter().filter(|node| !is_member(node)) {
-            self.send(node, Message::History(history.clone()), cx);
+            self.send(
+                node,
+                Message::History((history.clone(), self.epoch_starts.clone()).into()),
+                cx,
+            );
         }
     }
 

@@ -3,6 +3,7 @@
 
 use bytes::Bytes;
 use kore_model::{LogIndex, NodeId, Term, Timestamp};
+use kore_partition::EpochStart;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -30,8 +31,9 @@ pub(crate) enum Message {
     ReadIndexAck(ReadIndexId, Option<Timestamp>),
     SalvageRequest(SalvageRequest),
     SalvageResponse(Box<SalvageResponse>),
-    /// A leader's committed history, for a holder that is no longer in the group.
-    History(TermHistory),
+    /// A leader's committed history, and where its epochs began, for a holder that is no longer in the
+    /// group.
+    History(Box<(TermHistory, Vec<EpochStart>)>),
     /// Answers a `RecoveryRequest`: the sender has nothing of the group, by its map of this version.
     NoReplica(u64),
 }

@@ -44,6 +44,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{LogEnd, LogIndex, NodeId, Term};
+use kore_partition::EpochStart;
 use kore_partition::rare;
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
@@ -68,7 +69,7 @@ pub(crate) use self::truncation::TruncationPoint;
 use self::membership::Membership;
 use self::persistence::PendingSync;
 use self::read_index::ReadIndexState;
-use self::term_history::TermHistory;
+pub(crate) use self::term_history::TermHistory;
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
@@ -114,6 +115,7 @@ pub(crate) struct RaftGroup {
     /// The membership and the term history in the group's state. See [`Self::note_loaded_state`].
     state_membership: Option<Membership>,
     state_history: TermHistory,
+    epoch_starts: Vec<EpochStart>,
     /// Set once our committed entries are found to differ from a leader's log.
     diverged: Option<EpochGap>,
     /// See [`Self::apply_only_synced`].
@@ -207,6 +209,7 @@ impl RaftGroup {
             state_log_id: LogId::default(),
             state_membership: None,
             state_history: TermHistory::default(),
+            epoch_starts: Vec::new(),
             diverged: None,
             applies_only_synced: false,
             checkpoint_index: checkpoint_index.0,

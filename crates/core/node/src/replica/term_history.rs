@@ -71,6 +71,11 @@ impl TermHistory {
             || self.has_folded(entry.term)
     }
 
+    /// Whether the log has this very entry, which may never have been committed in its own epoch.
+    pub fn has_exactly(&self, entry: LogId) -> bool {
+        self.0.get(&entry.term).is_some_and(|&last| (1..=last).contains(&entry.index))
+    }
+
     /// A term from before our first of its epoch belongs to another beginning of that epoch.
     fn has_folded(&self, term: u64) -> bool {
         let is_of_epoch = |&(&other, _): &(&u64, &u64)| epoch(other) == epoch(term);

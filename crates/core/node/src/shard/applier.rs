@@ -9,13 +9,13 @@
 //! new epoch can also commit older entries that the lost history had overwritten, so the store is
 //! truncated before those too (`journal/trust-disk.md`).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use kore_model::{LogIndex, Term};
+use kore_model::{LogIndex, Offset, StreamId, Term};
 use kore_partition::{ApplyOutput, Partition, epoch, first_term};
 
 use super::entry;
-use crate::replica::{EpochGap, LogEntry, LogId};
+use crate::replica::{EpochGap, LogEntry, LogId, RaftGroup};
 use crate::{Corrupt, Effect};
 
 /// A partition's state, with the committed entries that cannot be applied to it yet.
@@ -91,6 +91,9 @@ impl Applier {
             if self.adopted.take().is_some() {
                 self.announce_epoch(self.partition.term(), effects);
             }
+            if self.former_gap().is_some() {
+                self.truncate_events(effects);
+            }
             if self.current_epoch > self.truncated_epoch.max(epoch(entry.term())) {
                 self.truncated_epoch = self.current_epoch;
                 self.truncate_events(effects);
@@ -114,11 +117,23 @@ impl Applier {
         }
     }
 
-    /// Lets the replicas of a later epoch read our events, since their history has our state. That
-    /// holds until the state changes. `term` is the first of that epoch.
-    pub fn adopt_epoch(&mut self, term: Term, effects: &mut Vec<Effect>) {
+    /// Lets the replicas of a later epoch read our events, since their history has our state, or else
+    /// the events before `shared`. That holds until the state changes. `term` is the first of that
+    /// epoch.
+    pub fn adopt_epoch(
+        &mut self,
+        term: Term,
+        shared: Option<&BTreeMap<StreamId, Offset>>,
+        effects: &mut Vec<Effect>,
+    ) {
         if self.adopted.replace(term) != Some(term) && epoch(term) > epoch(self.partition.term()) {
-            self.enter_term(term, effects);
+            match shared.cloned() {
+                Some(ends) => {
+                    effects.push(Effect::KeepShared { partition: self.partition.id(), ends })
+                }
+                None => self.truncate_events(effects),
+            }
+            self.announce_epoch(term, effects);
             self.name_epoch(|| Some(term), effects);
         }
     }
@@ -134,17 +149,23 @@ impl Applier {
         self.drop_backlog_through(LogIndex::MAX);
         let has_diverged = self.partition.term() < gap.next_term();
         if has_diverged {
-            self.reset(empty, effects);
+            if !self.start_over(gap, empty) {
+                self.truncate_events(effects);
+            }
+            self.announce_epoch(Term(0), effects);
         }
         has_diverged
     }
 
     /// Drops the state, the backlog and the stored events.
     pub fn reset(&mut self, empty: Partition, effects: &mut Vec<Effect>) {
-        self.drop_backlog_through(LogIndex::MAX);
-        (self.partition, self.adopted, self.recorded_term) = (empty, None, Term(0));
+        self.replace_with_empty(empty);
         self.truncate_events(effects);
         self.announce_epoch(Term(0), effects);
+    }
+
+    pub fn replace_with_empty(&mut self, empty: Partition) {
+        *self = Self { current_epoch: self.current_epoch, ..Self::new(empty) };
     }
 
     /// Drops the backlog up to `index`.
@@ -188,12 +209,15 @@ impl Applier {
         }
     }
 
-    /// Gives the state its term history once in each term, as soon as `history` knows it.
-    pub fn record_history(&mut self, history: impl FnOnce() -> Option<Vec<u8>>) {
+    /// Gives the state its term history once in each term, as soon as the log has it.
+    pub fn record_history(&mut self, raft: &mut RaftGroup) {
         let term = self.partition.term();
-        if let Some(history) = (self.recorded_term != term).then(history).flatten() {
+        if self.recorded_term != term
+            && let Some(history) = raft.history_for_state()
+        {
             self.recorded_term = term;
             self.partition.set_term_history(history);
+            raft.set_epoch_starts(self.partition.epoch_starts());
         }
     }
 

@@ -205,7 +205,7 @@ impl PartitionReplica {
                 rare!("a partition was restored from a peer");
                 self.transfer = None;
                 self.raft.note_loaded_state(&partition);
-                self.applier.enter_term(partition.term(), cx.effects);
+                self.applier.prepare_for(&partition, cx.effects);
                 self.applier.replace(partition, cx.effects);
                 self.checkpoints.invalidate_file();
             }

@@ -115,6 +115,8 @@ impl fmt::Debug for Migration {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
     use crate::fixture::{NOW, SHARDS, worker_state};
     use crate::system::NodeClocks;
@@ -148,6 +150,25 @@ mod tests {
             .filter_map(|it| if let Effect::Trim { before } = it { Some(*before) } else { None })
             .collect();
         assert_eq!(trims, [needed + 4096, needed]);
+    }
+
+    /// By its own map it might discard the replica.
+    #[test]
+    fn a_shard_with_an_older_map_sends_a_partition_back() {
+        let (from, to) = (WorkerId(1), WorkerId(2));
+        let (state, mut effects) = (&mut worker_state(from), Vec::new());
+        Arc::make_mut(&mut state.map).version += 1;
+        let cx = &mut Context { now: NOW, state, effects: &mut effects };
+        let mut shard = Shard::new(1, from, SHARDS);
+        shard.follow_map(cx);
+        shard.finish(cx);
+        let replica = shard.replicas.remove(PartitionId(0), PartitionSlot::Elsewhere(to));
+        let migration = Migration::new(replica.expect("it is hosted"), cx);
+
+        let (state, mut effects) = (&mut worker_state(to), Vec::new());
+        Shard::new(1, to, SHARDS)
+            .migrate_in(migration, &mut Context { now: NOW, state, effects: &mut effects });
+        assert!(matches!(effects[..], [Effect::Migrate { to, .. }] if to == from), "{effects:?}");
     }
 
     /// It would drop the leader state, and later create a second one in the same term.

@@ -32,6 +32,7 @@ mod rebuild;
 mod replica_table;
 mod routes;
 mod scans;
+mod shared_events;
 mod snapshot_transfer;
 mod stale_state;
 mod timekeeper;

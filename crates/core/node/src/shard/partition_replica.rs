@@ -104,10 +104,8 @@ impl PartitionReplica {
         if self.raft.check_divergence(&message) {
             return;
         }
-        if let replica::Message::History(history) = &message
-            && let Some(term) = history.continues_from(self.applier.last_applied())
-        {
-            return self.applier.adopt_epoch(term, cx.effects);
+        if let replica::Message::History(history) = &message {
+            return self.applier.lend_events(history, cx.effects);
         }
         let must_wait = match message.snapshot() {
             _ if message.snapshot_bytes().is_some_and(|it| !self.has_room_for_state(it, cx)) => {
@@ -263,7 +261,7 @@ impl PartitionReplica {
             let state = self.applier.last_applied();
             self.applier.name_epoch(|| self.raft.first_term_of_epoch(state), cx.effects);
             if cx.state.map.cluster_version >= ClusterVersion::SAVED_TERMS {
-                self.applier.record_history(|| self.raft.history_for_state());
+                self.applier.record_history(&mut self.raft);
             }
             let Some(ready) = self.raft.advance(cx) else { return };
             let now = cx.now.instant;
@@ -325,8 +323,8 @@ impl PartitionReplica {
         }
     }
 
-    /// Discards the state, the checkpoint, the log and the events of a replica that has diverged.
-    /// Returns whether that is done.
+    /// Discards the state, the checkpoint and the log of a replica that has diverged, and its events
+    /// unless [some are shared](super::shared_events). Returns whether that is done.
     ///
     /// The checkpoint is first replaced with an empty one, and synced. If a crash could bring it
     /// back beside the new log, replay would apply new entries to it.
@@ -338,12 +336,20 @@ impl PartitionReplica {
         (self.checkpoints, self.transfer) = (CheckpointScheduler::new(None, cx), None);
         self.is_writing_empty_checkpoint = !self.is_writing_empty_checkpoint;
         if self.is_writing_empty_checkpoint {
-            self.applier = RecoveredPartition::empty(self.id(), cx.state).applier;
+            let empty = Partition::new(self.id(), cx.state.map.settings.id_window);
+            let gap = self.raft.divergence().expect("only a replica that has diverged starts over");
+            match cx.state.map.cluster_version >= ClusterVersion::SAVED_TERMS {
+                true => _ = self.applier.start_over(gap, empty),
+                false => self.applier.replace_with_empty(empty),
+            }
+            cx.effects.push(Effect::EventsEpoch { partition: self.id(), epoch: 0 });
             self.checkpoints.begin(&mut self.applier.partition, cx);
             return false;
         }
         self.raft.discard_diverged(LogIndex(0), cx);
-        cx.effects.push(Effect::Discard { partition: self.id() });
+        if self.applier.former_gap().is_none() {
+            cx.effects.push(Effect::Discard { partition: self.id() });
+        }
         true
     }
 

@@ -22,6 +22,7 @@ impl RecoveredPartition {
     pub(super) fn replay_discard(&mut self, state: &WorkerState, effects: &mut Vec<Effect>) {
         self.log = LogStorage::default();
         self.applier.drop_backlog_through(LogIndex::MAX);
+        self.applier.partition.set_former_history(Vec::new());
         let has_checkpoint = self.checkpoint.is_some_and(|(index, _)| index > LogIndex(0));
         if !has_checkpoint && self.applier.partition.index() > LogIndex(0) {
             self.drop_state(state, effects);

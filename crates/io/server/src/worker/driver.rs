@@ -234,6 +234,9 @@ impl WorkerDriver {
             }
             Effect::Clocks(status) => node.view.set_clocks(status),
             Effect::EventsEpoch { partition, epoch } => node.events.set_epoch(partition, epoch),
+            Effect::KeepShared { partition, ends } => {
+                node.events.keep_shared(partition, &ends).unwrap_or_else(|error| halt(error));
+            }
             Effect::Truncate { partition, next_offsets } => {
                 node.events.truncate(partition, &next_offsets).unwrap_or_else(|error| halt(error));
             }

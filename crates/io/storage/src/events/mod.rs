@@ -6,9 +6,9 @@
 //! - A failed write loses no event, because events stay in memory until a flush succeeds.
 //! - Unlike a flush of the write-ahead log, an event flush syncs nothing. Until
 //!   [`EventStore::sync`], the write-ahead log is the durable copy.
-//! - Only retention, compaction, [`EventStore::delete_before`], [`EventStore::remove`] and
-//!   [`EventStore::truncate`] drop events. Any other missing range is a [`Hole`], to be backfilled
-//!   from another replica.
+//! - Only retention, compaction, [`EventStore::delete_before`], [`EventStore::remove`],
+//!   [`EventStore::truncate`] and [`EventStore::keep_shared`] drop events. Any other missing range is
+//!   a [`Hole`], to be backfilled from another replica.
 //! - A file is open only during one read or write, so a thread has at most one open.
 //!
 //! See `journal/event-format.md` and `journal/history.md`.
@@ -470,6 +470,23 @@ impl EventStore {
                 let empty = self.find_or_create(stream, partition);
                 self.extend_to(stream, partition, end);
                 empty.advance_start_offset(end);
+            }
+        }
+        self.delete_removed()?;
+        self.directory.sync()
+    }
+
+    /// Durably drops all the partition's events but those before `ends`, because the rest are of a
+    /// history that was lost. So may be any deletion, and what that took becomes a hole.
+    pub fn keep_shared(
+        &self,
+        partition: PartitionId,
+        ends: &BTreeMap<StreamId, Offset>,
+    ) -> Result<()> {
+        for log in self.all_logs().into_iter().filter(|log| log.id.partition == partition) {
+            let end = ends.get(&log.id.stream).filter(|end| end.0 > 0);
+            if !end.map_or(Ok(false), |&end| log.keep_before(end))? {
+                self.remove(|id, other| (id, other) == (log.id.stream, partition));
             }
         }
         self.delete_removed()?;

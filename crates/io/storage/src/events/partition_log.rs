@@ -38,7 +38,7 @@ pub struct PartitionLog {
     pub write_lock: Mutex<Option<Retention>>,
     pub segment_list: Mutex<SegmentList>,
     pub tail: Mutex<MemoryTail>,
-    /// The log start offset. Earlier events have been dropped, and it only rises.
+    /// The log start offset. Earlier events have been dropped. It only rises, within one history.
     start_offset: AtomicU64,
     /// How many backfilled events have yet to be synced.
     pub unsynced_backfill: AtomicU64,
@@ -105,6 +105,25 @@ impl PartitionLog {
 
     pub fn advance_start_offset(&self, to: Offset) {
         self.start_offset.fetch_max(to.min(self.end()).0, SeqCst);
+    }
+
+    /// Drops the events from `end` on, those in memory too, and forgets what has been deleted before
+    /// that. Returns false if compaction has mixed the two parts, or the disk is full.
+    pub fn keep_before(&self, end: Offset) -> Result<bool> {
+        let keep = || {
+            self.write_tail()?;
+            self.evict();
+            if end < self.end() {
+                self.truncate(end)?;
+            }
+            self.start_offset.store(0, SeqCst);
+            self.save_start_offset(Offset(0))
+        };
+        let is_mixed = self.segment_list.lock().is_compacted_past(end);
+        match (!is_mixed).then(keep) {
+            None | Some(Err(Error::Full)) => Ok(false),
+            Some(kept) => kept.map(|()| true),
+        }
     }
 
     /// Appends events, unless this is a replay of events that are already stored or dropped. Events

@@ -63,6 +63,12 @@ impl SegmentList {
         clean_to.clamp(start, next)
     }
 
+    /// Whether an event from `end` on may have replaced an earlier one.
+    pub fn is_compacted_past(&self, end: Offset) -> bool {
+        let mut segments = self.intact.iter().chain(&self.quarantined);
+        segments.any(|it| it.summary.compacted.is_some_and(|it| it.clean_to > end))
+    }
+
     /// The offset after the last event of any segment.
     pub fn end(&self) -> Offset {
         let last = self.intact.back().into_iter().chain(&self.quarantined);

@@ -463,6 +463,22 @@ fn a_truncation_cuts_a_damaged_segment_too() {
     }
 }
 
+/// The lost history published the events from 40 on, and deleted those before 10.
+#[test]
+fn a_store_that_keeps_shared_events_forgets_the_rest_of_a_lost_history() {
+    let replica = Replica::with(50);
+    replica.publish(50, 60).unwrap();
+    replica.store.delete_before(STREAM, FIRST, Offset(10));
+    replica.store.maintain().unwrap();
+    replica.store.keep_shared(FIRST, &[(STREAM, Offset(40))].into()).unwrap();
+    for replica in [&replica, &Replica::on(replica.disk.copy())] {
+        assert_eq!(replica.store.retained_offsets(STREAM, FIRST), Offset(0)..Offset(40));
+        replica.publish(45, 50).unwrap();
+        assert!(replica.has(10..40) && replica.has(45..50));
+        assert!((40..45).all(|at| replica.find(at) == Some(ReadMiss::Missing)));
+    }
+}
+
 #[test]
 fn a_file_of_another_partition_is_not_served() {
     let replica = Replica::with(60);

@@ -45,6 +45,9 @@ pub(super) fn follow(store: &EventStore, effect: &Effect) {
         Effect::Truncate { partition, ref next_offsets } => {
             store.truncate(partition, next_offsets).expect(SOUND);
         }
+        Effect::KeepShared { partition, ref ends } => {
+            store.keep_shared(partition, ends).expect(SOUND)
+        }
         Effect::EventsEpoch { partition, epoch } => store.set_epoch(partition, epoch),
         Effect::Discard { partition } => {
             store.set_epoch(partition, 0);

@@ -507,6 +507,7 @@ impl Cluster {
                     }
                 }
                 Effect::EventsEpoch { .. }
+                | Effect::KeepShared { .. }
                 | Effect::SlowNodes(_)
                 | Effect::LeaderElsewhere { .. } => {}
                 Effect::Proven => {

@@ -1,0 +1,76 @@
+//! Saves the old events of a replica that has diverged, because it may have their last copy.
+//!
+//! If it has the last entry before its leader's gap, then both histories are the same up to there.
+//! The leader's state says at which offsets that was ([`EpochStart`]).
+//!
+//! - A replica that starts over leaves its events in place, and its empty checkpoint names the gap.
+//!   Nobody reads them until a snapshot says which to keep. If the leader's log has every entry, it
+//!   has every event too, and the first entry drops them all.
+//! - A replica that is leaving the group gets the offsets with the leader's history.
+//!
+//! See `journal/bug-210-diverged-replica-drops-shared-events.md`.
+
+use kore_model::Term;
+use kore_partition::{EpochStart, Partition, rare};
+
+use super::applier::Applier;
+use crate::Effect;
+use crate::replica::{EpochGap, LogId, TermHistory};
+
+impl Applier {
+    /// Replaces a state that has diverged at `gap` with an empty one. Returns whether the stored
+    /// events are to stay.
+    pub fn start_over(&mut self, gap: EpochGap, mut empty: Partition) -> bool {
+        let is_shared = self.former_gap() == Some(gap) || self.has_applied(gap.after);
+        if is_shared {
+            empty.set_former_history(postcard::to_stdvec(&gap).expect("memory has no limit"));
+        }
+        self.replace_with_empty(empty);
+        is_shared
+    }
+
+    /// The gap at which the state diverged, if it is still empty and has left its events in place.
+    pub fn former_gap(&self) -> Option<EpochGap> {
+        postcard::from_bytes(self.partition.former_history()).ok()
+    }
+
+    /// Drops the stored events that may not be in the history of a snapshot that is to be installed.
+    pub fn prepare_for(&mut self, snapshot: &Partition, effects: &mut Vec<Effect>) {
+        let Some(gap) = self.former_gap() else { return self.enter_term(snapshot.term(), effects) };
+        let start = snapshot.epoch_starts().iter().find(|it| last_entry(it) == gap.after);
+        let mut ends = start.map(|it| it.next_offsets.clone()).unwrap_or_default();
+        ends.retain(|stream, _| snapshot.next_offsets().contains_key(stream));
+        if !ends.is_empty() {
+            rare!("a replica that had diverged kept its shared events");
+        }
+        effects.push(Effect::KeepShared { partition: snapshot.id(), ends });
+    }
+
+    /// Lets the group read our events, though we have left it and will not enter its epoch.
+    pub fn lend_events(
+        &mut self,
+        (history, starts): &(TermHistory, Vec<EpochStart>),
+        effects: &mut Vec<Effect>,
+    ) {
+        let state = self.last_applied();
+        if let Some(term) = history.continues_from(state) {
+            return self.adopt_epoch(term, None, effects);
+        }
+        let first: Option<Term> = history.gaps().last().map(EpochGap::next_term);
+        let Some(term) = first.filter(|&term| self.partition.term() < term) else { return };
+        if let Some(start) = starts.iter().rfind(|it| self.has_applied(last_entry(it))) {
+            self.adopt_epoch(term, Some(&start.next_offsets), effects);
+        }
+    }
+
+    fn has_applied(&self, entry: LogId) -> bool {
+        let recorded = postcard::from_bytes(self.partition.term_history());
+        let mut history: TermHistory = recorded.unwrap_or_default();
+        history.note(self.last_applied());
+        history.has_exactly(entry)
+    }
+}
+
+fn last_entry(&EpochStart { after: (term, index), .. }: &EpochStart) -> LogId {
+    LogId::new(term, index)
+}
