@@ -36,11 +36,25 @@ impl ClusterMap {
     pub fn skip_to_version(&mut self, version: u64) {
         assert!(version > self.version, "versions only rise");
         self.version = version;
-        self.last_name_id += NAMES_MAX as u32;
         if self.cluster_version >= ClusterVersion::SAFE_RECOVERY {
-            let seconds = ((version >> EPOCH_SHIFT) % SKIP_PERIOD) as u32;
-            self.begin_round(POLL, self.last_name_id + seconds);
+            self.begin_round(POLL, self.number_after_skip(version >> EPOCH_SHIFT));
+        } else {
+            self.last_name_id += NAMES_MAX as u32;
         }
+    }
+
+    /// Skips numbers with no poll, unless one is under way. Each round would raise the version of a
+    /// map that may be far from the newest.
+    pub(crate) fn skip_numbers(&mut self, seconds: u64) {
+        let number = self.number_after_skip(seconds);
+        match self.is_reserving_numbers() {
+            true => self.begin_round(POLL, number),
+            false => self.last_name_id = number.min(NUMBER_MAX),
+        }
+    }
+
+    fn number_after_skip(&self, seconds: u64) -> u32 {
+        self.last_name_id + NAMES_MAX as u32 + (seconds % SKIP_PERIOD) as u32
     }
 
     /// Whether no table or stream can be made until every partition has answered.

@@ -261,8 +261,8 @@ fn trusting_disks_during_a_move_strands_no_events() -> Judgement {
     Ok(())
 }
 
-/// The cluster goes back to old disks, and moves the partition. The new replicas lose the old events.
-/// The old ones return with their later disks, so they have diverged, and they get no more entries.
+/// B and C are trusted on old disks, and the partition then moves. The new replicas lose the old
+/// events. A returns, and has them, but it has diverged, and it gets no more entries.
 #[test]
 fn leaving_replicas_that_have_diverged_still_supply_the_events_that_are_shared() -> Judgement {
     let shape = Shape { log_bytes: 64 << 10, segment_bytes: 4096, ..Shape::plain(6, 1) };
@@ -272,20 +272,25 @@ fn leaving_replicas_that_have_diverged_still_supply_the_events_that_are_shared()
     world.run_for(CHECKPOINT_PERIOD_MAX + A_WHILE)?;
     let stream = (world.cluster.map().catalog.streams[STREAM].id, PartitionId(0));
     let events = world.cluster.stored(A, stream).0;
-    let before: Vec<_> =
-        world.cluster.hosts().map(|host| (host, world.cluster.copy_disk(host))).collect();
+    let before = old.map(|host| (host, world.cluster.copy_disk(host)));
     write(&mut world, 5)?;
     world.run_for(A_WHILE)?;
     write(&mut world, 1)?;
     world.run_for(A_WHILE)?;
-    let diverged = old.map(|host| (host, world.cluster.copy_disk(host)));
+    let diverged = world.cluster.copy_disk(A);
 
     world.accept_loss();
+    old.into_iter().for_each(|host| world.cluster.cut_power(host));
     before.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
-    world.cluster.hosts().for_each(|host| world.cluster.start(host));
+    for host in [B, C] {
+        world.cluster.start(host);
+        world.cluster.trust_disk(host);
+    }
+    world.run_for(A_WHILE)?;
     start_move(&mut world, [4, 5, 6])?;
     world.run_for(CHECKPOINT_PERIOD_MAX + A_WHILE)?;
-    diverged.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+    [B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+    world.cluster.put_back(A, &diverged);
     for host in new {
         world.cluster.cut_power(host);
         let disk = &world.cluster[host].events_disk;
@@ -295,14 +300,12 @@ fn leaving_replicas_that_have_diverged_still_supply_the_events_that_are_shared()
     new.into_iter().for_each(|host| world.cluster.trust_disk(host));
     world.run_for(2 * A_WHILE)?;
     assert!(!world.cluster.leaders(GROUP).is_empty());
-    old.into_iter().for_each(|host| world.cluster.start(host));
+    world.cluster.start(A);
     world.run_for(3 * A_WHILE)?;
-    write(&mut world, 3)?;
-    world.run_for(A_WHILE)?;
     for host in new {
-        let (stored, end) = world.cluster.stored(host, stream);
-        assert!(stored.starts_with(&events) && end.0 == 603, "{host} has events up to {end}");
+        assert!(world.cluster.stored(host, stream).0 == events, "{host} lacks old events");
     }
+    assert!(world.cluster.stored(A, stream).0 == events, "A may lend a lost event");
     Ok(())
 }
 

@@ -262,8 +262,7 @@ impl RaftGroup {
             && self.last_log_id() >= least_floor;
         let has_reached_floor = probation.floor.is_some_and(|floor| self.last_log_id() >= floor);
         let is_unchecked = match has_reached_floor {
-            true if probation.is_newcomer => false,
-            true => self.is_lone_control_voter(cx) || self.is_group_restored(&probation, cx),
+            true => !probation.is_newcomer && self.is_lone_control_voter(cx),
             false => is_trusted,
         };
         // A recovery has given the group to its only founder, whose empty log makes it the only voter.
@@ -276,6 +275,7 @@ impl RaftGroup {
             self.begin_epoch(cx);
         }
         if is_trusted || has_reached_floor {
+            self.has_gone_back = self.is_group_restored(&probation, cx);
             self.election.campaign_if_preferred(self.raft.term);
             self.salvage = Default::default();
         } else {
@@ -415,7 +415,8 @@ impl RaftGroup {
     }
 
     /// Whether every voter is known to be an old copy, so that the whole group has been restored from
-    /// snapshots. It then needs no operator, but it has lost entries, and so begins an epoch.
+    /// snapshots. It then needs no operator. It must not begin an epoch: the group may have gone on
+    /// with other voters, who would give up their history for ours.
     fn is_group_restored(&self, probation: &Probation, cx: &Context) -> bool {
         let responses = &probation.recovery.responses;
         let is_restored = |node| {
