@@ -310,3 +310,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gave out table numbers again. | A control group of old copies skips numbers. | Fixed. |
 | [bug-210-diverged-replica-drops-shared-events](bug-210-diverged-replica-drops-shared-events.md) | A replica that had diverged destroyed the last copy of old events. | It keeps the events from before the gap. | Fixed. |
 | [bug-211-lost-history-recovered-later](bug-211-lost-history-recovered-later.md) | A lost history that is recovered later can have rows under a new table's number. | None yet. | Open. |
+| [bug-221-backup-of-a-lost-history](bug-221-backup-of-a-lost-history.md) | A backup could copy the events of an epoch that began twice from the wrong history. | It names the epoch by its first term. | Fixed. |
+| [bug-222-two-nodes-never-healthy](bug-222-two-nodes-never-healthy.md) | A recovered cluster of two was never healthy again. | A lost member and its successor count as one node. | Fixed. |
+| [bug-223-old-id-after-a-long-stop](bug-223-old-id-after-a-long-stop.md) | An old ID was run after a long stop, while most clocks were unheard. | The clocks that are heard bound a stop of any length. | Fixed. |

@@ -17,3 +17,6 @@ and waits while most of the leaving voters have no log.
 `a_sole_founder_with_an_empty_log_does_not_start_its_partition_again`, in `lost_majority.rs`.
 
 **Cost.** `trust-disk` does not let such a newcomer go on. If the leaving voters are gone for good, that takes `recover`.
+
+**Review.** An independent review read the fixes of bugs 16, 17, 26 and 34 together. It looked for a committed entry that only a new voter holds while its log still calls it a learner,
+for a founder that returns by a replacement, and for a floor that a later round lowers too far. It found none, and wrote no test.

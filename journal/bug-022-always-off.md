@@ -11,7 +11,7 @@ Both had the old map, and went on without 100 acknowledged keys.
 reproduction took the command's success for granted. It now starts the absent node until the command succeeds, and deletes
 the flush records at the restore. No key is lost.
 
-**Test.** `trust_is_not_taken_back_until_every_node_knows`, in `cli/tests/cluster/restarts.rs`. It was not run without the fix.
+**Test.** `trust_is_not_taken_back_until_every_node_knows`, in `cli/tests/cluster/restarts.rs`. It fails without the fix.
 
 **Cost.** While a member is away the command ends with an unknown outcome. A node shows a map a moment before it has synced it,
 and the command does not wait for that.

@@ -12,3 +12,5 @@ been restored as a whole, and goes on as before.
 **Test.** `a_disk_that_is_known_to_be_old_counts_as_having_lost_data`, in `sim/tests/old_disk.rs`.
 
 **Cost.** A partition waits for `trust-disk` or `recover` if most of its disks, but not all, are known to be old copies.
+
+**Review.** The test fails with the fix taken out.

@@ -12,3 +12,6 @@ every start.
 **Test.** `a_lone_voter_does_not_write_two_entries_with_one_term_and_index`, in `sim/tests/restarts.rs`.
 
 **Cost.** None.
+
+**Review.** An independent review read every place that proposes an entry. The control group does propose before an entry of its term has committed. But its only voter begins a new
+epoch at each start if the cluster has other nodes, so it does not lead one term twice.

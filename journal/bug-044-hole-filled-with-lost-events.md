@@ -13,3 +13,5 @@ epoch 0.
 **Test.** `no_hole_is_filled_with_the_events_of_an_epoch_that_began_twice`, in `sim/tests/trust_disk.rs`.
 
 **Cost.** A replica that has yet to enter its group's latest epoch fills no holes until it has.
+
+**Review.** An independent review read the marks for a store that has just started, and for one whose epoch is not named yet, and found no fault. Backups had the same mistake, which is [bug 221](bug-221-backup-of-a-lost-history.md).

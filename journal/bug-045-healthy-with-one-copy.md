@@ -15,3 +15,5 @@ recovery has fenced.
 
 **Cost.** A cluster that grows to three nodes is not healthy until it has copied its partitions. One that was recovered is
 not healthy until it has three nodes.
+
+**Review.** An independent review found that the count was wrong for a cluster of two, which is [bug 222](bug-222-two-nodes-never-healthy.md).

@@ -13,3 +13,5 @@ events, none ever is.
 **Test.** `partitions_that_can_never_be_complete_do_not_keep_others_at_one_replica`, in `control/tests/rules.rs`.
 
 **Cost.** None.
+
+**Review.** An independent review read the fixes of bugs 47 and 49, for a replica that is only slow to fetch its events, and for a control group of four or with fewer than three nodes left. It found no fault.

@@ -15,3 +15,5 @@ waits until the silence is recorded.
 `a_recovery_gives_no_partition_to_a_member_that_has_only_just_died`, in `control/tests/rules.rs`.
 
 **Cost.** It changes how an entry is applied, so it needs cluster version 3.
+
+**Review.** Both tests fail with the fix taken out.

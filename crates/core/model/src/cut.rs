@@ -69,4 +69,6 @@ pub struct CutState {
     pub file_bytes: u64,
     pub delta_bytes: u64,
     pub next_offsets: Vec<(StreamId, Offset)>,
+    /// The term at which the log entered the cut's epoch, or 0 for epoch 0.
+    pub first_term: Term,
 }

@@ -40,7 +40,7 @@ pub struct TimeDoubt {
 /// What the wall clocks say of a stop's length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StopLength {
-    /// A majority of them says that it was at least this long.
+    /// A majority of them, or else of those that are heard, says that it was at least this long.
     pub min: Duration,
     pub max: Duration,
 }

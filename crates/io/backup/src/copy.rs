@@ -43,6 +43,7 @@ pub struct StateCopy {
     pub file: FileBackup,
     pub delta: Vec<Object>,
     pub next_offsets: Vec<(StreamId, Offset)>,
+    pub first_term: u64,
 }
 
 impl<S: Source> Copier<'_, S> {
@@ -68,7 +69,8 @@ impl<S: Source> Copier<'_, S> {
                     && let Some(file) = self.copy_file(node, partition, &state, base).await?
                     && let Some(delta) = self.copy_delta(cut, node, partition, &state).await?
                 {
-                    return Ok(Some(StateCopy { file, delta, next_offsets: state.next_offsets }));
+                    let (next_offsets, first_term) = (state.next_offsets, state.first_term.0);
+                    return Ok(Some(StateCopy { file, delta, next_offsets, first_term }));
                 }
             }
             if source.now() - began > STATE_TIMEOUT {
@@ -83,7 +85,7 @@ impl<S: Source> Copier<'_, S> {
     pub async fn copy_events(
         &self,
         partition: PartitionId,
-        epoch: u64,
+        first_term: u64,
         start_at_cut: Offset,
         mut copy: StreamBackup,
     ) -> Result<StreamBackup, Error> {
@@ -95,7 +97,7 @@ impl<S: Source> Copier<'_, S> {
         let (mut purged_to, mut restarts) = (Offset(0), 0);
         loop {
             let bytes = self.session.options.object_bytes;
-            let read = ReadEvents { stream, partition, epoch, from, end, bytes };
+            let read = ReadEvents { stream, partition, first_term, from, end, bytes };
             let (contents, start, next) = self.read_events(read, start_at_cut).await?;
             for batch in batches(&contents) {
                 clean_to = clean_to.min(batch.clean_to());
@@ -146,12 +148,18 @@ impl<S: Source> Copier<'_, S> {
     pub async fn is_same_history(
         &self,
         partition: PartitionId,
-        epoch: u64,
+        first_term: u64,
         base: &StreamBackup,
     ) -> Result<bool, Error> {
         let Some((from, _)) = base.last_batch else { return Ok(false) };
-        let read =
-            ReadEvents { stream: base.stream, partition, epoch, from, end: base.end, bytes: 1 };
+        let read = ReadEvents {
+            stream: base.stream,
+            partition,
+            first_term,
+            from,
+            end: base.end,
+            bytes: 1,
+        };
         for node in self.session.replicas(partition) {
             if let NodeResponse::Events { contents, .. } =
                 self.session.ask(node, NodeRequest::ReadEvents(read), READ_TIMEOUT).await?

@@ -14,7 +14,6 @@ use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use kore_control::{ClusterMap, ClusterVersion};
 use kore_model::{Name, Offset, PartitionId, StreamId};
-use kore_partition::epoch;
 
 use crate::copy::{Copier, StateCopy};
 use crate::cut::Cut;
@@ -180,15 +179,17 @@ impl<S: Source> Copier<'_, S> {
         let named: BTreeSet<_> = cut.map.catalog.streams.values().map(|it| it.id).collect();
         let (mut partitions, mut wanted) = (Vec::new(), Vec::new());
         for ((id, state), &after) in self.session.partitions().zip(states).zip(&cut.ends) {
-            let StateCopy { file, delta, next_offsets } = state;
+            let StateCopy { file, delta, next_offsets, first_term } = state;
             let streams = next_offsets.into_iter().filter(|(stream, _)| named.contains(stream));
-            wanted.extend(streams.map(|(stream, end)| (id, epoch(after.term), stream, end)));
+            wanted.extend(streams.map(|(stream, end)| (id, first_term, stream, end)));
             partitions.push(PartitionBackup { after, file, delta, streams: Vec::new() });
         }
         let of = wanted.iter().map(|&(.., Offset(end))| end).sum();
-        let copy = async |(id, epoch, stream, end)| {
-            let reused = self.reusable_events(id, epoch, stream, end).await?;
-            self.copy_events(id, epoch, cut.start(stream, id), reused).await.map(|copy| (id, copy))
+        let copy = async |(id, first_term, stream, end)| {
+            let reused = self.reusable_events(id, first_term, stream, end).await?;
+            self.copy_events(id, first_term, cut.start(stream, id), reused)
+                .await
+                .map(|copy| (id, copy))
         };
         let copies =
             stream::iter(wanted).map(copy).buffer_unordered(self.session.options.concurrency);
@@ -207,7 +208,7 @@ impl<S: Source> Copier<'_, S> {
     async fn reusable_events(
         &self,
         partition: PartitionId,
-        epoch: u64,
+        first_term: u64,
         stream: StreamId,
         end: Offset,
     ) -> Result<StreamBackup, Error> {
@@ -215,7 +216,7 @@ impl<S: Source> Copier<'_, S> {
         let base = base.map(|base| &base.partitions[partition.0 as usize]);
         let old = base.and_then(|base| base.streams.iter().find(|it| it.stream == stream));
         if let Some(old) = old.filter(|old| old.end <= end)
-            && self.is_same_history(partition, epoch, old).await?
+            && self.is_same_history(partition, first_term, old).await?
         {
             return Ok(StreamBackup { end, ..old.clone() });
         }

@@ -110,8 +110,9 @@ pub struct ReadFile {
 pub struct ReadEvents {
     pub stream: StreamId,
     pub partition: PartitionId,
-    /// The partition's epoch at the cut. Another epoch may have other events at the same offsets.
-    pub epoch: u64,
+    /// The first term of the partition's epoch at the cut. Another epoch may have other events at the
+    /// same offsets, and so may one with the same number, if that began twice.
+    pub first_term: u64,
     pub from: Offset,
     pub end: Offset,
     pub bytes: u64,
@@ -158,12 +159,11 @@ fn take_batch(page: &mut Bytes, wanted: Range<Offset>) -> Option<(Bytes, Offset)
 
 impl ReadEvents {
     pub fn answer(self, store: &EventStore) -> kore_storage::Result<NodeResponse> {
-        let Self { stream, partition, epoch, from, end, bytes } = self;
+        let Self { stream, partition, first_term, from, end, bytes } = self;
         let wanted = bytes.min(OBJECT_BYTES_MAX) as usize;
         // This must hold both before and after the read, because a replica that had diverged may join
         // the cut's history meanwhile.
-        let is_same_history =
-            || kore_partition::epoch(kore_model::Term(store.first_term(partition))) == epoch;
+        let is_same_history = || store.first_term(partition) == first_term;
         if !is_same_history() {
             return Ok(NodeResponse::Unavailable);
         }
@@ -259,7 +259,7 @@ mod tests {
             let read = ReadEvents {
                 stream,
                 partition,
-                epoch: 0,
+                first_term: 0,
                 from: Offset(from),
                 end: Offset(2),
                 bytes: 100,
@@ -268,5 +268,21 @@ mod tests {
         };
         assert!(matches!(read(0), NodeResponse::Events { next: Offset(1), .. }));
         assert!(matches!(read(1), NodeResponse::Unavailable));
+    }
+
+    #[test]
+    fn a_replica_in_which_the_cuts_epoch_began_at_another_term_gives_no_events() {
+        let (stream, partition, begun) =
+            (StreamId(1), PartitionId(0), kore_partition::first_term(7).0);
+        let store =
+            EventStore::open(Arc::new(MemoryDisk::new()), EventStoreConfig::default()).unwrap();
+        store.append(stream, partition, Offset(0), Timestamp(1), &[Event::new("k", "v")]).unwrap();
+        store.set_epoch(partition, begun + 100);
+        let read = |first_term| {
+            let (from, end) = (Offset(0), Offset(1));
+            ReadEvents { stream, partition, first_term, from, end, bytes: 100 }.answer(&store)
+        };
+        assert!(matches!(read(begun + 100), Ok(NodeResponse::Events { next: Offset(1), .. })));
+        assert!(matches!(read(begun + 200), Ok(NodeResponse::Unavailable)));
     }
 }

@@ -265,8 +265,11 @@ impl<'a> StatusIndex<'a> {
         for (&node, status) in &statuses {
             replicas.extend(status.replicas.iter().map(|it| ((it.group, node), it)));
         }
+        // A lost member and its successor are one node.
+        let unreplaced = map.lost.iter().map(|node| &map.members[node].address);
+        let unreplaced = BTreeSet::from_iter(unreplaced.filter(|it| map.node_at(it).is_none()));
         let is_redundant = map.settings.replicas as usize >= VOTERS_MIN
-            && map.nodes().count() + map.lost.len() >= VOTERS_MIN;
+            && map.nodes().count() + unreplaced.len() >= VOTERS_MIN;
         Self { map, leaders: leaders(statuses.values().copied()), statuses, replicas, is_redundant }
     }
 

@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{CutId, CutRequest, CutResponse, CutState, Instant, LogEnd, Offset, StreamId};
-use kore_partition::{EntryBuilder, Partition, PartitionCommand};
+use kore_partition::{EntryBuilder, Partition, PartitionCommand, epoch, first_term};
 
 use super::partition_replica::PartitionReplica;
 use crate::context::Context;
+use crate::replica::LogId;
 
 /// The longest that a backup may hold up a partition's writes.
 const PAUSE_MAX: Duration = Duration::from_secs(2);
@@ -81,12 +82,14 @@ impl PartitionReplica {
             CutRequest::Describe { id, after } => {
                 let partition = &self.applier.partition;
                 let applied = LogEnd { term: partition.term(), index: partition.index() };
+                let entered = self.raft.first_term_of_epoch(LogId::new(after.term, after.index));
                 match self.renew_cut(id, now) {
                     Some(cut) => CutResponse::State(CutState {
                         incarnation: our_incarnation,
                         file_bytes: cut.file_bytes as u64,
                         delta_bytes: cut.delta.iter().map(|block| block.len() as u64).sum(),
                         next_offsets: cut.next_offsets.clone(),
+                        first_term: entered.unwrap_or(first_term(epoch(after.term))),
                     }),
                     None if applied <= after => CutResponse::Behind,
                     None => CutResponse::Refused,

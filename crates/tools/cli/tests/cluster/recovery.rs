@@ -106,3 +106,15 @@ async fn trust_that_is_meant_for_one_node_does_not_reach_another_at_its_address(
     map.members.get_mut(&meant).unwrap().address = map.members[&other].address.clone();
     assert!(kore.client.trust_disk_of(&map, meant).await.is_err());
 }
+
+#[tokio::test]
+async fn a_cluster_of_two_is_healthy_again_once_its_lost_node_has_a_successor() {
+    let mut kore = Kore::start(2).await;
+    kore.settle().await;
+    kore.nodes.wipe(1).unwrap();
+    until("it has recovered", async || kore.run("cluster recover 2 --yes --timeout 5s").code == 0)
+        .await;
+    kore.nodes.restart(1).unwrap();
+    kore.nodes.wait_ready().unwrap();
+    assert!(kore.run("cluster status --wait 60s").text().contains("2 nodes"));
+}
