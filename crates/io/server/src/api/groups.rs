@@ -19,9 +19,10 @@ use kore_node::Job;
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use super::offset_allowance::OffsetAllowance;
+use super::offset_fetches::OffsetFetches;
 use crate::disk::gauges::ResourceGauges;
 use crate::os::clock;
 use crate::security::Principal;
@@ -37,10 +38,6 @@ const POOL_BYTES_MAX: usize = 2 << 30;
 /// An offset commit with longer metadata counts as adding data, and is refused near the memory
 /// limit.
 const SHORT_METADATA_BYTES: usize = 256;
-/// How many committed offsets may be being fetched, each of which may have 4 KiB of metadata. A
-/// response is counted against a budget only once it is built, so further fetches wait their turn.
-/// One for many offsets, or for all of a group's, counts for a quarter of this.
-const FETCHED_ROWS_MAX: usize = 4096;
 
 /// Serves the consumer groups that this node coordinates, for native and Kafka clients alike.
 pub struct GroupService {
@@ -51,7 +48,7 @@ pub struct GroupService {
     /// The limit on the groups' memory, and on the offsets that they add near the node's limit.
     bytes_max: usize,
     allowance: Mutex<Option<OffsetAllowance>>,
-    fetched_rows: Semaphore,
+    fetches: OffsetFetches,
     state: Mutex<State>,
     this: Weak<Self>,
 }
@@ -83,7 +80,7 @@ impl GroupService {
             offsets_retention,
             bytes_max,
             allowance: Mutex::default(),
-            fetched_rows: Semaphore::new(FETCHED_ROWS_MAX),
+            fetches: OffsetFetches::new(),
             state,
             this: this.clone(),
         })
@@ -99,8 +96,7 @@ impl GroupService {
         self.check_room(&group, &request)?;
         let _turn = match &request {
             GroupRequest::FetchOffsets(of) => {
-                let rows = of.as_ref().map_or(usize::MAX, Vec::len).clamp(1, FETCHED_ROWS_MAX / 4);
-                Some(self.fetched_rows.acquire_many(rows as u32).await.expect("it is never closed"))
+                Some(self.fetches.turn(&group, of.as_ref().map_or(usize::MAX, Vec::len)).await)
             }
             _ => None,
         };

@@ -29,6 +29,7 @@ mod http;
 mod kafka;
 mod lag;
 mod offset_allowance;
+mod offset_fetches;
 mod pipeline;
 mod status;
 
