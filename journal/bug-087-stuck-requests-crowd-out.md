@@ -13,8 +13,8 @@ sheds the youngest of those that wait for a lock, or have waited half a second f
 
 HTTP and plain gRPC requests held their share of one pool until their deadlines, while the node tried to forward them.
 Now one partition's requests may hold only as much as is still free, and the partitions that have been silent for half a
-second share one such allowance. A forwarded request may have run, so it is not shed: if many partitions fail at once,
-the requests of the first half second can still fill the pool until their deadlines. That is [bug 155](bug-155-forwards-fill-the-pool.md).
+second share one such allowance. If many partitions failed at once,
+the requests of the first half second could still fill the pool until their deadlines. That was [bug 155](bug-155-forwards-fill-the-pool.md).
 
 The tests are `a_home_with_stuck_batches_commits_others` in the simulator, and
 `requests_for_a_dead_partition_leave_room_for_the_others` on real processes.

@@ -1,10 +1,11 @@
 //! The client's handle: batches, and the single reads and writes that are shorthand for them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, GroupId};
 use kore_model::{
     Add, Batch, Event, EventOffset, Expect, Key, Name, Offset, Receipt, Request, RequestId,
     Response, Row, StreamPartition, UnknownOutcome, Version, WriteResult,
@@ -135,6 +136,13 @@ impl Client {
     /// Like [`Self::call`], but returns a replayed outcome as [`Response::Replayed`].
     pub async fn forward(&self, request: Request, timeout: Duration) -> Response {
         self.driver.run(request.into(), timeout).await
+    }
+
+    /// Ends the waiting requests for these groups as if their deadlines had come. A node does that to
+    /// those that it has forwarded, when it needs their memory.
+    #[doc(hidden)]
+    pub fn expire_requests(&self, groups: Arc<BTreeSet<GroupId>>) {
+        self.driver.expire(groups);
     }
 
     /// Returns the newest map that this client has seen. [`Self::describe`] fetches a fresh one.

@@ -115,6 +115,10 @@ impl Driver {
         response.await.unwrap_or(Response::Unknown(UnknownOutcome::Interrupted))
     }
 
+    pub fn expire(&self, groups: Arc<BTreeSet<kore_control::GroupId>>) {
+        self.step(&mut self.state.lock(), Input::Expire(groups));
+    }
+
     /// Fetches from one node, with no retry. Returns `None` if the connection fails.
     pub async fn fetch(&self, node: NodeId, fetch: Fetch) -> Option<Result<Page, NotAttempted>> {
         self.grpc(node).await?.fetch(fetch).await.ok()

@@ -122,6 +122,15 @@ impl<W> Dispatcher<W> {
                 self.fail_connection(now, node, Response::NotAttempted(unsent), effects);
             }
             Input::LoginRefused { node, why } => self.on_login_refused(now, node, why, effects),
+            Input::Expire(groups) => {
+                let catalog = &self.router.map().catalog;
+                for WaitingCall { pending, .. } in self.calls.values_mut().map(Box::as_mut) {
+                    if pending.group(catalog).is_ok_and(|group| groups.contains(&group)) {
+                        pending.deadline = pending.deadline.min(now);
+                    }
+                }
+                self.review(now, effects);
+            }
             Input::Timer => self.on_timer(now, effects),
         }
         for node in self.refreshes.start(now, &self.router, &mut self.rng) {

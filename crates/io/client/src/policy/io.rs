@@ -3,10 +3,11 @@
 //! The driver keeps one connection to each node. It must report any loss on a connection, and must
 //! deliver nothing more from a connection once that has failed or been closed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::MetadataProposal;
+use kore_control::{GroupId, MetadataProposal};
 use kore_model::{NodeId, NotAttempted, PartitionId, Request, Response, Timestamp};
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 
@@ -48,6 +49,8 @@ pub enum Input<W> {
     Unreachable(NodeId),
     /// The node did not let this client log in, so nothing sent on the connection arrived.
     LoginRefused { node: NodeId, why: NotAttempted },
+    /// The requests for these groups are to end now, as they would at their deadlines.
+    Expire(Arc<BTreeSet<GroupId>>),
     /// The time from [`super::Dispatcher::next_timer`] has come. An early timer does no harm.
     Timer,
 }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, MetadataChange, Permission, Right};
@@ -91,9 +92,17 @@ impl Api {
         Ok(match self.node.run(job, cost, deadline).await {
             Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
                 let (free, now) = (self.task_bytes.available_permits(), clock::instant());
-                let permit = self.forwarded_requests.admit(group, cost.0, free, now)?;
-                let response =
-                    self.forwarder.client().forward(request.clone(), deadline - now).await;
+                let mut permit = self.forwarded_requests.admit(group, cost.0, free, now)?;
+                let client = self.forwarder.client();
+                let mut forward = pin!(client.forward(request.clone(), deadline - now));
+                let response = tokio::select! {
+                    biased;
+                    response = &mut forward => response,
+                    groups = permit.ended() => {
+                        client.expire_requests(groups);
+                        forward.await
+                    }
+                };
                 permit.finish(&response);
                 response
             }

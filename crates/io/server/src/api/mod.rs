@@ -63,6 +63,7 @@ pub use self::kafka::KafkaBackend;
 use self::lag::LagCache;
 use crate::disk::gauges::ResourceGauges;
 use crate::fanout::Fanout;
+use crate::os::clock;
 use crate::peer::forwarder::Forwarder;
 use crate::shared::inbox::{BUSY, RequestCost};
 use crate::shared::node::Node;
@@ -197,6 +198,8 @@ impl Api {
 
     /// Reserves memory for a request's task, or refuses the request as busy.
     fn reserve_task(&self, cost: RequestCost) -> Result<TaskPermit, NotAttempted> {
+        let free = self.task_bytes.available_permits().saturating_sub(cost.0);
+        self.forwarded_requests.make_room(free, clock::instant);
         let permit =
             self.task_bytes.clone().try_acquire_many_owned(cost.0 as u32).map_err(|_| BUSY)?;
         Ok(TaskPermit { cost, _permit: permit })

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kore_client::Start;
+use kore_local::Options;
 use kore_model::{Batch, Outcome, PartitionId};
 use serde_json::json;
 
@@ -82,6 +83,37 @@ async fn requests_for_a_dead_partition_leave_room_for_the_others() {
         _ = stuck.by_ref().count() => panic!("no request waited for the dead partition"),
     }
     assert!(began.elapsed() < Duration::from_secs(30), "it waited for the others' deadlines");
+}
+
+/// The first request for each dead partition is always forwarded, and together they fill the pool.
+#[tokio::test]
+async fn requests_for_many_dead_partitions_give_way_to_a_sound_one() {
+    let flags = vec!["--memory-limit=512MiB".into()];
+    let options = Options { flags, partitions: 80, reserves_http: true, ..Kore::options(5) };
+    let mut kore = Kore::start_with(options).await;
+    kore.settle().await;
+    let map = kore.client.map();
+    let holds = |partition: u32, node| {
+        let replicas = &map.partitions[partition as usize].replicas;
+        replicas.iter().any(|it| map.members[it].address == kore.nodes.address(node))
+    };
+    let put = |partition| {
+        let key = String::from_utf8(kore.key_on(partition, "large").bytes.into()).unwrap();
+        json!({"parts": [{"put": {"table": "orders", "key": key, "value": "x".repeat(900_000)}}]})
+    };
+    let dead: Vec<_> = (0..80).filter(|&it| holds(it, 1) && holds(it, 2)).map(put).collect();
+    let live = (0..80).find(|&it| !holds(it, 1) && !holds(it, 2)).map(put).unwrap();
+    assert!(dead.len() > 20, "{} requests do not fill the pool", dead.len());
+    kore.nodes.kill(1);
+    kore.nodes.kill(2);
+
+    let (http, began, mut stuck) = (kore.http(4), Instant::now(), FuturesUnordered::new());
+    for batch in &dead {
+        stuck.push(http.batch(batch));
+        _ = tokio::time::timeout(Duration::from_millis(20), stuck.next()).await;
+    }
+    until("a sound partition commits", async || http.batch(&live).await.status == 200).await;
+    assert!(began.elapsed() < Duration::from_secs(45), "it waited for the others' deadlines");
 }
 
 #[tokio::test]
