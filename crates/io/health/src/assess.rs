@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_control::{ClusterMap, GroupId, NodeState, Placement};
+use kore_control::{ClusterMap, GroupId, NodeState, Placement, Planner};
 use kore_model::{NodeId, Resource, Timestamp};
 use kore_wire::{NodeStatus, ReplicaStatus};
 
@@ -69,6 +69,9 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Clu
     let index = StatusIndex::new(map, statuses);
     findings.add(index.broken_links());
     findings.add(small_racks(map));
+    for group in index.waiting_for_room(now) {
+        findings.add_for(group, [ProblemCause::NoRoomToMove]);
+    }
     for (group, placement) in map.groups() {
         let is_draining = |node: &NodeId| map.members[node].state != NodeState::Active;
         let draining =
@@ -294,6 +297,21 @@ impl<'a> StatusIndex<'a> {
             (!peers.is_empty()).then_some(ProblemCause::CutOff { node, peers })
         };
         links.into_iter().filter_map(blame).collect()
+    }
+
+    fn waiting_for_room(&self, now: Timestamp) -> Vec<GroupId> {
+        let is_dead = |node| {
+            let since = self.map.members[&node].silent_since;
+            !self.statuses.contains_key(&node)
+                && since.is_some_and(|since| now >= since + self.map.settings.replace_after)
+        };
+        if !self.map.nodes().any(|(node, it)| it.state != NodeState::Active || is_dead(node)) {
+            return Vec::new();
+        }
+        let statuses = || self.statuses.iter().map(|(&node, &status)| (node, status));
+        let reports = statuses().map(|(node, it)| (node, it.clone().conditions())).collect();
+        let capacities = statuses().map(|(node, it)| (node, it.capacity())).collect();
+        Planner::waiting_for_room(self.map, &reports, &capacities, is_dead)
     }
 
     fn causes(&self, group: GroupId, placement: &Placement) -> Vec<ProblemCause> {

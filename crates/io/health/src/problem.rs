@@ -82,6 +82,8 @@ pub enum ProblemCause {
     },
     /// The groups have fewer voters than they are meant to, or count on a retired one.
     UnderReplicated,
+    /// The groups must leave a node that is dead or draining, and no other has room for them.
+    NoRoomToMove,
     NearLimit {
         node: NodeId,
         resource: Resource,
@@ -142,7 +144,7 @@ impl Problem {
     /// that the cluster tolerates.
     pub fn is_fault(&self) -> bool {
         use ProblemCause::{
-            Draining, Moving, NoRedundancy, Slow, SmallRack, Unreachable, WrongClock,
+            Draining, Moving, NoRedundancy, NoRoomToMove, Slow, SmallRack, Unreachable, WrongClock,
         };
         !matches!(
             self.cause,
@@ -150,6 +152,7 @@ impl Problem {
                 | Draining { .. }
                 | Moving
                 | NoRedundancy
+                | NoRoomToMove
                 | SmallRack { .. }
                 | WrongClock { .. }
                 | Slow { .. }
@@ -234,6 +237,10 @@ impl Display for Problem {
             ProblemCause::UnderReplicated => {
                 write!(f, "Too few voters to spare one in {groups}.\n  ")?;
                 write!(f, "The cluster adds more by itself, if it has nodes for them.")
+            }
+            ProblemCause::NoRoomToMove => {
+                write!(f, "No node has room for another replica of {groups}.\n  ")?;
+                write!(f, "The repair or the drain waits. Delete data, add nodes, or raise limits.")
             }
             ProblemCause::NoRedundancy => {
                 write!(f, "Fewer than three replicas in {groups}.\n  ")?;

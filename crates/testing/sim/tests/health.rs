@@ -140,6 +140,24 @@ fn what_a_node_says_of_its_disk_or_its_replicas_shows() -> Judgement {
 }
 
 #[test]
+fn a_drain_that_waits_for_room_says_so() -> Judgement {
+    let mut world = healthy(4)?;
+    let mut map = (**world.cluster.map()).clone();
+    map.members.get_mut(&node(&world, C)).expect("it has joined").state = NodeState::Draining;
+    for (used, waits) in [(500, false), (750, true)] {
+        let mut statuses: Vec<_> = world.cluster.hosts().map(|it| status(&mut world, it)).collect();
+        for status in &mut statuses {
+            (status.memory.used, status.memory.limit, status.disk.limit) = (used, 1000, 1000);
+            status.replicas.iter_mut().for_each(|replica| replica.bytes = 100);
+        }
+        let answers: Vec<_> = statuses.iter().map(|status| (status.node, Ok(status))).collect();
+        let problems = assess(&map, &answers, wall_clock(world.now())).problems;
+        assert_eq!(problems.iter().any(|it| it.cause == ProblemCause::NoRoomToMove), waits);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_recovered_cluster_is_not_healthy_until_it_has_its_replicas_again() -> Judgement {
     let mut world = World::new(Shape { churns: true, ..Shape::plain(3, 4) }, 0)?;
     world.run_for(LONG)?;

@@ -60,6 +60,17 @@ impl Planner {
         self.capacities = capacities;
     }
 
+    /// The partitions whose repair or drain a planner would leave waiting, because no node has room.
+    pub fn waiting_for_room(
+        map: &ClusterMap,
+        reports: &ReplicaReports,
+        capacities: &BTreeMap<NodeId, NodeCapacity>,
+        is_dead: impl Fn(NodeId) -> bool,
+    ) -> Vec<GroupId> {
+        let view = PlannerView::new(map, reports, is_dead);
+        replicas::waiting_for_room(&view, NodeRoom::new(&view, capacities))
+    }
+
     /// Returns the changes to propose. `map` must be no newer than the reports.
     pub fn plan(
         &mut self,

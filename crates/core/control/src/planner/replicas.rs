@@ -75,6 +75,21 @@ pub(super) fn plan<'a>(view: &'a PlannerView, room: NodeRoom<'a>) -> Vec<Placeme
     balancer.moves.into_values().collect()
 }
 
+/// The partitions that must leave a node, and that no copyset has room for.
+pub(super) fn waiting_for_room<'a>(view: &'a PlannerView, room: NodeRoom<'a>) -> Vec<GroupId> {
+    let PlannerView { map, available, .. } = view;
+    let size = available.len().min(map.settings.replicas as usize);
+    let balancer = ReplicaBalancer::new(view, room, map.copysets(available, size));
+    let waits = |&(group, it): &(GroupId, &Placement)| {
+        group != GroupId::Control
+            && it.replicas.len() <= size
+            && it.replicas.iter().any(|&node| view.must_be_vacated(node))
+            && !balancer.copysets.is_empty()
+            && balancer.copysets_with_room(group).next().is_none()
+    };
+    map.groups().filter(waits).map(|(group, _)| group).collect()
+}
+
 impl<'a> ReplicaBalancer<'a> {
     fn new(view: &'a PlannerView, room: NodeRoom<'a>, copysets: Vec<Vec<NodeId>>) -> Self {
         let loads = view.available.iter().map(|&node| (node, NodeLoad::default())).collect();
