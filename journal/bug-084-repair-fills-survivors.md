@@ -14,5 +14,5 @@ copy short until a node has room. If that estimate is too low, the disk limit st
 
 **Cost.** A repair or a drain waits while no node has room.
 
-**Review.** An independent review saw the tests of bugs 84, 89 and 90 fail with their fixes switched off. What remains is
+**Review.** An independent review saw the tests of bugs 84, 89 and 90 fail with their fixes switched off. What remained was
 [bug 174](bug-174-catching-up-past-the-memory-limit.md).

@@ -13,4 +13,4 @@ that for all transfers together, the queue only grew. Once an answer took two se
 **Test.** `one_pass_is_enough_from_a_slow_disk`, in `sim/tests/catch_up.rs`. On the build that failed, the fix alone ends that seed's
 recovery in ten seconds. So the simulator's disks stay slow throughout a recovery again.
 
-**Cost.** None. A sender whose disk takes over two seconds for a chunk is still replaced.
+**Cost.** None. A sender whose disk takes over two seconds for a chunk was still replaced, which was [bug 244](bug-244-slow-senders.md).

@@ -46,6 +46,13 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// have two copies under way ends its call this long before a chosen ID could be forgotten.
 pub const COPY_DELAY: Duration = Duration::from_secs(120);
 
+/// About how much memory this many rows and request IDs take, with their indexes, if they have
+/// `bytes` between them.
+pub fn memory_bytes(bytes: u64, items: u64) -> u64 {
+    const INDEX_BYTES: u64 = 32;
+    bytes + bytes / 8 + INDEX_BYTES * items
+}
+
 /// Checks the name of a table or a stream against the rules for a Kafka topic.
 pub fn check_name(name: &str) -> Result<(), Invalid> {
     check_name_size(name)?;

@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
+use crate::memory::{MemoryBudget, MemoryRoom};
 use crate::replica::CatchUpBudget;
 use crate::shard::ScanBudget;
 use crate::system::{DiskEvidence, NodeClocks, Pressure, returned_groups};
@@ -52,6 +53,7 @@ pub(crate) struct WorkerState {
     pub is_disk_full: bool,
     pub is_at_disk_limit: bool,
     pub rewrite_room: RewriteRoom,
+    pub memory: MemoryBudget,
     /// The nodes that are near a limit, this one included.
     pub near_limit: BTreeMap<NodeId, Pressure>,
     pub transfer_stats: TransferStats,
@@ -111,6 +113,7 @@ impl WorkerState {
             is_disk_full: false,
             is_at_disk_limit: false,
             rewrite_room: RewriteRoom::Ample,
+            memory: MemoryBudget::new(MemoryRoom::UNLIMITED, config.shards),
             near_limit: BTreeMap::new(),
             transfer_stats: TransferStats::default(),
             is_fetching_snapshot: false,
@@ -350,11 +353,12 @@ impl Context<'_> {
         let is_at_limit =
             |node| self.state.near_limit.get(node).is_some_and(|it| it.is_at_disk_limit);
         let at_limit = replicas.iter().find(|&node| is_at_limit(node))?;
-        let is_down = |node: &NodeId| {
-            self.state.silent_peers.contains(node) || self.state.map.is_silent(*node)
-        };
-        let without_room = replicas.iter().filter(|&it| is_short(it) || is_down(it));
+        let without_room = replicas.iter().filter(|&it| is_short(it) || self.is_down(*it));
         (without_room.count() > can_spare).then_some((*at_limit, Resource::Disk))
+    }
+
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.state.silent_peers.contains(&node) || self.state.map.is_silent(node)
     }
 
     fn holders(&self, group: GroupId) -> impl Iterator<Item = NodeId> {

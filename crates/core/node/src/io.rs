@@ -116,6 +116,9 @@ pub enum Input {
     DiskFull(bool),
     /// Tells every worker that the data directory has reached its limit, or is below it again.
     AtDiskLimit(bool),
+    /// Tells every shard how much memory is left for catching up, at each reading. A shard that has
+    /// loaded its share of that waits for the next.
+    MemoryRoom(crate::MemoryRoom),
     /// Tells every worker how much room there is to rewrite checkpoint files, whenever that changes.
     RewriteRoom(RewriteRoom),
     /// Tells every worker the last process of this node that a peer accepted before this one. It

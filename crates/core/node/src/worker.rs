@@ -7,6 +7,7 @@ use kore_control::ClusterMap;
 use kore_model::PartitionId;
 
 use crate::context::{Context, WorkerState};
+use crate::memory::MemoryBudget;
 use crate::shard::Shard;
 use crate::system::SystemWorker;
 use crate::wal::read_chunk;
@@ -123,6 +124,9 @@ impl Worker {
             Input::Peer { .. } | Input::Job { .. } => self.state.inputs += 1,
             Input::DiskFull(full) => self.state.is_disk_full = *full,
             Input::AtDiskLimit(is_at) => self.state.is_at_disk_limit = *is_at,
+            Input::MemoryRoom(room) => {
+                self.state.memory = MemoryBudget::new(*room, self.state.config.shards)
+            }
             Input::RewriteRoom(room) => self.state.rewrite_room = *room,
             Input::AcceptedBefore(epoch) => _ = self.state.accepted_before.insert(*epoch),
             Input::Stopping => self.state.is_stopping = true,

@@ -202,6 +202,17 @@ impl Partition {
         self.tables.values().map(Table::bytes).sum::<usize>() + self.request_ids.bytes()
     }
 
+    /// The part of [`Self::bytes`] that is request IDs and their outcomes.
+    pub fn request_id_bytes(&self) -> usize {
+        self.request_ids.bytes()
+    }
+
+    /// About how much memory the state takes.
+    pub fn memory_bytes(&self) -> usize {
+        let items = self.tables.values().map(Table::len).sum::<usize>() + self.request_ids.len();
+        kore_model::limits::memory_bytes(self.bytes() as u64, items as u64) as usize
+    }
+
     pub fn stats(&self) -> PartitionStats {
         PartitionStats {
             bytes: self.bytes(),
@@ -227,7 +238,7 @@ impl Partition {
         self.tables.get(&key.table)?.read(key.bytes)
     }
 
-    pub(crate) fn next_offset(&self, stream: StreamId) -> Offset {
+    pub fn next_offset(&self, stream: StreamId) -> Offset {
         self.next_offsets.get(&stream).copied().unwrap_or_default()
     }
 

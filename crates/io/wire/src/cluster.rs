@@ -136,13 +136,11 @@ impl NodeStatus {
     /// Returns what the placement planner needs to know about the node's room. A replica's size on
     /// disk is an estimate: its rows, and an equal share of the node's events and log.
     pub fn capacity(&self) -> NodeCapacity {
-        /// What the indexes take for each row or request ID.
-        const INDEX_BYTES: u64 = 32;
         let partitions = || self.replicas.iter().filter(|it| it.group != GroupId::Control);
         let rest = self.disk.used.saturating_sub(partitions().map(|it| it.bytes).sum());
         let share = rest / partitions().count().max(1) as u64;
         let size = |it: &ReplicaStatus| Footprint {
-            memory: it.bytes + it.bytes / 8 + INDEX_BYTES * (it.keys + it.request_ids),
+            memory: kore_model::limits::memory_bytes(it.bytes, it.keys + it.request_ids),
             disk: it.bytes + share,
         };
         NodeCapacity {

@@ -39,7 +39,7 @@ pub(super) const CHECK_TICKS: usize = 2 * HEARTBEAT_TICKS;
 /// A replica's election timers.
 #[derive(Debug, Default)]
 pub(super) struct Election {
-    ticks: usize,
+    pub ticks: usize,
     /// The randomized election timeout. We draw it in place of the library, so that a simulation
     /// replays from its seed.
     timeout: usize,
@@ -137,7 +137,7 @@ impl RaftGroup {
     pub(super) fn may_campaign(&self, cx: &Context) -> bool {
         let log = &self.raft.raft_log;
         let is_synced = self.unsynced.is_empty() && log.persisted == log.last_index();
-        self.eligibility(cx) >= Eligibility::AtDiskLimit && is_synced && self.is_electable(cx)
+        self.eligibility(cx) >= Eligibility::AtLimit && is_synced && self.is_electable(cx)
     }
 
     /// The replicas in the order in which they should lead, if their logs are equal. After the
@@ -162,7 +162,7 @@ impl RaftGroup {
         let priority =
             |node| Reverse(election_priority.iter().take_while(|&&it| it != node).count());
         let is_better = (self.last_log_id(), priority(cx.id())) > (theirs, priority(rival))
-            && self.eligibility(cx) >= Eligibility::AtDiskLimit
+            && self.eligibility(cx) >= Eligibility::AtLimit
             && self.is_electable(cx);
         let is_current =
             |fast: &&mut FastElection| fast.lost.is_some() && fast.term == self.raft.term;

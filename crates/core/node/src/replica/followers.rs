@@ -57,7 +57,7 @@ impl RaftGroup {
                 && follower != self.raft.id
                 && !progress.is_paused()
                 && progress.ins.count() < FROM_MEMORY_IN_FLIGHT
-                && !self.leader_transfer.is_at_disk_limit(node_id(follower))
+                && !self.takes_no_old_entries(node_id(follower))
         });
         followers.map(|(&follower, progress)| (follower, progress.next_idx)).min()
     }
@@ -73,7 +73,7 @@ impl RaftGroup {
                 || progress.is_paused()
                 || follower == self.raft.id
                 || self.reading_for.contains_key(&follower)
-                || self.leader_transfer.is_at_disk_limit(node_id(follower))
+                || self.takes_no_old_entries(node_id(follower))
             {
                 continue;
             }

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::RaftGroup;
 use super::election::CHECK_TICKS;
+use super::room::Room;
 use crate::context::Context;
 
 /// The preferred leader takes over after it has been ready at this many checks in a row. The number
@@ -34,8 +35,8 @@ pub(super) enum Eligibility {
     Restoring,
     /// It is on probation, its disk is hung, or its node is stopping.
     Ineligible,
-    /// Its disk is at its limit, so it takes no entries that add data.
-    AtDiskLimit,
+    /// Its node is at its disk or memory limit.
+    AtLimit,
     /// Nobody seems able to connect to its node. It may still lead if no other replica can, since
     /// the fault may be with all of its neighbours.
     Unreachable,
@@ -89,10 +90,6 @@ impl LeaderTransfer {
     pub fn note_eligibility(&mut self, peer: NodeId, eligibility: Eligibility) {
         self.peers.insert(peer, (eligibility, self.ticks));
     }
-
-    pub fn is_at_disk_limit(&self, peer: NodeId) -> bool {
-        matches!(self.peers.get(&peer), Some((Eligibility::AtDiskLimit, _)))
-    }
 }
 
 impl RaftGroup {
@@ -125,8 +122,8 @@ impl RaftGroup {
             Eligibility::Restoring
         } else if !self.is_proven() || cx.is_disk_hung() || cx.state.is_stopping {
             Eligibility::Ineligible
-        } else if cx.state.is_at_disk_limit {
-            Eligibility::AtDiskLimit
+        } else if self.room(cx) != Room::BelowLimits {
+            Eligibility::AtLimit
         } else if cx.state.is_unreachable {
             Eligibility::Unreachable
         } else if cx.state.is_disk_full || cx.is_short_of(cx.id(), Resource::Disk) {
@@ -200,6 +197,6 @@ impl RaftGroup {
         let is_ready = self.leader_transfer.ticks - heard <= CHECK_TICKS
             && self.membership().voters.contains(&peer)
             && self.is_caught_up(peer);
-        (is_ready && eligibility >= Eligibility::AtDiskLimit).then_some(eligibility)
+        (is_ready && eligibility >= Eligibility::AtLimit).then_some(eligibility)
     }
 }

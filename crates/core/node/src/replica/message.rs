@@ -14,6 +14,7 @@ use super::probation::RecoveryRequest;
 use super::read_index::ReadIndexId;
 use super::rebuild::{SalvageRequest, SalvageResponse};
 use super::recovery_round::RecoveryResponse;
+use super::room::{Room, StateSummary};
 use super::snapshot::SnapshotMeta;
 use super::term_history::TermHistory;
 use crate::Urgency;
@@ -36,6 +37,7 @@ pub(crate) enum Message {
     History(Box<(TermHistory, Vec<EpochStart>)>),
     /// Answers a `RecoveryRequest`: the sender has nothing of the group, by its map of this version.
     NoReplica(u64),
+    Summary(Box<StateSummary>),
 }
 
 /// One entry of a group's Raft log.
@@ -64,6 +66,9 @@ pub(crate) struct RaftMessage {
     snapshot: Option<Box<SnapshotMeta>>,
     /// The size of the sender's state, if the message is a snapshot.
     pub(super) snapshot_bytes: u64,
+    /// Whether the leader has no quorum without the receiver, if the message is a heartbeat.
+    pub(super) is_needed: bool,
+    pub(super) room: Room,
     /// How well the sender could lead.
     pub(super) eligibility: Eligibility,
     /// The sender's term history, if it leads and its log has an [epoch gap](super::EpochGap).
@@ -125,6 +130,12 @@ impl Message {
             (Self::Raft(ours), Self::Raft(theirs)) => ours.kind == theirs.kind,
             _ => std::mem::discriminant(self) == std::mem::discriminant(other),
         }
+    }
+
+    /// The bytes of the entries in one of the library's appends.
+    pub fn entry_bytes(&self) -> usize {
+        let Self::Raft(message) = self else { return 0 };
+        message.entries.iter().map(|entry| entry.payload.len()).sum()
     }
 
     pub fn urgency(&self) -> Urgency {
@@ -206,6 +217,8 @@ impl RaftMessage {
             entries: message.entries.into_iter().map(LogEntry::from).collect(),
             snapshot: message.snapshot.as_ref().map(|snapshot| Box::new(snapshot.into())),
             snapshot_bytes: 0,
+            is_needed: false,
+            room: Room::BelowLimits,
             eligibility,
             term_history,
             context: message.context,

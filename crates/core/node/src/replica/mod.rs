@@ -6,6 +6,7 @@
 //! - Replication: `fast_path`, `persistence`, `followers`, `pacing`, `in_sync` and `membership`.
 //! - Leadership: `election`, `leader_transfer`, and `read_index` for linearizable reads.
 //! - Compaction: `truncation` lets old entries go, and `snapshot` serves followers that need them.
+//! - A follower at its disk or memory limit: `room`.
 //! - Disks that may have lost data: `probation`, `recovery_round`, `complete_disk` and
 //!   `divergence`.
 //! - A majority that is gone for good: `rebuild` and `salvage`.
@@ -33,6 +34,7 @@ mod raft_internals;
 mod read_index;
 mod rebuild;
 mod recovery_round;
+mod room;
 mod salvage;
 mod snapshot;
 mod term_history;
@@ -61,6 +63,8 @@ pub(crate) use self::pacing::CatchUpBudget;
 use self::pacing::LogSamples;
 use self::probation::Probation;
 use self::rebuild::Rebuild;
+use self::room::Room;
+pub(crate) use self::room::StateSummary;
 pub(crate) use self::salvage::Salvage;
 use self::snapshot::RestoringPeer;
 pub(crate) use self::snapshot::SnapshotMeta;
@@ -110,6 +114,7 @@ pub(crate) struct RaftGroup {
     /// Entries before this index may lie in a damaged part of the WAL.
     readable_from: u64,
     restoring_peers: BTreeMap<NodeId, RestoringPeer>,
+    peers_at_limit: BTreeMap<NodeId, Room>,
     /// The last entry in the group's state. See [`Self::set_state_log_id`].
     state_log_id: LogId,
     /// The membership and the term history in the group's state. See [`Self::note_loaded_state`].
@@ -128,6 +133,8 @@ pub(crate) struct RaftGroup {
     state_bytes: u64,
     /// See [`Self::is_log_uncounted`].
     is_log_uncounted: bool,
+    /// Whether our leader's last heartbeat said that it has no quorum without us.
+    is_needed: bool,
     /// The WAL position before which we need nothing, apart from reads under way.
     needs_from: WalPosition,
     /// The applied index at the last tick. A follower that has matched it is up to date.
@@ -208,6 +215,7 @@ impl RaftGroup {
             reading_for: BTreeMap::new(),
             readable_from: 0,
             restoring_peers: BTreeMap::new(),
+            peers_at_limit: BTreeMap::new(),
             state_log_id: LogId::default(),
             state_membership: None,
             state_history: TermHistory::default(),
@@ -218,6 +226,7 @@ impl RaftGroup {
             checkpoint_index: checkpoint_index.0,
             state_bytes: 0,
             is_log_uncounted: false,
+            is_needed: false,
             needs_from: WalPosition(0),
             applied_by_last_tick: 0,
             announced: (None, Term(0)),
@@ -286,7 +295,12 @@ impl RaftGroup {
             Message::FastAppendAck(ack) => self.receive_fast_append_ack(from, ack, cx),
             Message::Raft(message) => {
                 self.note_eligibility(from, message.eligibility, cx);
+                self.note_room(from, message.room);
+                let is_needed = message.is_needed;
                 let message = message.into_raft(from, cx.id());
+                if message.msg_type == MessageType::MsgHeartbeat && message.term >= self.raft.term {
+                    self.is_needed = is_needed;
+                }
                 let last_in_message = message.index.saturating_add(message.entries.len() as u64);
                 if message.msg_type == MessageType::MsgAppend && last_in_message < message.commit {
                     cx.note_catching_up();
@@ -298,8 +312,8 @@ impl RaftGroup {
             Message::NoReplica(map_version) => self.note_no_replica(from, map_version),
             Message::SalvageRequest(request) => self.answer_salvage_request(from, request, cx),
             Message::SalvageResponse(response) => self.note_salvage_response(from, *response),
-            // Only a partition has events, and its shard takes this.
-            Message::History(_) => {}
+            // Only a partition has events, and its shard takes these.
+            Message::History(_) | Message::Summary(_) => {}
             Message::ReadIndex(request) => self.answer_read_index(from, request, cx),
             Message::ReadIndexAck(request, time) => {
                 self.note_read_index_ack(from, request, time, cx)
@@ -447,7 +461,7 @@ impl RaftGroup {
                 return rare!("a replica on probation denied a short log its vote");
             }
             MessageType::MsgTimeoutNow
-                if self.eligibility(cx) < Eligibility::AtDiskLimit || self.is_ahead_of_disk() =>
+                if self.eligibility(cx) < Eligibility::AtLimit || self.is_ahead_of_disk() =>
             {
                 return;
             }
@@ -571,8 +585,10 @@ impl RaftGroup {
             let to = node_id(message.to);
             let term_history = if as_leader { self.term_history() } else { Default::default() };
             let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
+            let is_needed = message.msg_type == MessageType::MsgHeartbeat && self.needs(to, cx);
             let mut message = RaftMessage::new(message, self.eligibility(cx), term_history);
             message.snapshot_bytes = if is_snapshot { self.state_bytes } else { 0 };
+            (message.is_needed, message.room) = (is_needed, self.room(cx));
             self.send(to, Message::Raft(message.into()), cx);
         }
     }

@@ -56,16 +56,6 @@ impl RaftGroup {
         }
     }
 
-    /// Whether to take entries from a leader whose commit index is `commit`.
-    ///
-    /// A follower at its disk's limit takes none, and falls behind. The exception is one that has
-    /// kept up with a group that refuses new data. The entries are then deletes and elections,
-    /// which may need this follower in order to commit.
-    pub fn has_room(&self, commit: LogIndex, cx: &Context) -> bool {
-        !cx.state.is_at_disk_limit
-            || (cx.limiting_node(self.group).is_some() && commit <= self.last_log_id().index())
-    }
-
     /// Whether Raft has anything to write or send. If not, our storage holds its whole log.
     pub(super) fn has_ready(&self) -> bool {
         let unstable = &self.raft.raft_log.unstable;

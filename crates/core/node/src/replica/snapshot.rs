@@ -18,11 +18,11 @@ use bytes::Bytes;
 use kore_model::{Instant, NodeId};
 use kore_partition::rare;
 use raft::ProgressState;
-use raft::eraftpb::{Message, MessageType, Snapshot};
+use raft::eraftpb::{MessageType, Snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::term_history::TermHistory;
-use super::{LogId, Membership, RaftGroup, TruncationPoint, node_id, raft_internals};
+use super::{LogId, Membership, RaftGroup, TruncationPoint, raft_internals};
 use crate::context::Context;
 use crate::wal::ChunkId;
 
@@ -90,24 +90,6 @@ impl RaftGroup {
     /// Sets the size of the partition's state, which is sent with each snapshot.
     pub fn set_state_bytes(&mut self, bytes: usize) {
         self.state_bytes = bytes as u64;
-    }
-
-    /// Sends a snapshot to each follower that has fallen behind at its disk limit. It has no room for
-    /// the entries that lead up to a delete, but installs a state that is smaller than its own.
-    pub(super) fn offer_snapshots(&self, cx: &mut Context) {
-        let is_stuck = |&follower: &u64| {
-            let follower = node_id(follower);
-            self.leader_transfer.is_at_disk_limit(follower) && !self.is_caught_up(follower)
-        };
-        let mut followers: Vec<_> =
-            self.raft.prs().iter().map(|(&id, _)| id).filter(is_stuck).collect();
-        followers.sort_unstable();
-        for to in followers.into_iter().filter(|_| self.group.partition().is_some()) {
-            let (msg_type, term) = (MessageType::MsgSnapshot, self.raft.term);
-            let mut message = Message { msg_type, to, term, ..Message::default() };
-            message.set_snapshot(self.raft.store().snapshot_meta().into());
-            self.send_raft([message], cx);
-        }
     }
 
     /// Commits up to an entry that a restoring peer knows to be committed. The peer needs a

@@ -49,6 +49,8 @@ pub(super) struct CheckpointScheduler {
     growth_max: f64,
     /// The file is not a prefix of the state in memory, so the next checkpoint starts a new file.
     needs_new_file: bool,
+    /// A peer has no memory for the rows in the file that have since been deleted.
+    is_too_large_for_peer: bool,
     /// When to try again, if the disk had no room for a new file.
     retry_at: Option<Instant>,
     progress: Option<InProgress>,
@@ -89,6 +91,7 @@ impl CheckpointScheduler {
             overhead: 0,
             growth_max: cx.state.rng.random_range(GROWTH_MAX),
             needs_new_file: file_bytes.is_none(),
+            is_too_large_for_peer: false,
             retry_at: None,
             progress: None,
             due_age: cx.state.rng.random_range(DUE_AGE),
@@ -137,6 +140,14 @@ impl CheckpointScheduler {
         self.has_whole_file()
     }
 
+    /// Asks for a rewrite if the file is larger than `room` and need not be, and returns whether one
+    /// is coming. A peer loads each row in the file before it comes to the row's tombstone.
+    pub fn shrinks_to(&mut self, room: usize, partition: &Partition, cx: &Context) -> bool {
+        self.is_too_large_for_peer =
+            self.file_bytes > room && self.is_wasteful(partition) && self.retry_at.is_none();
+        self.is_too_large_for_peer && !cx.state.is_disk_full
+    }
+
     fn has_whole_file(&self) -> bool {
         !self.needs_new_file && self.progress.as_ref().is_none_or(|progress| !progress.is_fresh)
     }
@@ -152,7 +163,7 @@ impl CheckpointScheduler {
         }
         // Peers and backups cannot read the old file once a new one has been begun and given up.
         let is_given_up = self.needs_new_file && self.retry_at.is_some();
-        is_stale() || is_given_up || self.wastes_scarce_disk(partition, cx)
+        is_stale() || is_given_up || self.wastes_scarce_room(partition, cx)
     }
 
     /// Whether a new file was refused a moment ago.
@@ -169,12 +180,16 @@ impl CheckpointScheduler {
         is_fetched || cx.now.instant < self.pinned_until || self.cut.is_some()
     }
 
-    /// Whether the node is short of disk, and a rewrite would give some back.
-    fn wastes_scarce_disk(&self, partition: &Partition, cx: &Context) -> bool {
-        cx.is_disk_scarce() && self.may_rewrite(cx) && {
-            let bytes = partition.bytes();
-            self.file_bytes > self.overhead + bytes + bytes / 10 + WASTE_BYTES_MIN
-        }
+    /// Whether the node is short of disk or a peer of memory, and a rewrite would help.
+    fn wastes_scarce_room(&self, partition: &Partition, cx: &Context) -> bool {
+        (cx.is_disk_scarce() || self.is_too_large_for_peer)
+            && self.may_rewrite(cx)
+            && self.is_wasteful(partition)
+    }
+
+    fn is_wasteful(&self, partition: &Partition) -> bool {
+        let bytes = partition.bytes();
+        self.file_bytes > self.overhead + bytes + bytes / 10 + WASTE_BYTES_MIN
     }
 
     pub fn begin(&mut self, partition: &mut Partition, cx: &mut Context) {
@@ -191,7 +206,7 @@ impl CheckpointScheduler {
             unsaved: usize::MAX,
             end_index: None,
         };
-        if self.needs_new_file || is_too_large || self.wastes_scarce_disk(partition, cx) {
+        if self.needs_new_file || is_too_large || self.wastes_scarce_room(partition, cx) {
             self.reserve(progress, partition, cx);
         } else {
             self.write(progress, false, partition, cx);

@@ -11,7 +11,7 @@ use super::snapshot_transfer::{
 };
 use crate::context::Context;
 use crate::envelope::PeerMessage;
-use crate::replica::SnapshotMeta;
+use crate::replica::{LogId, SnapshotMeta, StateSummary};
 use crate::{CheckpointCursor, Effect, SnapshotChunk};
 
 /// How many more checkpoints and snapshot transfers a shard may start. They are limited because
@@ -48,8 +48,12 @@ impl PartitionReplica {
             return;
         }
         self.raft.set_state_bytes(self.applier.partition.bytes());
+        self.raft.send_summaries(self.applier.partition.start_offsets(), cx);
         self.skip_entries_without_room(cx);
-        if self.gap().is_some() {
+        if self.has_room_to_restore(cx) {
+            self.smaller_state = None;
+        }
+        if self.entry_to_fetch().is_some() {
             self.start_transfer(permits, cx);
         } else {
             self.transfer = None;
@@ -67,18 +71,45 @@ impl PartitionReplica {
         }
     }
 
-    /// Whether we may install a snapshot of this size. At the disk limit it must be smaller than our
-    /// own state by a tenth, so that it frees disk.
+    /// Whether we may install a snapshot of this size. It must fit in memory, and at the disk limit
+    /// it must free disk.
     pub fn has_room_for_state(&self, bytes: usize, cx: &Context) -> bool {
+        bytes <= self.raft.memory_room(self.applier.partition.bytes(), cx)
+            && (!self.raft.is_held_by_disk_limit(cx) || self.exceeds_by_a_tenth(bytes, cx))
+    }
+
+    fn exceeds_by_a_tenth(&self, bytes: usize, cx: &Context) -> bool {
         let ours = self.applier.partition.bytes();
-        !cx.state.is_at_disk_limit || bytes + cx.state.config.slice_bytes.max(ours / 10) < ours
+        bytes + cx.state.config.slice_bytes.max(ours / 10) < ours
+    }
+
+    /// Frees what our leader has freed, as far as that needs no entry, if we are at the disk limit.
+    pub fn receive_summary(&mut self, from: NodeId, summary: &StateSummary, cx: &mut Context) {
+        if !cx.state.is_at_disk_limit || !self.raft.is_from_leader(from, summary) {
+            return;
+        }
+        let partition = &self.applier.partition;
+        for &(stream, start) in &summary.start_offsets {
+            // A later epoch may go on from our state, and give the offsets beyond it to other events.
+            let offset = start.min(partition.next_offset(stream));
+            if offset > partition.start_offset(stream).unwrap_or_default() {
+                cx.effects.push(Effect::DeleteBefore { stream, partition: partition.id(), offset });
+            }
+        }
+        // Our log stays as it is. It is as if the last transfer had ended at a later checkpoint.
+        if !self.has_room_to_restore(cx)
+            && self.exceeds_by_a_tenth(summary.bytes, cx)
+            && !self.is_fetching_snapshot()
+        {
+            self.smaller_state = Some(summary.applied);
+        }
     }
 
     /// False if a fetched state has yet to be saved, and would take a node at its disk limit further
     /// than the old file and the log that it replaces. It then stays in memory until there is room.
     fn has_room_to_restore(&self, cx: &Context) -> bool {
         let freed = || self.checkpoints.file_bytes() + self.raft.pinned_bytes(cx);
-        !cx.state.is_at_disk_limit
+        !self.raft.is_held_by_disk_limit(cx)
             || !self.raft.is_restoring()
             || self.gap().is_some()
             || self.applier.partition.bytes() <= freed()
@@ -94,8 +125,10 @@ impl PartitionReplica {
     /// checkpoint in the same file, which has each row once however often it was written.
     fn skip_entries_without_room(&mut self, cx: &mut Context) {
         let is_short = cx.is_disk_scarce() || cx.is_short_of(cx.id(), Resource::Memory);
+        let needs_memory = self.applier.backlog_bytes > cx.state.config.slice_bytes
+            && self.transfer.as_ref().is_some_and(|transfer| transfer.lacks_memory());
         if self.raft.is_log_uncounted()
-            && (self.is_backlog_full(cx) || (is_short && self.raft.pins_log(cx)))
+            && (self.is_backlog_full(cx) || needs_memory || (is_short && self.raft.pins_log(cx)))
         {
             rare!("a restoring replica dropped its backlog");
             self.raft.skip_committed(cx);
@@ -141,14 +174,10 @@ impl PartitionReplica {
     }
 
     pub fn advance_transfer(&mut self, throttle: &TransferThrottle, cx: &mut Context) {
-        let gap = self.transfer.as_ref().and_then(|_| self.gap());
-        if let Some((transfer, index)) = self.transfer.as_mut().zip(gap) {
-            transfer.request_next_chunk(
-                self.raft.committed_log_id(index),
-                self.raft.leader(),
-                throttle,
-                cx,
-            );
+        let entry = self.transfer.as_ref().and_then(|_| self.entry_to_fetch());
+        if let Some((transfer, entry)) = self.transfer.as_mut().zip(entry) {
+            let room = self.raft.memory_room(self.applier.partition.memory_bytes(), cx);
+            transfer.request_next_chunk(entry, self.raft.leader(), room, throttle, cx);
         }
     }
 
@@ -190,20 +219,20 @@ impl PartitionReplica {
         if self.raft.has_diverged() {
             return;
         }
-        if let TransferMessage::Fetch { min_entry, from, slices } = message {
+        if let TransferMessage::Fetch { min_entry, from, slices, room } = message {
             self.raft.learn_committed(min_entry);
-            return self.serve_snapshot(peer, min_entry.index(), from, slices, cx);
+            return self.serve_snapshot(peer, min_entry.index(), from, slices, room, cx);
         }
-        let gap = self.gap();
-        let Some((transfer, index)) = self.transfer.as_mut().zip(gap) else { return };
-        match transfer.receive(peer, message, index, throttle, cx) {
+        let entry = self.entry_to_fetch();
+        let Some((transfer, entry)) = self.transfer.as_mut().zip(entry) else { return };
+        match transfer.receive(peer, message, entry.index(), throttle, cx) {
             Some(partition) if !self.raft.can_follow_from(Applier::last_applied_of(&partition)) => {
                 rare!("a peer's checkpoint was of another history");
                 transfer.try_another(cx);
             }
             Some(partition) => {
                 rare!("a partition was restored from a peer");
-                self.transfer = None;
+                (self.transfer, self.smaller_state) = (None, None);
                 self.raft.note_loaded_state(&partition);
                 self.applier.prepare_for(&partition, cx.effects);
                 self.applier.replace(partition, cx.effects);
@@ -242,6 +271,7 @@ impl PartitionReplica {
         index: LogIndex,
         from: Option<TransferCursor>,
         slices: usize,
+        room: usize,
         cx: &mut Context,
     ) {
         let partition = self.applier.partition.id();
@@ -256,6 +286,10 @@ impl PartitionReplica {
             TransferMessage::FileReplaced(position)
         } else if cannot_save || (!is_applied && from.is_none()) {
             TransferMessage::Behind
+        } else if from.is_none() && self.applier.partition.memory_bytes() > room {
+            TransferMessage::TooLarge
+        } else if from.is_none() && self.checkpoints.shrinks_to(room, &self.applier.partition, cx) {
+            TransferMessage::NotReady
         } else if self.checkpoints.pin_file_for_peer(cx.now.instant) {
             let max_bytes = slices.clamp(1, CHUNK_SLICES_MAX) * cx.state.config.slice_bytes;
             let from = from.map(|it| it.cursor);
@@ -267,6 +301,12 @@ impl PartitionReplica {
             TransferMessage::NotReady
         };
         cx.send(to, partition.into(), PeerMessage::Transfer(answer));
+    }
+
+    /// The entry that a fetched state must include, if we need one.
+    fn entry_to_fetch(&self) -> Option<LogId> {
+        let smaller = self.smaller_state.filter(|it| it.index() > self.applier.partition.index());
+        self.gap().map(|index| self.raft.committed_log_id(index)).or(smaller)
     }
 
     fn gap(&self) -> Option<LogIndex> {

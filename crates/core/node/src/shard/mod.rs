@@ -292,6 +292,7 @@ impl Shard {
             | Input::LogGrew { .. }
             | Input::DiskFull(_)
             | Input::AtDiskLimit(_)
+            | Input::MemoryRoom(_)
             | Input::RewriteRoom(_)
             | Input::AcceptedBefore(_)
             | Input::NearLimit(_)

@@ -20,7 +20,7 @@ use super::snapshot_transfer::SnapshotTransfer;
 use crate::context::{Context, Interval};
 use crate::envelope::{PeerMessage, TxnMessage};
 use crate::job::JobBody;
-use crate::replica::{self, RAFT_TICK, RaftGroup};
+use crate::replica::{self, LogId, RAFT_TICK, RaftGroup};
 use crate::{Caller, Effect, LocalReplicaStatus};
 
 /// Inputs that arrive during an election or a leadership transfer are held: at most this many, and
@@ -34,6 +34,8 @@ pub(super) struct PartitionReplica {
     pub applier: Applier,
     pub checkpoints: CheckpointScheduler,
     pub transfer: Option<Box<SnapshotTransfer>>,
+    /// An entry at which the leader's state was smaller than one that we have no room to save.
+    pub smaller_state: Option<LogId>,
     pub rebuild: RebuildRecord,
     /// The first step of [`Self::start_over`] has begun.
     pub is_writing_empty_checkpoint: bool,
@@ -75,6 +77,7 @@ impl PartitionReplica {
             applier,
             checkpoints: CheckpointScheduler::new(checkpoint.map(|(_, bytes)| bytes), cx),
             transfer: None,
+            smaller_state: None,
             rebuild: RebuildRecord::default(),
             is_writing_empty_checkpoint: false,
             leader_state: None,
@@ -107,6 +110,9 @@ impl PartitionReplica {
         if let replica::Message::History(history) = &message {
             return self.applier.lend_events(history, cx.effects);
         }
+        if let replica::Message::Summary(summary) = &message {
+            return self.receive_summary(from, summary, cx);
+        }
         let must_wait = match message.snapshot() {
             _ if message.snapshot_bytes().is_some_and(|it| !self.has_room_for_state(it, cx)) => {
                 true
@@ -117,6 +123,9 @@ impl PartitionReplica {
                 .is_some_and(|commit| self.is_backlog_full(cx) || !self.raft.has_room(commit, cx)),
         };
         if !must_wait {
+            if message.append_commit().is_some_and(|commit| self.raft.is_behind(commit)) {
+                cx.state.memory.spend(message.entry_bytes());
+            }
             self.raft.receive(from, message, cx);
         }
     }

@@ -9,12 +9,15 @@
 //! - The sender's file grows with the partition's writes, so a transfer must outrun those. It may
 //!   always fetch twice what is committed meanwhile, and only the rest counts against the node's rate.
 //! - A sender that sends nothing is replaced, whatever it answers.
+//! - A state that does not fit in memory is not begun, and one that turns out not to is given up.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{Instant, LogIndex, NodeId, PartitionId};
 use kore_partition::{CheckpointLoader, Partition, rare};
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -26,8 +29,10 @@ use crate::{CheckpointCursor, Incarnation};
 const RESEND_TIMEOUT: Duration = Duration::from_millis(400);
 /// How often to ask a sender that is still writing its checkpoint, or is behind.
 const POLL_PERIOD: Duration = Duration::from_millis(40);
-/// A sender that has been silent for this long is replaced by the next.
+/// A sender that has been silent for this long is replaced by the next. The time doubles whenever
+/// a chunk comes from one that was replaced, because the senders' disks are then only slow.
 const SENDER_TIMEOUT: Duration = Duration::from_secs(2);
+const SENDER_TIMEOUT_MAX: Duration = Duration::from_secs(32);
 /// A sender that has sent all its checkpoints gets this much longer to write the next, because
 /// another sender would start from the first byte. It doubles with each sender that was replaced.
 const CHECKPOINT_WAIT: Duration = Duration::from_secs(5);
@@ -38,6 +43,9 @@ const EARNED_PER_BYTE: usize = 2;
 pub(super) const CHUNK_SLICES_MAX: usize = 8;
 /// A transfer counts as stuck once this many senders have failed it.
 const STUCK_AFTER_TRIES: usize = 2;
+/// How long a transfer that has run out of memory keeps what it has loaded. It is drawn at random, so
+/// that the first to give up makes room for the others.
+const MEMORY_WAIT: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(5);
 
 /// A receiver's request for a chunk, or one of the sender's answers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +57,8 @@ pub(crate) enum TransferMessage {
         from: Option<TransferCursor>,
         /// The size of the chunk, in slices of a checkpoint.
         slices: usize,
+        /// The bytes of memory that the receiver has for the state.
+        room: usize,
     },
     Chunk {
         from: Option<TransferCursor>,
@@ -61,6 +71,8 @@ pub(crate) enum TransferMessage {
     FileReplaced(TransferCursor),
     /// The sender's own state does not include that entry, or its disk cannot save it.
     Behind,
+    /// The sender's state needs more memory than the receiver has.
+    TooLarge,
 }
 
 /// A position in the sender's checkpoint file. It names the incarnation, because a restarted sender
@@ -78,6 +90,9 @@ pub(super) struct SnapshotTransfer {
     /// How many senders have been tried before this one.
     tries: usize,
     sender: Option<NodeId>,
+    sender_timeout: Duration,
+    /// The senders that were replaced for their silence, since the timeout last doubled.
+    silent: Vec<NodeId>,
     cursor: Option<TransferCursor>,
     /// When the sender last sent a chunk, or we last held back.
     last_progress: Instant,
@@ -87,6 +102,9 @@ pub(super) struct SnapshotTransfer {
     /// The bytes that may be fetched whatever the throttle says.
     earned: usize,
     chunk_slices: usize,
+    /// When to give up what is loaded, if memory has run out.
+    gives_up_at: Option<Instant>,
+    is_too_large: bool,
 }
 
 /// The chunks that a sender's disk is reading, and since when. If each request that is sent again
@@ -97,7 +115,7 @@ pub(super) struct ChunkReads(Vec<(NodeId, Option<CheckpointCursor>, Instant)>);
 impl ChunkReads {
     /// Notes a read, and returns false if the same one is under way.
     pub fn begin(&mut self, to: NodeId, from: Option<CheckpointCursor>, now: Instant) -> bool {
-        self.0.retain(|&(.., since)| now - since < SENDER_TIMEOUT);
+        self.0.retain(|&(.., since)| now - since < SENDER_TIMEOUT_MAX);
         let is_new = !self.0.iter().any(|it| (it.0, it.1) == (to, from));
         self.0.extend(is_new.then_some((to, from, now)));
         is_new
@@ -135,12 +153,16 @@ impl SnapshotTransfer {
             loader,
             tries: 0,
             sender: None,
+            sender_timeout: SENDER_TIMEOUT,
+            silent: Vec::new(),
             cursor: None,
             last_progress: now,
             last_heard: now,
             next_request_at: now,
             earned: 0,
             chunk_slices: 1,
+            gives_up_at: None,
+            is_too_large: false,
         }
     }
 
@@ -155,22 +177,37 @@ impl SnapshotTransfer {
         self.tries >= STUCK_AFTER_TRIES && self.cursor.is_none()
     }
 
-    /// Asks for the next chunk, if the throttle and the timers allow.
+    pub fn lacks_memory(&self) -> bool {
+        self.is_too_large || self.gives_up_at.is_some()
+    }
+
+    /// Asks for the next chunk, if the throttle, the timers and `room` bytes of memory allow.
     pub fn request_next_chunk(
         &mut self,
         min_entry: LogId,
         leader: Option<NodeId>,
+        room: usize,
         throttle: &TransferThrottle,
         cx: &mut Context,
     ) {
         let now = cx.now.instant;
-        if now < throttle.clear_at && self.earned == 0 {
+        if room > 0 {
+            self.gives_up_at = None;
+        } else if now
+            >= *self.gives_up_at.get_or_insert_with(|| now + cx.state.rng.random_range(MEMORY_WAIT))
+        {
+            self.try_another(cx);
+        }
+        if (now < throttle.clear_at && self.earned == 0) || !cx.state.memory.may_spend(room) {
             // We are the ones holding back, so the sender's silence does not count against it.
             (self.last_progress, self.last_heard) = (now, now);
             return;
         }
-        if now - self.last_heard > SENDER_TIMEOUT {
+        let is_up = self.sender.is_some_and(|sender| !cx.is_down(sender));
+        if now - self.last_heard > if is_up { self.sender_timeout } else { SENDER_TIMEOUT } {
             rare!("a transfer's sender fell silent");
+            self.silent.retain(|&node| Some(node) != self.sender);
+            self.silent.extend(self.sender);
             self.try_another(cx);
         }
         if self.sender.is_none() {
@@ -180,8 +217,8 @@ impl SnapshotTransfer {
         }
         if let Some(sender) = self.sender.filter(|_| now >= self.next_request_at) {
             self.next_request_at = now + RESEND_TIMEOUT;
-            let fetch =
-                TransferMessage::Fetch { min_entry, from: self.cursor, slices: self.chunk_slices };
+            let (from, slices) = (self.cursor, self.chunk_slices);
+            let fetch = TransferMessage::Fetch { min_entry, from, slices, room };
             cx.send(sender, self.id.into(), PeerMessage::Transfer(fetch));
         }
     }
@@ -197,6 +234,10 @@ impl SnapshotTransfer {
         cx: &mut Context,
     ) -> Option<Partition> {
         let now = cx.now.instant;
+        if matches!(message, TransferMessage::Chunk { .. }) && self.silent.contains(&sender) {
+            self.silent.clear();
+            self.sender_timeout = SENDER_TIMEOUT_MAX.min(2 * self.sender_timeout);
+        }
         match message {
             _ if self.sender != Some(sender) => {}
             TransferMessage::Chunk { from, blocks, next } if from == self.cursor => {
@@ -205,8 +246,9 @@ impl SnapshotTransfer {
                     self.chunk_slices = self.chunk_slices.div_ceil(2);
                 }
                 (self.last_progress, self.last_heard) = (now, now);
-                (self.cursor, self.next_request_at) = (Some(next), now);
+                (self.cursor, self.next_request_at, self.is_too_large) = (Some(next), now, false);
                 for block in blocks {
+                    cx.state.memory.spend(block.len());
                     throttle.charge(block.len().saturating_sub(self.earned), cx);
                     self.earned = self.earned.saturating_sub(block.len());
                     cx.state.transfer_stats.bytes += block.len() as u64;
@@ -237,7 +279,12 @@ impl SnapshotTransfer {
                 self.try_another(cx)
             }
             TransferMessage::Behind => self.next_request_at = now + POLL_PERIOD,
+            TransferMessage::TooLarge if self.cursor.is_none() => {
+                self.try_another(cx);
+                (self.is_too_large, self.next_request_at) = (true, now + RESEND_TIMEOUT);
+            }
             TransferMessage::Fetch { .. }
+            | TransferMessage::TooLarge
             | TransferMessage::Chunk { .. }
             | TransferMessage::FileReplaced(_) => {}
         }
@@ -251,6 +298,7 @@ impl SnapshotTransfer {
 
     pub fn try_another(&mut self, cx: &mut Context) {
         cx.state.transfer_stats.restarted += u64::from(self.cursor.is_some());
-        *self = Self { tries: self.tries + 1, ..Self::new(self.id, cx) };
+        let (sender_timeout, silent) = (self.sender_timeout, std::mem::take(&mut self.silent));
+        *self = Self { tries: self.tries + 1, sender_timeout, silent, ..Self::new(self.id, cx) };
     }
 }

@@ -299,6 +299,7 @@ impl SystemWorker {
                 _ => unreachable!("all other local messages come from the system worker"),
             },
             Input::DiskFull(_)
+            | Input::MemoryRoom(_)
             | Input::RewriteRoom(_)
             | Input::AcceptedBefore(_)
             | Input::Stopping

@@ -8,13 +8,13 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use kore_model::Resource;
-use kore_node::{Input, RewriteRoom, WorkerId};
+use kore_node::{Input, MemoryRoom, RewriteRoom, WorkerId};
 use kore_wire::ResourceUsage;
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
 use super::rewrite_room::RewriteLedger;
-use crate::os::machine::thread_cpu;
+use crate::os::machine::{self, thread_cpu};
 use crate::shared::batching_delay;
 use crate::shared::node::Node;
 
@@ -26,6 +26,9 @@ const NEAR_LIMIT_LEAVE: u64 = 80;
 /// what the log holds.
 const AT_LIMIT_ENTER: u64 = 95;
 const AT_LIMIT_LEAVE: u64 = 90;
+/// Catching up stops at [`AT_LIMIT_ENTER`] of the memory limit too. Where it may pass that, it stops
+/// at this percentage of what the machine has.
+const MACHINE_FULL: u64 = 98;
 /// Memory that clients have released stays exempt for about this many readings.
 const EXEMPTION_DECAY_READINGS: u64 = 50;
 const PURGE_PAUSE: Duration = Duration::from_secs(1);
@@ -97,7 +100,7 @@ pub fn monitor_memory(
     limit: u64,
     transient: impl Fn() -> u64,
 ) {
-    let mut exempt: u64 = 0;
+    let (mut exempt, machine) = (0_u64, machine::memory_bytes().unwrap_or(0).max(limit));
     // The allocator returns free memory only while it is busy, and a node near its limit may be idle.
     let mut next_purge = Instant::now();
     let purge = || {
@@ -110,6 +113,8 @@ pub fn monitor_memory(
         let used = kore_heap::resident_bytes().unwrap_or(0);
         // The allocator takes some seconds to give back what is freed.
         exempt = transient().max(exempt - exempt.div_ceil(EXEMPTION_DECAY_READINGS));
+        let room = memory_room(used, exempt, limit, machine);
+        node.inboxes.iter().skip(1).for_each(|shard| shard.post_routine(Input::MemoryRoom(room)));
         let mut readings = gauges.0.lock();
         let is_near = is_near(used, exempt, limit, readings.memory.is_near);
         readings.record(node, Resource::Memory, ResourceUsage { used, limit, is_near });
@@ -150,6 +155,14 @@ fn repeat_reading(mut prepare: impl FnMut(), mut read: impl FnMut()) {
         read();
         let least = if batching_delay::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE_MIN };
         sleep(least.max((thread_cpu() - before) * PAUSE_PER_READING));
+    }
+}
+
+fn memory_room(used: u64, exempt: u64, limit: u64, machine: u64) -> MemoryRoom {
+    let ceiling = i64::try_from(limit / 100 * AT_LIMIT_ENTER).unwrap_or(i64::MAX);
+    MemoryRoom {
+        below_limit: ceiling - used.saturating_sub(exempt) as i64,
+        in_machine: (machine / 100 * MACHINE_FULL).saturating_sub(used),
     }
 }
 

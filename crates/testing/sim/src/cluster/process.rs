@@ -149,6 +149,14 @@ impl Cluster {
         }
     }
 
+    /// The process reads its memory. The next process starts with no limit.
+    pub fn set_memory_room(&mut self, host: HostId, room: kore_node::MemoryRoom) {
+        if matches!(self[host].state, HostState::Running(_)) {
+            let shards = self.running(host).workers().skip(1);
+            shards.for_each(|shard| self.post(host, shard, Input::MemoryRoom(room)));
+        }
+    }
+
     /// The process comes near a limit, or clear of it. The next process starts clear.
     pub fn set_near_limit(&mut self, host: HostId, resource: Option<Resource>) {
         if matches!(self[host].state, HostState::Running(_)) {

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_model::{PartitionId, Resource};
+use kore_node::MemoryRoom;
 use tracing::info;
 
 use self::churn::CHURN;
@@ -363,7 +364,14 @@ impl Nemesis {
             }
             Fault::NearLimit => {
                 cluster.set_near_limit(victim, Some(Resource::Memory));
-                self.undo(span, move |cluster| cluster.set_near_limit(victim, None));
+                cluster.set_memory_room(
+                    victim,
+                    MemoryRoom { below_limit: 0, ..MemoryRoom::UNLIMITED },
+                );
+                self.undo(span, move |cluster| {
+                    cluster.set_memory_room(victim, MemoryRoom::UNLIMITED);
+                    cluster.set_near_limit(victim, None);
+                });
             }
             Fault::FailingDisk if self.rng.percent(50) => cluster[victim].disk.fail_next_sync(),
             Fault::FailingDisk => cluster[victim].disk.fail_next_write(),

@@ -170,6 +170,7 @@ impl World {
             host.disk.resume();
             cluster.set_near_limit(id, None);
             cluster.set_at_disk_limit(id, false);
+            cluster.set_memory_room(id, kore_node::MemoryRoom::UNLIMITED);
             cluster.resume(id);
             cluster.start(id);
         }

@@ -173,3 +173,41 @@ async fn a_follower_at_its_disk_limit_frees_what_it_can_and_catches_up() {
     let all = 10 * KEYS_PER_BATCH + Kore::PARTITIONS as usize;
     until("it has every key", async || keys().await == all).await;
 }
+
+/// The table is half as large again as the node's limit. It is in the log, and then only in snapshots.
+#[tokio::test]
+async fn a_follower_catches_up_only_as_far_as_its_memory_limit() {
+    const LIMIT: u64 = 200 << 20;
+    const ROWS_PER_BATCH: usize = 50;
+    const LARGE: [u8; 10_000] = [7; 10_000];
+    for log_size in ["--log-size=2GiB", "--log-size=16MiB"] {
+        let mut kore = start(log_size).await;
+        kore.settle().await;
+        kore.nodes.kill(2);
+        let keys = |number| (0..ROWS_PER_BATCH).map(move |n| key(format!("{number}/{n}")));
+        for number in 0..600 {
+            let puts = keys(number).fold(Batch::new(), |batch, key| batch.put(key, &LARGE[..]));
+            committed(kore.client.commit_outcome(puts).await);
+        }
+        kore.nodes.options_mut().own_flags =
+            vec![vec![], vec![], vec![format!("--memory-limit={LIMIT}")]];
+        kore.nodes.restart(2).unwrap();
+
+        let held = async || {
+            let status = kore.client.node_status(kore.nodes.address(2)).await.ok()?;
+            let whole = status.replicas.iter().all(|it| !it.restoring);
+            Some((status.replicas.iter().map(|it| it.keys as usize).sum::<usize>(), whole))
+        };
+        until("it has begun", async || held().await.is_some_and(|(keys, _)| keys > 0)).await;
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        let (keys_held, _) = held().await.unwrap();
+        assert!(((keys_held * LARGE.len()) as u64) < LIMIT, "it holds {keys_held} rows");
+
+        for number in 1..600 {
+            let deletes = keys(number).fold(Batch::new(), Batch::delete);
+            committed(kore.client.commit_outcome(deletes).await);
+        }
+        until("it has caught up", async || held().await == Some((ROWS_PER_BATCH, true))).await;
+        until_there_is_room(&kore).await;
+    }
+}

@@ -1,0 +1,165 @@
+//! What a follower takes at its disk or memory limit, and what its leader does for it.
+//!
+//! Such a follower falls behind, so it never sees the deletes that would make room. Three things get
+//! it out again:
+//!
+//! - Its leader offers it snapshots, and it installs one that is smaller than its own state.
+//! - Its leader tells it which events have been deleted, in a [`StateSummary`].
+//! - If the group has no quorum without it, it passes its limit, as far as the machine has room.
+//!
+//! See `journal/bug-173-behind-at-the-disk-limit.md` and
+//! `journal/bug-174-catching-up-past-the-memory-limit.md`.
+
+use kore_model::{LogIndex, NodeId, Offset, StreamId};
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use super::election::CHECK_TICKS;
+use super::{LogId, Message, RaftGroup, node_id};
+use crate::context::Context;
+
+/// How a replica stands with its node's limits. It is sent apart from the eligibility, because a
+/// replica that has restarted is on probation for as long as it is behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Room {
+    BelowLimits,
+    /// The node is at a limit, but the replica catches up all the same.
+    PastLimit,
+    /// It takes no old entries.
+    Held,
+}
+
+/// What a leader's state has freed, for a follower that may have no room for the entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StateSummary {
+    term: u64,
+    pub applied: LogId,
+    pub bytes: usize,
+    pub start_offsets: Vec<(StreamId, Offset)>,
+}
+
+impl RaftGroup {
+    /// Whether to take entries from a leader whose commit index is `commit`.
+    ///
+    /// A follower that has kept up takes them at its memory limit, and at its disk limit if the group
+    /// refuses new data. They are then deletes and elections.
+    pub fn has_room(&self, commit: LogIndex, cx: &Context) -> bool {
+        let has_kept_up = !self.is_behind(commit);
+        (has_kept_up || cx.state.memory.may_spend(self.memory_room(0, cx)))
+            && (!self.is_held_by_disk_limit(cx)
+                || (has_kept_up && cx.limiting_node(self.group).is_some()))
+    }
+
+    /// Whether a leader with this commit index has committed an entry that we lack.
+    pub fn is_behind(&self, commit: LogIndex) -> bool {
+        commit > self.last_log_id().index()
+    }
+
+    /// Whether the node is at its disk limit, and this replica may not pass it. It may if its leader
+    /// needs it, the group refuses new data, and the file system has room.
+    pub fn is_held_by_disk_limit(&self, cx: &Context) -> bool {
+        cx.state.is_at_disk_limit
+            && !(self.is_needed && !cx.state.is_disk_full && cx.limiting_node(self.group).is_some())
+    }
+
+    /// The bytes of memory that catching up may take, if it then frees `replaced`.
+    pub fn memory_room(&self, replaced: usize, cx: &Context) -> usize {
+        cx.state.memory.room(if self.is_needed { usize::MAX } else { replaced })
+    }
+
+    /// The control group is small, so its replica always catches up.
+    pub(super) fn room(&self, cx: &Context) -> Room {
+        let is_held = || self.is_held_by_disk_limit(cx) || self.memory_room(0, cx) == 0;
+        if !cx.state.is_at_disk_limit && cx.state.memory.room(0) > 0 {
+            Room::BelowLimits
+        } else if self.group.partition().is_some() && is_held() {
+            Room::Held
+        } else {
+            Room::PastLimit
+        }
+    }
+
+    /// Records what came with a peer's message.
+    pub(super) fn note_room(&mut self, peer: NodeId, room: Room) {
+        match room {
+            Room::BelowLimits => self.peers_at_limit.remove(&peer),
+            Room::PastLimit | Room::Held => self.peers_at_limit.insert(peer, room),
+        };
+    }
+
+    pub(super) fn takes_no_old_entries(&self, follower: NodeId) -> bool {
+        self.peers_at_limit.get(&follower) == Some(&Room::Held)
+    }
+
+    /// Whether the voters that are up, whole and below their limits are no quorum without this one.
+    pub(super) fn needs(&self, follower: NodeId, cx: &Context) -> bool {
+        let is_sound = |node: NodeId| {
+            node == cx.id()
+                || !(cx.is_down(node)
+                    || self.restoring_peers.contains_key(&node)
+                    || self.peers_at_limit.contains_key(&node))
+        };
+        let membership = self.membership();
+        [&membership.voters, &membership.outgoing].into_iter().any(|voters| {
+            let others = voters.iter().filter(|&&node| node != follower && is_sound(node));
+            voters.contains(&follower) && others.count() <= voters.len() / 2
+        })
+    }
+
+    /// Sends a snapshot to each follower that has fallen behind at a limit, even if the log still has
+    /// its entries, since those would begin with the puts.
+    pub(super) fn offer_snapshots(&self, cx: &mut Context) {
+        for follower in self.followers_where(|it| self.is_behind_at_limit(it)) {
+            let (msg_type, to, term) =
+                (MessageType::MsgSnapshot, follower.0.into(), self.raft.term);
+            let mut message = eraftpb::Message { msg_type, to, term, ..Default::default() };
+            message.set_snapshot(self.raft.store().snapshot_meta().into());
+            self.send_raft([message], cx);
+        }
+    }
+
+    /// Sends a summary of our state to the followers that may be waiting for room, if we lead. Call
+    /// it every Raft tick.
+    pub fn send_summaries(
+        &self,
+        start_offsets: impl Iterator<Item = (StreamId, Offset)>,
+        cx: &mut Context,
+    ) {
+        if self.established_term().is_none() || !self.election.ticks.is_multiple_of(CHECK_TICKS) {
+            return;
+        }
+        let followers = self.followers_where(|it| {
+            self.is_behind_at_limit(it) || self.restoring_peers.contains_key(&it)
+        });
+        if !followers.is_empty() {
+            let summary = Box::new(StateSummary {
+                term: self.raft.term,
+                applied: self.state_log_id,
+                bytes: self.state_bytes as usize,
+                start_offsets: start_offsets.collect(),
+            });
+            followers
+                .into_iter()
+                .for_each(|to| self.send(to, Message::Summary(summary.clone()), cx));
+        }
+    }
+
+    /// Whether the summary is from the leader that we follow, and so of our own history.
+    pub fn is_from_leader(&self, from: NodeId, summary: &StateSummary) -> bool {
+        self.leader() == Some(from) && summary.term == self.raft.term
+    }
+
+    /// One that is restoring does not count, since each new snapshot would put off its transfer's end.
+    fn is_behind_at_limit(&self, follower: NodeId) -> bool {
+        self.takes_no_old_entries(follower)
+            && !self.is_caught_up(follower)
+            && !self.restoring_peers.contains_key(&follower)
+    }
+
+    fn followers_where(&self, test: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        let members = self.raft.prs().iter().map(|(&id, _)| node_id(id));
+        let mut followers: Vec<_> = members.filter(|&it| test(it)).collect();
+        followers.sort_unstable();
+        followers
+    }
+}
