@@ -15,4 +15,4 @@ The test is `only_a_plain_delete_stores_an_outcome`, in the simulator's `near_li
 The cost is that near a limit, a read that has an ID and a delete that has a chosen ID are refused. Both pass without
 one.
 
-**Review.** Nothing could delete a chosen ID, which was [bug 154](bug-154-chosen-ids-cannot-be-deleted.md). The receipts of plain deletes are bounded only by their rate and the ID window.
+**Review.** Nothing could delete a chosen ID, which was [bug 154](bug-154-chosen-ids-cannot-be-deleted.md). The receipts of plain deletes were bounded only by their rate and the ID window, which was [bug 241](bug-241-receipts-near-the-limit.md).

@@ -319,6 +319,11 @@ impl BatchPlan {
         self.away.iter().chain([&self.own]).filter(|it| it.adds).map(|it| it.partition)
     }
 
+    /// The partition that stores the batch's outcome, if it has a request ID.
+    pub fn id_partition(&self) -> Option<PartitionId> {
+        self.away.iter().chain([&self.own]).find(|it| it.has_id).map(|it| it.partition)
+    }
+
     pub fn id(&self) -> Option<&RequestIdPart> {
         self.id.as_ref()
     }

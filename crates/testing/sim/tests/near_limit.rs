@@ -55,6 +55,37 @@ fn a_retry_gets_its_outcome() -> Judgement {
     Ok(())
 }
 
+/// The deletes free nothing. Their IDs are on their home, and then on another partition.
+#[test]
+fn the_outcomes_of_deletes_are_bounded_and_expire() -> Judgement {
+    for away in 0..2 {
+        let mut shape = Shape { queued_bytes: 64 << 10, ..Shape::plain(3, PARTITIONS) };
+        shape.settings.id_window = Duration::from_secs(30);
+        let mut world = World::new(shape, 0)?;
+        world.run_for(Duration::from_secs(3))?;
+        run_short(&mut world)?;
+        let id_at = world.cluster.map().catalog.partition_of_row(&key()).0 + away;
+        let delete = |world: &mut World, nth: u32| {
+            let batch = (0..50).fold(Batch::new(), |batch, row| {
+                batch.delete(Key::new(TABLE, row.to_string()).routed_by(key().bytes))
+            });
+            let id = generated(world, id_at + PARTITIONS * nth);
+            world.call(Request::Batch(batch.with_id(id)), Duration::from_secs(1))
+        };
+        let mut stored = 0;
+        while matches!(delete(&mut world, stored)?, Response::Final(Ok(_))) {
+            stored += 1;
+            assert!(stored < 3000, "there is no end of them");
+        }
+        assert!(stored > 10, "only {stored} were stored");
+
+        world.run_for(2 * world.cluster.map().settings.id_window)?;
+        let response = delete(&mut world, stored + 1)?;
+        assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
+    }
+    Ok(())
+}
+
 fn cluster() -> Judgement<World> {
     let mut world = World::new(Shape::plain(3, PARTITIONS), 0)?;
     world.run_for(Duration::from_secs(3))?;

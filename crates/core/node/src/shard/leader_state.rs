@@ -17,6 +17,7 @@ use kore_partition::{
 use super::entry::PendingEntries;
 use super::hot_partition::HotPartitionDetector;
 use super::reads::{PendingRead, ReadQueue};
+use super::receipts::ReceiptAllowance;
 use super::routes::LeaderRoutes;
 use super::timekeeper::Timekeeper;
 use super::vote_window::VoteWindow;
@@ -46,6 +47,7 @@ pub(super) struct LeaderState {
     drop_report_timer: Interval,
     hot_detector: HotPartitionDetector,
     vote_window: VoteWindow,
+    receipts: ReceiptAllowance,
     /// No entry is proposed until then, because a backup is taking its cut.
     pub paused_until: Instant,
 }
@@ -77,6 +79,7 @@ impl LeaderState {
             drop_report_timer: Interval::default(),
             hot_detector: HotPartitionDetector::default(),
             vote_window: VoteWindow::default(),
+            receipts: ReceiptAllowance::default(),
             paused_until: Instant::default(),
         }
     }
@@ -102,7 +105,10 @@ impl LeaderState {
                     cx.refuse(caller, NotAttempted::NotLeader { partition: home, leader: None });
                 }
             }
-            JobBody::Batch(plan) => match cx.refusal_for_limits(&plan) {
+            JobBody::Batch(plan) => match cx
+                .refusal_for_limits(&plan)
+                .or_else(|| (!self.receipts.admit(&plan, partition, cx)).then_some(BUSY))
+            {
                 // A retry adds nothing, and must get its outcome. Only home looks that up.
                 Some(_) if plan.home() != partition.id() => {
                     let home = Some(plan.home());

@@ -29,6 +29,7 @@ mod migration;
 mod partition_replica;
 mod reads;
 mod rebuild;
+mod receipts;
 mod replica_table;
 mod routes;
 mod scans;

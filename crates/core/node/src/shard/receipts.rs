@@ -1,0 +1,69 @@
+//! Bounds the outcomes that deletes and offset commits store while a replica is near its memory
+//! limit. See `journal/bug-241-receipts-near-the-limit.md`.
+//!
+//! Such batches are let through then, and each leaves an outcome for the ID window. So a leader
+//! refuses them as busy once their outcomes have grown its partition by its share of an allowance.
+//! Deletes that free as much as they store are never refused, and outcomes expire by themselves.
+
+use kore_commit::BatchPlan;
+use kore_model::{Instant, PartitionId, Resource};
+use kore_partition::Partition;
+
+use crate::context::Context;
+
+/// The least that a partition may grow by, however many the node has.
+const ALLOWANCE_MIN: usize = 64 << 10;
+/// About what one outcome takes, besides the few bytes that it has for each part of its batch.
+const OUTCOME_BYTES: usize = 64;
+const PLAN_BYTES_PER_OUTCOME_BYTE: usize = 16;
+
+/// One leader's account, which is open while a replica is near its memory limit.
+#[derive(Debug, Default)]
+pub(super) struct ReceiptAllowance(Option<Account>);
+
+#[derive(Debug)]
+struct Account {
+    /// The sizes of the state and of its outcomes when the account was opened.
+    state_bytes: usize,
+    outcome_bytes: usize,
+    /// The outcomes that were stored on other partitions, where we cannot measure them, and when they
+    /// will have expired.
+    away_bytes: usize,
+    away_until: Instant,
+}
+
+impl ReceiptAllowance {
+    /// Whether there is room for the outcome of a batch that is not refused for adding data.
+    pub fn admit(&mut self, plan: &BatchPlan, partition: &Partition, cx: &Context) -> bool {
+        if cx.state.near_limit.is_empty() {
+            self.0 = None;
+            return true;
+        }
+        let is_short = |at: &PartitionId| {
+            cx.limiting_node((*at).into()).is_some_and(|(_, resource)| resource == Resource::Memory)
+        };
+        self.0.take_if(|it| it.away_until <= cx.now.instant && !is_short(&partition.id()));
+        let Some(stored_at) = plan.id_partition().filter(is_short) else { return true };
+        let (now, state_bytes, outcome_bytes) =
+            (cx.now.instant, partition.bytes(), partition.request_id_bytes());
+        let opened = Account { state_bytes, outcome_bytes, away_bytes: 0, away_until: now };
+        let account = self.0.get_or_insert(opened);
+        if stored_at == partition.id() {
+            return state_bytes < account.state_bytes + allowance(cx)
+                || outcome_bytes < account.outcome_bytes + allowance(cx);
+        }
+        if now >= account.away_until {
+            (account.away_bytes, account.away_until) = (0, now + cx.state.map.settings.id_window);
+        }
+        let has_room = account.away_bytes < allowance(cx);
+        account.away_bytes += OUTCOME_BYTES + plan.bytes() / PLAN_BYTES_PER_OUTCOME_BYTE;
+        has_room
+    }
+}
+
+/// A node's replicas together get as much as its queues do, which is a 32nd of its memory limit.
+fn allowance(cx: &Context) -> usize {
+    let (config, map) = (&cx.state.config, &cx.state.map);
+    let replicas = map.partitions.len() * map.settings.replicas as usize / map.ring.len().max(1);
+    ALLOWANCE_MIN.max(config.queued_bytes * config.shards / replicas.max(1))
+}
