@@ -279,7 +279,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-151-escrow-convoy](bug-151-escrow-convoy.md) | Escrow adds near their floor all fell back to exclusive locks, and ran out of time. | They lock exclusively in one attempt of eight. | Fixed. |
 | [bug-153-copy-delayed-past-its-id](bug-153-copy-delayed-past-its-id.md) | A copy that is delayed past its chosen ID's time is applied again. | It needs a date in the request. | Open. |
 | [bug-154-chosen-ids-cannot-be-deleted](bug-154-chosen-ids-cannot-be-deleted.md) | Outcomes under chosen IDs could hold a cluster at its memory limit. | `kore cluster forget`. | Fixed. |
-| [bug-155-forwards-fill-the-pool](bug-155-forwards-fill-the-pool.md) | Forwards to many dead partitions crowd out others until their deadlines. | They would have to be ended early. | Open. |
+| [bug-155-forwards-fill-the-pool](bug-155-forwards-fill-the-pool.md) | Forwards to many dead partitions crowd out others until their deadlines. | They leave a quarter of the pool, and are ended early if it runs short. | Fixed. |
 | [bug-160-woken-leader](bug-160-woken-leader.md) | A leader that woke from a pause used its old time for about 0.3 s. | A follower checks the time before it is used. | Fixed. |
 | [bug-161-lifetimes-that-grow](bug-161-lifetimes-that-grow.md) | A leap of cluster time can prolong a lifetime that began before it. | A row would have to say when its lifetime began. | Open. |
 | [bug-162-paused-majority](bug-162-paused-majority.md) | Replicas that are paused together confirm each other's old time. | It would need a round trip beyond the partition. | Open. |
@@ -290,6 +290,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-173-behind-at-the-disk-limit](bug-173-behind-at-the-disk-limit.md) | A follower that is behind at its disk limit misses some deletes. | None yet. | Open. |
 | [bug-174-catching-up-past-the-memory-limit](bug-174-catching-up-past-the-memory-limit.md) | Catching up can take a node past its memory limit. | None yet. | Open. |
 | [bug-180-all-seeds-emptied](bug-180-all-seeds-emptied.md) | Seeds that are all emptied at once, and cut off from the other members, found a second cluster. | `kore cluster init` with `--join-only` closes it. Other command lines are guarded, and cannot be made safe. | Open. |
+| [bug-173-behind-at-the-disk-limit](bug-173-behind-at-the-disk-limit.md) | A follower that is behind at its disk limit misses some deletes. | It passes the limit if the quorum needs it, and is told what was deleted. | Fixed. |
+| [bug-174-catching-up-past-the-memory-limit](bug-174-catching-up-past-the-memory-limit.md) | Catching up can take a node past its memory limit. | It stops at 95% of the limit. | Fixed. |
+| [bug-180-all-seeds-emptied](bug-180-all-seeds-emptied.md) | Seeds that are all emptied at once, and cut off from the other members, found a second cluster. | None yet. `--join-only` avoids it. | Open. |
 | [bug-181-describe-escapes-the-quota](bug-181-describe-escapes-the-quota.md) | Requests for the cluster map counted against no quota. | They have a bucket of their own. | Fixed. |
 | [bug-182-reads-on-many-partitions](bug-182-reads-on-many-partitions.md) | Large reads away from home were bounded for each partition, and not for a node. | A shard's leaders share one budget. | Fixed. |
 | [bug-183-admin-log-flood](bug-183-admin-log-flood.md) | Any admin could push others' actions out of `admin.log`. | Each user has a share of one more file. | Fixed. |
@@ -313,3 +316,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-221-backup-of-a-lost-history](bug-221-backup-of-a-lost-history.md) | A backup could copy the events of an epoch that began twice from the wrong history. | It names the epoch by its first term. | Fixed. |
 | [bug-222-two-nodes-never-healthy](bug-222-two-nodes-never-healthy.md) | A recovered cluster of two was never healthy again. | A lost member and its successor count as one node. | Fixed. |
 | [bug-223-old-id-after-a-long-stop](bug-223-old-id-after-a-long-stop.md) | An old ID was run after a long stop, while most clocks were unheard. | The clocks that are heard bound a stop of any length. | Fixed. |
+| [bug-240-stuck-offset-fetches](bug-240-stuck-offset-fetches.md) | Stuck fetches of one group's offsets held up all others. | A group has a quarter of the turns. | Fixed. |
+| [bug-241-receipts-near-the-limit](bug-241-receipts-near-the-limit.md) | The outcomes of deletes were unbounded near a memory limit. | They have an allowance. | Fixed. |
+| [bug-242-waiting-for-room](bug-242-waiting-for-room.md) | The status did not say that a repair waited for room. | It names the partitions. | Fixed. |
+| [bug-243-senders-in-turn](bug-243-senders-in-turn.md) | A slow transfer begins again for ever if each sender in turn comes near its disk limit. | None yet. | Open. |
+| [bug-244-slow-senders](bug-244-slow-senders.md) | Many transfers from slow disks began again for ever. | A late chunk doubles the timeout. | Fixed. |
