@@ -287,12 +287,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-170-one-down-and-one-full](bug-170-one-down-and-one-full.md) | With one node down and one at its disk limit, even deletes timed out. | Once a replica is at its disk limit, a replica that is down counts as having no room. | Fixed. |
 | [bug-171-transfer-fills-its-sender](bug-171-transfer-fills-its-sender.md) | A slow transfer kept its sender's file from being rewritten. | A peer pins no file on a node near its limit. | Fixed. |
 | [bug-172-given-up-draft](bug-172-given-up-draft.md) | A follower at its limit stayed restoring after it gave a draft up. | The old file's size counts again. | Fixed. |
-| [bug-173-behind-at-the-disk-limit](bug-173-behind-at-the-disk-limit.md) | A follower that is behind at its disk limit misses some deletes. | None yet. | Open. |
-| [bug-174-catching-up-past-the-memory-limit](bug-174-catching-up-past-the-memory-limit.md) | Catching up can take a node past its memory limit. | None yet. | Open. |
 | [bug-180-all-seeds-emptied](bug-180-all-seeds-emptied.md) | Seeds that are all emptied at once, and cut off from the other members, found a second cluster. | `kore cluster init` with `--join-only` closes it. Other command lines are guarded, and cannot be made safe. | Open. |
 | [bug-173-behind-at-the-disk-limit](bug-173-behind-at-the-disk-limit.md) | A follower that is behind at its disk limit misses some deletes. | It passes the limit if the quorum needs it, and is told what was deleted. | Fixed. |
 | [bug-174-catching-up-past-the-memory-limit](bug-174-catching-up-past-the-memory-limit.md) | Catching up can take a node past its memory limit. | It stops at 95% of the limit. | Fixed. |
-| [bug-180-all-seeds-emptied](bug-180-all-seeds-emptied.md) | Seeds that are all emptied at once, and cut off from the other members, found a second cluster. | None yet. `--join-only` avoids it. | Open. |
 | [bug-181-describe-escapes-the-quota](bug-181-describe-escapes-the-quota.md) | Requests for the cluster map counted against no quota. | They have a bucket of their own. | Fixed. |
 | [bug-182-reads-on-many-partitions](bug-182-reads-on-many-partitions.md) | Large reads away from home were bounded for each partition, and not for a node. | A shard's leaders share one budget. | Fixed. |
 | [bug-183-admin-log-flood](bug-183-admin-log-flood.md) | Any admin could push others' actions out of `admin.log`. | Each user has a share of one more file. | Fixed. |
@@ -301,7 +298,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-191-calls-sent-after-their-deadlines](bug-191-calls-sent-after-their-deadlines.md) | The Rust client sent calls whose callers had given up. | A call's wait counts against its timeout. | Fixed. |
 | [bug-192-founder-with-no-entry](bug-192-founder-with-no-entry.md) | A founder that never had an entry counted as having forgotten. | A node remembers which of the groups that it founded it has left and been given again. | Fixed. |
 | [bug-193-lone-node-behind-its-map](bug-193-lone-node-behind-its-map.md) | A lone node acknowledged changes to the map that it never made. | It restores its saved map. | Fixed. |
-| [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gives out table numbers again. | None yet. | Open. |
 | [bug-220-invitations](bug-220-invitations.md) | Invitations took in a stranger at a lost seed's address, and missed the successor of a removed seed. | A member invites at every seed that is no member, and only a node with the same seeds accepts. | Fixed. |
 | [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gave out table numbers again. | A group of old copies begins an epoch. | Fixed. |
 | [bug-271-stale-node-and-a-new-partition](bug-271-stale-node-and-a-new-partition.md) | A node that had not heard of a new partition ended processors, or made dead letters. | Check all the request's partitions against the latest map. | Fixed. |
