@@ -280,6 +280,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-153-copy-delayed-past-its-id](bug-153-copy-delayed-past-its-id.md) | A copy that is delayed past its chosen ID's time is applied again. | It needs a date in the request. | Open. |
 | [bug-154-chosen-ids-cannot-be-deleted](bug-154-chosen-ids-cannot-be-deleted.md) | Outcomes under chosen IDs could hold a cluster at its memory limit. | `kore cluster forget`. | Fixed. |
 | [bug-155-forwards-fill-the-pool](bug-155-forwards-fill-the-pool.md) | Forwards to many dead partitions crowd out others until their deadlines. | They leave a quarter of the pool, and are ended early if it runs short. | Fixed. |
+| [bug-153-copy-delayed-past-its-id](bug-153-copy-delayed-past-its-id.md) | A copy that is delayed past its chosen ID's time was applied again. | Each copy has a date, and an old one is not run. | Fixed. |
+| [bug-154-chosen-ids-cannot-be-deleted](bug-154-chosen-ids-cannot-be-deleted.md) | Outcomes under chosen IDs can hold a cluster at its memory limit. | It needs a command and a new format. | Open. |
 | [bug-160-woken-leader](bug-160-woken-leader.md) | A leader that woke from a pause used its old time for about 0.3 s. | A follower checks the time before it is used. | Fixed. |
 | [bug-161-lifetimes-that-grow](bug-161-lifetimes-that-grow.md) | A leap of cluster time can prolong a lifetime that began before it. | A row would have to say when its lifetime began. | Open. |
 | [bug-162-paused-majority](bug-162-paused-majority.md) | Replicas that are paused together confirm each other's old time. | It would need a round trip beyond the partition. | Open. |

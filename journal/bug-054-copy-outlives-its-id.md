@@ -9,8 +9,8 @@ of every library ignored the ID's time to keep.
 
 An ID's lifetime starts no sooner than its call. A node starts no attempt after a copy's timeout, and that ends by the
 call's deadline. So moving the deadline bounds both the sending and the running of later copies. The margin is for a
-copy that is delayed on its way, such as the first one, left in the buffer of a connection that was cut. A chosen ID
-carries no date, so a node cannot recognise a copy that is delayed for longer than that and arrives after the ID's time. That is [bug 153](bug-153-copy-delayed-past-its-id.md).
+copy that is delayed on its way, such as the first one, left in the buffer of a connection that was cut. A copy
+that is delayed for longer than that is recognised by its date: see [bug 153](bug-153-copy-delayed-past-its-id.md).
 A Kafka producer's batch is exempt, because a condition on the producer's row lets only one copy commit.
 
 The other choice was to store every chosen ID for at least a minute. That multiplies the memory of short IDs, and does

@@ -59,6 +59,8 @@ type call struct {
 	// unknown is set once any copy may have run.
 	unknown     Reason
 	lastRefusal *NotAttemptedError
+	// dateMs is the date of a chosen ID's copies. It stays as it is once any copy may have run.
+	dateMs uint64
 }
 
 // do runs the request until it has a response that is neither not_attempted nor unknown.
@@ -88,7 +90,10 @@ func (c *call) run() (result, error) {
 			}
 			continue
 		}
-		options := callOptions{timeout: (c.deadline - now) / 10 * 9, coordinator: noGroup}
+		if c.id.isChosen && !c.isRepeatable && c.unknown == "" {
+			c.dateMs = router.clock.dateMs()
+		}
+		options := callOptions{timeout: (c.deadline - now) / 10 * 9, coordinator: noGroup, dateMs: c.dateMs}
 		if c.batch != nil {
 			if options.coordinator = router.hotHomes.coordinator(m, g, c.batch, now); options.coordinator != noGroup {
 				g = options.coordinator
@@ -160,6 +165,11 @@ func (c *call) send(p *pipeline, g group, now time.Duration, options callOptions
 func (c *call) interpret(response *korepb.CallResponse, from uint32, sentTo group, options callOptions) (Reason, *NotAttemptedError) {
 	refusal, groupError := response.GetNotAttempted(), response.GetGroup().GetError()
 	if unknown, ok := response.GetResponse().(*korepb.CallResponse_Unknown); ok {
+		if options.dateMs != 0 && unknownReason(unknown.Unknown) == TooOld {
+			// Only this copy was refused, for its date. The next may have a better one.
+			c.client.router.refreshFor(sentTo)
+			return "", &NotAttemptedError{Reason: Unavailable, Detail: "the copy's date was refused"}
+		}
 		return unknownReason(unknown.Unknown), nil
 	}
 	if groupError != nil {

@@ -15,6 +15,7 @@ type idClock struct {
 	reading atomic.Pointer[clockReading]
 	// isWallFast is set once the cluster has refused an ID as from the future.
 	isWallFast atomic.Bool
+	date       atomic.Pointer[clockReading]
 }
 
 // clockReading is the cluster time that a node last reported, and when that report arrived.
@@ -51,4 +52,18 @@ func (c *idClock) nowMs() uint64 {
 		wall -= uint64(reading.wallLeadMs)
 	}
 	return max(wall, reading.clusterMs+uint64((monotonic()-reading.at).Milliseconds()))
+}
+
+func (c *idClock) observeDate(dateMs uint64) {
+	c.date.Store(&clockReading{clusterMs: dateMs, at: monotonic()})
+}
+
+// dateMs returns the date for a copy of a batch with a chosen ID. No wall clock counts for it. Until a
+// node has told us the date, it is one that is always too old.
+func (c *idClock) dateMs() uint64 {
+	reading := c.date.Load()
+	if reading == nil {
+		return 1
+	}
+	return reading.clusterMs + uint64((monotonic() - reading.at).Milliseconds())
 }

@@ -30,7 +30,7 @@ func Home(m *korepb.ClusterMap, batch *Batch) int {
 func BatchFrame(batch *Batch) []byte {
 	var e encoder
 	e.batch(batch, batch.id)
-	return appendCall(nil, 1, callOptions{4500 * time.Millisecond, noGroup}, e.out)
+	return appendCall(nil, 1, callOptions{timeout: 4500 * time.Millisecond, coordinator: noGroup}, e.out)
 }
 
 // Outcome returns what a response means for a batch that gets no other.

@@ -257,6 +257,9 @@ func (r *router) applyDescription(d *korepb.ClusterDescription, askedAt time.Dur
 	if d.Map.GetVersion() > current.version {
 		r.setMap(newClusterMap(d.Map))
 	}
+	if d.DateMs != nil {
+		r.clock.observeDate(*d.DateMs)
+	}
 	if d.TimeMs != nil {
 		r.clock.observe(*d.TimeMs, askedAt)
 	}
@@ -346,10 +349,13 @@ func (r *router) refreshUntil(ctx context.Context, holds func() bool) error {
 }
 
 // refreshClock asks for cluster time again, after a sign that the estimate of it is wrong.
-func (r *router) refreshClock() {
+func (r *router) refreshClock() { r.refreshFor(controlGroup) }
+
+// refreshFor asks the group's replicas for a description.
+func (r *router) refreshFor(g group) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.requestRefresh(controlGroup)
+	r.requestRefresh(g)
 }
 
 // explainUnavailable helps a client that reaches its seed, but not the addresses that nodes advertise.

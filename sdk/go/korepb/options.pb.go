@@ -40,7 +40,13 @@ type CallOptions struct {
 	Coordinator *uint32 `protobuf:"varint,3,opt,name=coordinator,proto3,oneof" json:"coordinator,omitempty"`
 	// For a `direct` get on a pipeline. It allows the leader to respond with an `UnconfirmedRead`,
 	// which saves a round trip. Use it only while the node reports `CallResponse.has_spare_capacity`.
-	Unconfirmed   bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// For a `direct` batch with a chosen ID: the last `ClusterDescription.date_ms`, plus the monotonic
+	// time since. Once any copy may have run, give all later copies its date. A copy that is older
+	// than the ID's `keep_ms`, or whose date is wrong, gets the ID's outcome if there is one, and
+	// `UNKNOWN_OUTCOME_TOO_OLD` otherwise. It is never run. Without a date, a copy that is delayed
+	// until the ID has been forgotten is applied again.
+	DateMs        *uint64 `protobuf:"varint,5,opt,name=date_ms,json=dateMs,proto3,oneof" json:"date_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,18 +109,28 @@ func (x *CallOptions) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *CallOptions) GetDateMs() uint64 {
+	if x != nil && x.DateMs != nil {
+		return *x.DateMs
+	}
+	return 0
+}
+
 var File_kore_v1_options_proto protoreflect.FileDescriptor
 
 const file_kore_v1_options_proto_rawDesc = "" +
 	"\n" +
-	"\x15kore/v1/options.proto\x12\akore.v1\"\x9d\x01\n" +
+	"\x15kore/v1/options.proto\x12\akore.v1\"\xc7\x01\n" +
 	"\vCallOptions\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12\x16\n" +
 	"\x06direct\x18\x02 \x01(\bR\x06direct\x12%\n" +
 	"\vcoordinator\x18\x03 \x01(\rH\x00R\vcoordinator\x88\x01\x01\x12 \n" +
-	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmedB\x0e\n" +
-	"\f_coordinatorBC\n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\x12\x1c\n" +
+	"\adate_ms\x18\x05 \x01(\x04H\x01R\x06dateMs\x88\x01\x01B\x0e\n" +
+	"\f_coordinatorB\n" +
+	"\n" +
+	"\b_date_msBC\n" +
 	"\x11dev.kore.proto.v1B\fOptionsProtoP\x01Z\x1eexample.com/kore/sdk/go/korepbb\x06proto3"
 
 var (

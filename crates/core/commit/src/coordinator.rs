@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_model::{
-    Instant, NodeId, NotAttempted, PartitionId, Response, Term, Timestamp, UnknownOutcome,
+    CopyDate, Instant, NodeId, NotAttempted, PartitionId, Response, Term, Timestamp, UnknownOutcome,
 };
 use kore_partition::{
-    Attempt, DecideResult, Priority, RequestIdPart, SessionId, TxnRecord, Unordered, Vote, rare,
+    Attempt, DecideResult, IdLifetime, Priority, RequestIdPart, SessionId, TxnRecord, Unordered,
+    Vote, rare,
 };
 use smallvec::SmallVec;
 
@@ -67,11 +68,13 @@ pub(crate) struct Submission<C> {
     pub deadline: Instant,
 }
 
-/// A request ID's digest and its batch's fingerprint. All copies of a batch have the same.
-type BatchIdentity = ([u8; 16], [u8; 8]);
+/// A request ID's digest and its batch's fingerprint. All copies of a batch have the same. But
+/// only those of one date may share an attempt, because the date decides whether it runs.
+type BatchIdentity = ([u8; 16], [u8; 8], Option<CopyDate>);
 
 fn identity(id: &RequestIdPart) -> BatchIdentity {
-    (id.digest, id.fingerprint)
+    let date = if let IdLifetime::Dated { date, .. } = id.lifetime { Some(date) } else { None };
+    (id.digest, id.fingerprint, date)
 }
 
 impl<C> Coordinator<C> {

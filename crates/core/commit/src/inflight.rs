@@ -344,7 +344,9 @@ impl<C> InflightBatch<C> {
         match self.plan.id.map(|id| id.lifetime) {
             Some(IdLifetime::Generated { .. } | IdLifetime::Lookup { .. }) => NextStep::Retry,
             // A chosen ID may have expired meanwhile, so a retry could apply the batch twice.
-            Some(IdLifetime::Chosen { .. }) | None => NextStep::Answer(INTERRUPTED),
+            Some(IdLifetime::Chosen { .. } | IdLifetime::Dated { .. }) | None => {
+                NextStep::Answer(INTERRUPTED)
+            }
         }
     }
 

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use kore_model::forgetting::FORGETTING;
 use kore_model::start_offsets::START_OFFSETS;
 use kore_model::{
-    Batch, Catalog, Condition, Expect, GroupTable, Invalid, Key, Mutation, Name, NotAttempted,
-    PRODUCERS, PartitionCommit, PartitionId, RequestId, StreamInfo, limits,
+    Batch, Catalog, Condition, CopyDate, Expect, GroupTable, Invalid, Key, Mutation, Name,
+    NotAttempted, PRODUCERS, PartitionCommit, PartitionId, RequestId, StreamInfo, limits,
 };
 use kore_partition::{
     AddLocking, BatchPart, ChangeRef, IdLifetime, KeyRef, Partition, RequestIdPart, RowKey,
@@ -79,16 +79,17 @@ struct OffsetCommitParts {
 impl BatchPlan {
     /// Validates the batch against the limits and the catalog, and splits it.
     pub fn new(catalog: &Catalog, batch: &Batch) -> Result<Self, Invalid> {
-        Self::with_escrow(catalog, batch, AddLocking::Shared)
+        Self::with_options(catalog, batch, AddLocking::Shared, None)
     }
 
     /// Like [`Self::new`], and says how escrow adds lock. To share their locks they need
     /// [`ChangeRef::ExactEscrow`], which an older cluster version does not allow. Nor does it allow
-    /// [`AddLocking::Held`].
-    pub fn with_escrow(
+    /// [`AddLocking::Held`], or a date for a chosen ID.
+    pub fn with_options(
         catalog: &Catalog,
         batch: &Batch,
         escrow: AddLocking,
+        date: Option<CopyDate>,
     ) -> Result<Self, Invalid> {
         let size = limits::check_batch(batch)?;
         let bytes = size + batch.parts() * PART_BYTES + batch.headers() * HEADER_BYTES;
@@ -105,7 +106,8 @@ impl BatchPlan {
         }
         let id_at = batch.id.as_ref().map(|id| catalog.partition_of_id(id)).transpose()?;
         let mut sub_batches = Vec::with_capacity(size + (batch.parts() + 1) * FRAMING_BYTES);
-        let id = batch.id.as_ref().map(|id| request_id_part(id, batch, &mut sub_batches));
+        let id =
+            batch.id.as_ref().map(|id| request_id_part(id, batch, &mut sub_batches).dated(date));
         let keeps_reads = id.is_some() && !batch.reads.is_empty();
         let read_limit = limits::READ_BYTES.min(size + limits::STORED_OUTCOME_BYTES) as u32;
         let header = SubBatchHeader { id, read_limit: keeps_reads.then_some(read_limit) };

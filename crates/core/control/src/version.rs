@@ -46,6 +46,8 @@ impl ClusterVersion {
     pub const SALTED_SEGMENTS: Self = Self(3);
     /// A batch may order a partition to forget chosen IDs, or the values in their outcomes.
     pub const FORGETTING: Self = Self(3);
+    /// A sub-batch's chosen ID may have the date of its copy.
+    pub const DATED_COPIES: Self = Self(3);
     /// The highest version that this build can follow.
     pub const LATEST: Self = Self(3);
 }

@@ -48,4 +48,4 @@ pub use request_id::{GeneratedId, RequestId};
 pub use routing::unqualify;
 pub use scan::{Scan, ScanDetail, ScanPage, ScannedRow};
 pub use slowness::{Bottleneck, Slowness};
-pub use time::{ClockState, ClockStatus, Instant, SkippedTime, TimeOrigin, Timestamp};
+pub use time::{ClockState, ClockStatus, CopyDate, Instant, SkippedTime, TimeOrigin, Timestamp};

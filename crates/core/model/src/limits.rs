@@ -45,6 +45,9 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// How late a copy of a request may arrive. It is TCP's maximum segment lifetime. A client that may
 /// have two copies under way ends its call this long before a chosen ID could be forgotten.
 pub const COPY_DELAY: Duration = Duration::from_secs(120);
+/// How far a [`crate::CopyDate`] may be ahead of cluster time, and how old it may be however briefly
+/// its ID is kept. A client's estimate of the time is never exact, and a copy takes time to run.
+pub const DATE_TOLERANCE: Duration = Duration::from_secs(1);
 
 /// About how much memory this many rows and request IDs take, with their indexes, if they have
 /// `bytes` between them.

@@ -36,6 +36,28 @@ pub struct Timestamp(pub u64);
 #[serde(transparent)]
 pub struct Instant(pub u64);
 
+/// When a copy of a batch with a chosen ID was sent, in milliseconds of cluster time. The clock
+/// epoch is in the high bits, so a date from before an operator moved the time is far from any
+/// since. See `journal/bug-153-copy-delayed-past-its-id.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct CopyDate(pub u64);
+
+impl CopyDate {
+    /// What a client sends until it has been told the date. It is always too old.
+    pub const UNKNOWN: Self = Self(0);
+    /// Enough until the year 2527.
+    const TIME_BITS: u32 = 44;
+
+    pub fn new(epoch: u64, time: Timestamp) -> Self {
+        Self((epoch << Self::TIME_BITS).saturating_add(time.0))
+    }
+
+    pub fn time(self) -> Timestamp {
+        Timestamp(self.0 % (1 << Self::TIME_BITS))
+    }
+}
+
 /// How the wall clocks compare with cluster time, as one node sees them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ClockStatus {
@@ -127,3 +149,4 @@ macro_rules! saturating_arithmetic {
 
 saturating_arithmetic!(Timestamp, as_millis, from_millis);
 saturating_arithmetic!(Instant, as_micros, from_micros);
+saturating_arithmetic!(CopyDate, as_millis, from_millis);

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use derive_more::Display;
 use kore_control::{ClusterMap, GroupId, RebuildOrder};
 use kore_model::{
-    ClockStatus, CompactionProgress, CutId, Event, Instant, NodeId, Offset, PartitionId, Resource,
-    Response, SkippedTime, StreamId, Term, TimeOrigin, Timestamp,
+    ClockStatus, CompactionProgress, CopyDate, CutId, Event, Instant, NodeId, Offset, PartitionId,
+    Resource, Response, SkippedTime, StreamId, Term, TimeOrigin, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -364,6 +364,8 @@ pub enum Effect {
         /// The time by which to date new request IDs. It is later than `now` while the length of a
         /// stop is in doubt, and after cluster time has been set back.
         id_time: Timestamp,
+        /// The date for a copy that is sent now.
+        date: CopyDate,
         /// For a backup to keep.
         origin: TimeOrigin,
     },

@@ -4,8 +4,8 @@ use kore_commit::BatchPlan;
 use kore_control::{ClusterMap, ClusterVersion, GroupId, MetadataProposal};
 use kore_model::forgetting::ForgetOrder;
 use kore_model::{
-    Batch, CutRequest, Invalid, Mutation, Name, PartitionId, Request, Scan, StreamId, TableId,
-    limits,
+    Batch, CopyDate, CutRequest, Invalid, Mutation, Name, PartitionId, Request, Scan, StreamId,
+    TableId, limits,
 };
 use kore_partition::{AddLocking, RequestIdPart, RowKey};
 
@@ -84,6 +84,15 @@ impl Job {
     /// Validates the request and resolves its names. It needs no worker, so that this cost falls
     /// on the thread that read the request.
     pub fn new(map: &ClusterMap, request: &Request) -> Result<Self, Invalid> {
+        Self::dated(map, request, None)
+    }
+
+    /// Like [`Self::new`], for a copy that says when it was sent.
+    pub fn dated(
+        map: &ClusterMap,
+        request: &Request,
+        date: Option<CopyDate>,
+    ) -> Result<Self, Invalid> {
         let catalog = &map.catalog;
         let (partition, body) = match request {
             Request::Batch(batch) => {
@@ -95,7 +104,8 @@ impl Job {
                 }
                 let can_share = map.cluster_version >= ClusterVersion::EXACT_ESCROW;
                 let escrow = if can_share { AddLocking::Shared } else { AddLocking::Exclusive };
-                let plan = BatchPlan::with_escrow(catalog, batch, escrow)?;
+                let date = date.filter(|_| map.cluster_version >= ClusterVersion::DATED_COPIES);
+                let plan = BatchPlan::with_options(catalog, batch, escrow, date)?;
                 (plan.home(), JobBody::Batch(plan))
             }
             Request::Get(key) => {

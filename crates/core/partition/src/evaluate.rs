@@ -41,6 +41,9 @@ impl Partition {
         if let Some(duplicate) = sub_batch.id.and_then(|id| self.stored_duplicate(&id)) {
             return Err(duplicate.into());
         }
+        if sub_batch.id.is_some_and(|id| self.is_misdated(&id)) {
+            return Err(Duplicate::TooOld.into());
+        }
         // A lookup gets its answer only here, under the ID's lock, because only then is it known
         // that no earlier copy of the batch is about to commit.
         if sub_batch.id.is_some_and(|id| matches!(id.lifetime, IdLifetime::Lookup { .. })) {

@@ -18,9 +18,7 @@ use crate::output::Outputs;
 use crate::part::ChangeRef;
 use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
-use crate::{
-    ApplyOutput, BatchPart, Decide, IdLifetime, KeyRef, Partition, PartitionCommand, rare,
-};
+use crate::{ApplyOutput, BatchPart, Decide, KeyRef, Partition, PartitionCommand, rare};
 
 /// The most rows, and the most request IDs, that one command expires: a few milliseconds of work.
 /// This affects the replicated state, so all replicas must use the same value.
@@ -40,7 +38,7 @@ impl Partition {
             return false;
         };
         let sub_batch = sub_batch.open();
-        sub_batch.id.is_some_and(|id| matches!(id.lifetime, IdLifetime::Chosen { .. }))
+        sub_batch.id.is_some_and(|id| id.lifetime.is_chosen())
             || sub_batch.parts().any(|(_, part)| {
                 matches!(part, BatchPart::Write(_, ChangeRef::Put { ttl: Some(_), .. }))
                     || row_observed(&part).is_some_and(|key| self.has_ttl(key))

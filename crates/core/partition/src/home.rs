@@ -14,7 +14,9 @@ use crate::intent::{Intent, WaitDie};
 use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::txn_record::Phase;
-use crate::{Attempt, Decide, DecideResult, PartResults, Participants, Partition, TxnRecord};
+use crate::{
+    Attempt, Decide, DecideResult, Duplicate, PartResults, Participants, Partition, TxnRecord,
+};
 
 impl Partition {
     pub(crate) fn decide(
@@ -51,7 +53,12 @@ impl Partition {
                 return DecideResult::Queued;
             }
         }
-        let evaluated = votes.map_err(EvalError::Abort).and_then(|away| {
+        // Another copy of a late one may have committed, so a vote against it is no outcome.
+        let on_abort = |reason| match sub_batch.id.is_some_and(|id| self.is_misdated(&id)) {
+            true => EvalError::Duplicate(Duplicate::TooOld),
+            false => EvalError::Abort(reason),
+        };
+        let evaluated = votes.map_err(on_abort).and_then(|away| {
             let own = self.evaluate(attempt, sub_batch)?;
             if own.read_bytes() + away.read_bytes() > sub_batch.read_bytes_max {
                 return Err(AbortReason::ReadsTooLarge.into());

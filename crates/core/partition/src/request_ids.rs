@@ -1,7 +1,9 @@
 //! The final outcomes of recent request IDs, which make retries idempotent.
 //!
 //! A generated ID is forgotten only when the log's time is a whole window past the ID's creation.
-//! From then on it is too old to run. So it is never applied twice, whatever the clocks do.
+//! From then on it is too old to run. So it is never applied twice, whatever the clocks do. A
+//! chosen ID is new again once it is forgotten, and only the date of a late copy keeps that from
+//! running.
 //!
 //! A hot partition remembers millions of IDs. They are kept in time buckets that expire as a whole,
 //! and a generated ID's creation time determines its bucket. So there is no single large hash table
@@ -30,7 +32,7 @@ pub enum Duplicate {
     Final(FinalOutcome),
     /// A different batch ran under the same ID.
     Reused,
-    /// The ID is so old that the batch may have run and been forgotten.
+    /// The ID, or the copy, is so old that the batch may have run and been forgotten.
     TooOld,
     /// The ID's creation time is in the future, so it was only looked up, and it has no outcome.
     FromFuture,
@@ -188,6 +190,11 @@ impl RequestIds {
             IdLifetime::Chosen { keep } => {
                 (BucketKey::after(time_bounds.latest + keep), time_bounds.latest, true)
             }
+            // The ID must outlast the other copies of this date, even if that is a little ahead.
+            IdLifetime::Dated { keep, date } => {
+                let began = time_bounds.latest.max(date.time());
+                (BucketKey::after(began + keep), time_bounds.latest, true)
+            }
         };
         let outcome = pack(outcome);
         let stored = StoredOutcome { digest: id.digest, fingerprint: id.fingerprint, outcome };
@@ -326,7 +333,7 @@ impl RequestIds {
             IdLifetime::Generated { created } | IdLifetime::Lookup { created } => {
                 BucketKey::after(created + self.window)
             }
-            IdLifetime::Chosen { .. } => *self.chosen.get(&id.digest)?,
+            IdLifetime::Chosen { .. } | IdLifetime::Dated { .. } => *self.chosen.get(&id.digest)?,
         };
         let TimeBucket { outcomes, index, .. } = self.buckets.get(&key)?;
         let is_match = |&at: &u32| outcomes[at as usize].digest == id.digest;

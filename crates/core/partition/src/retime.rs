@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use kore_model::{Timestamp, Version};
+use kore_model::{CopyDate, Timestamp, Version, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::table::RowRef;
@@ -99,6 +99,17 @@ impl Partition {
             return false;
         };
         created + self.request_ids.window() < self.time() + doubt.stop.min
+    }
+
+    /// Whether another copy of this date may have run and been forgotten, or would be forgotten too
+    /// soon if this one ran. Ask only while an entry is applied, because the log's time is old
+    /// between entries.
+    pub(crate) fn is_misdated(&self, id: &RequestIdPart) -> bool {
+        let IdLifetime::Dated { keep, date } = id.lifetime else { return false };
+        let epoch = self.time_basis().unwrap_or_default().epoch;
+        let TimeBounds { earliest, latest } = self.time_bounds;
+        date + keep.max(limits::DATE_TOLERANCE) < CopyDate::new(epoch, earliest)
+            || date > CopyDate::new(epoch, latest) + limits::DATE_TOLERANCE
     }
 
     pub(crate) fn retime(&mut self, Retime { basis, time, since, older_ms, newer_ms }: Retime) {

@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{RequestId, Timestamp, limits};
+use kore_model::{CopyDate, RequestId, Timestamp, limits};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::BatchPart;
@@ -58,6 +58,9 @@ pub enum IdLifetime {
     /// A generated ID whose creation time is in the future. It gets its stored outcome if there is
     /// one, and its batch never runs.
     Lookup { created: Timestamp },
+    /// A chosen ID, in a copy that says when it was sent. The copy runs only for `keep` from then,
+    /// and the ID is remembered for at least as long.
+    Dated { keep: Duration, date: CopyDate },
 }
 
 /// A borrowed sub-batch whose header has been decoded.
@@ -71,6 +74,12 @@ pub(crate) struct SubBatchRef<'a> {
     pub buffer: &'a Bytes,
 }
 
+impl IdLifetime {
+    pub fn is_chosen(self) -> bool {
+        matches!(self, Self::Chosen { .. } | Self::Dated { .. })
+    }
+}
+
 impl RequestIdPart {
     /// The fingerprint of a cancellation, which no batch has. It matches every fingerprint: a
     /// cancellation gets any batch's stored outcome, and any batch gets a stored cancellation.
@@ -82,6 +91,16 @@ impl RequestIdPart {
             RequestId::Chosen { keep, .. } => IdLifetime::Chosen { keep },
         };
         Self { digest: id.digest().to_be_bytes(), fingerprint, lifetime }
+    }
+
+    /// Gives a chosen ID the date of its copy. A generated ID has a date of its own.
+    pub fn dated(self, date: Option<CopyDate>) -> Self {
+        match (self.lifetime, date) {
+            (IdLifetime::Chosen { keep }, Some(date)) => {
+                Self { lifetime: IdLifetime::Dated { keep, date }, ..self }
+            }
+            _ => self,
+        }
     }
 
     /// The ID as a cancellation has it. An inspection uses it too, to match any batch.

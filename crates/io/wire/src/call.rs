@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kore_model::{
-    Invalid, Offset, PartitionId, Request, RequestId, Response, StreamPartition, limits,
+    CopyDate, Invalid, Offset, PartitionId, Request, RequestId, Response, StreamPartition, limits,
 };
 
 use crate::field::{required, short_millis};
@@ -28,6 +28,8 @@ pub struct CallOptions {
     /// For a direct get: the leader may respond with [`Response::Unconfirmed`], which the client
     /// will confirm.
     pub unconfirmed: bool,
+    /// For a direct batch with a chosen ID: when the first copy that may have run was sent.
+    pub date: Option<CopyDate>,
 }
 
 /// One request on a pipeline. A client uses `Arc<Request>` for `R`, to keep the request for a
@@ -41,6 +43,7 @@ pub struct Call<R = Request> {
 
 /// Any message that a node receives on a pipeline. Each gets one response with its correlation ID.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "nearly every request is a call")]
 pub enum PipelineRequest {
     Call(Call),
     Describe {
@@ -76,25 +79,27 @@ pub struct CallResponse {
 }
 
 impl From<CallOptions> for pb::CallOptions {
-    fn from(CallOptions { timeout, direct, coordinator, unconfirmed }: CallOptions) -> Self {
+    fn from(CallOptions { timeout, direct, coordinator, unconfirmed, date }: CallOptions) -> Self {
         Self {
             timeout_ms: short_millis(timeout).max(1),
             direct,
             coordinator: coordinator.map(|it| it.0),
             unconfirmed,
+            date_ms: date.map(|it| it.0),
         }
     }
 }
 
 impl From<Option<pb::CallOptions>> for CallOptions {
     fn from(options: Option<pb::CallOptions>) -> Self {
-        let pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed } =
+        let pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed, date_ms } =
             options.unwrap_or_default();
         let timeout = match timeout_ms {
             0 => DEFAULT_TIMEOUT,
             _ => Duration::from_millis(timeout_ms.into()).min(limits::TIMEOUT),
         };
-        Self { timeout, direct, coordinator: coordinator.map(PartitionId), unconfirmed }
+        let (coordinator, date) = (coordinator.map(PartitionId), date_ms.map(CopyDate));
+        Self { timeout, direct, coordinator, unconfirmed, date }
     }
 }
 

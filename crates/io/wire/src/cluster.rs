@@ -9,8 +9,8 @@ use kore_control::{
     NodeCapacity, ReplicaReport, StreamChange,
 };
 use kore_model::{
-    Bottleneck, ClockState, ClockStatus, Invalid, LogIndex, NodeId, RecoveryStatus, Slowness, Term,
-    Timestamp, limits,
+    Bottleneck, ClockState, ClockStatus, CopyDate, Invalid, LogIndex, NodeId, RecoveryStatus,
+    Slowness, Term, Timestamp, limits,
 };
 use prost::Message;
 use serde::Serialize;
@@ -42,6 +42,8 @@ pub struct ClusterDescription {
     pub leaders: Vec<Leadership>,
     /// Cluster time, once the node knows it.
     pub time: Option<Timestamp>,
+    /// The date for a copy that is sent now, once the node knows it.
+    pub date: Option<CopyDate>,
 }
 
 /// The leader of one Raft group, as a node knows it.
@@ -308,7 +310,9 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
 }
 
 impl From<ClusterDescription> for pb::ClusterDescription {
-    fn from(ClusterDescription { cluster, node, map, leaders, time }: ClusterDescription) -> Self {
+    fn from(
+        ClusterDescription { cluster, node, map, leaders, time, date }: ClusterDescription,
+    ) -> Self {
         let map = map.as_deref().map(Into::into);
         Self {
             cluster: cluster.0,
@@ -316,6 +320,7 @@ impl From<ClusterDescription> for pb::ClusterDescription {
             map,
             leaders: each(leaders),
             time_ms: time.map(|time| time.0),
+            date_ms: date.map(|date| date.0),
         }
     }
 }
@@ -330,6 +335,7 @@ impl TryFrom<pb::ClusterDescription> for ClusterDescription {
             map: description.map.map(ClusterMap::try_from).transpose()?.map(Arc::new),
             leaders: each(description.leaders),
             time: description.time_ms.map(Timestamp),
+            date: description.date_ms.map(CopyDate),
         })
     }
 }

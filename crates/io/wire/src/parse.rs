@@ -29,7 +29,8 @@ pub fn call(whole: &Bytes) -> Option<Call> {
     let options = call.message(2, |it| {
         let (timeout_ms, direct) = (it.number(1) as u32, it.number(2) != 0);
         let coordinator = it.varint(3).map(|it| it as u32);
-        Some(pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed: it.number(4) != 0 })
+        let (unconfirmed, date_ms) = (it.number(4) != 0, it.varint(5));
+        Some(pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed, date_ms })
     });
     let request = (call.message(3, FieldReader::batch).map(Request::Batch))
         .or_else(|| call.message(4, FieldReader::key).map(Request::Get))
@@ -214,6 +215,7 @@ mod tests {
                     direct: true,
                     coordinator: None,
                     unconfirmed: false,
+                    date: Some(kore_model::CopyDate(7)),
                 },
                 vec![],
             );

@@ -19,6 +19,7 @@ const OPTIONS: CallOptions = CallOptions {
     direct: true,
     coordinator: None,
     unconfirmed: false,
+    date: Some(kore_model::CopyDate(7)),
 };
 
 fn encode<M: Message + From<T>, T>(value: T) -> Vec<u8> {
@@ -204,6 +205,7 @@ fn description() -> ClusterDescription {
         map: Some(Arc::new(map)),
         leaders,
         time: Some(Timestamp(7)),
+        date: Some(kore_model::CopyDate(8)),
     }
 }
 

@@ -193,7 +193,13 @@ impl Clients {
                 let response = self.nodes[node]
                     .call(
                         request,
-                        CallOptions { timeout, direct, coordinator: None, unconfirmed: false },
+                        CallOptions {
+                            timeout,
+                            direct,
+                            coordinator: None,
+                            unconfirmed: false,
+                            date: None,
+                        },
                     )
                     .await;
                 (format_smolstr!("{}/node{}", self.name, node + 1), response)

@@ -38,7 +38,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     for rig in batches::histories() {
         let (cluster, node, map) = (rig.map.cluster, rig.map.last_founder, Some(rig.map));
         let description =
-            ClusterDescription { cluster, node, map, leaders: Vec::new(), time: None };
+            ClusterDescription { cluster, node, map, leaders: Vec::new(), time: None, date: None };
         seeds.push(pb::ClusterDescription::from(description).encode_to_vec());
         let answer = |response| {
             pb::CallResponse::from(CallResponse { correlation_id: 1, generated_id: None, response })

@@ -150,7 +150,8 @@ fn map() -> pb::ClusterMap {
 fn description() -> Value {
     let leaders = vec![pb::Leadership { partition: Some(0), leader: Some(2), term: 4 }];
     let (map, time_ms) = (Some(map()), Some(TIME.0));
-    let description = pb::ClusterDescription { cluster: CLUSTER, node: 1, map, leaders, time_ms };
+    let description =
+        pb::ClusterDescription { cluster: CLUSTER, node: 1, map, leaders, time_ms, date_ms: None };
     let response = Some(pb::call_response::Response::Description(description.into()));
     let response = pb::CallResponse { correlation_id: 1, response, ..Default::default() };
     json!({"frame": frame(|out| framed::put_message(&response, out))})
@@ -196,7 +197,13 @@ fn batches() -> Value {
         let batch: messages::Batch = serde_json::from_value(json.clone()).unwrap();
         let batch = batch.try_into().unwrap();
         let (home, timeout) = (catalog.home(&batch).unwrap(), Duration::from_millis(4500));
-        let options = CallOptions { timeout, direct: true, coordinator: None, unconfirmed: false };
+        let options = CallOptions {
+            timeout,
+            direct: true,
+            coordinator: None,
+            unconfirmed: false,
+            date: None,
+        };
         let call = Call { correlation_id: 1, options, request: Request::Batch(batch) };
         json!({"batch": json, "home": home.0, "frame": frame(|out| framed::put_message(&pb::Call::from(call), out))})
     };

@@ -2,30 +2,93 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use kore_model::forgetting::{Forget, ForgetOrder};
-use kore_model::{Add, Batch, Key, PartitionId, Request, RequestId, Response, limits};
-use kore_sim::{CALL_TIMEOUT, FOR_EVER, Judgement, Shape, TABLE, World};
+use kore_model::{Add, Batch, CopyDate, Expect, Key, PartitionId, Request, RequestId, Response};
+use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, OperationId, Shape, TABLE, World};
 
 const SECOND: Duration = Duration::from_secs(1);
+const KEEP: Duration = Duration::from_secs(125);
+
+/// The late copy's ID is at its home or away from it. With a condition, another partition than the
+/// ID's votes against the late copy, which must not make an abort of a batch that has committed.
+#[test]
+fn a_copy_that_arrives_after_its_ids_time_is_not_applied() -> Judgement {
+    for (home, has_condition) in (0..3).flat_map(|home| [(home, false), (home, true)]) {
+        let mut world = World::new(Shape::plain(3, 3), 0)?;
+        world.run_for(3 * SECOND)?;
+        let mut batch = Batch { home: Some(PartitionId(home)), ..payment() };
+        if has_condition {
+            batch = batch.expect(key(), Expect::Absent);
+        }
+        let (date, operation) = (date_of(&world), commit(&mut world, batch)?);
+        world.run_for(KEEP + 5 * SECOND)?;
+        is_refused(&mut world, operation, home, date)?;
+        assert_eq!(balance(&mut world)?, "1");
+    }
+    Ok(())
+}
+
+/// By the clocks, the copy is only seconds old when it arrives.
+#[test]
+fn a_copy_from_before_the_time_was_set_back_is_not_applied() -> Judgement {
+    let mut world = cluster()?;
+    let (date, operation) = (date_of(&world), commit(&mut world, payment())?);
+    world.cluster.hosts().for_each(|host| world.cluster.set_clock(host, -125_000));
+    world.run_for(SECOND)?;
+    world.cluster.accept_clocks(HostId(0));
+    world.run_for(KEEP + 5 * SECOND)?;
+    is_refused(&mut world, operation, 0, date)?;
+
+    // The library's own date is from before, too. It asks for another.
+    commit(&mut world, payment())?;
+    assert_eq!(balance(&mut world)?, "2");
+    Ok(())
+}
 
 #[test]
-#[should_panic(expected = "known issue 153")]
-fn a_copy_that_arrives_after_its_ids_time_is_not_applied() {
-    let counter = || -> Judgement<Response> {
-        let (mut world, keep) = (cluster()?, limits::COPY_DELAY + CALL_TIMEOUT);
-        let id = RequestId::chosen("pay/7".into(), keep);
-        let batch = Batch::new().add(key(), Add::unbounded(1)).with_id(id);
-        let operation = world.history.begin(Request::Batch(batch));
-        let call = world.begin_call(0, operation, CALL_TIMEOUT);
-        world.finish(call)?;
-        // An earlier copy of the same call has been held up on its way.
-        world.run_for(keep + 5 * SECOND)?;
-        world.send_copy(world.cluster.leaders(PartitionId(0).into())[0], operation, CALL_TIMEOUT);
-        world.run_for(SECOND)?;
-        world.call(Request::Get(key()), CALL_TIMEOUT)
-    };
-    let Ok(Response::Row(Some(row))) = counter() else { panic!("{:?}", counter()) };
-    assert_eq!(row.value, "1", "known issue 153: it was applied twice");
+fn a_date_that_is_ahead_is_refused_or_keeps_its_id_for_longer() -> Judgement {
+    let mut world = cluster()?;
+    let (date, operation) = (date_of(&world), world.history.begin(Request::Batch(payment())));
+    is_refused(&mut world, operation, 0, date + KEEP)?;
+    let date = date_of(&world) + SECOND * 9 / 10;
+    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    world.send_dated_copy(leader, operation, date);
+    world.run_for(KEEP + SECOND * 6 / 10)?;
+    world.send_dated_copy(leader, operation, date);
+    world.run_for(SECOND)?;
+    assert_eq!(balance(&mut world)?, "1");
+    Ok(())
+}
+
+fn payment() -> Batch {
+    Batch::new().add(key(), Add::unbounded(1)).with_id(RequestId::chosen("pay/7".into(), KEEP))
+}
+
+fn date_of(world: &World) -> CopyDate {
+    world.cluster.describe(HostId(0), 0).and_then(|it| it.date).expect("the time is known")
+}
+
+fn commit(world: &mut World, batch: Batch) -> Judgement<OperationId> {
+    let operation = world.history.begin(Request::Batch(batch));
+    let call = world.begin_call(0, operation, CALL_TIMEOUT);
+    assert!(matches!(world.finish(call)?, Response::Final(Ok(_))));
+    Ok(operation)
+}
+
+fn is_refused(world: &mut World, operation: OperationId, home: u32, date: CopyDate) -> Judgement {
+    world.send_dated_copy(world.cluster.leaders(PartitionId(home).into())[0], operation, date);
+    world.run_for(SECOND)?;
+    let answer = world.history.last_answer(operation);
+    assert!(matches!(answer, Some(Response::NotAttempted(_))), "{answer:?}");
+    Ok(())
+}
+
+fn balance(world: &mut World) -> Judgement<Bytes> {
+    match world.call(Request::Get(key()), CALL_TIMEOUT)? {
+        Response::Row(Some(row)) => Ok(row.value),
+        other => panic!("{other:?}"),
+    }
 }
 
 #[test]

@@ -72,6 +72,8 @@ class _Call:
         self.caller, self.router = caller, caller.router
         self.request, self.route, self.id, self.hold = request, route, id, hold
         self.kind = request.WhichOneof("request")
+        self.is_dated = self.kind == "batch" and isinstance(id, ChosenId)
+        self.date_ms: int | None = None
         self.began = monotonic()
         self.deadline = self.began + limit
         # A later retry would probably be cut short, and turn "not attempted" into "unknown".
@@ -128,6 +130,9 @@ class _Call:
         if self.kind in ("group", "alter_cluster"):
             options = getattr(self.request, self.kind).options
             options.timeout_ms, options.direct = timeout_ms, True
+        # Once a copy may have run, all later ones keep its date.
+        if self.is_dated and not self.unknown:
+            self.date_ms = self.router.clock.date_ms()
         body = self.request.SerializeToString()
         # The node would close the connection, which other calls share. The margin is for the options.
         if len(body) > FRAME_BYTES_MAX - 64:
@@ -136,7 +141,7 @@ class _Call:
         if pipeline.is_full():
             return NotAttemptedError(Reason.BUSY, "the connection is stalled", retryable=True)
         attempt = Attempt(group, now + self.hold, self.deadline, self.router.loop.create_future())
-        correlation_id = pipeline.send(attempt, now, timeout_ms, body)
+        correlation_id = pipeline.send(attempt, now, timeout_ms, body, self.date_ms)
         self.router.has_work.notify()
         try:
             return await attempt.result
@@ -149,7 +154,12 @@ class _Call:
         if kind == "not_attempted":
             refusal = response.not_attempted
         elif kind == "unknown" or kind is None:
-            return unknown_reason(response.unknown)
+            reason = unknown_reason(response.unknown)
+            if self.is_dated and reason is Reason.TOO_OLD:
+                # Only this copy was refused, for its date. The next may have a better one.
+                self.router.request(sender)
+                return NotAttemptedError(Reason.UNAVAILABLE, "the copy's date was refused", retryable=True)
+            return reason
         elif kind == "group" and response.group.HasField("error"):
             case = response.group.error.WhichOneof("reason")
             if case in (None, "unknown_outcome"):

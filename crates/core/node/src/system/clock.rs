@@ -9,7 +9,7 @@
 use std::ops::Sub;
 use std::time::Duration;
 
-use kore_model::{Instant, SkippedTime, Timestamp};
+use kore_model::{CopyDate, Instant, SkippedTime, Timestamp};
 use kore_partition::{StopLength, TimeBounds};
 
 /// Clocks that are read over a network differ by less than this with no leap.
@@ -51,6 +51,12 @@ impl NodeClocks {
     pub fn id_time(&self, now: Instant) -> Timestamp {
         let stop = self.stop.map_or(Duration::ZERO, |stop| stop.min);
         (self.cluster.earliest.at(now) + stop).max(self.skipped.until)
+    }
+
+    /// The date for a copy that is sent now. It goes by the later bound, because a log's time may
+    /// have come further than our earlier one.
+    pub fn date(&self, now: Instant) -> CopyDate {
+        CopyDate::new(self.epoch, self.cluster.latest.at(now))
     }
 
     /// Whether our time may be behind because of a pause before `since`. `theirs` is a time that a

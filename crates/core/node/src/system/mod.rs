@@ -502,7 +502,8 @@ impl SystemWorker {
             let (now, id_time) =
                 (clocks.cluster.earliest.at(cx.now.instant), clocks.id_time(cx.now.instant));
             let origin = clocks.origin(cx.now.instant);
-            cx.effects.push(Effect::Time { now, skipped: clocks.skipped, id_time, origin });
+            let date = clocks.date(cx.now.instant);
+            cx.effects.push(Effect::Time { now, skipped: clocks.skipped, id_time, date, origin });
         }
     }
 

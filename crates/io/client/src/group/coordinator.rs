@@ -36,6 +36,7 @@ impl Client {
             direct: true,
             coordinator: None,
             unconfirmed: false,
+            date: None,
         };
         let (call, mut is_outcome_unknown) =
             (GroupCall { group: group.clone(), options, request }, false);
@@ -60,6 +61,7 @@ impl Client {
             direct: true,
             coordinator: None,
             unconfirmed: false,
+            date: None,
         };
         let gathering = async {
             let mut attempt_timeout = self.attempt_timeout();

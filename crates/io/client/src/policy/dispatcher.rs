@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
-    Batch, GeneratedId, Instant, Invalid, NodeId, NotAttempted, Request, RequestId, Response,
-    Timestamp, UnknownOutcome, limits,
+    Batch, CopyDate, GeneratedId, Instant, Invalid, NodeId, NotAttempted, Request, RequestId,
+    Response, Timestamp, UnknownOutcome, limits,
 };
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use rand::rngs::SmallRng;
@@ -54,6 +54,8 @@ pub struct Dispatcher<W> {
     hot_homes: HotHomes,
     confirmers: Confirmers,
     id_clock: IdClock,
+    /// The date that a node last reported, and when that arrived. No wall clock counts for it.
+    date: Option<(CopyDate, Instant)>,
     refreshes: RefreshScheduler,
     budget: RetryBudget,
     shedder: LoadShedder,
@@ -81,6 +83,7 @@ impl<W> Dispatcher<W> {
             hot_homes: HotHomes::default(),
             confirmers: Confirmers::default(),
             id_clock: IdClock::default(),
+            date: None,
             refreshes: RefreshScheduler::default(),
             budget: RetryBudget::full(),
             shedder: LoadShedder::default(),
@@ -218,7 +221,14 @@ impl<W> Dispatcher<W> {
     /// Applies a description, including one that no metadata refresh asked for.
     pub fn learn(&mut self, now: Instant, description: ClusterDescription) {
         self.id_clock.learn(now, description.time);
+        if let Some(date) = description.date {
+            self.learn_date(now, date);
+        }
         self.router.learn(description);
+    }
+
+    pub fn learn_date(&mut self, now: Instant, date: CopyDate) {
+        self.date = Some((date, now));
     }
 
     /// Whether a description that comes from the node now was asked for only a moment ago. A late one
@@ -598,7 +608,9 @@ impl<W> Dispatcher<W> {
             .is_first_get_attempt()
             .then(|| self.begin_confirmation(now, node, group))
             .flatten();
-        let (correlation_id, options) = (self.last_correlation_id, pending.send(now, node, group));
+        let date = self.date.map(|(date, at)| date + (now - at));
+        let (correlation_id, options) =
+            (self.last_correlation_id, pending.send(now, node, group, date));
         effects.extend(match pending.message() {
             ClientTask::Request(request) => {
                 Some(Effect::Call { node, call: Call { correlation_id, options, request } })

@@ -4,14 +4,15 @@
 //! not attempted, the caller is still told that the outcome is unknown.
 //!
 //! That copy may also have started the lifetime of a chosen ID. So the call then ends before the ID
-//! could be forgotten. See `journal/bug-054-copy-outlives-its-id.md`.
+//! could be forgotten. See `journal/bug-054-copy-outlives-its-id.md`. Its later copies also keep
+//! that copy's date, so that none runs once the ID is forgotten, however long it is delayed.
 
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal};
 use kore_model::{
-    Batch, Catalog, Instant, Invalid, NodeId, NotAttempted, PRODUCERS, PartitionId, Request,
-    RequestId, Response, UnknownOutcome, limits,
+    Batch, Catalog, CopyDate, Instant, Invalid, NodeId, NotAttempted, PRODUCERS, PartitionId,
+    Request, RequestId, Response, UnknownOutcome, limits,
 };
 use kore_wire::CallOptions;
 use rand::Rng;
@@ -52,6 +53,8 @@ pub struct PendingCall {
     retry_cutoff: Instant,
     /// Set once any copy may have been run.
     unknown_outcome: Option<UnknownOutcome>,
+    /// The date of the last copy, if the client knew one.
+    date: Option<CopyDate>,
     last_refusal: Option<NotAttempted>,
     map_check: MapCheck,
 }
@@ -101,6 +104,7 @@ impl PendingCall {
             staggered_until: None,
             retry_cutoff: now + (timeout - timeout / 8),
             unknown_outcome: None,
+            date: None,
             last_refusal: None,
             map_check: MapCheck::NotStarted,
         }
@@ -191,17 +195,32 @@ impl PendingCall {
 
     /// Records that a copy is sent, and returns its options. The node gets less time than is left,
     /// so that its refusal can arrive before the deadline.
-    pub fn send(&mut self, now: Instant, node: NodeId, group: GroupId) -> CallOptions {
+    pub fn send(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        group: GroupId,
+        date: Option<CopyDate>,
+    ) -> CallOptions {
         assert!(self.sent_to().is_none(), "a call must have only one copy in flight");
         self.stage = CallStage::Sent { node, group, at: now };
         self.attempts += 1;
+        self.date = self.date.filter(|_| self.unknown_outcome.is_some()).or(date);
         let left = self.deadline - now;
         CallOptions {
             timeout: left - left / 10,
             direct: true,
             coordinator: self.coordinator,
             unconfirmed: self.confirmation.is_some(),
+            date: self.is_dated().then(|| self.date.unwrap_or(CopyDate::UNKNOWN)),
         }
+    }
+
+    /// Whether the next copy, or the one in flight, is of a batch with a chosen ID.
+    fn is_dated(&self) -> bool {
+        let ClientTask::Request(request) = &self.task else { return false };
+        matches!(&**request, Request::Batch(Batch { id: Some(RequestId::Chosen { .. }), .. }))
+            && !self.is_awaiting_barrier()
     }
 
     /// Handles the response to the copy in flight. Returns the caller's response if the call is
@@ -214,6 +233,14 @@ impl PendingCall {
         rng: &mut impl Rng,
     ) -> Option<Response> {
         self.confirmation = None;
+        let response = match response {
+            // Only this copy was refused, for its date. The next may have a better one.
+            Response::Unknown(UnknownOutcome::TooOld) if self.is_dated() => {
+                let partition = self.sent_to().and_then(GroupId::partition);
+                Response::NotAttempted(NotAttempted::Unavailable { partition })
+            }
+            other => other,
+        };
         // Following a leader change adds no load to an overloaded node, so it does not use the
         // retry budget.
         let (is_free, at_least) = match &response {

@@ -63,7 +63,7 @@ impl Api {
         &self,
         owner: &Principal,
         request: &mut Request,
-        CallOptions { timeout, direct, .. }: CallOptions,
+        CallOptions { timeout, direct, date, .. }: CallOptions,
         generated_id: &mut Option<RequestId>,
         cost: RequestCost,
     ) -> Result<Response, NotAttempted> {
@@ -86,20 +86,19 @@ impl Api {
             batch.id.clone_from(generated_id);
         }
         owner.make_id_private(request);
-        let job =
-            self.forwarder.look_up(look_up_timeout(), direct, |map| Job::new(map, request)).await?;
+        let plan = |map: &Arc<ClusterMap>| Job::dated(map, request, date.filter(|_| direct));
+        let job = self.forwarder.look_up(look_up_timeout(), direct, plan).await?;
         let group = job.group();
         Ok(match self.node.run(job, cost, deadline).await {
             Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
                 let (free, now) = (self.task_bytes.available_permits(), clock::instant());
                 let mut permit = self.forwarded_requests.admit(group, cost.0, free, now)?;
-                let client = self.forwarder.client();
-                let mut forward = pin!(client.forward(request.clone(), deadline - now));
+                let mut forward = pin!(self.forwarder.forward(request.clone(), deadline - now));
                 let response = tokio::select! {
                     biased;
                     response = &mut forward => response,
                     groups = permit.ended() => {
-                        client.expire_requests(groups);
+                        self.forwarder.client().expire_requests(groups);
                         forward.await
                     }
                 };

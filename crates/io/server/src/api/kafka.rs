@@ -105,7 +105,13 @@ impl BrokerBackend for KafkaBackend {
             Request::Batch(batch) => batch.events.iter().map(|it| it.event.size()).sum(),
             _ => 0,
         };
-        let options = CallOptions { timeout, direct: false, coordinator: None, unconfirmed: false };
+        let options = CallOptions {
+            timeout,
+            direct: false,
+            coordinator: None,
+            unconfirmed: false,
+            date: None,
+        };
         let response = self
             .0
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, RequestCost::of(size))
@@ -134,7 +140,13 @@ impl BrokerBackend for KafkaBackend {
     async fn alter_cluster(&self, change: MetadataChange, timeout: Duration) -> Response {
         let (proposal, options) = (
             MetadataProposal { token: 0, change },
-            CallOptions { timeout, direct: false, coordinator: None, unconfirmed: false },
+            CallOptions {
+                timeout,
+                direct: false,
+                coordinator: None,
+                unconfirmed: false,
+                date: None,
+            },
         );
         self.0.alter_cluster(&self.1, AlterCluster { proposal, options }, RequestCost::of(0)).await
     }

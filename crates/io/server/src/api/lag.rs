@@ -118,6 +118,7 @@ impl Api {
             direct: false,
             coordinator: None,
             unconfirmed: false,
+            date: None,
         };
         match self
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, RequestCost::of(0))

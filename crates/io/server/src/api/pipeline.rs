@@ -174,7 +174,7 @@ impl Api {
             self.node.auth.authorize_request(principal, &call.request)?;
             self.node.auth.charge(principal, cost.request_bytes())?;
             let given_id = principal.make_id_private(&mut call.request);
-            match Job::new(&self.node.view.borrow_map(), &call.request) {
+            match Job::dated(&self.node.view.borrow_map(), &call.request, call.options.date) {
                 Ok(job) => {
                     hot_keys::observe(&call.request);
                     let job = job

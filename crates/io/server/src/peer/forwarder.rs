@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kore_client::Client;
 use kore_control::{ClusterMap, MetadataChange, MetadataProposal};
-use kore_model::{Invalid, NotAttempted, Response};
+use kore_model::{Invalid, NotAttempted, Request, Response};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
@@ -44,6 +44,15 @@ impl Forwarder {
                 stale.insert((map.version, self.node.security.client().with_map(map))).1.clone()
             }
         }
+    }
+
+    /// Sends a request to its leader, with retries. Its copies are dated by this node's time.
+    pub async fn forward(&self, request: Request, timeout: Duration) -> Response {
+        let client = self.client();
+        if let Some(date) = self.node.view.date() {
+            client.learn_date(date);
+        }
+        client.forward(request, timeout).await
     }
 
     /// Runs `find` on the map, and again on a newer map if it meets an unknown name.

@@ -187,6 +187,7 @@ impl Node {
             leaders,
             map: (map.version > known_version).then(|| self.view.addresses.correct(map)),
             time: self.view.id_time(),
+            date: self.view.date(),
         }
     }
 

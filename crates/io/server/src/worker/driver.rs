@@ -228,7 +228,8 @@ impl WorkerDriver {
                     out.publish(stream, partition);
                 }
             }
-            Effect::Time { now, skipped, id_time, origin } => {
+            Effect::Time { now, skipped, id_time, date, origin } => {
+                node.view.set_date(date);
                 node.view.set_time(now, skipped, id_time);
                 node.view.set_time_for_backups(origin);
             }

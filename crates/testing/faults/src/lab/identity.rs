@@ -116,6 +116,7 @@ impl Lab {
             direct: false,
             coordinator: None,
             unconfirmed: false,
+            date: None,
         };
         let ask = async |(node, partition): (&Node, u32)| {
             let what = format!("{} reaches partition {partition}", node.address);

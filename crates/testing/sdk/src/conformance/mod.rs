@@ -4,6 +4,7 @@
 mod cases;
 mod fast_clock;
 mod faults;
+mod late_copy;
 mod processors;
 mod proxy;
 mod readers;
@@ -72,6 +73,7 @@ struct Drivers {
 impl Args {
     pub async fn run(self) -> Result<()> {
         fast_clock::run(&self.kore, &self.libraries).await?;
+        late_copy::run(&self.kore, &self.libraries).await?;
         slow_node::run(&self.kore, &self.libraries).await?;
         _ = std::fs::remove_dir_all(self.out.join("cluster"));
         let mut cluster = Cluster::start(Options {

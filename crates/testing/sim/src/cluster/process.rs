@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId, RebuildOrder};
 use kore_model::{
-    ClockStatus, NodeId, PartitionId, Resource, Slowness, Term, Timestamp, UnsettledPart,
+    ClockStatus, CopyDate, NodeId, PartitionId, Resource, Slowness, Term, Timestamp, UnsettledPart,
 };
 use kore_node::{
     Caller, DiskLocation, DiskState, Effect, Epoch, FlushRecord, Incarnation, Input,
@@ -42,6 +42,8 @@ pub struct Process {
     pub clocks: ClockStatus,
     /// The last cluster time that it gave, and when.
     pub(super) time: Option<(Timestamp, Time)>,
+    /// The last date for copies that it gave, and when by its machine's monotonic clock.
+    date: Option<(CopyDate, Time)>,
     pub(super) time_origin: Option<kore_model::TimeOrigin>,
     pub(super) log: Log,
     pub(super) checkpointer: Checkpointer,
@@ -75,7 +77,8 @@ impl Process {
         self.connections.contains_key(&peer)
     }
 
-    pub fn describe(&self, known_version: u64) -> ClusterDescription {
+    /// `now` is by its machine's monotonic clock.
+    fn describe(&self, known_version: u64, now: Time) -> ClusterDescription {
         ClusterDescription {
             cluster: self.map.cluster,
             node: self.node,
@@ -83,6 +86,7 @@ impl Process {
             leaders: self.leaders.values().copied().collect(),
             // The workload dates its own request IDs.
             time: None,
+            date: self.date.map(|(date, at)| date + (now - at)),
         }
     }
 
@@ -96,6 +100,11 @@ impl Process {
 }
 
 impl Cluster {
+    /// What the host's process would tell a client.
+    pub fn describe(&self, host: HostId, known_version: u64) -> Option<ClusterDescription> {
+        Some(self[host].process()?.describe(known_version, self.now() - self[host].paused_for))
+    }
+
     /// As `SIGSTOP` does: clocks and sockets go on, and inputs pile up.
     pub fn pause(&mut self, host: HostId) {
         if let HostState::Running(process) = &mut self[host].state {
@@ -307,6 +316,7 @@ impl Cluster {
             is_stopping: false,
             clocks: ClockStatus::default(),
             time: None,
+            date: None,
             time_origin: None,
             log,
             checkpointer,
@@ -467,8 +477,9 @@ impl Cluster {
                 }
                 Effect::ShortOfMemory(..) => {}
                 Effect::MapCurrent { as_of } => self.carry_out_deletions(host, as_of),
-                Effect::Time { now: time, skipped, origin, .. } => {
+                Effect::Time { now: time, skipped, date, origin, .. } => {
                     process.time_origin = Some(origin);
+                    self.running(host).date = Some((date, self.now() - self[host].paused_for));
                     let (now, heartbeats) = (self.now(), self[host].heartbeats);
                     self.running(host).time = Some((time, now));
                     self[host].heartbeats_without_time.get_or_insert(heartbeats);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kore_client::policy::{ClientTask, Dispatcher, Effect, Input};
 use kore_control::{ClusterMap, MetadataProposal};
-use kore_model::{Instant, NodeId, PartitionId, Response};
+use kore_model::{CopyDate, Instant, NodeId, PartitionId, Response};
 use kore_node::{Incarnation, Job};
 use kore_wire::CallOptions;
 use tracing::debug;
@@ -101,6 +101,7 @@ impl Clients {
         };
         let mut all: Vec<_> = (0..shape.clients).map(client).collect();
         for Client { dispatcher, .. } in &mut all {
+            dispatcher.learn_date(Instant(0), CopyDate::new(0, wall_clock(Time::ZERO)));
             for node in (1..=NODE_IDS_MAX).map(NodeId) {
                 let input = Input::Capacity { node, has_spare: shape.fast_gets };
                 dispatcher.step(Instant(0), input, &mut Vec::new());
@@ -131,7 +132,7 @@ impl World {
     /// Has every client ask this host for the map, as the library asks its seeds once no node that
     /// it knows of answers.
     pub(crate) fn rebootstrap_clients(&mut self, host: HostId) {
-        let Some(description) = self.cluster[host].process().map(|it| it.describe(0)) else {
+        let Some(description) = self.cluster.describe(host, 0) else {
             return;
         };
         for client in 0..self.clients.all.len() {
@@ -142,8 +143,8 @@ impl World {
 
     /// Has the client ask a seed for the map, if no node that it has heard of runs any longer.
     pub(super) fn ask_seeds_if_stranded(&mut self, client: usize) {
-        let running = self.cluster.hosts().filter_map(|host| self.cluster[host].process());
-        let mut answers: Vec<_> = running.map(|process| process.describe(0)).collect();
+        let running = self.cluster.hosts().filter_map(|host| self.cluster.describe(host, 0));
+        let mut answers: Vec<_> = running.collect();
         let known = &self.clients.all[client].dispatcher.map().members;
         if !answers.iter().any(|it| known.contains_key(&it.node))
             && let Some(description) = answers.pop()
@@ -388,10 +389,17 @@ impl World {
             ClientRequest::Call {
                 number,
                 operation,
-                options: CallOptions { timeout, coordinator, .. },
+                options: CallOptions { timeout, coordinator, date, .. },
                 ..
             } => {
-                self.admit(host, operation, coordinator, timeout, Some(ReturnPath(route, number)));
+                self.admit(
+                    host,
+                    operation,
+                    coordinator,
+                    date,
+                    timeout,
+                    Some(ReturnPath(route, number)),
+                );
             }
             ClientRequest::AlterCluster { number, proposal, timeout } => {
                 let caller = self.cluster.submit(host, Job::alter_cluster(proposal), timeout);
@@ -404,7 +412,8 @@ impl World {
                     .after(DESCRIBE_RETRY_PERIOD, Due::AtNode(route, incarnation, question));
             }
             ClientRequest::Describe { known_version } => {
-                let description = process.describe(known_version);
+                let description =
+                    self.cluster.describe(host, known_version).expect("it is running");
                 self.send_back(route, Input::Described { node: route.node, description });
             }
         }

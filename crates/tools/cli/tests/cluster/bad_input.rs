@@ -35,6 +35,7 @@ async fn refusal(kore: &Kore, batch: impl Into<pb::Batch>) -> Invalid {
             direct: false,
             coordinator: None,
             unconfirmed: false,
+            date: None,
         }
         .into(),
     );

@@ -24,6 +24,7 @@ async fn call(node: &mut KoreClient<Channel>, request: Request) -> CallResponse 
         direct: false,
         coordinator: None,
         unconfirmed: false,
+        date: None,
     };
     let call = pb::Call::from(Call { correlation_id: 1, options, request });
     let mut answers = node.pipeline(futures::stream::iter([call])).await.unwrap().into_inner();

@@ -24,6 +24,7 @@ async fn send_all_then_read(gets: u64, value_bytes: usize, step: usize) {
             direct: number % 2 == 0,
             coordinator: None,
             unconfirmed: false,
+            date: None,
         };
         let call = Call { correlation_id: number, options, request: Request::Get(key("k")) };
         framed::put_message(&pb::Call::from(call), &mut calls);

@@ -61,6 +61,7 @@ async fn a_node_that_joins_a_formed_cluster_takes_any_request() {
             direct: false,
             coordinator: None,
             unconfirmed: false,
+            date: None,
         }
         .into(),
     );

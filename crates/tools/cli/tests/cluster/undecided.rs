@@ -43,6 +43,7 @@ impl Stuck {
                     direct: true,
                     coordinator: None,
                     unconfirmed: false,
+                    date: None,
                 }
                 .into(),
             );

@@ -119,3 +119,21 @@ fn a_call_in_doubt_ends_before_its_chosen_id_could_be_forgotten() {
     assert_eq!(story.sent_to(), [A, A]);
     assert_eq!(story.response(call), Some(unknown(UnknownOutcome::Interrupted)));
 }
+
+#[test]
+fn a_copy_gets_a_new_date_only_until_one_may_have_run() {
+    let mut story = Story::new();
+    let call = pay_with_chosen_id(&mut story, Duration::from_secs(3600));
+    story.time = Some(Timestamp(70_000));
+    story.answer(unknown(UnknownOutcome::TooOld));
+    story.wait_ms(100);
+    story.answer(unknown(UnknownOutcome::Interrupted));
+    story.time = Some(Timestamp(90_000));
+    story.answer(unknown(UnknownOutcome::TooOld));
+    story.wait_ms(100);
+    story.answer(not_attempted(Invalid::IdReused));
+    let dates = Vec::from_iter(story.sent.iter().map(|(_, call)| call.options.date.unwrap().0));
+    assert!(dates[0] == 0 && (70_000..70_100).contains(&dates[1]), "{dates:?}");
+    assert_eq!(dates[2..], [dates[1]; 2]);
+    assert_eq!(story.response(call), Some(unknown(UnknownOutcome::Interrupted)));
+}

@@ -163,7 +163,13 @@ async fn call(
     let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT);
     let call = Call {
         correlation_id: 0,
-        options: CallOptions { timeout, direct: false, coordinator: None, unconfirmed: false },
+        options: CallOptions {
+            timeout,
+            direct: false,
+            coordinator: None,
+            unconfirmed: false,
+            date: None,
+        },
         request,
     };
     Ok(api.call(principal, call, permit).await)

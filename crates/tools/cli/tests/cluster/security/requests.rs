@@ -27,8 +27,13 @@ use crate::support::users::grants;
 use crate::support::{Kore, STREAM, TABLE, TEST_TIMEOUT, committed, key, until};
 
 const FIRST: StreamPartition = StreamPartition(0);
-const OPTIONS: CallOptions =
-    CallOptions { timeout: TEST_TIMEOUT, direct: false, coordinator: None, unconfirmed: false };
+const OPTIONS: CallOptions = CallOptions {
+    timeout: TEST_TIMEOUT,
+    direct: false,
+    coordinator: None,
+    unconfirmed: false,
+    date: None,
+};
 
 enum Rpc {
     Call(Request),

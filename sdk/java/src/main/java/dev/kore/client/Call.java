@@ -69,6 +69,9 @@ abstract class Call<T> {
 
   private NotAttemptedException lastRefusal;
 
+  /** The date of a chosen ID's copies. It stays as it is once any copy may have run. */
+  private long dateMs;
+
   Call(Router router) {
     this.router = router;
   }
@@ -191,6 +194,10 @@ abstract class Call<T> {
                 (int)
                     Math.min(
                         Math.max((deadline - now) / 10 * 9 / Time.MS, 1), NODE_TIMEOUT_MS_MAX));
+    if (isDated()) {
+      dateMs = unknown == null ? router.clock.dateMs() : dateMs;
+      options.setDateMs(dateMs);
+    }
     if (coordinator != ClusterMap.NO_GROUP) {
       group = coordinator;
       options.setCoordinator(coordinator);
@@ -222,8 +229,17 @@ abstract class Call<T> {
     }
   }
 
+  /** Returns whether this is a batch with a chosen ID. */
+  private boolean isDated() {
+    return id != null && id.message.hasChosen() && !isRepeatable();
+  }
+
   final void onResponse(CallResponse response) {
-    if (response.hasUnknown()) {
+    if (isDated() && response.getUnknown() == UnknownOutcome.UNKNOWN_OUTCOME_TOO_OLD) {
+      // Only this copy was refused, for its date. The next may have a better one.
+      router.requestRefreshFrom(sentTo);
+      onRefusal(NotAttemptedException.passing(Reason.UNAVAILABLE, "the copy's date was refused"));
+    } else if (response.hasUnknown()) {
       onLost(reasonOf(response.getUnknown()));
     } else if (response.hasNotAttempted()) {
       onRefusal(response.getNotAttempted());
@@ -260,7 +276,7 @@ abstract class Call<T> {
   final void onLost(Reason reason) {
     unknown = reason;
     // That copy may have started the ID's lifetime, and no other may outlive it.
-    if (id != null && id.message.hasChosen() && !isRepeatable()) {
+    if (isDated()) {
       long spareMs = id.message.getChosen().getKeepMs() - COPY_DELAY_MS;
       deadline = began + Math.min((deadline - began) / Time.MS, spareMs) * Time.MS;
     }
