@@ -283,8 +283,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-153-copy-delayed-past-its-id](bug-153-copy-delayed-past-its-id.md) | A copy that is delayed past its chosen ID's time was applied again. | Each copy has a date, and an old one is not run. | Fixed. |
 | [bug-154-chosen-ids-cannot-be-deleted](bug-154-chosen-ids-cannot-be-deleted.md) | Outcomes under chosen IDs can hold a cluster at its memory limit. | It needs a command and a new format. | Open. |
 | [bug-160-woken-leader](bug-160-woken-leader.md) | A leader that woke from a pause used its old time for about 0.3 s. | A follower checks the time before it is used. | Fixed. |
-| [bug-161-lifetimes-that-grow](bug-161-lifetimes-that-grow.md) | A leap of cluster time can prolong a lifetime that began before it. | A row would have to say when its lifetime began. | Open. |
-| [bug-162-paused-majority](bug-162-paused-majority.md) | Replicas that are paused together confirm each other's old time. | It would need a round trip beyond the partition. | Open. |
+| [bug-161-lifetimes-that-grow](bug-161-lifetimes-that-grow.md) | A pause or a stop prolonged lifetimes that began before it. | Followers vouch for a leader's time, a counter's version says how old its lifetime is, and a restore keeps the doubt. | Fixed. |
+| [bug-162-paused-majority](bug-162-paused-majority.md) | A majority that is paused together confirms its own old time. | The next leader moves its lifetimes. It can still show an expired key as it wakes. | Open. |
 | [bug-163-backlog-without-a-log](bug-163-backlog-without-a-log.md) | A replica whose log was damaged kept a full backlog, and never caught up. | A backlog goes with its log. | Fixed. |
 | [bug-170-one-down-and-one-full](bug-170-one-down-and-one-full.md) | With one node down and one at its disk limit, even deletes timed out. | Once a replica is at its disk limit, a replica that is down counts as having no room. | Fixed. |
 | [bug-171-transfer-fills-its-sender](bug-171-transfer-fills-its-sender.md) | A slow transfer kept its sender's file from being rewritten. | A peer pins no file on a node near its limit. | Fixed. |
@@ -319,3 +319,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-242-waiting-for-room](bug-242-waiting-for-room.md) | The status did not say that a repair waited for room. | It names the partitions. | Fixed. |
 | [bug-243-senders-in-turn](bug-243-senders-in-turn.md) | A slow transfer begins again for ever if each sender in turn comes near its disk limit. | None yet. | Open. |
 | [bug-244-slow-senders](bug-244-slow-senders.md) | Many transfers from slow disks began again for ever. | A late chunk doubles the timeout. | Fixed. |
+| [bug-230-two-stops-in-doubt](bug-230-two-stops-in-doubt.md) | A key that is put between two stops in doubt does not age by the second. | No trusted clock says how long each was. | Open. |

@@ -14,5 +14,5 @@ it logs a [Retime](bug-058-leaps-of-cluster-time.md) for the lifetimes that they
 
 The tests are `a_paused_machine_shortens_no_lifetime` and `one_paused_peer_does_not_set_the_time_back`.
 
-Lifetimes that began just before the pause may be moved too, and so last longer by the pause. That is [bug 161](bug-161-lifetimes-that-grow.md). [Bug 160](bug-160-woken-leader.md)
+Lifetimes that began just before the pause were moved too, and so lasted longer by the pause. That was [bug 161](bug-161-lifetimes-that-grow.md). [Bug 160](bug-160-woken-leader.md)
 closed the time before the peer's heartbeat.

@@ -1,12 +1,40 @@
 # A majority of a partition's replicas that is paused together confirms its own old time
 
-**This is open. It is what [the fix of bug 160](bug-160-woken-leader.md) cannot see.**
+**This is open in part. Any later leader now moves the lifetimes that such a majority began, and a wall clock that shows the pause stops it from answering. If no clock shows it, the majority can
+still show an expired key as it wakes.**
 
-A leader checks its time with a majority of its partition. If those machines were paused together, or the partition has one replica, the check passes. Heartbeats from the other
-nodes tell it the time in about 0.3 s, and it corrects the lifetimes that it has begun. But until then it can show an expired key, and if it loses its leadership first,
-those lifetimes end early.
+A leader checks its time with a majority of its partition, by [the fix of bug 160](bug-160-woken-leader.md). If those machines were paused together, or the partition has one replica, the check passes.
+Heartbeats from the other nodes tell it the time in about 0.3 s, and it corrects the lifetimes that it has begun. But if it lost its leadership first, those lifetimes ended early, and a
+chosen ID could run twice.
 
-No rule within the partition can close this, as its other replicas may be down. Each request that depends on the time would have to wait for a majority of the leader's
-neighbours, and a partition with a healthy majority would stop without them.
+## What is fixed
 
-The test is `a_leader_that_was_paused_with_its_follower_and_dies_shortens_no_lifetime`.
+- **The next leader moves the lifetimes.** Every quorum has a node of the paused one. Each node remembers the last leap of its time, and names it in its answers to ReadIndex. One that is
+  still behind shows that by its time. Each replica remembers, in steps of 100 ms, when the latest lifetimes began. A new leader logs nothing until a quorum has answered. If the log ends in a
+  pause of one of them, it moves the lifetimes that began in that pause. It does not if the last leader was still heard 4 s after the pause, or if a leader has since logged that they are right.
+  A leap can come in steps, because the first heartbeats that a node reads were sent early in its pause. So if the last leader had begun to move them, the next one moves them the rest of the way.
+- **A jump of the node's own wall clock counts as a pause.** A suspension stops only the monotonic clock, and some hypervisors set the wall clock as they resume a machine. After a jump forward of
+  over a second, no round of ReadIndex ends until the neighbours have been heard, or for 4 s.
+- **A library's chosen ID is safe by [its date](bug-153-copy-delayed-past-its-id.md),** unless that came from a paused node too. The paused leader refuses a date from its future.
+- A time counts as confirmed only when a majority of the neighbours has been heard. So a paused majority that wakes cut off from the rest still corrects its lifetimes when it meets them.
+
+We considered moving the unconfirmed lifetimes at every change of leader, by the time since the log's last entry. That needs no evidence of a pause. But a key that was put just before an outage would
+then outlive its TTL by the whole outage, and outages are far more common than pauses.
+
+The tests are `a_leader_that_was_paused_with_its_follower_and_dies_shortens_no_lifetime` and `a_majority_whose_wall_clocks_show_its_pause_shows_no_expired_key`. The cost is one round trip and one entry
+after each election in a partition that has lifetimes, and the wait after a jump of a wall clock.
+
+## What cannot be fixed
+
+Take two runs. In the first, the majority is paused for 30 s, with all its clocks, and a get then arrives. In the second, nothing is paused, every other node fails, and the get arrives at once. Let the
+other nodes' messages in the first run be slow. The majority reads the same clocks and gets the same messages in both runs, so it does the same in both. In the second it must show the key, because a
+partition with a healthy majority serves, and the key is alive. So it shows the key in the first, where it has expired. A wait for the neighbours with any bound only makes the needed delay longer,
+and every request that depends on the time would pay a round trip to a majority of all nodes.
+
+The same holds for a put that is acknowledged just as the majority wakes, if those machines then lose power before any other node hears them. Their disks are those of a run in which the put came
+just before a power cut, with no pause. The key must expire by its logged time in that run, and so it does in both, which in the first is early. A follower's record of its pause is only in memory,
+so it is also lost if the follower restarts after it has learned of the pause, and before a new leader has asked.
+
+For the same reason a majority cannot tell the puts of its last moments before the pause from those of its first moments after. It moves both, and all its chosen IDs, so those last longer by the pause.
+
+The test of what remains is `a_majority_that_was_paused_with_all_its_clocks_shows_no_expired_key`.

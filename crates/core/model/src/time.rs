@@ -113,8 +113,13 @@ pub struct TimeOrigin {
     pub skipped: SkippedTime,
     /// A cluster time that has certainly passed.
     pub reached: Timestamp,
-    /// How far cluster time was behind the wall clocks, if it was not following them.
+    /// How far cluster time was behind the wall clocks, if it was not following them. It is
+    /// [`Self::IN_DOUBT`] if the length of a stop was.
     pub behind: Duration,
+}
+
+impl TimeOrigin {
+    pub const IN_DOUBT: Duration = Duration::MAX;
 }
 
 impl SkippedTime {

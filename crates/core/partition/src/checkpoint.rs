@@ -244,7 +244,8 @@ impl CheckpointLoader {
     }
 
     /// Returns the partition, or `None` if the blocks stopped in the middle of a checkpoint.
-    pub fn finish(self) -> Option<Partition> {
+    pub fn finish(mut self) -> Option<Partition> {
+        self.partition.note_unknown_lifetime_starts();
         self.is_complete.then_some(self.partition)
     }
 

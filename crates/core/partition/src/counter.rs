@@ -36,7 +36,7 @@ impl Partition {
         if !add.bounds().contains(&value) {
             return Err(AbortReason::OutOfBounds { write, current }.into());
         }
-        Ok(WriteResult::Counter { version: self.next_version(), value })
+        Ok(WriteResult::Counter { version: self.next_version_of_add(key), value })
     }
 
     /// Evaluates an escrow add. An abort reports the counter's value, which is known only when no

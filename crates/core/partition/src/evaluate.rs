@@ -17,7 +17,9 @@ use crate::part::{ChangeRef, ExpectRef};
 use crate::results::PartResult;
 use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
-use crate::{Attempt, BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, Partition, rare};
+use crate::{
+    ApplyPosition, Attempt, BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, Partition, rare,
+};
 
 /// Why a sub-batch cannot be applied.
 #[derive(Debug, From)]
@@ -140,10 +142,6 @@ impl Partition {
             .unwrap_or_default()
     }
 
-    pub(crate) fn next_version(&mut self) -> Version {
-        Version(self.next_position().0)
-    }
-
     /// Applies the sub-batch's writes with the versions in `evaluated`, publishes its events, and
     /// returns their offsets.
     pub(crate) fn apply_sub_batch(
@@ -161,7 +159,7 @@ impl Partition {
                         WriteResult::Version(version) | WriteResult::Counter { version, .. } => {
                             version
                         }
-                        WriteResult::Added => self.next_version(),
+                        WriteResult::Added => self.next_version_of_add(key),
                     };
                     if key.table == kore_model::PRODUCERS_ID {
                         producer = Some((key, change, version));
@@ -218,6 +216,9 @@ impl Partition {
     }
 
     fn write(&mut self, key: KeyRef, change: ChangeRef, version: Version) {
+        if let ChangeRef::Put { ttl: Some(_), .. } = change {
+            self.lifetime_starts.note(self.time(), ApplyPosition(version.0 - 1), self.position);
+        }
         let sum;
         let (value, expires) = match change {
             ChangeRef::Put { value, ttl } => (value, ttl.map(|ttl| self.time_bounds.latest + ttl)),

@@ -99,7 +99,7 @@ impl Partition {
         // Rule 5: store an abort too. Otherwise a delayed copy of the batch could commit after the
         // caller had been told that it aborted.
         if let Some(id) = &sub_batch.id {
-            self.request_ids.remember(id, &outcome, self.time_bounds);
+            self.remember(id, &outcome);
         }
         self.record_outcome(attempt, participants, outcome)
     }

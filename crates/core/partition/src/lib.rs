@@ -19,6 +19,7 @@ mod evaluate;
 mod expiry;
 mod home;
 mod intent;
+mod lifetime_starts;
 mod local_read;
 mod locks;
 mod output;

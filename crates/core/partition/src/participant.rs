@@ -199,7 +199,7 @@ impl Partition {
         self.unlock(attempt, sub_batch.locks());
         if let Some(id) = &sub_batch.id {
             let outcome = outcome.expect("the ID's partition is told the outcome");
-            self.request_ids.remember(id, outcome, self.time_bounds);
+            self.remember(id, outcome);
         }
     }
 }

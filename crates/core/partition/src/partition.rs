@@ -5,10 +5,13 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_model::changes::FIRST_ID;
-use kore_model::{Event, LogIndex, Offset, PartitionId, Row, StreamId, TableId, Term, Timestamp};
+use kore_model::{
+    Event, FinalOutcome, LogIndex, Offset, PartitionId, Row, StreamId, TableId, Term, Timestamp,
+};
 
 use crate::changes::PendingChanges;
 use crate::intent::{IntentState, Intents};
+use crate::lifetime_starts::LifetimeStarts;
 use crate::locks::{Lock, Locks};
 use crate::output::Outputs;
 use crate::request_ids::RequestIds;
@@ -30,6 +33,7 @@ pub struct Partition {
     /// That entry's time bounds, except that `earliest` decreases only by a [`crate::Retime`].
     pub(crate) time_bounds: TimeBounds,
     pub(crate) timeline: Option<Timeline>,
+    pub(crate) lifetime_starts: LifetimeStarts,
     /// The last position given out, to an intent or as a row's version.
     pub(crate) position: ApplyPosition,
     pub(crate) tables: BTreeMap<TableId, Table>,
@@ -76,6 +80,7 @@ impl Partition {
             term: Term(0),
             time_bounds: TimeBounds::default(),
             timeline: None,
+            lifetime_starts: LifetimeStarts::default(),
             position: ApplyPosition::default(),
             tables: BTreeMap::new(),
             next_offsets: BTreeMap::new(),
@@ -166,6 +171,13 @@ impl Partition {
     /// is not known while a copy that voted in time holds the ID's lock.
     pub(crate) fn is_settled(&self, id: &RequestIdPart, duplicate: &Duplicate) -> bool {
         *duplicate != Duplicate::TooOld || !self.is_deciding(id)
+    }
+
+    pub(crate) fn remember(&mut self, id: &RequestIdPart, outcome: &FinalOutcome) {
+        if id.lifetime.is_chosen() {
+            self.lifetime_starts.note(self.time(), self.position, self.position);
+        }
+        self.request_ids.remember(id, outcome, self.time_bounds);
     }
 
     /// Whether a batch has voted under this request ID, and its outcome is not stored yet.

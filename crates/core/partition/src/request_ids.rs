@@ -156,6 +156,10 @@ impl RequestIds {
         self.len
     }
 
+    pub fn has_chosen(&self) -> bool {
+        !self.chosen.is_empty()
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }

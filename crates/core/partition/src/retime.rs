@@ -13,8 +13,8 @@ use std::time::Duration;
 use kore_model::{CopyDate, Timestamp, Version, limits};
 use serde::{Deserialize, Serialize};
 
-use crate::table::RowRef;
-use crate::{ApplyPosition, IdLifetime, Partition, RequestIdPart, TimeBounds};
+use crate::table::{RowRef, Table};
+use crate::{ApplyPosition, IdLifetime, KeyRef, Partition, RequestIdPart, TimeBounds};
 
 /// What the times in a log go by. A new leader compares it with its own node's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,7 +32,8 @@ pub struct TimeBasis {
 /// A stop of all machines that the log's time leaves out, because its length is not known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TimeDoubt {
-    /// The rows with later versions were written after the stop.
+    /// The rows with later versions were written after the stop. Such a version is odd if its row has
+    /// kept a lifetime from before the stop, as a counter does, and even otherwise.
     pub since: ApplyPosition,
     pub stop: StopLength,
 }
@@ -53,7 +54,8 @@ pub struct Retime {
     /// provided that `older_ms` is negative.
     pub time: TimeBounds,
     /// The rows with later versions move by `newer_ms`, and the others by `older_ms`. Chosen IDs
-    /// have no versions, and all count as newer.
+    /// have no versions, and all count as newer. If nothing moves, the times of the lifetimes up to
+    /// here have been confirmed.
     pub since: ApplyPosition,
     pub older_ms: i64,
     pub newer_ms: i64,
@@ -67,10 +69,17 @@ pub(crate) struct Timeline {
     set_back_from: Timestamp,
 }
 
+impl TimeDoubt {
+    /// Whether the lifetime of the row with this version began before the stop.
+    fn is_older(&self, version: Version) -> bool {
+        version <= Version(self.since.0) || version.0 % 2 == 1
+    }
+}
+
 impl TimeBasis {
     /// Whether a row has expired by `now`, or may have during a stop.
     pub(crate) fn may_have_expired(&self, row: RowRef, now: Timestamp) -> bool {
-        let doubt = self.doubt.filter(|doubt| row.version <= Version(doubt.since.0));
+        let doubt = self.doubt.filter(|doubt| doubt.is_older(row.version));
         let latest = doubt.map_or(now, |doubt| now + doubt.stop.max);
         row.expires.is_some_and(|expires| expires <= latest)
     }
@@ -87,9 +96,48 @@ impl Partition {
         self.timeline.map(|timeline| timeline.basis)
     }
 
+    /// A position below the version of every row whose lifetime began at `time` or later, and has not
+    /// been confirmed. It is `None` if there is no such lifetime, of a row or of a chosen ID.
+    pub fn lifetimes_since(&self, time: Timestamp) -> Option<ApplyPosition> {
+        self.lifetime_starts.since(time)
+    }
+
+    /// The time of the last [`Retime`] that moved lifetimes for a pause.
+    pub fn last_correction(&self) -> Option<Timestamp> {
+        self.lifetime_starts.corrected
+    }
+
+    /// A checkpoint does not say when its lifetimes began, so any may have begun at its very end.
+    pub(crate) fn note_unknown_lifetime_starts(&mut self) {
+        let has_ttls = |rows: &Table| rows.has_expired(Timestamp(u64::MAX), |_| true);
+        if self.request_ids.has_chosen() || self.tables.values().any(has_ttls) {
+            self.lifetime_starts.note(self.time(), ApplyPosition(0), self.position);
+        }
+    }
+
     /// The latest time that the log has ever had.
     pub(crate) fn highest_time(&self) -> Timestamp {
         self.timeline.map_or(self.time(), |timeline| timeline.set_back_from.max(self.time()))
+    }
+
+    /// The version for a put or a delete.
+    pub(crate) fn next_version(&mut self) -> Version {
+        self.next_version_if(|_, _| false)
+    }
+
+    /// The version for an add, which keeps its row's lifetime.
+    pub(crate) fn next_version_of_add(&mut self, key: KeyRef) -> Version {
+        self.next_version_if(|it, doubt| it.row(key).is_some_and(|row| doubt.is_older(row.version)))
+    }
+
+    fn next_version_if(&mut self, is_older: impl Fn(&Self, TimeDoubt) -> bool) -> Version {
+        let version = Version(self.next_position().0);
+        match self.time_basis().and_then(|basis| basis.doubt) {
+            Some(doubt) if doubt.is_older(version) != is_older(self, doubt) => {
+                Version(self.next_position().0)
+            }
+            _ => version,
+        }
     }
 
     /// Whether a generated ID is past its window by most wall clocks, though not by the log's time.
@@ -113,14 +161,24 @@ impl Partition {
     }
 
     pub(crate) fn retime(&mut self, Retime { basis, time, since, older_ms, newer_ms }: Retime) {
+        let doubt = self.time_basis().and_then(|basis| basis.doubt);
         let mut timeline = Timeline { basis, ..self.timeline.unwrap_or_default() };
         if older_ms < 0 {
             timeline.set_back_from = self.highest_time();
             self.time_bounds = time;
         }
         self.timeline = Some(timeline);
-        if (older_ms, newer_ms) != (0, 0) {
-            let by = |version| if version > Version(since.0) { newer_ms } else { older_ms };
+        let has_moved = (older_ms, newer_ms) != (0, 0);
+        self.lifetime_starts.forget_through(if has_moved { self.position } else { since });
+        // A leader can learn of its pause in steps, so these may have further to move.
+        if doubt.is_none() && older_ms == 0 && newer_ms > 0 {
+            self.lifetime_starts.note(self.time(), since, self.position);
+            self.lifetime_starts.corrected = Some(self.time());
+        }
+        if has_moved {
+            let is_older =
+                |it| it <= Version(since.0) || doubt.is_some_and(|doubt| doubt.is_older(it));
+            let by = |version| if is_older(version) { older_ms } else { newer_ms };
             self.tables.values_mut().for_each(|rows| rows.move_expiries(by));
             self.request_ids.move_chosen(newer_ms);
             // An intent that came before a row's expiry must still have come before it.

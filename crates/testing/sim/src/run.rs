@@ -188,9 +188,9 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     }
     // Cluster time can fall behind by the length of a stop, but only if neither an uptime nor a
     // peer measured it, and the wall clocks were wrong.
-    if nemesis.inflicted.contains_key(&Fault::ClockJump)
-        && subscriber.rare_paths().contains("no peer could tell a rebooted node the time")
-    {
+    let unmeasured = subscriber.times_of("no peer could tell a rebooted node the time");
+    world.history.slow_since = unmeasured.first().copied().unwrap_or(Duration::MAX);
+    if nemesis.inflicted.contains_key(&Fault::ClockJump) {
         world.history.slowest_clock = world.history.slowest_clock.max(world.cluster.last_reboot);
     }
     world.recover_and_judge()?;
@@ -232,9 +232,9 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         *nemesis.inflicted.entry(Fault::LostMajority).or_default() += 1;
         lost_majority::play(&mut world, &mut traffic, &mut rng)?;
     }
-    let is_in_doubt = subscriber.rare_paths().contains("the length of a stop was in doubt");
+    let doubts = subscriber.times_of("the length of a stop was in doubt");
     let timers =
-        timers.map(|timers| timers.judge(&mut world, is_in_doubt)).transpose()?.unwrap_or_default();
+        timers.map(|timers| timers.judge(&mut world, &doubts)).transpose()?.unwrap_or_default();
     Ok(Report {
         runs: 1,
         simulated: world.now(),

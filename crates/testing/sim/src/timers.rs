@@ -5,12 +5,14 @@
 use std::time::Duration;
 
 use kore_control::MetadataChange;
-use kore_model::{Event, PartitionId, Request, Response, Retention, Scan, ScannedRow, Timestamp};
+use kore_model::{
+    Event, Offset, PartitionId, Request, Response, Retention, Scan, ScannedRow, Timestamp,
+};
 use kore_timers::{CallId, Summary, Workload};
 
 use crate::oracle::{Judgement, Violation, require};
 use crate::rng::SimRng;
-use crate::{CALL_TIMEOUT, Time, World};
+use crate::{CALL_TIMEOUT, Time, World, wall_clock};
 
 const TABLE: &str = "timers";
 const STREAM: &str = "timer-changes";
@@ -47,10 +49,9 @@ impl Timers {
     }
 
     /// Settles every batch, waits for the last timer, and checks the history. Every fault is over.
-    /// After a stop whose length was in doubt, cluster time leaps by that length, and timers with it.
-    pub fn judge(mut self, world: &mut World, was_stop_in_doubt: bool) -> Judgement<Summary> {
+    /// `doubts` has the times at which some node doubted the length of a stop.
+    pub fn judge(mut self, world: &mut World, doubts: &[Time]) -> Judgement<Summary> {
         let deadline = world.now() + SETTLE_TIMEOUT;
-        let leaps = if was_stop_in_doubt { world.cluster.last_reboot } else { Duration::ZERO };
         loop {
             self.take_answers(world);
             let open = self.workload.settle(world.now());
@@ -60,6 +61,7 @@ impl Timers {
                 let is_due = |it: &ScannedRow| it.row.expires.is_some();
                 let is_settled = !table.iter().any(is_due) && read_stream(world) == stream;
                 if is_settled || world.now() > deadline {
+                    let leaps = |partition, offset| leap_max(world, doubts, partition, offset);
                     let summary = self.workload.history.check(&stream, &table, leaps);
                     // This requires that every replica has stored the same events.
                     return summary.map_err(Violation).and_then(|it| world.recover().and(Ok(it)));
@@ -107,6 +109,16 @@ impl Timers {
         }
         Ok(rows)
     }
+}
+
+/// How far the timer that this change sets may be moved. Only one that was set while a stop was in
+/// doubt may be, because cluster time then leaves the stop out, and later leaps by it.
+fn leap_max(world: &World, doubts: &[Time], partition: PartitionId, offset: Offset) -> Duration {
+    let of = (world.cluster.map().catalog.streams[STREAM].id, partition);
+    let (logged, _) = world.changes.events(of)[offset.0 as usize];
+    let published = world.changes.published_at[&of][offset.0 as usize];
+    let is_between = |&at: &Time| logged <= wall_clock(at + POLL) && at <= published;
+    if doubts.iter().any(is_between) { world.cluster.last_reboot } else { Duration::ZERO }
 }
 
 /// All that any replica has published.

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::changes::{Change, ChangeKind};
 use kore_model::{
-    Catalog, Event, Invalid, Key, Mutation, NotAttempted, Response, Row, ScannedRow, Timestamp,
-    Version, WriteResult,
+    Catalog, Event, Invalid, Key, Mutation, NotAttempted, Offset, PartitionId, Response, Row,
+    ScannedRow, Timestamp, Version, WriteResult,
 };
 
 use crate::history::SentBatch;
@@ -75,12 +75,13 @@ pub(crate) use require;
 impl History {
     /// Judges a finished run. `stream` has each partition's events from offset 0, with their commit
     /// times, and `table` has every row. Both were read while nothing changed. Every timer must
-    /// have ended. A leap of cluster time moves timers with it, and `leaps` bounds the sum of those.
+    /// have ended. A leap of cluster time can move a timer, and `leap_max` says how far, given the change
+    /// that set it.
     pub fn check(
         &self,
         stream: &[Vec<(Timestamp, Event)>],
         table: &[ScannedRow],
-        leaps: Duration,
+        leap_max: impl Fn(PartitionId, Offset) -> Duration,
     ) -> Result<Summary, Violation> {
         self.check_answers()?;
         self.short_ids.iter().try_for_each(ShortId::check)?;
@@ -96,6 +97,9 @@ impl History {
                 let is_home = catalog.partition_of_row(&placed).0 == partition;
                 require!(is_home, "{change:?} strayed to partition {partition}");
                 let before = folded.remove(&key);
+                let set_by = entries.get(&key).and_then(|it| it.last()).map(|it| Offset(it.offset));
+                let leaps =
+                    set_by.map_or(Duration::ZERO, |it| leap_max(PartitionId(partition), it));
                 let after = fold(before.as_ref(), &change, *time, leaps, &mut summary)?;
                 let span = account_for(&change, before.as_ref(), &mut expected)?;
                 if let Some(span) = &span {

@@ -2,7 +2,7 @@
 //! library's Protobuf parser must not see bytes from the network (RUSTSEC-2024-0437).
 
 use bytes::Bytes;
-use kore_model::{LogIndex, NodeId, Term, Timestamp};
+use kore_model::{LogIndex, NodeId, Term};
 use kore_partition::EpochStart;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,7 @@ use super::room::{Room, StateSummary};
 use super::snapshot::SnapshotMeta;
 use super::term_history::TermHistory;
 use crate::Urgency;
+use crate::system::FollowerTime;
 
 /// A message from one replica of a group to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,7 +30,7 @@ pub(crate) enum Message {
     RecoveryResponse(RecoveryResponse),
     ReadIndex(ReadIndexId),
     /// It has the time that cluster time has certainly reached, if the sender knows one.
-    ReadIndexAck(ReadIndexId, Option<Timestamp>),
+    ReadIndexAck(ReadIndexId, Option<FollowerTime>),
     SalvageRequest(SalvageRequest),
     SalvageResponse(Box<SalvageResponse>),
     /// A leader's committed history, and where its epochs began, for a holder that is no longer in the

@@ -13,12 +13,13 @@
 
 use std::time::Duration;
 
-use kore_model::{Instant, LogIndex, NodeId, Row, Term, TermReport, Timestamp, UnconfirmedRead};
+use kore_model::{Instant, LogIndex, NodeId, Row, Term, TermReport, UnconfirmedRead};
 use kore_partition::rare;
 use serde::{Deserialize, Serialize};
 
-use super::{Message, RaftGroup};
+use super::{Message, RaftGroup, TimeWitnesses};
 use crate::context::Context;
+use crate::system::FollowerTime;
 
 /// Without a quorum after this long, the leader asks every voter. The next round begins with those
 /// that answered first.
@@ -106,7 +107,7 @@ impl RaftGroup {
     /// [probation](super::probation) does not answer, because it may have forgotten a later term.
     pub fn answer_read_index(&self, leader: NodeId, request: ReadIndexId, cx: &mut Context) {
         if self.knows_its_term() && self.term() <= request.term {
-            let time = cx.state.clock.map(|clocks| clocks.reached.at(cx.now.instant));
+            let time = cx.state.clock.map(|clocks| clocks.follower_time(cx.now.instant));
             self.send(leader, Message::ReadIndexAck(request, time), cx);
         }
     }
@@ -132,6 +133,10 @@ impl RaftGroup {
         }
     }
 
+    pub fn time_witnesses(&self) -> &TimeWitnesses {
+        &self.time_witnesses
+    }
+
     pub fn commit_index(&self) -> LogIndex {
         LogIndex(self.raft.raft_log.committed)
     }
@@ -142,17 +147,21 @@ impl RaftGroup {
         &mut self,
         follower: NodeId,
         request: ReadIndexId,
-        time: Option<Timestamp>,
+        time: Option<FollowerTime>,
         cx: &Context,
     ) {
         let clocks = self.group.partition().and(cx.state.clock);
-        if clocks.is_some_and(|it| it.may_lag(time, self.read_index.began, cx.now.instant)) {
+        let (began, now) = (self.read_index.began, cx.now.instant);
+        if clocks.is_some_and(|it| it.may_lag(time.map(|it| it.reached), began, now)) {
             return;
         }
         let is_needed = !self.membership().has_quorum(&self.read_index.acked);
         let read_index = &mut self.read_index;
         if is_needed && request == read_index.request && !read_index.acked.contains(&follower) {
             read_index.acked.push(follower);
+            if let Some(clocks) = &clocks {
+                self.time_witnesses.note_answer(follower, time, clocks, began, now);
+            }
         }
     }
 

@@ -40,6 +40,8 @@ pub(super) struct LeaderState {
     pub term: Term,
     entries: PendingEntries,
     time: Timekeeper,
+    /// The ReadIndex round that `time` waits for, and when it was asked for.
+    time_round: Option<(u64, Instant)>,
     pub reads: ReadQueue,
     txn_leader: TxnLeader<Requester>,
     actions: Vec<TxnAction<Requester>>,
@@ -72,6 +74,7 @@ impl LeaderState {
             term,
             entries: PendingEntries::default(),
             time: Timekeeper::new(partition, cx),
+            time_round: None,
             reads: ReadQueue::default(),
             txn_leader,
             actions,
@@ -260,10 +263,29 @@ impl LeaderState {
         !self.actions.is_empty() || self.entries.is_due(now) || !self.reads.scans.is_empty()
     }
 
+    /// Ends and begins ReadIndex rounds, including one to ask the followers of their pauses.
+    pub fn advance_rounds(
+        &mut self,
+        partition: &Partition,
+        raft: &mut RaftGroup,
+        cx: &mut Context,
+    ) {
+        if !self.time.must_ask_quorum(cx) {
+            self.time_round = None;
+        } else if self.time_round.is_none() {
+            self.time_round = Some((self.reads.want_round(), cx.now.instant));
+        }
+        self.reads.advance_read_index(raft, cx);
+        let confirmed = self.reads.confirmed_round();
+        if let Some((_, asked)) = self.time_round.take_if(|(round, _)| *round <= confirmed) {
+            self.time.on_quorum_answered(raft.time_witnesses(), asked, partition, cx);
+        }
+    }
+
     /// Takes the next entry to propose, if one is due. A lingering Resolve is due at once if a read
     /// or a batch may be waiting for it.
     pub fn next_entry(&mut self, partition: &Partition, cx: &Context) -> Option<Vec<u8>> {
-        if cx.now.instant < self.paused_until {
+        if cx.now.instant < self.paused_until || self.time.must_ask_quorum(cx) {
             return None;
         }
         if let Some(retime) = self.time.next_retime(partition, cx) {
@@ -281,7 +303,8 @@ impl LeaderState {
     /// The time for an entry that is proposed apart from the others. It is zero, which leaves the
     /// log's time as it is, if a Retime must come first.
     pub fn time_for_cut(&self, partition: &Partition, cx: &Context) -> TimeBounds {
-        let is_due = self.time.clone().next_retime(partition, cx).is_some();
+        let is_due =
+            self.time.must_ask_quorum(cx) || self.time.clone().next_retime(partition, cx).is_some();
         if is_due { TimeBounds::default() } else { self.time.stamp(cx) }
     }
 

@@ -253,7 +253,7 @@ impl PartitionReplica {
                     leader_state.flush_lingering(partition, routes, cx);
                 }
                 leader_state.run_actions(partition, routes, cx);
-                leader_state.reads.advance_read_index(&mut self.raft, cx);
+                leader_state.advance_rounds(partition, &mut self.raft, cx);
                 while self.raft.can_propose()
                     && let Some(entry) = leader_state.next_entry(partition, cx)
                 {

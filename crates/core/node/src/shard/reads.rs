@@ -96,6 +96,10 @@ impl ReadQueue {
         }
         loop {
             if self.is_round_open {
+                // The whole quorum may have been paused with us.
+                if cx.state.clock.as_ref().is_some_and(|clocks| clocks.may_have_woken(cx.now)) {
+                    return;
+                }
                 let Some(index) = raft.take_read_index() else { return };
                 if !self.current_round.is_empty() {
                     self.confirmed.push_back((index, take(&mut self.current_round)));

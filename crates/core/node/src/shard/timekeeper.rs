@@ -5,29 +5,36 @@
 //! - An operator accepts the wall clocks. No time has passed, so every lifetime moves.
 //! - The length of a stop becomes known. Only the lifetimes that began after the stop move.
 //! - Our machine was paused, and a peer has told us. The lifetimes that began since the time was
-//!   last checked move, because they may have begun after the pause.
+//!   last confirmed move, unless the followers that checked them ran through the pause.
+//!
+//! A leader may lose its place before it learns of its pause. So the next one logs nothing until a
+//! quorum has told it of their pauses, and moves the lifetimes that began in one.
 //!
 //! A leader measures a leap within its term by its monotonic clock. For one before its term it
 //! takes an upper bound, so that a lifetime may grow, but never shrinks.
 //!
 //! See `journal/bug-058-leaps-of-cluster-time.md`.
 
+use std::mem::take;
 use std::time::Duration;
 
 use kore_control::ClusterVersion;
 use kore_model::{Instant, Timestamp};
 use kore_partition::{
-    ApplyPosition, Partition, ReadTime, Retime, TimeBasis, TimeBounds, TimeDoubt,
+    ApplyPosition, Partition, ReadTime, Retime, TimeBasis, TimeBounds, TimeDoubt, rare,
 };
 
 use crate::context::Context;
-use crate::system::{ClockReading, LEAP_MIN_MS, NodeClocks};
+use crate::replica::TimeWitnesses;
+use crate::system::{CONFIRMATION_TIME, ClockReading, LEAP_MIN_MS, NodeClocks, Pause};
 
 /// While a stop is in doubt, the log gets the time this often. The next leader takes all the time
 /// since the last entry for a leap.
 const DOUBT_PERIOD: Duration = Duration::from_secs(1);
 /// The lead of the wall clocks is logged in steps of this, so that jitter costs no entries.
 const WALLS_STEP: Duration = Duration::from_secs(2);
+/// The nodes of a paused quorum learn of their pause within this time of each other.
+const WAKING_SPREAD: Duration = Duration::from_secs(1);
 
 /// What one leader has told its log of the time.
 #[derive(Clone, Debug)]
@@ -39,6 +46,19 @@ pub(super) struct Timekeeper {
     /// The last two spans of our entries. Peers have confirmed the times of all before the first.
     unchecked: [Span; 2],
     logged: Instant,
+    /// The start of our term, until we have logged that earlier leaders' lifetimes are right.
+    inherited: Option<Span>,
+    /// Whether we have yet to ask a quorum about those lifetimes.
+    must_ask: bool,
+    /// What the answers of a quorum have shown to be due.
+    correction: Option<Correction>,
+}
+
+/// The lifetimes after a position are to move by this much.
+#[derive(Clone, Copy, Debug)]
+struct Correction {
+    since: ApplyPosition,
+    by_ms: i64,
 }
 
 /// The entries that we have made since some instant.
@@ -52,8 +72,63 @@ struct Span {
 
 impl Timekeeper {
     pub fn new(partition: &Partition, cx: &Context) -> Self {
-        let unchecked = [Span::new(partition, cx); 2];
-        Self { basis: partition.time_basis(), clock: None, unchecked, logged: cx.now.instant }
+        let (clocks, start) = (clocks(cx), Span::new(partition, cx));
+        // If we were paused with the last leader, we may not know it yet.
+        let unconfirmed = partition.lifetimes_since(clocks.confirmed_time);
+        let first = Span { position: unconfirmed.unwrap_or(start.position), ..start };
+        let inherited = partition.lifetimes_since(Timestamp(0)).map(|_| start);
+        Self {
+            basis: partition.time_basis(),
+            clock: None,
+            unchecked: [first, start],
+            logged: start.began,
+            inherited,
+            must_ask: inherited.is_some(),
+            correction: None,
+        }
+    }
+
+    /// Whether nothing may be logged until a quorum has answered a new round of ReadIndex.
+    pub fn must_ask_quorum(&self, cx: &Context) -> bool {
+        let clocks = clocks(cx);
+        let is_in_doubt = clocks.stop.is_some() || self.basis.is_some_and(|it| it.doubt.is_some());
+        (self.must_ask || self.paused_ms(cx) > LEAP_MIN_MS)
+            && self.correction.is_none()
+            && self.may_retime(cx)
+            && !is_in_doubt
+            && self.epoch() == clocks.epoch
+    }
+
+    /// Decides which lifetimes must move, from the answers to a round that began after `asked`.
+    pub fn on_quorum_answered(
+        &mut self,
+        witnesses: &TimeWitnesses,
+        asked: Instant,
+        partition: &Partition,
+        cx: &Context,
+    ) {
+        let (clocks, [first, _]) = (clocks(cx), self.unchecked);
+        let mut corrections = Vec::new();
+        if take(&mut self.must_ask) {
+            let led = witnesses.leader_before(partition.term()).map(|at| clocks.reached.at(at));
+            // A leader that ran on after a pause was not in it, or has moved its own lifetimes.
+            let is_open = |it: &Pause| led.is_none_or(|led| led <= it.found + CONFIRMATION_TIME);
+            let pauses = witnesses.pauses(asked).chain(clocks.last_pause).filter(is_open);
+            corrections.extend(pauses.filter_map(|pause| Correction::of_log(partition, pause)));
+        }
+        let by_ms = self.paused_ms(cx);
+        if by_ms > LEAP_MIN_MS {
+            let is_ours = self.inherited.is_none_or(|start| start.position <= first.position);
+            let time = first.slowest.at(first.began);
+            corrections.push(if is_ours && witnesses.were_right_since(first.began, time, asked) {
+                Correction { since: partition.position(), by_ms: 0 }
+            } else {
+                Correction { since: first.position, by_ms }
+            });
+        }
+        self.correction = corrections
+            .into_iter()
+            .reduce(|a, b| Correction { since: a.since.min(b.since), by_ms: a.by_ms.max(b.by_ms) });
     }
 
     /// The time for an entry. [`Self::next_retime`] must have just returned `None`.
@@ -74,6 +149,7 @@ impl Timekeeper {
     }
 
     /// Returns the command that must be logged before any other, if there is one.
+    /// [`Self::must_ask_quorum`] must be false.
     pub fn next_retime(&mut self, partition: &Partition, cx: &Context) -> Option<Retime> {
         let (clocks, now) = (clocks(cx), cx.now.instant);
         let retime = self.due_retime(partition, cx).filter(|_| self.may_retime(cx));
@@ -85,11 +161,15 @@ impl Timekeeper {
         if let Some(retime) = retime {
             if self.basis.is_some_and(|it| it.doubt.is_some()) || self.epoch() != clocks.epoch {
                 self.unchecked = [Span::new(partition, cx); 2];
-            } else if has_moved {
+            } else if has_moved || self.correction.is_some() {
                 self.unchecked.iter_mut().for_each(|span| span.slowest = clocks.reached);
             }
+            if self.correction.take().is_some() && has_moved {
+                self.unchecked[0].position = self.unchecked[0].position.min(retime.since);
+            }
+            self.inherited.take_if(|start| has_moved || start.position <= retime.since);
             (self.basis, self.logged) = (Some(retime.basis), now);
-        } else if clocks.checked >= self.unchecked[1].began {
+        } else if clocks.confirmed >= self.unchecked[1].began {
             self.unchecked = [self.unchecked[1], Span::new(partition, cx)];
         }
         self.unchecked[1].slowest = self.unchecked[1].slowest.min(clocks.cluster.latest);
@@ -100,20 +180,24 @@ impl Timekeeper {
         let (clocks, now) = (clocks(cx), cx.now.instant);
         let (old, basis) = (self.basis.unwrap_or_default(), self.current_basis(partition, cx));
         let (is_accepted, leap) = (basis.epoch != old.epoch, self.leap(partition, cx));
-        let [first, second] = self.unchecked;
-        let paused = clocks.reached.ahead_of(first.slowest.min(second.slowest));
+        let [first, _] = self.unchecked;
         let (since, older_ms, newer_ms) = match old.doubt {
             Some(doubt) if is_accepted => (doubt.since, leap.min(millis(old.walls_ahead)), leap),
             Some(doubt) if leap > LEAP_MIN_MS || basis.doubt.is_none() => {
                 (doubt.since, 0, leap.max(0))
             }
             None if is_accepted => (first.position, leap, leap),
-            None if paused > LEAP_MIN_MS => (first.position, 0, paused),
-            _ => (first.position, 0, 0),
+            _ => self.correction.map_or((first.position, 0, 0), |it| (it.since, 0, it.by_ms)),
         };
         let is_due = match (old.doubt, basis.doubt) {
             (Some(_), Some(_)) => now - self.logged >= DOUBT_PERIOD || self.clock.is_none(),
-            (None, None) => basis.walls_ahead != old.walls_ahead,
+            (None, None) => {
+                let is_confirmed =
+                    |start: Span| clocks.confirmed >= start.began && start.position <= since;
+                basis.walls_ahead != old.walls_ahead
+                    || self.correction.is_some()
+                    || self.inherited.is_some_and(is_confirmed)
+            }
             _ => true,
         };
         let time = clocks.cluster.time_at(now);
@@ -124,6 +208,12 @@ impl Timekeeper {
             older_ms,
             newer_ms,
         })
+    }
+
+    /// How many milliseconds our unconfirmed entries may be behind.
+    fn paused_ms(&self, cx: &Context) -> i64 {
+        let [first, second] = self.unchecked;
+        clocks(cx).reached.ahead_of(first.slowest.min(second.slowest))
     }
 
     /// How many milliseconds our time has leapt from the log's, at most.
@@ -166,6 +256,20 @@ impl Timekeeper {
     /// A log that has had a Retime shows the cluster's version, even if our map is behind.
     fn may_retime(&self, cx: &Context) -> bool {
         self.basis.is_some() || cx.state.map.cluster_version >= ClusterVersion::LIFETIMES
+    }
+}
+
+impl Correction {
+    /// What is left to move, if the log ends in this pause.
+    fn of_log(partition: &Partition, pause: Pause) -> Option<Self> {
+        let corrected = partition.last_correction().filter(|&time| time >= pause.from);
+        let by = corrected.map_or(pause.by, |time| pause.by.min(pause.found - time));
+        let end = corrected.unwrap_or_default().max(pause.to) + WAKING_SPREAD;
+        let since = partition.lifetimes_since(pause.from)?;
+        (partition.time() <= end && millis(by) > LEAP_MIN_MS).then(|| {
+            rare!("a leader moved the lifetimes that the last one began in a pause");
+            Self { since, by_ms: millis(by) }
+        })
     }
 }
 

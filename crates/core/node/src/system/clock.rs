@@ -12,8 +12,13 @@ use std::time::Duration;
 use kore_model::{CopyDate, Instant, SkippedTime, Timestamp};
 use kore_partition::{StopLength, TimeBounds};
 
+use super::pause::{CONFIRMATION_TIME, Pause};
+use crate::Now;
+
 /// Clocks that are read over a network differ by less than this with no leap.
 pub(crate) const LEAP_MIN_MS: i64 = 100;
+/// A shorter jump of a wall clock is taken for no sign of a pause.
+pub(super) const JUMP_MIN: Duration = Duration::from_secs(1);
 
 /// A wall clock, as milliseconds ahead of our own monotonic clock. It stays valid even if our wall
 /// clock jumps.
@@ -44,6 +49,16 @@ pub(crate) struct NodeClocks {
     pub reached: ClockReading,
     /// Each peer that we hear has told us its time since this instant.
     pub checked: Instant,
+    /// The same, as of the last time that we heard a majority, and our time then. That may be
+    /// from before this process began.
+    pub confirmed: Instant,
+    pub confirmed_time: Timestamp,
+    /// The last pause that this process has found, and the time since which it would have.
+    pub last_pause: Option<Pause>,
+    pub watched_since: Timestamp,
+    /// Our own wall clock, and when that last jumped forward.
+    pub own_wall: ClockReading,
+    pub jumped: Instant,
 }
 
 impl NodeClocks {
@@ -66,11 +81,18 @@ impl NodeClocks {
         let limit = self.cluster.latest.at(now).moved(LEAP_MIN_MS);
         self.checked < since && theirs.is_none_or(|theirs| theirs > limit)
     }
+
+    /// Whether our wall clock has jumped forward, as it does after a suspension, and our neighbours
+    /// have yet to say if that time has passed. Those that stay silent are not awaited for long.
+    pub fn may_have_woken(&self, now: Now) -> bool {
+        let has_jumped = ClockReading::new(now.wall, now.instant) - self.own_wall > JUMP_MIN;
+        (has_jumped || self.checked < self.jumped) && now.instant - self.checked < CONFIRMATION_TIME
+    }
 }
 
 #[cfg(test)]
 impl NodeClocks {
-    pub fn at(now: crate::Now) -> Self {
+    pub fn at(now: Now) -> Self {
         let clock = ClockBounds::read(now.wall, now.instant, now.instant);
         Self {
             cluster: clock,
@@ -80,6 +102,12 @@ impl NodeClocks {
             stop: None,
             reached: clock.earliest,
             checked: now.instant,
+            confirmed: now.instant,
+            confirmed_time: now.wall,
+            last_pause: None,
+            watched_since: now.wall,
+            own_wall: clock.earliest,
+            jumped: Instant(0),
         }
     }
 }

@@ -294,10 +294,17 @@ impl Neighbours {
         if readings.is_empty() && !self.awaited.is_empty() {
             return None;
         }
-        readings.push(ClockBounds::read(cx.now.wall, now, now));
+        let own = ClockBounds::read(cx.now.wall, now, now);
+        readings.push(own);
         let checked = recent.clone().map(|it| it.after).min().unwrap_or(now);
         let peers = recent.filter_map(|it| it.time).collect();
         let majority = ClockBounds::of_majority(readings.clone(), self.awaited.len() + 1);
-        Some(PeerClocks { walls: ClockBounds::agree(readings), majority, peers, checked })
+        Some(PeerClocks {
+            walls: ClockBounds::agree(readings),
+            own_wall: own.earliest,
+            majority,
+            peers,
+            checked,
+        })
     }
 }

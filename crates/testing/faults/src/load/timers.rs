@@ -80,7 +80,7 @@ impl Timers {
             .workload
             .lock()
             .history
-            .check(&stream, &table, Duration::ZERO)
+            .check(&stream, &table, |_, _| Duration::ZERO)
             .map_err(|why| anyhow!(why))?;
         if let Some(ended) = self.tail.try_join_next() {
             ended?.context("the tail of the change stream ended")?;

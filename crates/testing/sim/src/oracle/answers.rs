@@ -14,7 +14,14 @@ use crate::{Time, wall_clock};
 /// How long an ID may outlive its window. Uncertainty about the time keeps an ID alive, by at most
 /// this much with correct clocks. A slow clock that is not outvoted adds its error, and a fast one
 /// adds nothing.
-pub(super) const LAG_MAX: Duration = Duration::from_millis(1020);
+const LAG_MAX: Duration = Duration::from_millis(1020);
+
+impl History {
+    /// How far cluster time may be behind the truth.
+    pub(super) fn lag_max(&self, at: Time) -> Duration {
+        if at < self.slow_since { LAG_MAX } else { LAG_MAX + self.slowest_clock }
+    }
+}
 
 pub fn check(history: &History) -> Judgement {
     let mut sharing: HashMap<&RequestId, Vec<&Operation>> = HashMap::new();
@@ -70,9 +77,8 @@ fn check_age(
         RequestId::Chosen { .. } => None,
     };
     let may_be_closed = |at: Time| closes.is_some_and(|closes| wall_clock(at) + SKEW >= closes);
-    let is_closed = |at: Time| {
-        closes.is_some_and(|closes| wall_clock(at) > closes + LAG_MAX + history.slowest_clock)
-    };
+    let is_closed =
+        |at: Time| closes.is_some_and(|closes| wall_clock(at) > closes + history.lag_max(at));
     for (at, answer) in operation.copies.iter().filter_map(|copy| copy.answer.as_ref()) {
         let too_old = *answer == Response::Unknown(UnknownOutcome::TooOld);
         require!(!too_old || may_be_closed(*at), "{id} was called too old at {at:?}");

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 
 use kore_model::{Key, Request, Response, Row, Timestamp, Version};
 
-use super::answers::LAG_MAX;
 use super::transaction::{Seen, Transaction};
 use super::{History, Judgement, require};
 use crate::wall_clock;
@@ -19,7 +18,7 @@ pub fn check(history: &History, transactions: &[Transaction]) -> Judgement {
             let Seen::Version(version) = *seen else { continue };
             let Some(&expires) = expiries.get(&(key, version)) else { continue };
             let late = wall_clock(*began) - expires;
-            let is_in_time = late <= LAG_MAX + history.slowest_clock;
+            let is_in_time = late <= history.lag_max(*began);
             require!(is_in_time, "{key:?} outlived its TTL: {id} found it {late:?} later");
         }
     }

@@ -39,6 +39,8 @@ pub struct History {
     pub groups: GroupHistory,
     /// The furthest that any clock has been set back.
     pub slowest_clock: Duration,
+    /// No wall clock can have made cluster time slow before this.
+    pub slow_since: Time,
 }
 
 pub(super) struct Operation {
@@ -130,6 +132,7 @@ impl History {
             shape: *shape,
             groups: GroupHistory::default(),
             slowest_clock: Duration::ZERO,
+            slow_since: Time::ZERO,
         }
     }
 

@@ -1,0 +1,77 @@
+//! What the answers to a leader's ReadIndex rounds have shown of its followers' clocks.
+
+use std::collections::BTreeMap;
+
+use kore_model::{Instant, NodeId, Term, Timestamp};
+
+use crate::system::{FollowerTime, LEAP_MIN_MS, NodeClocks, Pause};
+
+/// The followers that have checked this replica's time, and the leaders that came before it.
+#[derive(Debug, Default)]
+pub(crate) struct TimeWitnesses {
+    followers: BTreeMap<NodeId, Witness>,
+    /// When the last round began whose quorum did not agree with our time.
+    overruled: Option<Instant>,
+    /// The last term in which we knew of a leader, and when we last did.
+    led: Option<(Term, Instant)>,
+    /// The same instant for the term before that.
+    led_before: Option<Instant>,
+}
+
+/// The last answer of a follower that counted towards a quorum.
+#[derive(Clone, Copy, Debug)]
+struct Witness {
+    asked: Instant,
+    watched_since: Timestamp,
+    pause: Option<Pause>,
+}
+
+impl TimeWitnesses {
+    pub(super) fn note_answer(
+        &mut self,
+        follower: NodeId,
+        time: Option<FollowerTime>,
+        clocks: &NodeClocks,
+        asked: Instant,
+        now: Instant,
+    ) {
+        let limit = clocks.cluster.latest.at(now).moved(LEAP_MIN_MS);
+        if time.is_none_or(|time| time.reached > limit) {
+            self.overruled = Some(asked);
+        }
+        if let Some(time) = time {
+            let (watched_since, pause) = (time.watched_since, clocks.pause_of(&time, asked, now));
+            self.followers.insert(follower, Witness { asked, watched_since, pause });
+        }
+    }
+
+    pub(super) fn note_leader(&mut self, term: Term, now: Instant) {
+        if let Some((_, heard)) = self.led.replace((term, now)).filter(|(it, _)| *it != term) {
+            self.led_before = Some(heard);
+        }
+    }
+
+    /// When a leader of an earlier term was last known to be running.
+    pub fn leader_before(&self, term: Term) -> Option<Instant> {
+        self.led.filter(|(it, _)| *it != term).map(|(_, heard)| heard).or(self.led_before)
+    }
+
+    /// The last pauses of the followers that have answered since `asked`.
+    pub fn pauses(&self, asked: Instant) -> impl Iterator<Item = Pause> {
+        self.followers.values().filter(move |it| it.asked >= asked).filter_map(|it| it.pause)
+    }
+
+    /// Whether every round since `began`, when our time was `time`, had the right time. That is so if
+    /// each follower that took part has said since `asked` that it was not paused.
+    pub fn were_right_since(&self, began: Instant, time: Timestamp, asked: Instant) -> bool {
+        let was_awake = |it: &Witness| {
+            it.asked >= asked
+                && it.watched_since <= time
+                && it.pause.is_none_or(|it| it.found < time)
+        };
+        let mut followers = self.followers.values().filter(|it| it.asked >= began).peekable();
+        self.overruled.is_none_or(|overruled| overruled < began)
+            && followers.peek().is_some()
+            && followers.all(was_awake)
+    }
+}
