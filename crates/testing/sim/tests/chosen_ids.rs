@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::forgetting::{Forget, ForgetOrder};
-use kore_model::{Add, Batch, CopyDate, Expect, Key, PartitionId, Request, RequestId, Response};
+use kore_model::{
+    Add, Batch, CopyDate, Expect, Key, PartitionId, Request, RequestId, Response, limits,
+};
 use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, OperationId, Shape, TABLE, World};
 
 const SECOND: Duration = Duration::from_secs(1);
