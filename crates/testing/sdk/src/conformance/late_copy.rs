@@ -22,7 +22,7 @@ use crate::driver::{Access, Driver, Library};
 
 const TABLE: &str = "counters";
 const KEEP: Duration = Duration::from_secs(3);
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The names of the IDs whose next copies the proxy is to hold, and who is to get each.
 type Traps = Arc<Mutex<BTreeMap<String, oneshot::Sender<HeldCopy>>>>;
@@ -44,7 +44,7 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
     cluster.restart(0)?;
     cluster.wait_ready()?;
     let access = Access { servers: vec![address], login: None };
-    let admin = Client::builder().timeout(PATIENCE).connect(&access.servers).await?;
+    let admin = Client::builder().timeout(TIMEOUT).connect(&access.servers).await?;
     admin.create_table(TABLE).await?;
     let drivers = try_join_all(libraries.iter().map(|it| Driver::start(it, &access))).await?;
     try_join_all(drivers.iter().map(async |driver| {
@@ -71,7 +71,7 @@ async fn dates_its_copies(driver: &Driver, admin: &Client, traps: &Traps) -> Res
     traps.lock().insert(name.clone(), trap);
     let reply = driver.ask::<Receipt>(add(driver, "held")).await?;
     ensure!(reply.as_ref().is_err_and(|it| it.kind == FailureKind::Unknown), "it got {reply:?}");
-    let HeldCopy { mut to_node, bytes } = timeout(PATIENCE, caught).await??;
+    let HeldCopy { mut to_node, bytes } = timeout(TIMEOUT, caught).await??;
     driver.ok::<Receipt>(add(driver, "held")).await.context("the application's retry")?;
 
     let id = RequestId::chosen(name.into(), KEEP);
@@ -81,9 +81,9 @@ async fn dates_its_copies(driver: &Driver, admin: &Client, traps: &Traps) -> Res
         }
         anyhow::Ok(())
     };
-    timeout(PATIENCE, forgetting).await.context("the ID was never forgotten")??;
+    timeout(TIMEOUT, forgetting).await.context("the ID was never forgotten")??;
     to_node.write_all(&bytes).await?;
-    timeout(PATIENCE, to_node.read_u32()).await?.context("the late copy got no response")?;
+    timeout(TIMEOUT, to_node.read_u32()).await?.context("the late copy got no response")?;
     Ok(())
 }
 
