@@ -38,7 +38,7 @@ mod room;
 mod salvage;
 mod snapshot;
 mod term_history;
-mod time_witnesses;
+mod time_reports;
 mod truncation;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -69,7 +69,7 @@ pub(crate) use self::room::StateSummary;
 pub(crate) use self::salvage::Salvage;
 use self::snapshot::RestoringPeer;
 pub(crate) use self::snapshot::SnapshotMeta;
-pub(crate) use self::time_witnesses::TimeWitnesses;
+pub(crate) use self::time_reports::TimeReports;
 pub(crate) use self::truncation::TruncationPoint;
 
 use self::membership::Membership;
@@ -98,7 +98,7 @@ pub(crate) struct RaftGroup {
     election: Election,
     leader_transfer: LeaderTransfer,
     read_index: ReadIndexState,
-    time_witnesses: TimeWitnesses,
+    time_reports: TimeReports,
     in_sync: InSync,
     log_samples: LogSamples,
     /// What waits for each unsynced chunk of the write-ahead log (WAL), oldest first.
@@ -209,7 +209,7 @@ impl RaftGroup {
             election: Election::default(),
             leader_transfer: LeaderTransfer::default(),
             read_index: ReadIndexState::default(),
-            time_witnesses: TimeWitnesses::default(),
+            time_reports: TimeReports::default(),
             in_sync: InSync::default(),
             log_samples: LogSamples::default(),
             unsynced: VecDeque::new(),
@@ -333,7 +333,7 @@ impl RaftGroup {
             self.raft.become_follower(term, INVALID_ID);
         }
         if self.is_leader() || (self.leader().is_some() && self.raft.election_elapsed == 0) {
-            self.time_witnesses.note_leader(self.term(), cx.now.instant);
+            self.time_reports.note_leader(self.term(), cx.now.instant);
         }
         self.release_log(cx);
         self.send_recovery_requests(cx);

@@ -17,7 +17,7 @@ use kore_model::{Instant, LogIndex, NodeId, Row, Term, TermReport, UnconfirmedRe
 use kore_partition::rare;
 use serde::{Deserialize, Serialize};
 
-use super::{Message, RaftGroup, TimeWitnesses};
+use super::{Message, RaftGroup, TimeReports};
 use crate::context::Context;
 use crate::system::FollowerTime;
 
@@ -133,8 +133,8 @@ impl RaftGroup {
         }
     }
 
-    pub fn time_witnesses(&self) -> &TimeWitnesses {
-        &self.time_witnesses
+    pub fn time_reports(&self) -> &TimeReports {
+        &self.time_reports
     }
 
     pub fn commit_index(&self) -> LogIndex {
@@ -160,7 +160,7 @@ impl RaftGroup {
         if is_needed && request == read_index.request && !read_index.acked.contains(&follower) {
             read_index.acked.push(follower);
             if let Some(clocks) = &clocks {
-                self.time_witnesses.note_answer(follower, time, clocks, began, now);
+                self.time_reports.note_answer(follower, time, clocks, began, now);
             }
         }
     }

@@ -278,7 +278,7 @@ impl LeaderState {
         self.reads.advance_read_index(raft, cx);
         let confirmed = self.reads.confirmed_round();
         if let Some((_, asked)) = self.time_round.take_if(|(round, _)| *round <= confirmed) {
-            self.time.on_quorum_answered(raft.time_witnesses(), asked, partition, cx);
+            self.time.on_quorum_answered(raft.time_reports(), asked, partition, cx);
         }
     }
 

@@ -25,7 +25,7 @@ use kore_partition::{
 };
 
 use crate::context::Context;
-use crate::replica::TimeWitnesses;
+use crate::replica::TimeReports;
 use crate::system::{CONFIRMATION_TIME, ClockReading, LEAP_MIN_MS, NodeClocks, Pause};
 
 /// While a stop is in doubt, the log gets the time this often. The next leader takes all the time
@@ -102,7 +102,7 @@ impl Timekeeper {
     /// Decides which lifetimes must move, from the answers to a round that began after `asked`.
     pub fn on_quorum_answered(
         &mut self,
-        witnesses: &TimeWitnesses,
+        reports: &TimeReports,
         asked: Instant,
         partition: &Partition,
         cx: &Context,
@@ -110,17 +110,17 @@ impl Timekeeper {
         let (clocks, [first, _]) = (clocks(cx), self.unchecked);
         let mut corrections = Vec::new();
         if take(&mut self.must_ask) {
-            let led = witnesses.leader_before(partition.term()).map(|at| clocks.reached.at(at));
+            let led = reports.leader_before(partition.term()).map(|at| clocks.reached.at(at));
             // A leader that ran on after a pause was not in it, or has moved its own lifetimes.
             let is_open = |it: &Pause| led.is_none_or(|led| led <= it.found + CONFIRMATION_TIME);
-            let pauses = witnesses.pauses(asked).chain(clocks.last_pause).filter(is_open);
+            let pauses = reports.pauses(asked).chain(clocks.last_pause).filter(is_open);
             corrections.extend(pauses.filter_map(|pause| Correction::of_log(partition, pause)));
         }
         let by_ms = self.paused_ms(cx);
         if by_ms > LEAP_MIN_MS {
             let is_ours = self.inherited.is_none_or(|start| start.position <= first.position);
             let time = first.slowest.at(first.began);
-            corrections.push(if is_ours && witnesses.were_right_since(first.began, time, asked) {
+            corrections.push(if is_ours && reports.were_right_since(first.began, time, asked) {
                 Correction { since: partition.position(), by_ms: 0 }
             } else {
                 Correction { since: first.position, by_ms }

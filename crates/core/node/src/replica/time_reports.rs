@@ -8,8 +8,8 @@ use crate::system::{FollowerTime, LEAP_MIN_MS, NodeClocks, Pause};
 
 /// The followers that have checked this replica's time, and the leaders that came before it.
 #[derive(Debug, Default)]
-pub(crate) struct TimeWitnesses {
-    followers: BTreeMap<NodeId, Witness>,
+pub(crate) struct TimeReports {
+    followers: BTreeMap<NodeId, Report>,
     /// When the last round began whose quorum did not agree with our time.
     overruled: Option<Instant>,
     /// The last term in which we knew of a leader, and when we last did.
@@ -20,13 +20,13 @@ pub(crate) struct TimeWitnesses {
 
 /// The last answer of a follower that counted towards a quorum.
 #[derive(Clone, Copy, Debug)]
-struct Witness {
+struct Report {
     asked: Instant,
     watched_since: Timestamp,
     pause: Option<Pause>,
 }
 
-impl TimeWitnesses {
+impl TimeReports {
     pub(super) fn note_answer(
         &mut self,
         follower: NodeId,
@@ -41,7 +41,7 @@ impl TimeWitnesses {
         }
         if let Some(time) = time {
             let (watched_since, pause) = (time.watched_since, clocks.pause_of(&time, asked, now));
-            self.followers.insert(follower, Witness { asked, watched_since, pause });
+            self.followers.insert(follower, Report { asked, watched_since, pause });
         }
     }
 
@@ -64,7 +64,7 @@ impl TimeWitnesses {
     /// Whether every round since `began`, when our time was `time`, had the right time. That is so if
     /// each follower that took part has said since `asked` that it was not paused.
     pub fn were_right_since(&self, began: Instant, time: Timestamp, asked: Instant) -> bool {
-        let was_awake = |it: &Witness| {
+        let was_awake = |it: &Report| {
             it.asked >= asked
                 && it.watched_since <= time
                 && it.pause.is_none_or(|it| it.found < time)
