@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Deserialize;
 use xshell::{Shell, cmd};
 
@@ -13,6 +13,8 @@ pub enum Judge {
     Story(String),
     /// A scenario of the commit protocol's model.
     Model(String),
+    /// Another test in `crates/core/commit/tests/protocol`, with its module.
+    Protocol(String),
     /// A script in `crates/testing/sim/tests`.
     Trap(String),
     /// A unit test of `crates/core/node`.
@@ -44,7 +46,7 @@ pub enum Finding {
 impl Judge {
     /// Builds and runs the test in `sh`'s directory. Returns its output too.
     pub fn hear(&self, sh: &Shell) -> Result<(Finding, String)> {
-        let (build, run) = self.commands();
+        let (build, run) = self.commands(sh)?;
         let (built, log) = cargo(sh, &build)?;
         if !built {
             return Ok((Finding::Unbuilt, log));
@@ -53,22 +55,18 @@ impl Judge {
         Ok((if passed { Finding::Passed } else { Finding::Failed }, log))
     }
 
-    fn commands(&self) -> (String, String) {
+    fn commands(&self, sh: &Shell) -> Result<(String, String)> {
         let test = |target: &str, name: &str| {
             (format!("test {target} --no-run"), format!("test {target} -- --exact {name}"))
         };
         let protocol = |name: String| test("-p kore-commit --test protocol", &name);
-        match self {
+        Ok(match self {
             Self::Story(name) => protocol(format!("stories::{name}")),
             Self::Model(name) => protocol(format!("model::scenarios::{name}")),
-            Self::Trap(name) => test(
-                "--release -p kore-sim --test fast_gets \
-                 --test old_disk --test catch_up --test groups --test clocks --test retention \
-                 --test trust_disk --test identity --test health --test late_votes \
-                 --test queues --test slow_node --test lost_majority --test backup \
-                 --test restarts --test lost_log",
-                name,
-            ),
+            Self::Protocol(name) => protocol(name.clone()),
+            Self::Trap(name) => {
+                test(&format!("--release -p kore-sim --test {}", file_of_script(sh, name)?), name)
+            }
             Self::Unit(name) => test("-p kore-node --lib", name),
             // With the features that the cluster tests have, so that both share one build.
             Self::Lib(package, name) => test(&format!("-p kore-cli -p {package} --lib"), name),
@@ -76,7 +74,7 @@ impl Judge {
             Self::Cluster(name) => test("-p kore-cli --test cluster", name),
             Self::Control(name) => test("-p kore-control --tests", name),
             Self::Timers(seeds) => {
-                let (build, run) = Self::Seeds(*seeds).commands();
+                let (build, run) = Self::Seeds(*seeds).commands(sh)?;
                 (build, format!("{run} --timers"))
             }
             Self::Seeds(seeds) => {
@@ -84,10 +82,10 @@ impl Judge {
                 (format!("build {target}"), format!("run {target} -- --seeds {seeds} --failures 1"))
             }
             Self::Backups(seeds) => {
-                let (build, run) = Self::Seeds(*seeds).commands();
+                let (build, run) = Self::Seeds(*seeds).commands(sh)?;
                 (build, run + " --backups")
             }
-        }
+        })
     }
 }
 
@@ -98,6 +96,7 @@ impl fmt::Display for Judge {
             Self::Model(name) => write!(f, "the model of {name}"),
             Self::Trap(name) => write!(f, "the simulator's {name}"),
             Self::Unit(name)
+            | Self::Protocol(name)
             | Self::Control(name)
             | Self::Lib(_, name)
             | Self::Storage(name)
@@ -109,6 +108,15 @@ impl fmt::Display for Judge {
             Self::Backups(seeds) => write!(f, "the simulator's backups, within {seeds} seeds"),
         }
     }
+}
+
+/// The name of the simulator's test file that has this script.
+fn file_of_script(sh: &Shell, name: &str) -> Result<String> {
+    let has_it = |text: String| text.contains(&format!("fn {name}("));
+    let files = sh.read_dir("crates/testing/sim/tests")?;
+    let file = files.iter().find(|it| sh.read_file(it).is_ok_and(has_it));
+    let stem = file.and_then(|it| it.file_stem()?.to_str());
+    Ok(stem.with_context(|| format!("the simulator has no test {name}"))?.into())
 }
 
 fn cargo(sh: &Shell, words: &str) -> Result<(bool, String)> {
