@@ -227,7 +227,7 @@ impl<C> InflightBatch<C> {
     }
 
     /// Handles a participant that had no room for what it would read. That ends the attempt only
-    /// once the others have voted, since they may show that the batch reads too much ever to commit.
+    /// once the others have voted, since one of them may abort the batch.
     pub fn on_no_room(&mut self, from: PartitionId, cx: &mut TxnContext<C>) -> NextStep {
         let Some(index) = self.awaited_vote(from) else { return NextStep::Continue };
         self.votes[index] = Some(Vote::Conflict);
@@ -241,19 +241,24 @@ impl<C> InflightBatch<C> {
         index.ok().filter(|&at| self.votes[at].is_none())
     }
 
-    /// Settles the votes of the participants that had no room. Returns false if the attempt cannot
-    /// be decided without them.
+    /// The reason of the first vote against. The attempt can then only abort.
+    fn abort_reason(&self) -> Option<&AbortReason> {
+        self.votes.iter().flatten().find_map(|vote| match vote {
+            Vote::No { reason, .. } => Some(reason),
+            _ => None,
+        })
+    }
+
+    /// Does without the participants that had no room, if the batch aborts anyway. Returns false if
+    /// the attempt cannot be decided without them.
     fn settle_missing_reads(&mut self) -> bool {
-        let reason = AbortReason::ReadsTooLarge;
-        let is_too_large = (self.votes.iter().flatten())
-            .any(|vote| matches!(vote, Vote::No { reason: it, .. } if *it == reason));
+        let reason = self.abort_reason().cloned();
         for (away, vote) in self.plan.away.iter().zip(&mut self.votes) {
             if matches!(vote, Some(Vote::Conflict)) {
-                // Rule 5: the abort must be stored under the request ID.
-                if !is_too_large || away.has_id {
-                    return false;
-                }
-                *vote = Some(Vote::No { position: None, reason: reason.clone() });
+                let Some(reason) = reason.clone() else { return false };
+                // Rules 4 and 5: the partition of the request ID must still vote. It is asked again,
+                // for the ID alone.
+                *vote = (!away.has_id).then_some(Vote::No { position: None, reason });
             }
         }
         true
@@ -266,6 +271,10 @@ impl<C> InflightBatch<C> {
             self.suspect = None;
             if !self.settle_missing_reads() {
                 return self.on_conflict(cx);
+            }
+            if self.votes.iter().any(Option::is_none) {
+                self.send_prepares(false, cx);
+                return NextStep::Continue;
             }
             if self.attempt.is_remote() {
                 self.stage = Stage::Sent { until: cx.now + DECIDE_TIMEOUT };
@@ -401,6 +410,10 @@ impl<C> InflightBatch<C> {
                 let (attempt, priority) = (self.attempt, self.priority);
                 let message = match self.plan.id.filter(|_| self.plan.refusal.is_some()) {
                     Some(id) => Message::LookUp { attempt, id },
+                    None if away.has_id && self.abort_reason().is_some() => {
+                        let sub_batch = SubBatch::id_only(self.plan.id);
+                        Message::Prepare { attempt, priority, sub_batch }
+                    }
                     None => Message::Prepare { attempt, priority, sub_batch: self.sub_batch(away) },
                 };
                 cx.actions.push(TxnAction::Send { to: away.partition, message, is_resend });

@@ -12,7 +12,7 @@ use crate::coordinator::{Coordinator, Submission};
 use crate::gate::DecideGate;
 use crate::participant::ParticipantRole;
 use crate::resolver::Resolver;
-use crate::{BatchPlan, Message, ReadBudget, TxnContext};
+use crate::{BatchPlan, HeldReads, Message, ReadBudget, TxnContext};
 
 /// What a partition's leader does for the commit protocol during one term. `C` identifies a caller.
 #[derive(Clone, Debug, Hash)]
@@ -64,9 +64,9 @@ impl<C> TxnLeader<C> {
         self.coordinator.bytes()
     }
 
-    /// The size of the values that it has read as a participant, or is about to.
-    pub fn read_bytes(&self, partition: &Partition) -> usize {
-        self.participant.read_bytes(partition)
+    /// What it has read as a participant, or is about to.
+    pub fn held_reads(&self, partition: &Partition) -> HeldReads {
+        self.participant.held_reads(partition)
     }
 
     /// Whether the batch needs a partition whose votes are overdue.

@@ -37,4 +37,4 @@ mod session;
 pub use leader::TxnLeader;
 pub use message::{Message, TxnAction, TxnContext};
 pub use plan::BatchPlan;
-pub use read_budget::ReadBudget;
+pub use read_budget::{HeldReads, ReadBudget};

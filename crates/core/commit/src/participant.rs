@@ -14,8 +14,8 @@ use kore_partition::{
     SubBatch, Unordered, Vote, rare,
 };
 
-use crate::read_budget::UNCOUNTED_BYTES;
-use crate::{Message, ReadBudget, TxnAction, TxnContext};
+use crate::read_budget::{SMALL_BYTES, UNCOUNTED_BYTES};
+use crate::{HeldReads, Message, ReadBudget, TxnAction, TxnContext};
 
 /// Intents are checked this often, and home is asked about each one that is seen twice. Nearly all
 /// are resolved within a few milliseconds, with no Inquire.
@@ -42,6 +42,8 @@ pub(crate) struct ParticipantRole {
     /// What the attempts that have yet to vote are expected to read, and the sum of that.
     expected_reads: Unordered<HashMap<Attempt, ExpectedReads>>,
     expected_bytes: usize,
+    /// The attempts whose reads are not small, oldest batch first. Some may have ended.
+    large_reads: BTreeSet<(Priority, Attempt)>,
     next_inquiry: Instant,
     /// The partition's positions at the last few checks, latest first. They tell an intent's age.
     past_positions: [ApplyPosition; REMOTE_INQUIRY_PERIODS],
@@ -66,6 +68,7 @@ impl ParticipantRole {
             resolving: Unordered::default(),
             expected_reads: Unordered::default(),
             expected_bytes: 0,
+            large_reads: BTreeSet::new(),
             next_inquiry: cx.now,
             past_positions: [cx.partition.position(); REMOTE_INQUIRY_PERIODS],
             rotation: 0,
@@ -91,7 +94,9 @@ impl ParticipantRole {
                 rare!("a doomed Prepare was not logged");
                 return self.on_prepared(attempt, Some(Vote::Conflict), cx);
             }
-            let Some(sub_batch) = self.admit_reads(attempt, sub_batch, reads, cx.partition) else {
+            let Some(sub_batch) =
+                self.admit_reads(attempt, priority, sub_batch, reads, cx.partition)
+            else {
                 self.preparing.remove(&attempt);
                 return cx.send(attempt.coordinator(), Message::NoRoom { attempt });
             };
@@ -108,8 +113,11 @@ impl ParticipantRole {
         }
     }
 
-    pub fn read_bytes(&self, partition: &Partition) -> usize {
-        self.expected_bytes + partition.intents_read_bytes()
+    pub fn held_reads(&self, partition: &Partition) -> HeldReads {
+        let oldest =
+            self.large_reads.iter().find(|(_, it)| is_here(*it, &self.preparing, partition));
+        let bytes = self.expected_bytes + partition.intents_read_bytes();
+        HeldReads { bytes, oldest: oldest.map(|&(priority, _)| priority) }
     }
 
     /// Takes room for what the sub-batch would read now. The values may grow before it is applied,
@@ -117,14 +125,16 @@ impl ParticipantRole {
     fn admit_reads(
         &mut self,
         attempt: Attempt,
+        priority: Priority,
         sub_batch: SubBatch,
         reads: &mut ReadBudget,
         partition: &Partition,
     ) -> Option<SubBatch> {
         let Some(bytes) = partition.bytes_to_read(&sub_batch) else { return Some(sub_batch) };
-        if bytes > UNCOUNTED_BYTES && !reads.take(bytes, self.read_bytes(partition)) {
+        if bytes > UNCOUNTED_BYTES && !reads.take(bytes, priority, self.held_reads(partition)) {
             return None;
         }
+        self.large_reads.extend((bytes > SMALL_BYTES).then_some((priority, attempt)));
         let limited = sub_batch.with_read_limit(bytes + bytes / 4 + 2 * UNCOUNTED_BYTES);
         self.forget_reads(attempt);
         self.expected_reads
@@ -173,8 +183,7 @@ impl ParticipantRole {
         decision: Decision,
         cx: &mut TxnContext<C>,
     ) {
-        let is_here = cx.partition.has_intent(attempt) || self.preparing.contains(&attempt);
-        if (is_here || decision != Decision::Abort)
+        if (is_here(attempt, &self.preparing, cx.partition) || decision != Decision::Abort)
             && self.resolving.try_insert(attempt, from).is_ok()
         {
             cx.propose(PartitionCommand::Resolve { attempt, position, decision });
@@ -199,6 +208,7 @@ impl ParticipantRole {
     }
 
     pub fn tick<C>(&mut self, cx: &mut TxnContext<C>) {
+        self.large_reads.retain(|(_, it)| is_here(*it, &self.preparing, cx.partition));
         if cx.now < self.next_inquiry {
             return;
         }
@@ -231,4 +241,9 @@ impl ParticipantRole {
             }
         }
     }
+}
+
+/// Whether the attempt has an intent on the partition, or is about to.
+fn is_here(attempt: Attempt, preparing: &HashSet<Attempt>, partition: &Partition) -> bool {
+    partition.has_intent(attempt) || preparing.contains(&attempt)
 }

@@ -129,7 +129,7 @@ impl WorkerState {
             wal: WorkerWal::default(),
             rng,
             scan_budget: ScanBudget::default(),
-            read_budget: ReadBudget::new(0, 0),
+            read_budget: ReadBudget::new(0, []),
         }
     }
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kore_model::{
-    AbortReason, Batch, Key, NotAttempted, PartitionId, Request, RequestId, Response, limits,
+    AbortReason, Batch, Expect, Key, NotAttempted, PartitionId, Request, RequestId, Response,
+    limits,
 };
 use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
@@ -55,6 +56,33 @@ fn a_batch_at_the_limit_commits_and_one_far_beyond_it_is_aborted() -> Judgement 
     })
 }
 
+/// The other participants use up the budget in each attempt, before the ID's partition is asked.
+#[test]
+fn a_batch_that_reads_too_much_is_aborted_though_its_ids_partition_has_no_room() -> Judgement {
+    let mut world = cluster(limits::VALUE_BYTES)?;
+    for at in PARTITIONS - 3..PARTITIONS {
+        let (name, routing_key) = ("all".into(), Some(key(&world, at).bytes));
+        let id = RequestId::Chosen { name, routing_key, keep: FOR_EVER };
+        let batch = batch(&world, 1..PARTITIONS).with_id(id.clone());
+        let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
+        assert_eq!(response, Response::Final(Err(AbortReason::ReadsTooLarge)));
+        let stored = world.call(Request::Cancel(id), CALL_TIMEOUT)?;
+        assert_eq!(stored.ignoring_replay(), response);
+    }
+    Ok(())
+}
+
+/// Each participant that has room votes against before it reads.
+#[test]
+fn a_failed_condition_aborts_a_batch_whose_other_participants_have_no_room() -> Judgement {
+    let mut world = cluster(limits::VALUE_BYTES)?;
+    let expect = |batch: Batch, at| batch.expect(key(&world, at), Expect::Absent);
+    let batch = (1..PARTITIONS).fold(batch(&world, 1..PARTITIONS), expect);
+    let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
+    assert!(matches!(response, Response::Final(Err(AbortReason::ConditionFailed { .. }))));
+    Ok(())
+}
+
 /// A cluster with a value of this size on each partition.
 fn cluster(bytes: usize) -> Judgement<World> {
     let shape = Shape { queued_bytes: 2 << 20, ..Shape::plain(NODES as _, PARTITIONS) };
@@ -76,7 +104,11 @@ fn key(world: &World, partition: u32) -> Key {
 }
 
 /// A batch whose home is partition 0, and that reads the value on each of these partitions.
-fn reads(world: &World, partitions: impl IntoIterator<Item = u32>) -> Request {
+fn batch(world: &World, partitions: impl IntoIterator<Item = u32>) -> Batch {
     let batch = partitions.into_iter().map(|it| key(world, it)).fold(Batch::new(), Batch::read);
-    Request::Batch(Batch { home: Some(PartitionId(0)), ..batch })
+    Batch { home: Some(PartitionId(0)), ..batch }
+}
+
+fn reads(world: &World, partitions: impl IntoIterator<Item = u32>) -> Request {
+    Request::Batch(batch(world, partitions))
 }

@@ -115,7 +115,7 @@ impl Cluster {
         while !unread.is_empty() {
             let (from, to, message): (PartitionId, PartitionId, Message);
             ((from, to, message), unread) = postcard::take_from_bytes(unread).expect("we wrote it");
-            let reads = &mut kore_commit::ReadBudget::new(0, 0);
+            let reads = &mut kore_commit::ReadBudget::new(0, []);
             self.act(to, |leader, cx| leader.receive(from, message, reads, cx));
         }
         for (id, entry) in entries {

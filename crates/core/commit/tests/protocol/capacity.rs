@@ -116,6 +116,22 @@ fn a_participant_keeps_a_bounded_amount_of_what_its_intents_have_read() {
     assert!((1..=3).contains(&intents), "{intents} intents hold 4 MB each");
 }
 
+/// Its Prepare is late, and younger batches have taken the room meanwhile. They could do so in each attempt.
+#[test]
+fn the_oldest_batch_gets_room_for_its_reads() {
+    let (mut cluster, away) = (Cluster::new(), PartitionId(1));
+    let reads = large_reads(&mut cluster, away);
+    let plan = BatchPlan::new(&CATALOG, &reads).unwrap();
+    cluster.submit(LeaderId::Leader(HOME), 1, plan, Duration::from_secs(5));
+    let Some(ClusterOutput::Sent(prepare)) = cluster.outputs.pop() else {
+        panic!("it sent no Prepare")
+    };
+    strand(&mut cluster, &reads, away);
+    cluster.deliver(LeaderId::Leader(away), prepare);
+    assert!(cluster.commit(away).is_some(), "its Prepare was not logged");
+    assert_eq!(strand(&mut cluster, &reads, away), 0, "younger batches got the reserve");
+}
+
 /// Stores 4 KB on the partition, and returns a batch that reads it a thousand times.
 fn large_reads(cluster: &mut Cluster, away: PartitionId) -> Batch {
     submit(cluster, away, 0, &format!("put large@{} {}", away.0, "x".repeat(4000)));

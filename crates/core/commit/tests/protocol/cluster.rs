@@ -89,7 +89,7 @@ impl Cluster {
     }
 
     pub fn deliver(&mut self, leader_id: LeaderId, envelope: Envelope) {
-        let reads = &mut kore_commit::ReadBudget::new(0, 0);
+        let reads = &mut kore_commit::ReadBudget::new(0, []);
         self.act(leader_id, |leader, cx| {
             leader.receive(envelope.from, envelope.message, reads, cx)
         });

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kore_commit::{BatchPlan, Message, ReadBudget, TxnAction, TxnContext, TxnLeader};
+use kore_commit::{BatchPlan, HeldReads, Message, ReadBudget, TxnAction, TxnContext, TxnLeader};
 use kore_control::{ClusterMap, ClusterVersion, GroupId};
 use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Response, Term};
 use kore_partition::{
@@ -146,8 +146,8 @@ impl LeaderState {
         self.txn_leader.bytes_in_flight()
     }
 
-    pub fn read_bytes(&self, partition: &Partition) -> usize {
-        self.txn_leader.read_bytes(partition)
+    pub fn held_reads(&self, partition: &Partition) -> HeldReads {
+        self.txn_leader.held_reads(partition)
     }
 
     pub fn would_be_stuck(&self, plan: &BatchPlan) -> bool {

@@ -492,8 +492,8 @@ impl Shard {
     /// have read, so each has only its share.
     fn count_reads(&self, cx: &mut Context) {
         let limit = cx.state.config.queued_bytes / cx.state.map.ring.len().max(1);
-        let used = self.replicas.iter().map(PartitionReplica::read_bytes).sum();
-        cx.state.read_budget = ReadBudget::new(limit, used);
+        let held = self.replicas.iter().filter_map(PartitionReplica::held_reads);
+        cx.state.read_budget = ReadBudget::new(limit, held);
     }
 
     /// Divides the log cache among the replicas, starts the checkpoints and snapshot transfers that

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kore_commit::BatchPlan;
+use kore_commit::{BatchPlan, HeldReads};
 use kore_control::ClusterVersion;
 use kore_model::{Instant, LogIndex, NodeId, NotAttempted, PartitionId};
 use kore_partition::{ApplyOutput, Partition, TimeBounds};
@@ -135,9 +135,9 @@ impl PartitionReplica {
         self.leader_state.as_ref().map(|leader_state| leader_state.bytes_in_flight())
     }
 
-    /// The size of the values that this replica has read as the leader of a participant.
-    pub fn read_bytes(&self) -> usize {
-        self.leader_state.as_ref().map_or(0, |it| it.read_bytes(&self.applier.partition))
+    /// What this replica has read as a participant, if it leads.
+    pub fn held_reads(&self) -> Option<HeldReads> {
+        self.leader_state.as_ref().map(|it| it.held_reads(&self.applier.partition))
     }
 
     /// Whether we lead, and the batch needs a partition whose votes are overdue.
