@@ -66,7 +66,8 @@ pub(crate) struct BucketKey(Timestamp);
 #[derive(Clone, Debug, Default)]
 struct TimeBucket {
     /// The bucket is also kept until this time. It is later than the bucket's key if a batch ran
-    /// late, because that batch too is remembered for a whole window.
+    /// late, because that batch too is remembered for a whole window. No chosen ID in the bucket was
+    /// stored after it.
     until: Timestamp,
     outcomes: Vec<StoredOutcome>,
     index: HashTable<u32>,
@@ -227,7 +228,7 @@ impl RequestIds {
     pub fn move_chosen(&mut self, millis: i64) {
         // A key must stay a multiple of the bucket's length, so it is rounded up.
         let moved = |key: BucketKey| BucketKey::after(key.0.moved(millis).moved(-1));
-        self.rewrite_chosen(Timestamp(0), |key, _, _| (moved(key), Timestamp(0)));
+        self.rewrite_chosen(Timestamp(0), |key, until, _| (moved(key), until.moved(millis)));
     }
 
     /// Carries out an operator's order. An ID is still kept for as long as the call that stored it

@@ -134,6 +134,28 @@ fn an_operator_gives_up_only_the_long_lived_ids_and_none_whose_call_may_go_on() 
     Ok(())
 }
 
+/// A leap of cluster time stores every chosen ID anew.
+#[test]
+fn an_id_whose_call_may_go_on_is_not_given_up_after_a_leap_of_time() -> Judgement {
+    for clock_errors_ms in [&[-3_600_000][..], &[-3_600_000, 0]] {
+        let (mut world, pay) = (cluster()?, Batch::new().add(key(), Add::unbounded(1)));
+        run(&mut world, "pay", FOR_EVER, pay.clone())?;
+        for &error_ms in clock_errors_ms {
+            world.cluster.hosts().for_each(|host| world.cluster.set_clock(host, error_ms));
+            world.run_for(SECOND)?;
+            world.cluster.accept_clocks(HostId(0));
+            world.run_for(2 * SECOND)?;
+        }
+        forget(&mut world, Forget::Ids, Duration::ZERO)?;
+        for (wait, balance) in [(10 * SECOND, "1"), (limits::COPY_DELAY + limits::TIMEOUT, "2")] {
+            world.run_for(wait)?;
+            run(&mut world, "pay", FOR_EVER, pay.clone())?;
+            assert_eq!(counter(&mut world)?, balance, "with clocks {clock_errors_ms:?}");
+        }
+    }
+    Ok(())
+}
+
 fn run(world: &mut World, name: &'static str, keep: Duration, batch: Batch) -> Judgement<Response> {
     world.call(Request::Batch(batch.with_id(RequestId::chosen(name.into(), keep))), CALL_TIMEOUT)
 }
