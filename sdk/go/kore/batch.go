@@ -240,7 +240,7 @@ type Receipt struct {
 	// Replayed is set if an earlier copy with this ID had committed already, so that this one changed
 	// nothing. That copy may have been sent by this same call.
 	Replayed bool
-	// Reads has nil for a key that is absent.
+	// Reads has nil for a key that is absent. It is empty in a replay, if an operator has freed the values.
 	Reads  []*Row
 	Writes []WriteResult
 	Events []EventOffset

@@ -96,10 +96,15 @@ func (c *Client) commitAs(ctx context.Context, batch *Batch, id RequestID) (*Rec
 		return nil, err
 	}
 	receipt, err := r.outcome(batch, id)
-	if err == nil && (len(receipt.Reads) != len(batch.reads) || len(receipt.Writes) != len(batch.writes) || len(receipt.Events) != len(batch.events)) {
+	if err != nil {
+		return nil, err
+	}
+	// An operator may have freed the values in a stored outcome.
+	areReadsValid := len(receipt.Reads) == len(batch.reads) || (receipt.Replayed && len(receipt.Reads) == 0)
+	if !areReadsValid || len(receipt.Writes) != len(batch.writes) || len(receipt.Events) != len(batch.events) {
 		return nil, unexpectedResponse(id)
 	}
-	return receipt, err
+	return receipt, nil
 }
 
 func (r result) outcome(batch *Batch, id RequestID) (*Receipt, error) {

@@ -138,10 +138,11 @@ func (NotAttempted_NearLimit_Resource) EnumDescriptor() ([]byte, []int) {
 // Committed: the batch was applied exactly once, and is on the disks of a majority of replicas.
 // There is one result for each read, write and event, in the batch's order.
 type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reads         []*ReadResult          `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
-	Writes        []*WriteResult         `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
-	Events        []*EventOffset         `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty in a replay, if an operator has freed the values with `kore cluster forget`.
+	Reads         []*ReadResult  `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
+	Writes        []*WriteResult `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	Events        []*EventOffset `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -38,6 +38,7 @@ impl From<FinalOutcome> for Outcome {
 /// The results of a committed batch: one for each read, write and event, in the batch's order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Receipt {
+    /// Empty in a replay, if an operator has freed the values.
     pub reads: Vec<Option<Row>>,
     pub writes: Vec<WriteResult>,
     pub events: Vec<EventOffset>,

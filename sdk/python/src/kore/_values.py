@@ -109,6 +109,7 @@ class Receipt:
     """The results of a batch that committed, in the batch's order."""
 
     reads: list[Row | None]
+    """Empty in a replay, if an operator has freed the values."""
     writes: list[WriteResult]
     events: list[EventOffset]
     id: RequestId | None = None

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use kore_client::{Client, Fetch, Start, StreamChange, Token};
-use kore_model::{Batch, Compaction, Event, Retention, StreamPartition};
+use kore_model::forgetting::{Forget, ForgetOrder};
+use kore_model::{Batch, Compaction, Event, Retention, StreamPartition, limits};
 use kore_sdk_tests::messages::{Done, Found, Op, Polled, Receipt, Record, Scanned, ScannedRow};
 use serde_json::{Value, json};
 
@@ -39,6 +40,7 @@ pub async fn run(
     report("a mistake is not attempted, and says why", cases.mistakes().await)?;
     report("an aborted batch is an error, and says why", cases.aborts().await)?;
     report("a request ID applies once", cases.request_ids().await)?;
+    report("a retry learns its outcome, though its reads are freed", cases.freed_reads().await)?;
     report("a consumer goes back after an abort", cases.rewinds().await)?;
     report("a cancelled commit skips no event", cases.abandoned_commit().await)?;
     report("a poll takes the whole backlog", cases.backlog().await)?;
@@ -200,6 +202,26 @@ impl Cases<'_> {
         for request in [commit(old.clone()), ask("inspect"), ask("cancel")] {
             self.fails(request, json!({"kind": "unknown", "reason": "too_old"})).await?;
         }
+        Ok(())
+    }
+
+    /// No other case keeps an ID for so long.
+    async fn freed_reads(&self) -> Result<()> {
+        self.commit(json!({"writes": [self.put("price", &"9".repeat(100))]})).await?;
+        let (name, keep) = (format!("{}.freed", self.name), limits::LIFETIME);
+        let id = json!({"chosen": name, "keep_ms": keep.as_millis() as u64});
+        let batch =
+            json!({"id": id, "reads": [self.key("price")], "writes": [self.put("paid", "x")]});
+        let first = self.commit(batch.clone()).await?;
+        let order = ForgetOrder { what: Forget::Values, kept_longer_than: keep / 2 };
+        for batch in order.batches(&self.admin.map().catalog) {
+            self.admin.commit(batch).await?;
+        }
+        let retry = self.commit(batch).await?;
+        ensure!(
+            retry.reads.is_empty() && retry.writes == first.writes,
+            "{first:?}, then {retry:?}"
+        );
         Ok(())
     }
 

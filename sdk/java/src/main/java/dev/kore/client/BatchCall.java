@@ -125,7 +125,9 @@ final class BatchCall extends Call<Receipt> {
   @Override
   Receipt decode(CallResponse response) {
     Receipt receipt = outcome(response, batch, id);
-    if (receipt.reads().size() != batch.getReadsCount()
+    // An operator may have freed the values in a stored outcome.
+    boolean areReadsFreed = receipt.replayed() && receipt.reads().isEmpty();
+    if ((receipt.reads().size() != batch.getReadsCount() && !areReadsFreed)
         || receipt.writes().size() != batch.getWritesCount()
         || receipt.events().size() != batch.getEventsCount()) {
       throw unexpected();

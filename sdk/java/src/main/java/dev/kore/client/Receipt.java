@@ -9,7 +9,7 @@ import java.util.function.Function;
 
 /**
  * The result of a batch that committed. It has one entry for each read, write and event, in the
- * batch's order.
+ * batch's order. A replay has no reads at all if an operator has freed them.
  *
  * @param id the batch's request ID; a batch that only reads needs none
  * @param replayed whether an earlier copy with this ID had committed already, so that this one
