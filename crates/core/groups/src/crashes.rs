@@ -14,6 +14,9 @@ use crate::streams::TrackedStreams;
 
 /// How many ranges a group keeps, besides two for each partition.
 const SPARE_RANGES: usize = 256;
+/// What a call takes besides its ranges: its member's ID, and the first node of its map.
+const CALL_BYTES: usize = 384;
+const RANGE_BYTES: usize = 64;
 
 /// One call of a member's handler.
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,6 +55,11 @@ impl CrashedCalls {
         self.0.iter().map(|call| call.events.len()).sum()
     }
 
+    /// About the memory that they take.
+    pub fn bytes(&self) -> usize {
+        self.0.len() * CALL_BYTES + self.ranges() * RANGE_BYTES
+    }
+
     pub fn any_in(&self, streams: &TrackedStreams) -> bool {
         self.0.iter().any(|call| streams.has(call.stream))
     }
@@ -84,5 +92,22 @@ impl CrashedCalls {
         if let Some(call) = call.or_else(|| Some(self.0.remove(removed?))) {
             self.0.retain(|it| !it.has_same_event(&call));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::{Offset, StreamPartition};
+
+    use super::*;
+
+    /// A member can leave in the middle of a call, and join again, as often as it likes.
+    #[test]
+    fn a_call_of_one_event_counts_for_all_that_it_takes() {
+        let (member, range) = ("m".repeat(64), (StreamPartition(0), (Offset(0), Offset(0))));
+        let call = Call::new(member.as_str().into(), StreamId(1), [range].into());
+        // A node of a `BTreeMap` has room for 11 entries.
+        let taken = size_of_val(&call) + member.len() + 11 * (4 + 8 + 8);
+        assert!(CrashedCalls(vec![call]).bytes() >= taken);
     }
 }

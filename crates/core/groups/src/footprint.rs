@@ -15,9 +15,7 @@ const SMALL_GROUP_BYTES: usize = 64 << 10;
 
 pub fn of_group(group: &Group) -> usize {
     let members = match &group.members {
-        Members::Native(native) => {
-            native.len() * MEMBER_BYTES + native.crashed_calls.ranges() * OWNER_BYTES
-        }
+        Members::Native(native) => native.len() * MEMBER_BYTES + native.crashed_calls.bytes(),
         Members::Classic(classic) => classic.bytes(),
     };
     MEMBER_BYTES + members + group.owners().count() * OWNER_BYTES
