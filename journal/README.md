@@ -308,6 +308,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-272-new-partition-called-unknown](bug-272-new-partition-called-unknown.md) | A node that was behind called a new partition unknown, over HTTP and in a reset. | Look partitions up as names are. | Fixed. |
 | [bug-250-freed-memory-kept](bug-250-freed-memory-kept.md) | An idle node stayed near its memory limit after the memory had been freed. | Near the limit, the gauge has the allocator return free memory. | Fixed. |
 | [bug-251-empty-protocols](bug-251-empty-protocols.md) | A Kafka member with many empty protocols took eight times what it counted for. | Each protocol counts for its own size. | Fixed. |
+| [bug-252-abort-without-room](bug-252-abort-without-room.md) | A batch that had to abort was refused as contended, if some participants had no room for its reads. | Any vote against ends it, and the ID is prepared alone. | Fixed. |
+| [bug-253-readers-starve](bug-253-readers-starve.md) | Younger batches could take the room for reads from an older one, in every attempt. | The oldest has a reserve. | Fixed. |
+| [bug-254-forgetting-after-a-leap](bug-254-forgetting-after-a-leap.md) | After a leap of time, `forget ids` gave up IDs whose calls could still be resending. | The leap moves the time at which they were stored. | Fixed. |
+| [bug-255-freed-reads-in-libraries](bug-255-freed-reads-in-libraries.md) | After `forget values`, Go and Java reported a committed batch's outcome as unknown. | They accept a replay with no reads. | Fixed. |
+| [bug-256-crashed-calls-undercounted](bug-256-crashed-calls-undercounted.md) | The calls that a group remembers as crashed took six times what they counted for. | Each counts for its own size. | Fixed. |
 | [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gave out table numbers again. | A control group of old copies skips numbers. | Fixed. |
 | [bug-210-diverged-replica-drops-shared-events](bug-210-diverged-replica-drops-shared-events.md) | A replica that had diverged destroyed the last copy of old events. | It keeps the events from before the gap. | Fixed. |
 | [bug-211-lost-history-recovered-later](bug-211-lost-history-recovered-later.md) | A lost history that is recovered later can have rows under a new table's number. | None yet. | Open. |

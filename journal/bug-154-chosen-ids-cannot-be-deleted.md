@@ -23,6 +23,8 @@ It needs `admin:cluster` and cluster version 3, and is audited.
 `root_frees_a_node_that_outcomes_have_filled` on a real node, and the two tests that begin with `an_operator` in the simulator's `chosen_ids.rs`. They replace a test that expected a
 table's drop to free the values.
 
+**Review.** It found [bug 254](bug-254-forgetting-after-a-leap.md) and [bug 255](bug-255-freed-reads-in-libraries.md).
+
 ## The cost
 
 A shard does nothing else while one of its partitions rewrites those IDs, and the next checkpoint writes them again.

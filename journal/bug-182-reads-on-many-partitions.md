@@ -30,6 +30,8 @@ The simulator's `large_reads.rs` has them. `participants_share_a_budget` replace
 On three real nodes with a limit of 512 MiB, two shards and 128 partitions, batches that each read 4 MB away from home took the nodes past 1,000 MiB. They now peak at about 350 MiB, also
 if the values grow meanwhile. A node with many shards and little memory can take more, as each shard's budget is at least 4 MiB.
 
+**Review.** Some batches still never got their abort, which is [bug 252](bug-252-abort-without-room.md). Others could starve, which is [bug 253](bug-253-readers-starve.md).
+
 ## The cost
 
 Intents whose home is down keep their room. If they fill a shard's budget, batches that read over 4 KiB on a participant of that shard are refused as contended until that home is back.
