@@ -9,10 +9,6 @@ import (
 	"example.com/kore/sdk/go/korepb"
 )
 
-// exclusiveCall is held for a call with an event that has crashed a handler by itself. Otherwise the
-// slow event of one processor would be blamed for each crash of another in the same process.
-var exclusiveCall = make(chan struct{}, 1)
-
 // crashError is the failure of events that the handler was not given, because of earlier crashes.
 type crashError struct{ count int }
 
@@ -24,38 +20,52 @@ func (e crashError) Error() string { return fmt.Sprintf("the handler crashed %d 
 // member announces calls only until it has committed events in each of their partitions.
 func (p *processor) handle(ctx context.Context, records []Record) (batch *Batch, isSuspect bool, err error) {
 	owned := &p.consumer.owned
-	// The handler gets a copy, so that it cannot reorder the events whose offsets are committed.
-	if !slices.ContainsFunc(records, func(r Record) bool { return !owned.partitions[r.Partition].isPastCrashes }) {
-		batch, err = p.handler(ctx, slices.Clone(records))
-		return batch, false, err
+	var crashes *korepb.Crashes
+	if slices.ContainsFunc(records, func(r Record) bool { return !owned.partitions[r.Partition].isPastCrashes }) {
+		p.caller = p.consumer.member
+		if crashes, err = p.announce(ctx, records, false); err != nil {
+			p.endCall(ctx)
+			return nil, true, err
+		}
 	}
-	crashes, err := p.announce(ctx, records, false)
 	count := int(crashes.GetCount())
 	// One unrelated kill must not make a dead letter, and a coordinator keeps only so many.
 	if count >= min(max(p.policy.Attempts, 3), 100) || crashes.GetIsSuspect() && len(records) > 1 {
+		p.caller = ""
 		return nil, true, crashError{count}
 	}
-	if count > 0 {
-		select {
-		case exclusiveCall <- struct{}{}:
-			defer func() { <-exclusiveCall }()
-		case <-ctx.Done():
-			return nil, true, ctx.Err()
+	cancelled := turns.run(ctx, count > 0, func() {
+		if count > 0 {
+			_, err = p.announce(ctx, records, true)
 		}
-		_, err = p.announce(ctx, records, true)
+		if err == nil {
+			// The handler gets a copy, so that it cannot reorder the events whose offsets are committed.
+			batch, err = p.handler(ctx, slices.Clone(records))
+		}
+		// A panic must skip this.
+		p.endCall(ctx)
+	})
+	if cancelled != nil {
+		p.endCall(ctx)
+		return nil, true, cancelled
 	}
-	if err == nil {
-		batch, err = p.handler(ctx, slices.Clone(records))
-	}
-	// A panic must skip this. If it fails, the next announcement replaces the call.
-	p.announce(context.WithoutCancel(ctx), nil, false)
 	return batch, crashes.GetIsSuspect(), err
+}
+
+// endCall says that the last call has not crashed, unless the coordinator has heard so.
+func (p *processor) endCall(ctx context.Context) {
+	if p.caller == "" {
+		return
+	}
+	if _, err := p.announce(context.WithoutCancel(ctx), nil, false); err == nil {
+		p.caller = ""
+	}
 }
 
 // announce says that the handler is about to get these events or, with none, that it has returned.
 func (p *processor) announce(ctx context.Context, records []Record, isExclusive bool) (*korepb.Crashes, error) {
 	c := p.consumer
-	call := &korepb.HandlerCall{Member: c.member, Stream: c.config.Stream, IsExclusive: isExclusive}
+	call := &korepb.HandlerCall{Member: p.caller, Stream: c.config.Stream, IsExclusive: isExclusive}
 	ranges := map[uint32]*korepb.HandlerCall_Range{}
 	for _, r := range records {
 		if ranges[r.Partition] == nil {

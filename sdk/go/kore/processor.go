@@ -49,6 +49,8 @@ type processor struct {
 	handler  Handler
 	// failed has the last event that failed in each partition.
 	failed map[uint32]*failedEvent
+	// caller is the member ID under which a call was announced, until the coordinator has heard of its end.
+	caller string
 }
 
 type failedEvent struct {
@@ -84,9 +86,11 @@ func (c *Client) Process(ctx context.Context, config GroupConfig, policy RetryPo
 		// If this fails, the session times out instead.
 		defer consumer.Leave(context.WithoutCancel(ctx))
 	}
-	p := &processor{consumer, policy, handler, map[uint32]*failedEvent{}}
+	p := &processor{consumer: consumer, policy: policy, handler: handler, failed: map[uint32]*failedEvent{}}
 	for interruptions := 0; ; {
 		records, err := p.poll(ctx)
+		// The last call may have ended in an outage.
+		p.endCall(ctx)
 		if err == nil {
 			err = p.process(ctx, records)
 		}

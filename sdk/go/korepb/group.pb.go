@@ -284,8 +284,8 @@ type HandlerCall struct {
 	Stream string                 `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
 	// The events of the call, with one range for each partition. If empty, the handler has returned.
 	Events []*HandlerCall_Range `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
-	// No other handler of this process is being called with an event whose `Crashes.count` is above 0.
-	// Without this, a call with such an event is answered but not recorded.
+	// No other handler of this process will run during the call. Without this, a call with an event
+	// whose `Crashes.count` is above 0 is answered but not recorded.
 	IsExclusive   bool `protobuf:"varint,4,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -4,6 +4,7 @@ import json
 import os
 import sys
 import threading
+from asyncio import CancelledError
 from contextlib import suppress
 from typing import Any
 
@@ -87,21 +88,31 @@ class Driver:
     async def process(self, it: Json) -> None:
         async def handler(records: list[kore.Record]) -> kore.Batch:
             batch = kore.Batch()
+            if it["stops"]:
+                await self.mode.interrupt()
             if it["has_outage"]:
                 await result(self.client.commit(batch.add(kore.Key(it["table"], "outage"), 1)))
                 raise kore.TemporaryFailure
             for record in records:
                 if record.value == b"crash":
                     sys.exit(1)
+                if record.value == b"slow":
+                    with suppress(kore.KoreError):
+                        await result(self.client.commit(kore.Batch().add(kore.Key(it["table"], "calls"), 1)))
+                    await self.mode.sleep(2)
                 batch.add(kore.Key(it["table"], record.value or b""), 1)
             return batch
 
-        config = kore.GroupConfig(it["group"], it["stream"], instance="only")
+        session_timeout = it["session_timeout_ms"] / 1000
+        config = kore.GroupConfig(it["group"], it["stream"], instance="only", session_timeout=session_timeout)
         policy = kore.RetryPolicy(it["dead_letters"], attempts=it["attempts"])
         try:
             await result(self.client.process(config, policy, lambda records: self.mode.adapt(handler(records))))
+        except (CancelledError, KeyboardInterrupt):
+            pass
         except SystemExit:
-            os._exit(1)
+            if not it["survives"]:
+                os._exit(1)
 
 
 def main() -> None:

@@ -39,6 +39,13 @@ class Tasks:
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
 
+    async def interrupt(self) -> None:
+        """Stops the caller, as an application's shutdown would."""
+        task = asyncio.current_task()
+        assert task is not None
+        task.cancel()
+        await asyncio.Future()
+
 
 class Threads:
     client: Any = kore.Client
@@ -65,6 +72,9 @@ class Threads:
 
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)  # noqa: ASYNC251
+
+    async def interrupt(self) -> None:
+        raise KeyboardInterrupt
 
 
 Mode = Tasks | Threads

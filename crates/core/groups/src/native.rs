@@ -143,6 +143,10 @@ impl NativeMembers {
             if !member.releasing.is_empty() {
                 member.releasing_for += TICK;
             }
+            // It is about to be removed for being slow, which is no crash.
+            if member.releasing_for > member.release_timeout {
+                member.call = None;
+            }
             if member.silence >= GroupHeartbeat::max_wait(member.session_timeout) {
                 member.answer(cx);
             }

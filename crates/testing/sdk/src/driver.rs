@@ -95,7 +95,12 @@ impl Driver {
     }
 
     pub async fn ask<T: DeserializeOwned>(&self, op: Op) -> Result<Reply<T>> {
-        let extra = if let Op::Orders(job) = &op { job.duration_ms } else { 0 };
+        let extra = match &op {
+            Op::Orders(job) => job.duration_ms,
+            // It responds only if it fails, and a case may keep it through several outages.
+            Op::Process(_) => 300_000,
+            _ => 0,
+        };
         let tag = self.last_tag.fetch_add(1, Ordering::Relaxed) + 1;
         let line = serde_json::to_string(&Request { tag, op })? + "\n";
         let exchange = async {

@@ -261,7 +261,10 @@ pub struct ProcessorJob {
     pub table: String,
     pub dead_letters: String,
     pub attempts: u32,
+    pub session_timeout_ms: u64,
     pub has_outage: bool,
+    pub survives: bool,
+    pub stops: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -154,6 +154,7 @@ impl From<Error> for Failure {
             }
             Error::NotAttempted(reason) => (FailureKind::NotAttempted, case(reason)),
             Error::Unknown(reason) => (FailureKind::Unknown, case(reason)),
+            Error::Group(reason) => (FailureKind::NotAttempted, case(reason)),
             other => (FailureKind::Other, case(other)),
         };
         let mut failure =

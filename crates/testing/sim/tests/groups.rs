@@ -469,6 +469,31 @@ fn a_call_that_returns_or_is_not_made_is_no_crash() -> Judgement {
     Ok(())
 }
 
+/// The member goes on sending heartbeats, so its process has not crashed.
+#[test]
+fn a_member_that_is_too_slow_to_release_its_partitions_has_not_crashed() -> Judgement {
+    let mut story = Story::new()?;
+    let beat = |story: &mut Story, member, known| {
+        let GroupRequest::Heartbeat(mut beat) = heartbeat_as(member, None, known) else { panic!() };
+        beat.subscription.partitions = vec![FIRST, StreamPartition(1)];
+        story.ask(GroupRequest::Heartbeat(beat))
+    };
+    beat(&mut story, "slow", Generation(0))?.unwrap();
+    story.call("slow", &[5], false)?;
+    let Ok(GroupResponse::Assigned(mut known)) = beat(&mut story, "next", Generation(0))? else {
+        panic!("it was not admitted")
+    };
+    while !known.partitions.contains_key(&FIRST) {
+        _ = beat(&mut story, "slow", known.generation)?;
+        let Ok(GroupResponse::Assigned(next)) = beat(&mut story, "next", known.generation)? else {
+            panic!("it was removed")
+        };
+        known = next;
+    }
+    assert_eq!(story.call("next", &[5], false)?, Crashes::default());
+    Ok(())
+}
+
 #[test]
 fn crashes_outlast_their_coordinator_and_an_idle_group_but_not_a_reset() -> Judgement {
     let mut story = Story::new()?;

@@ -9,6 +9,7 @@ import (
 	"log"
 	"os"
 	"sync"
+	"time"
 
 	"example.com/kore/sdk/go/internal/contract"
 	"example.com/kore/sdk/go/kore"
@@ -32,6 +33,8 @@ type request struct {
 	DeadLetters      string `json:"dead_letters"`
 	Attempts         int
 	HasOutage        bool `json:"has_outage"`
+	Survives         bool
+	Stops            bool
 	Workers          int
 	Groups           int
 	DurationMs       int64 `json:"duration_ms"`
@@ -141,7 +144,7 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 		open.(*kore.Consumer).Commit(ctx, r.Batch.Build())
 		return object{}, nil
 	case "process":
-		return nil, d.process(ctx, r)
+		return object{}, d.process(ctx, r)
 	case "commit_offsets":
 		return object{}, open.(*kore.Consumer).CommitOffsets(ctx)
 	case "close":
@@ -158,13 +161,19 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 
 func (d *driver) process(ctx context.Context, r request) error {
 	defer func() {
-		if recover() != nil {
+		if recover() != nil && !r.Survives {
 			os.Exit(1)
 		}
 	}()
-	config := kore.GroupConfig{Group: r.Group, Stream: r.Stream, Instance: "only"}
+	config := kore.GroupConfig{Group: r.Group, Stream: r.Stream, Instance: "only", SessionTimeout: contract.Millis(r.SessionTimeoutMs)}
 	policy := kore.RetryPolicy{DeadLetters: r.DeadLetters, Attempts: r.Attempts}
-	return d.client.Process(ctx, config, policy, func(ctx context.Context, records []kore.Record) (*kore.Batch, error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	err := d.client.Process(ctx, config, policy, func(ctx context.Context, records []kore.Record) (*kore.Batch, error) {
+		if r.Stops {
+			stop()
+			return nil, ctx.Err()
+		}
 		batch := kore.NewBatch()
 		if r.HasOutage {
 			_, err := d.client.Commit(ctx, batch.Add(kore.Key{Table: r.Table, Name: "outage"}, 1))
@@ -174,8 +183,16 @@ func (d *driver) process(ctx context.Context, r request) error {
 			if string(record.Value) == "crash" {
 				panic("a crash")
 			}
+			if string(record.Value) == "slow" {
+				d.client.Commit(ctx, kore.NewBatch().Add(kore.Key{Table: r.Table, Name: "calls"}, 1))
+				time.Sleep(2 * time.Second)
+			}
 			batch.Add(kore.Key{Table: r.Table, Name: string(record.Value)}, 1)
 		}
 		return batch, nil
 	})
+	if err == context.Canceled {
+		return nil
+	}
+	return err
 }

@@ -13,7 +13,7 @@ from typing import NoReturn, TypeAlias
 from ._batch import Batch
 from ._config import GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
-from ._crashes import Crashed, announced
+from ._crashes import Announcer, Crashed
 from ._errors import KoreError, NotAttemptedError, Reason, is_outage
 from ._session import log
 from ._values import Record, to_seconds
@@ -48,6 +48,7 @@ class Processor:
     def __init__(self, consumer: AsyncConsumer, policy: RetryPolicy, handler: AsyncHandler) -> None:
         self._consumer, self._policy, self._handler = consumer, policy, handler
         self._config = consumer._config
+        self._announcer = Announcer(consumer, policy)
         # The last event that failed in each partition.
         self._failures: dict[int, _Failure] = {}
 
@@ -55,7 +56,10 @@ class Processor:
         interruptions = 0
         while True:
             try:
-                await self._process(await self._poll())
+                records = await self._poll()
+                # The last call may have ended in an outage.
+                await self._announcer.end()
+                await self._process(records)
                 if self._consumer._owned.uncommitted:
                     # Compaction has removed the events of the offsets that remain.
                     await self._consumer.commit()
@@ -106,7 +110,7 @@ class Processor:
                     held.add(run[0].partition)
 
     async def _attempt(self, records: list[Record]) -> None:
-        async with announced(self._consumer, self._policy, records) as is_suspect:
+        async with self._announcer.call(records) as is_suspect:
             # The handler gets a copy, so that it cannot reorder the events whose offsets are committed.
             result = self._handler(list(records))
             batch = await result if inspect.isawaitable(result) else result

@@ -96,8 +96,8 @@ pub struct HandlerCall {
     pub stream: Name,
     /// If empty, the handler has returned.
     pub events: OffsetRanges,
-    /// No other handler of the process is being called with an event that has crashed one by itself.
-    /// Without this, a call with such an event is answered but not recorded.
+    /// No other handler of the process will run during the call. Without this, a call with an event
+    /// that has crashed one by itself is answered but not recorded.
     pub is_exclusive: bool,
 }
 

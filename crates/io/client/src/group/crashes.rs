@@ -5,21 +5,17 @@
 //! member announces calls only until it has committed events in each of their partitions.
 
 use kore_model::group::{Crashes, GroupError, GroupResponse, HandlerCall, OffsetRanges};
-use kore_model::{Invalid, NotAttempted};
+use kore_model::{Invalid, Name, NotAttempted};
 use kore_wire::NativeGroupRequest;
-use tokio::sync::{Mutex, MutexGuard};
 
+use super::turns::Turn;
 use super::{Consumer, EventError, RetryPolicy};
 use crate::{ConsumerRecord, Error};
-
-/// Held for a call with an event that has crashed a handler by itself. Otherwise the slow event of
-/// one processor would be blamed for each crash of another in the same process.
-static EXCLUSIVE: Mutex<()> = Mutex::const_new(());
 
 /// What may be done with some events.
 pub(super) enum Verdict {
     /// Call the handler, and then [`Announcer::end`].
-    Call { is_suspect: bool, exclusive: Option<MutexGuard<'static, ()>> },
+    Call { is_suspect: bool, turn: Turn },
     /// They were in a call that crashed, so the handler must get fewer.
     Split,
     /// The event has crashed the handler this many times.
@@ -29,7 +25,8 @@ pub(super) enum Verdict {
 /// Announces the calls of one processor's handler.
 #[derive(Default)]
 pub(super) struct Announcer {
-    is_calling: bool,
+    /// The member ID under which a call was announced, until the coordinator has heard of its end.
+    caller: Option<Name>,
 }
 
 impl Announcer {
@@ -40,43 +37,46 @@ impl Announcer {
         events: &[ConsumerRecord],
     ) -> Result<Verdict, EventError> {
         if events.iter().all(|it| consumer.owned.is_past_crashes(it.partition)) {
-            return Ok(Verdict::Call { is_suspect: false, exclusive: None });
+            return Ok(Verdict::Call { is_suspect: false, turn: Turn::shared().await });
         }
         let mut ranges = OffsetRanges::new();
         for ConsumerRecord { partition, record } in events {
             ranges.entry(*partition).or_insert((record.offset, record.offset)).1 = record.offset;
         }
-        self.is_calling = true;
-        let Crashes { is_suspect, count } = announce(consumer, ranges.clone(), false).await?;
+        let member = self.caller.insert(consumer.member.clone());
+        let Crashes { is_suspect, count } =
+            announce(consumer, member, ranges.clone(), false).await?;
         // One unrelated kill must not make a dead letter, and a coordinator keeps only so many.
         if count >= policy.attempts.clamp(3, 100) {
             return Ok(Verdict::Dead(count));
         } else if is_suspect && events.len() > 1 {
             return Ok(Verdict::Split);
         }
-        let mut exclusive = None;
-        if count > 0 {
-            exclusive = Some(EXCLUSIVE.lock().await);
-            announce(consumer, ranges, true).await?;
+        if count == 0 {
+            return Ok(Verdict::Call { is_suspect, turn: Turn::shared().await });
         }
-        Ok(Verdict::Call { is_suspect, exclusive })
+        let turn = Turn::exclusive().await;
+        announce(consumer, member, ranges, true).await?;
+        Ok(Verdict::Call { is_suspect, turn })
     }
 
-    /// Says that the last call has not crashed. If that fails, the next announcement replaces it.
+    /// Says that the last call has not crashed, unless the coordinator has heard so.
     pub async fn end(&mut self, consumer: &mut Consumer) {
-        if self.is_calling {
-            _ = announce(consumer, OffsetRanges::new(), false).await;
-            self.is_calling = false;
+        if let Some(member) = &self.caller
+            && announce(consumer, member, OffsetRanges::new(), false).await.is_ok()
+        {
+            self.caller = None;
         }
     }
 }
 
 async fn announce(
     consumer: &mut Consumer,
+    member: &Name,
     events: OffsetRanges,
     is_exclusive: bool,
 ) -> Result<Crashes, EventError> {
-    let (config, member) = (&consumer.config, consumer.member.clone());
+    let (config, member) = (&consumer.config, member.clone());
     let stream = config.subscription.stream.clone();
     let call =
         NativeGroupRequest::HandlerCall(HandlerCall { member, stream, events, is_exclusive });

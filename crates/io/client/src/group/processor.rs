@@ -121,7 +121,7 @@ impl Processor {
         mut handler: impl AsyncFnMut(&[ConsumerRecord]) -> Result<Batch, EventError>,
     ) -> Result<Progress, Error> {
         let (mut progress, mut held) = (Progress::default(), BTreeSet::new());
-        // The last call may have been cancelled inside its handler.
+        // The last call may have been cancelled inside its handler, or have ended in an outage.
         self.announcer.end(&mut self.consumer).await;
         let mut pending = self.poll().await?;
         while let Some(mut events) = pending.pop() {
@@ -178,6 +178,12 @@ impl Processor {
         self.consumer.leave().await
     }
 
+    /// Stops without leaving the group, as a static member does to restart. If the processor were only
+    /// dropped, a call that was cancelled inside its handler would count as a crash.
+    pub async fn close(mut self) {
+        self.announcer.end(&mut self.consumer).await;
+    }
+
     /// Returns a stack of the runs of events to try. An event that has failed before is a run of its
     /// own, which is tried first. It is the first of its partition, so the order is kept.
     async fn poll(&mut self) -> Result<Vec<Vec<ConsumerRecord>>, Error> {
@@ -211,10 +217,10 @@ impl Processor {
                 self.failed.insert(events[0].partition, (events[0].record.offset, crashes - 1));
                 Err(EventError::DeadLetter(format!("the handler crashed {crashes} times")))
             }
-            Verdict::Call { is_suspect, exclusive } => {
+            Verdict::Call { is_suspect, turn } => {
                 let batch = handler(events).await;
                 self.announcer.end(&mut self.consumer).await;
-                drop(exclusive);
+                drop(turn);
                 self.commit(events, batch?).await?;
                 for run in
                     events.chunk_by(|a, b| a.partition == b.partition).filter(|_| !is_suspect)

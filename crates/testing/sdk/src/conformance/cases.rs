@@ -57,6 +57,7 @@ pub async fn run(
     )?;
     report("an event that crashes its processor is a dead letter", processors.crashes().await)?;
     report("restarts during an outage make no dead letter", processors.restarts().await)?;
+    report("a static member that has been replaced stops", processors.replaced().await)?;
     println!("{} passes the fixed cases", library.name);
     Ok(())
 }

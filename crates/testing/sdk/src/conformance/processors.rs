@@ -63,6 +63,27 @@ impl Processors<'_> {
         self.check(&job, &["innocent"], &[]).await
     }
 
+    /// The old process must not join again, or it would replace its own successor.
+    pub async fn replaced(&self) -> Result<()> {
+        let job = self.prepare("replaced").await?;
+        self.admin.create_stream(&*job.stream, Some(1), Retention::default()).await?;
+        self.append(&job, &[(0, "a")]).await?;
+        let old = Driver::start(self.library, self.access).await?;
+        let replacing = async {
+            self.catch_up(&job).await?;
+            self.run(&job, std::future::pending()).await?.context("the new process crashed")
+        };
+        let reply = tokio::select! {
+            reply = old.ask::<Done>(Op::Process(job.clone())) => reply?,
+            ended = replacing => return ended,
+        };
+        ensure!(
+            reply.as_ref().is_err_and(|it| it.reason == "instance_replaced"),
+            "it got {reply:?}"
+        );
+        Ok(())
+    }
+
     /// Creates all but the stream. Any failure makes a dead letter.
     pub async fn prepare(&self, case: &str) -> Result<ProcessorJob> {
         let name = format!("app.{}.{case}", self.library.name);
@@ -70,7 +91,17 @@ impl Processors<'_> {
         self.admin.create_table(&*table).await?;
         self.admin.create_stream(&*dead_letters, Some(1), Retention::default()).await?;
         let (stream, group) = (name.clone(), name);
-        Ok(ProcessorJob { stream, group, table, dead_letters, attempts: 1, has_outage: false })
+        Ok(ProcessorJob {
+            stream,
+            group,
+            table,
+            dead_letters,
+            attempts: 1,
+            session_timeout_ms: 10_000,
+            has_outage: false,
+            survives: false,
+            stops: false,
+        })
     }
 
     /// Runs a process, and kills it once `work` is done. Returns `None` if it crashes first.

@@ -1,4 +1,4 @@
-//! Stands in front of a node, to play one whose map is stale or that has stopped reading.
+//! Stands in front of a node, to play one whose map is stale, that has stopped reading, or that loses a copy.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use kore_model::{Invalid, NotAttempted, Request, Response, StreamPartition};
+use kore_model::{
+    Batch, CopyDate, Invalid, NotAttempted, Request, RequestId, Response, StreamPartition,
+};
 use kore_wire::{Call, CallResponse, PartitionStop, PipelineRequest, Push, framed, pb};
 use parking_lot::Mutex;
 use prost::Message;
@@ -38,6 +40,8 @@ pub struct Proxy {
     pub is_stalled: watch::Sender<bool>,
     /// The timeouts of the batches that have come on a connection since it was stalled.
     pub late_timeouts: Mutex<Vec<Duration>>,
+    /// The dates of the copies of each chosen ID. The first is lost, together with its connection.
+    pub dates: Mutex<HashMap<Bytes, Vec<Option<CopyDate>>>>,
 }
 
 impl Proxy {
@@ -94,6 +98,11 @@ impl Proxy {
                     if has_stalled && matches!(request, Request::Batch(_)) {
                         self.late_timeouts.lock().push(options.timeout);
                     }
+                    if self.is_first_copy(&request, options.date) {
+                        // A date that was taken afresh must be a later one.
+                        tokio::time::sleep(Duration::from_millis(20)).await;
+                        return Ok(());
+                    }
                     if let Some(why) = self.refuse_call(&request) {
                         let (response, mut out) = (Response::NotAttempted(why), Vec::new());
                         let response =
@@ -138,6 +147,16 @@ impl Proxy {
             _ = from_client.read_u8() => {}
         }
         Ok(())
+    }
+
+    fn is_first_copy(&self, request: &Request, date: Option<CopyDate>) -> bool {
+        let Request::Batch(Batch { id: Some(RequestId::Chosen { name, .. }), .. }) = request else {
+            return false;
+        };
+        let mut dates = self.dates.lock();
+        let dates = dates.entry(name.clone()).or_default();
+        dates.push(date);
+        dates.len() == 1
     }
 
     fn refuse_call(&self, request: &Request) -> Option<NotAttempted> {

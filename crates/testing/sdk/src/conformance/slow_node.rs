@@ -46,7 +46,14 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
     }));
     let mut failures: Vec<_> = stale.await.into_iter().flatten().collect();
     for library in libraries {
-        let result = queued_calls(&Driver::start(library, access).await?, &proxy).await;
+        let driver = Driver::start(library, access).await?;
+        let result = lost_copy(&driver, &proxy).await;
+        failures.extend(report(
+            library,
+            "a retry has the date of a copy that may have run",
+            result,
+        ));
+        let result = queued_calls(&driver, &proxy).await;
         failures.extend(report(library, "a queued call loses the time that it waits", result));
     }
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
@@ -84,6 +91,17 @@ async fn stale_map(processors: Processors<'_>, proxy: &Proxy) -> Result<()> {
     for (stream, kind) in uses {
         ensure!(proxy.has_refused(stream, 1, kind), "no {kind:?} was refused");
     }
+    Ok(())
+}
+
+async fn lost_copy(driver: &Driver, proxy: &Proxy) -> Result<()> {
+    let id = json!({"chosen": driver.name, "keep_ms": 3_600_000});
+    let put = json!({"kind": "put", "key": {"table": TABLE, "key": "dated"}, "value": ""});
+    let commit = json!({"op": "commit", "batch": {"id": id, "writes": [put]}});
+    _ = driver.ask::<Receipt>(from_value(commit)?).await?;
+    let dates = proxy.dates.lock().get(driver.name.as_bytes()).cloned().unwrap_or_default();
+    let has_one_date = dates.iter().all(|it| it.is_some() && *it == dates[0]);
+    ensure!(dates.len() > 1 && has_one_date, "its copies had the dates {dates:?}");
     Ok(())
 }
 

@@ -1,29 +1,43 @@
 //! The driver's `process`.
 
-use std::convert::Infallible;
+use std::time::Duration;
 
 use kore_client::{Client, ConsumerRecord, Error, EventError, RetryPolicy};
 use kore_model::{Add, Batch, Key};
 use kore_sdk_tests::messages::ProcessorJob;
 
-pub async fn run(client: Client, job: ProcessorJob) -> Result<Infallible, Error> {
-    let ProcessorJob { stream, group, table, dead_letters, attempts, has_outage } = job;
+pub async fn run(client: Client, job: ProcessorJob) -> Result<(), Error> {
+    let ProcessorJob { stream, group, table, dead_letters, attempts, has_outage, .. } = job;
     let policy = RetryPolicy { attempts, ..RetryPolicy::new(dead_letters) };
-    let mut processor =
-        client.consumer(group, stream).instance("only").join_processor(policy).await?;
+    let session_timeout = Duration::from_millis(job.session_timeout_ms);
+    let member = client.consumer(group, stream).instance("only").session_timeout(session_timeout);
+    let mut processor = member.join_processor(policy).await?;
+    let stop = &tokio::sync::Notify::new();
     let mut handler = async move |events: &[ConsumerRecord]| {
         let count = |batch: Batch, key| batch.add(Key::new(&*table, key), Add::unbounded(1));
-        if has_outage {
+        if job.stops {
+            stop.notify_one();
+            return std::future::pending().await;
+        } else if has_outage {
             client.commit(count(Batch::new(), "outage".into())).await.map_err(Error::from)?;
             return Err(EventError::Unavailable("an outage".into()));
         }
         let values = events.iter().map(|it| it.record.event.value.clone().unwrap_or_default());
         if values.clone().any(|value| value == "crash") {
-            std::process::exit(1);
+            std::panic::resume_unwind(Box::new("a crash"));
+        }
+        if values.clone().any(|value| value == "slow") {
+            _ = client.commit(count(Batch::new(), "calls".into())).await;
+            tokio::time::sleep(Duration::from_secs(2)).await;
         }
         Ok(values.fold(Batch::new(), count))
     };
     loop {
-        processor.process(&mut handler).await?;
+        tokio::select! {
+            progress = processor.process(&mut handler) => drop(progress?),
+            () = stop.notified() => break,
+        }
     }
+    processor.close().await;
+    Ok(())
 }

@@ -4,7 +4,7 @@ import dev.kore.proto.v1.Crashes;
 import dev.kore.proto.v1.HandlerCall;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
 
 /**
  * Calls a handler, and tells the group's coordinator so that it can count a crash.
@@ -13,12 +13,6 @@ import java.util.concurrent.Semaphore;
  * a member announces calls only until it has committed events in each of their partitions.
  */
 final class Announcer {
-  /**
-   * Held for a call with an event that has crashed a handler by itself. Otherwise the slow event of
-   * one processor would be blamed for each crash of another in the same process.
-   */
-  private static final Semaphore EXCLUSIVE = new Semaphore(1);
-
   /** The failure of events that the handler was not given, because of earlier crashes. */
   static final class CrashedException extends Exception {
     private static final long serialVersionUID = 1;
@@ -40,6 +34,9 @@ final class Announcer {
   private final Handler handler;
   private final int crashesMax;
 
+  /** The member ID under which a call was announced, until the coordinator has heard of its end. */
+  private String caller;
+
   Announcer(GroupConsumer consumer, RetryPolicy policy, Handler handler) {
     this.consumer = consumer;
     this.handler = handler;
@@ -48,43 +45,50 @@ final class Announcer {
   }
 
   Handled handle(List<StreamRecord> records) throws Exception {
-    if (records.stream().allMatch(it -> consumer.owned.partitions.get(it.partition()).isPastCrashes)) {
-      return new Handled(handler.handle(records), false);
-    }
-    boolean isCalling = true;
-    boolean isExclusive = false;
+    var owned = consumer.owned.partitions;
+    Lock turn = null;
     try {
-      Crashes crashes = announce(records, false);
+      Crashes crashes = Crashes.getDefaultInstance();
+      if (!records.stream().allMatch(it -> owned.get(it.partition()).isPastCrashes)) {
+        caller = consumer.member();
+        crashes = announce(records, false);
+      }
       if (crashes.getCount() >= crashesMax || crashes.getIsSuspect() && records.size() > 1) {
-        isCalling = false;
+        caller = null;
         throw new CrashedException(crashes.getCount());
       }
+      turn = Turns.take(crashes.getCount() > 0);
       if (crashes.getCount() > 0) {
-        EXCLUSIVE.acquire();
-        isExclusive = true;
         announce(records, true);
       }
       return new Handled(handler.handle(records), crashes.getIsSuspect());
     } catch (Error crash) {
-      isCalling = false;
+      caller = null;
+      Turns.noteCrash();
       throw crash;
     } finally {
-      if (isCalling) {
+      try {
         end();
-      }
-      if (isExclusive) {
-        EXCLUSIVE.release();
+      } finally {
+        if (turn != null) {
+          turn.unlock();
+        }
       }
     }
   }
 
-  private void end() {
+  /** Says that the last call has not crashed, unless the coordinator has heard so. */
+  void end() {
+    if (caller == null) {
+      return;
+    }
     // An interrupt is the usual way to end a processor, and is no crash.
     boolean wasInterrupted = Thread.interrupted();
     try {
       announce(List.of(), false);
+      caller = null;
     } catch (KoreException ignored) {
-      // The next announcement replaces the call.
+      // It is sent again after the next poll.
     }
     if (wasInterrupted) {
       Thread.currentThread().interrupt();
@@ -102,7 +106,7 @@ final class Announcer {
                   HandlerCall.Range.newBuilder().setPartition(partition).setFirst(it.offset()))
           .setLast(it.offset());
     }
-    var call = HandlerCall.newBuilder().setIsExclusive(isExclusive);
+    var call = HandlerCall.newBuilder().setMember(caller).setIsExclusive(isExclusive);
     ranges.values().forEach(call::addEvents);
     try {
       return consumer.announce(call);

@@ -237,7 +237,7 @@ public final class GroupConsumer implements AutoCloseable {
   }
 
   Crashes announce(HandlerCall.Builder call) {
-    call.setMember(member()).setStream(config.stream);
+    call.setStream(config.stream);
     var request = GroupRequest.newBuilder().setGroup(config.group).setHandlerCall(call);
     return Query.group(router, request, GroupResponse.ResponseCase.CRASHES)
         .await(timeout)

@@ -45,7 +45,10 @@ final class Processor {
   void run() throws InterruptedException {
     for (int interruptions = 0; ; ) {
       try {
-        process(poll());
+        List<StreamRecord> records = poll();
+        // The last call may have ended in an outage.
+        announcer.end();
+        process(records);
         // Compaction has removed the events of any offsets that remain.
         consumer.commit(new Batch());
         interruptions = 0;

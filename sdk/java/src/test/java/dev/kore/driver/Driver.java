@@ -150,11 +150,15 @@ public final class Driver {
     };
   }
 
-  private void process(JsonObject request) throws InterruptedException {
+  private void process(JsonObject request) {
     String table = Values.text(request, "table");
     Handler handler =
         records -> {
           var batch = new Batch();
+          if (request.get("stops").getAsBoolean()) {
+            Thread.currentThread().interrupt();
+            Thread.sleep(Long.MAX_VALUE);
+          }
           if (request.get("has_outage").getAsBoolean()) {
             client.commit(batch.add(Key.of(table, "outage"), 1));
             throw new Handler.TemporaryException("an outage", null);
@@ -163,6 +167,10 @@ public final class Driver {
             if (it.event().text().equals("crash")) {
               throw new StackOverflowError();
             }
+            if (it.event().text().equals("slow")) {
+              client.commitAsync(new Batch().add(Key.of(table, "calls"), 1));
+              Thread.sleep(2000);
+            }
             batch.add(Key.of(table, it.event().text()), 1);
           }
           return batch;
@@ -170,10 +178,15 @@ public final class Driver {
     var config = new GroupConfig(Values.text(request, "group"), Values.text(request, "stream"));
     var policy = RetryPolicy.deadLettersTo(Values.text(request, "dead_letters"));
     int attempts = (int) Values.number(request, "attempts");
+    config = config.instance("only").sessionTimeout(Values.millis(request, "session_timeout_ms"));
     try {
-      client.process(config.instance("only"), policy.withAttempts(attempts), handler);
+      client.process(config, policy.withAttempts(attempts), handler);
+    } catch (InterruptedException stopped) {
+      // Only the handler interrupts this thread.
     } catch (StackOverflowError crash) {
-      Runtime.getRuntime().halt(1);
+      if (!request.get("survives").getAsBoolean()) {
+        Runtime.getRuntime().halt(1);
+      }
     }
   }
 
