@@ -46,6 +46,11 @@ pub enum Error {
     )]
     NotMounted(PathBuf),
     #[error(
+        "another directory is now at the path of the empty one in which this node started, as when \
+         a volume has been mounted. Nothing is damaged: start the node again"
+    )]
+    MountedOver,
+    #[error(
         "this node's cluster has {members} members, and its flags would let it found a second one \
          after the loss of a few disks. Nothing is damaged: start it with --join-only, or with \
          --seeds that name three nodes"

@@ -57,10 +57,11 @@ impl Backoff {
 }
 
 /// Founds or joins a cluster, however long that takes, and returns a map that has this node's disk.
-/// With `--join-only` it founds one only on the operator's order.
+/// With `--join-only` it founds one only on the operator's order. It gives up if `check` fails.
 pub async fn find_cluster(
     listener: &NativeListener,
     settings: ClusterSettings,
+    check: impl Fn() -> Result<(), Error>,
 ) -> Result<ClusterMap, Error> {
     let (security, me, began) = (&*listener.security, &listener.node_info(), Instant::now());
     let (mut backoff, mut last_logged) = (Backoff::default(), Instant::now());
@@ -82,6 +83,7 @@ pub async fn find_cluster(
             check_versions(me, others.filter_map(|(_, it)| it.as_ref()?.map.as_ref()))?;
         }
         check_versions(me, responses.iter().flatten().filter_map(|it| it.map.as_ref()))?;
+        check()?;
         let why = match bootstrap::decide(me, settings.nodes as usize, &responses, &callers) {
             BootstrapStep::Found(_) if me.expects.is_none() && !is_ordered => {
                 "no seed has one, and --join-only forbids founding it; if this is the first start \

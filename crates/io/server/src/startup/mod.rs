@@ -117,7 +117,8 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
 
 /// Starts the node, and returns once it serves. It may wait for ever to join a cluster.
 fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
-    let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
+    let directory = Arc::new(RealDisk::open(&options.data_dir)?);
+    let disk: Arc<dyn Disk> = directory.clone();
     let security = Security::start(options.security(), || {
         let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
         Ok(Box::leak(Box::new(runtime("kore-tls", threads, || {})?)).handle().clone())
@@ -173,7 +174,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
             let wal = open_empty_log(&disk, options)?;
             identity.save(&*disk)?;
             runtimes.peers.spawn(listener.clone().accept(tcp_listener));
-            (runtimes.peers.block_on(join(&listener, &*disk, options))?, wal)
+            (runtimes.peers.block_on(join(&listener, &directory, options))?, wal)
         }
     };
     info!(node = %id, cluster = %map.cluster, %address, "starting");
@@ -219,7 +220,8 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     );
 
     let began = Instant::now();
-    threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, options)?;
+    let pinned = ServerConfig { data_dir: directory.path().into(), ..options.clone() };
+    threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, &pinned)?;
     info!(took = ?began.elapsed(), "replayed the log");
     let (me, members) = (listener.node_info(), node.view.map().nodes().count());
     if runtimes.peers.block_on(joining::minority_founds(&node.security, &me, members)) {
@@ -381,10 +383,12 @@ fn open_empty_log(disk: &Arc<dyn Disk>, options: &ServerConfig) -> Result<Wal, E
 
 async fn join(
     listener: &NativeListener,
-    disk: &dyn Disk,
+    disk: &RealDisk,
     options: &ServerConfig,
 ) -> Result<ClusterMembership, Error> {
-    let map = joining::find_cluster(listener, options.settings).await?;
+    // A volume that has come meanwhile may hold the very member that this node would replace.
+    let check_directory = || disk.is_at(&options.data_dir).then_some(()).ok_or(Error::MountedOver);
+    let map = joining::find_cluster(listener, options.settings, check_directory).await?;
     let node = map.node_with_disk(listener.disk()).expect("it was found or joined with this disk");
     let membership = ClusterMembership::new(node, map);
     Identity { disk: listener.disk(), membership: Some(membership.clone()) }.save(disk)?;

@@ -1,8 +1,12 @@
 //! [`Disk`] on the operating system's file system.
+//!
+//! It keeps to the directory that it has locked, whatever is later mounted on that path. See
+//! `journal/bug-224-mounted-over-a-running-node.md`.
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -17,7 +21,9 @@ const PAGE_BYTES: usize = 4096;
 /// A data directory, which is locked against other processes for as long as it is open.
 #[derive(Debug)]
 pub struct RealDisk {
+    /// Leads to `directory` through its descriptor, where the system has `/proc`.
     root: PathBuf,
+    directory: fs::File,
     direct: Option<DirectIo>,
     writeback: Arc<Writeback>,
     /// The kernel releases this lock however the process ends.
@@ -46,17 +52,31 @@ impl RealDisk {
         let root = root.into();
         let failed = |cause| Error::io(&root.to_string_lossy(), cause);
         create_durably(&std::path::absolute(&root).map_err(failed)?).map_err(failed)?;
-        let lock = read_write().create(true).open(root.join(LOCK)).map_err(failed)?;
+        let directory = fs::File::open(&root).map_err(failed)?;
+        let pinned = PathBuf::from(format!("/proc/self/fd/{}", directory.as_raw_fd()));
+        let pinned = if is_same_file(&directory, &pinned) { pinned } else { root.clone() };
+        let lock = read_write().create(true).open(pinned.join(LOCK)).map_err(failed)?;
         match lock.try_lock() {
             Ok(()) => Ok(Self {
                 direct: DirectIo::of(&lock),
                 writeback: Arc::default(),
-                root,
+                root: pinned,
+                directory,
                 _lock: lock,
             }),
             Err(TryLockError::WouldBlock) => Err(Error::InUse(root)),
             Err(TryLockError::Error(cause)) => Err(failed(cause)),
         }
+    }
+
+    /// A path by which this process reaches the directory, for as long as it is open.
+    pub fn path(&self) -> &Path {
+        &self.root
+    }
+
+    /// Whether `path` leads to this directory. It does not once a volume has been mounted there.
+    pub fn is_at(&self, path: &Path) -> bool {
+        is_same_file(&self.directory, path)
     }
 
     fn with_full_path<T>(
@@ -211,6 +231,11 @@ impl DirectIo {
         let numbers = [offset as usize, bytes.len(), bytes.as_ptr().addr()];
         numbers.iter().all(|number| number.is_multiple_of(self.sector_bytes))
     }
+}
+
+fn is_same_file(file: &fs::File, path: &Path) -> bool {
+    let id = |facts: io::Result<fs::Metadata>| facts.ok().map(|it| (it.dev(), it.ino()));
+    id(file.metadata()).is_some_and(|it| Some(it) == id(path.metadata()))
 }
 
 fn read_write() -> OpenOptions {

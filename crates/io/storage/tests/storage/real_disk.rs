@@ -20,6 +20,22 @@ fn a_directory_has_one_user_at_a_time() {
     assert_eq!(identity::read(&RealDisk::open(&root).unwrap()).unwrap().unwrap(), b"node 1");
 }
 
+/// A rename stands for a mount, which needs privileges.
+#[test]
+fn a_directory_that_takes_the_place_of_the_open_one_is_left_alone() {
+    let parent = tempfile::tempdir().unwrap();
+    let [root, hidden, volume] = ["root", "hidden", "volume"].map(|it| parent.path().join(it));
+    identity::write(&RealDisk::open(&volume).unwrap(), b"node 1").unwrap();
+    let disk = RealDisk::open(&root).unwrap();
+    assert!(disk.is_at(&root));
+    std::fs::rename(&root, &hidden).unwrap();
+    std::fs::rename(&volume, &root).unwrap();
+    identity::write(&disk, b"node 4").unwrap();
+    assert_eq!(identity::read(&RealDisk::open(&root).unwrap()).unwrap().unwrap(), b"node 1");
+    assert_eq!(identity::read(&disk).unwrap().unwrap(), b"node 4");
+    assert!(disk.is_at(&hidden) && !disk.is_at(&root));
+}
+
 /// Flushes bypass the page cache and reads go through it, often to the page being written.
 #[test]
 fn a_reader_and_a_preallocator_run_beside_the_flushes() {

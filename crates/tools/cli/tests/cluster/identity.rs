@@ -2,7 +2,7 @@
 //! wrong node.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -98,6 +98,74 @@ async fn it_does_so_though_all_the_peers_that_it_knew_have_moved() {
     kore.client = kore.stranger().await;
     until("it is a member again", async || members(&kore).await == [1, 2, 3]).await;
     assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
+}
+
+/// Puts the volume in place of the directory in which the node is running, and returns its files.
+fn mount_over(nodes: &Cluster, node: usize) -> Vec<(PathBuf, Vec<u8>)> {
+    let before = files(&volume(nodes, node));
+    let dir = nodes.data_dir(node);
+    fs::rename(&dir, dir.with_extension("hidden")).unwrap();
+    fs::rename(volume(nodes, node), dir).unwrap();
+    before
+}
+
+fn files(dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
+        match entry.path().is_dir() {
+            true => found.extend(files(&entry.path())),
+            false => found.push((entry.file_name().into(), fs::read(entry.path()).unwrap())),
+        }
+    }
+    found.sort();
+    found
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn empty_nodes_stop_when_their_volumes_come_and_leave_those_as_they_were() {
+    let mut kore = Kore::start(3).await;
+    kore.client.put(key("k"), "kept").await.unwrap();
+    (0..3).for_each(|node| unmount(&mut kore.nodes, node));
+    (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
+    let waits = |node| log(&kore.nodes, node).contains("is silent");
+    until("they wait for the third seed", async || (0..2).all(waits)).await;
+    let before = [0, 1].map(|node| mount_over(&kore.nodes, node));
+    kore.nodes.restart(2).unwrap();
+    for (node, before) in before.into_iter().enumerate() {
+        assert_eq!(block_in_place(|| kore.nodes.await_end(node)).and_then(|it| it.code()), Some(1));
+        assert!(log(&kore.nodes, node).contains("start the node again"));
+        assert!(files(&kore.nodes.data_dir(node)) == before, "the volume has changed");
+    }
+    mount_and_restart(&mut kore.nodes, 2);
+    (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
+    assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replacement_writes_nothing_to_a_volume_that_is_mounted_over_it() {
+    let mut kore = Kore::start(3).await;
+    kore.client.put(key("k"), "kept").await.unwrap();
+    unmount(&mut kore.nodes, 0);
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    let before = mount_over(&kore.nodes, 0);
+
+    // It notes its peer's new process, and then starts files for the events.
+    kore.nodes.restart(1).unwrap();
+    kore.settle().await;
+    let hidden = kore.nodes.data_dir(0).with_extension("hidden");
+    until("it has written events", async || {
+        let batch = Batch::new().append(STREAM, kore.event_on(0, "e".repeat(100_000)));
+        committed(kore.client.commit_outcome(batch).await);
+        let has_events = |dir: &PathBuf| fs::read_dir(dir.join("events")).unwrap().count() > 0;
+        [hidden.clone(), kore.nodes.data_dir(0)].iter().any(has_events)
+    })
+    .await;
+    assert!(files(&kore.nodes.data_dir(0)) == before, "the volume has changed");
+
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    assert_eq!(members(&kore).await, [1, 2, 3]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
