@@ -21,8 +21,12 @@ mount is that of two disks that are replaced in turn. Each way to stop it was we
 - **Hold the second replacement,** for an operator or for some time. That holds up every second lost disk, with its partitions one copy short. And a volume can be later than any limit.
 - **Let no write commit on replacements alone.** The cluster could then not bear the loss of its one original node.
 - **Go on from the one original node.** The replacements may have committed writes without it, which would be lost. The test below makes such a write.
+  The same holds if the returning disks count as old copies of the replacements: they are then two old disks of three.
+- **Read the hidden directory.** A process that starts after the mount has no path to it, unless it may make mounts of its own. One that is running [keeps its directory](bug-224-mounted-over-a-running-node.md), so the mounts alone stop nothing.
 
 **Test.** `the_status_leads_out_of_two_volumes_that_hide_a_majority`, in `cli/tests/cluster/identity.rs`, follows the advice and finds that write. `os/mounts.rs` has a unit test.
 `two_late_volumes_may_be_mounted_together` is expected to fail, and the first reproduction still shows the wait, since neither has a mount point.
 
 **Cost.** A disk that is gone for good must be taken out of `/etc/fstab` before its node may start on the file system beneath.
+
+**Review.** The check of `/etc/fstab` missed a mount point that is a symbolic link, and held a node up for a `tmpfs` entry that a container had not mounted. Both are mended. An entry with `noauto` does not count.
