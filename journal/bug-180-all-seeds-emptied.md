@@ -1,7 +1,7 @@
 # Seeds that are all emptied and cut off found a second cluster
 
 **Nodes that run with `--join-only` found a cluster only on `kore cluster init`, and the docs and the deployment files now start them so. That closes the
-bug. It stays open for command lines without that flag, which two more rules guard as far as code can.**
+bug. It stays open for command lines without that flag, which more rules guard as far as code can.**
 
 ## How it showed
 
@@ -23,7 +23,10 @@ founds a cluster in the one case does so in the other. Only an input that differ
 - **Machines, not disks.** The empty nodes that ask a lone seed are counted by address. One machine that lost two disks in turn had counted twice.
 - **The machine's memory.** A node notes up to eight members that are no seeds in its runtime directory. An empty seed tells the first seed of them, and
   they must answer as seeds must. If one has the cluster, the nodes join it. If all are empty too, the whole cluster was deleted, and a new one is founded.
-  The note counts only for the same seeds, address and path, so that other test clusters on a machine are not held up.
+  The note counts only for the same seeds, address and path, so that other test clusters on a machine are not held up. See also [bug 225](bug-225-note-of-a-deleted-cluster.md).
+- **A second cluster stops.** A seed without `--join-only` notes in its directory when it founded its cluster. A member that finds another cluster's node at a peer's address invites that
+  too, and says for how long it has run. If that is since before the founding, the seed notes the proof and exits, and starts again only with `--join-only`. So a second cluster
+  takes writes only while it is cut off. Before, both ran on, and nothing said so.
 
 ## What is left
 
@@ -33,9 +36,13 @@ All of these must hold at once:
 2. Every seed is empty, and so are three nodes in all, or a majority of a cluster of up to three. They need not all have lost a disk: new nodes
    that ask a lone seed count, as do the successors of removed seeds.
 3. No member reaches any of them for a second.
-4. No seed's machine remembers a member that is no seed. It has rebooted, or has a new container or new flags, or the cluster had no such member.
+4. No seed's machine remembers a member that is no seed. It has rebooted, or has a new container or new flags, or the parent of its data directory was on the lost disk. Or the cluster had no such member.
 
-That is the first start of today's command lines, so to close it is to break them. Compose's file for development keeps them too.
+That is the first start of today's command lines, so to close it is to break them. Compose's file for development keeps them too. Nor can the new cluster hold its
+acknowledgements back until it is sure, since a true first start never hears more than it does.
+
+The second cluster is not stopped if every member of the first has restarted since the founding. Those members exit instead, and name both clusters. To the seeds such a member looks like the disk of a cluster
+that was given up long ago, and one misplaced disk must not stop a cluster.
 
 The check of newcomers can miss a cluster with two seeds: if its third and fourth nodes join at the same moment, or its first seed is down.
 That seed then refuses its next start. Until then, condition 2 needs only the two seeds.
@@ -44,7 +51,8 @@ That seed then refuses its next start. Until then, condition 2 needs only the tw
 
 In `joining.rs`: `three_emptied_seeds_that_are_cut_off_found_no_second_cluster`, `a_member_that_could_found_a_cluster_alone_does_not_start`,
 `two_seeds_never_become_a_minority_that_could_found_a_cluster`, `nodes_that_may_only_join_found_one_cluster_on_the_operators_order` and
-`a_cluster_that_was_deleted_starts_again_with_the_same_command_lines`. What is left is shown by
+`a_cluster_that_was_deleted_starts_again_with_the_same_command_lines`. For the stop, `but_the_second_cluster_stops_for_good_when_it_hears_from_the_first` and
+`a_disk_of_a_cluster_that_was_given_up_stops_nobody`. What is left is shown by
 `nor_do_they_without_join_only_if_all_their_machines_have_rebooted`, which is expected to fail.
 
 ## The cost

@@ -51,6 +51,13 @@ pub enum Error {
     )]
     MountedOver,
     #[error(
+        "this node's cluster was founded in the place of another, whose member at {member} was \
+         running all the while. Delete nothing: both may hold acknowledged writes. To go back to the \
+         other, mount this node's volume, or move this directory aside. If that one is given up, stop \
+         its nodes and start this one with --join-only"
+    )]
+    SecondCluster { member: String },
+    #[error(
         "this node's cluster has {members} members, and its flags would let it found a second one \
          after the loss of a few disks. Nothing is damaged: start it with --join-only, or with \
          --seeds that name three nodes"

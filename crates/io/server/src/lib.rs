@@ -59,5 +59,6 @@ pub mod formats {
         ConnectionPurpose, DialerInfo, Hello, HelloResponse, MAGIC as PEER_MAGIC,
     };
     pub use crate::shared::peer_frames::{FrameReader, put as put_frame};
+    pub use crate::startup::founding::Founding;
     pub use crate::startup::identity::{ClusterMembership, Identity};
 }

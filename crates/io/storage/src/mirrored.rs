@@ -41,7 +41,7 @@ pub fn read(disk: &dyn Disk, path: &str) -> Result<Option<Vec<u8>>> {
     Ok(Some(bytes))
 }
 
-fn mirror_path(path: &str) -> String {
+pub fn mirror_path(path: &str) -> String {
     format!("{path}.copy")
 }
 

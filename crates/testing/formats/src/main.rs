@@ -13,7 +13,7 @@ use std::process::ExitCode;
 
 use kore_backup::protocol::{NodeRequest, NodeResponse};
 use kore_control::{ClusterVersion, MetadataProposal};
-use kore_server::formats::{Hello, HelloResponse, Identity, PEER_MAGIC};
+use kore_server::formats::{Founding, Hello, HelloResponse, Identity, PEER_MAGIC};
 
 use self::golden::Golden;
 use self::trace::Tracer;
@@ -37,7 +37,7 @@ impl Format {
             tracer.trace::<MetadataProposal>();
             tracer.lines.extend(samples::entries());
         }
-        disk.trace::<(Identity, kore_node::Epochs, kore_node::DiskLocation)>();
+        disk.trace::<(Identity, Founding, kore_node::Epochs, kore_node::DiskLocation)>();
         disk.lines.extend(samples::files().expect("a disk in memory does not fail"));
         peers.trace::<(Hello, HelloResponse, kore_node::Envelope, NodeRequest, NodeResponse)>();
         peers.lines.insert(samples::frame());

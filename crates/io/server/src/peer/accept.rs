@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, DiskId, MetadataChange, MetadataProposal};
-use kore_model::Response;
+use kore_model::{Response, Timestamp};
 use kore_node::{Envelope, Epoch, EpochOrder, Input, Job, LinkEvent, WorkerId};
 use kore_tls::MaybeTlsStream;
 use tokio::time::timeout;
@@ -14,7 +14,7 @@ use tracing::warn;
 
 use super::callers::CallerLog;
 use super::dial::post_accepted_before;
-use super::handshake::{self, ConnectionPurpose, DialerInfo, Hello, HelloResponse};
+use super::handshake::{self, ConnectionPurpose, DialerInfo, Hello, HelloResponse, Inviter};
 use super::{Peers, enable_keepalive, reset_on_close};
 use crate::cluster::node_info::NodeInfo;
 use crate::os::clock;
@@ -56,6 +56,17 @@ impl LocalNode<'_> {
         HelloResponse::NodeInfo(self.node_info().into())
     }
 
+    fn note_invitation(&self, from: Inviter) {
+        match self.saved_map {
+            None => self.callers.note_inviter(from.address),
+            Some(map) if map.cluster == from.cluster => {}
+            Some(_) => {
+                let started_at = Timestamp(clock::wall().0.saturating_sub(from.uptime_millis));
+                self.callers.note_stranger(from.address, started_at);
+            }
+        }
+    }
+
     /// Whether the node is empty, or has been replaced and wants its place back. Either way the
     /// member that peers expect at this address is not here, so a peer that restarts must not wait
     /// for it.
@@ -88,13 +99,13 @@ pub async fn serve(
         (Hello::Invite { from, to }, _) => {
             // Stale DNS may lead the member of any cluster here.
             if to == local.info.address || local.info.seeds.contains(&to) {
-                local.callers.note_inviter(from);
+                local.note_invitation(from);
             }
             HelloResponse::NodeInfo(local.info.clone().into())
         }
         (Hello::InviteSeed { from, seeds }, _) => {
             if local.info.shares_seeds(&seeds) {
-                local.callers.note_inviter(from);
+                local.note_invitation(from);
             }
             HelloResponse::NodeInfo(local.info.clone().into())
         }

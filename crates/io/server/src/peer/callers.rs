@@ -1,9 +1,12 @@
-//! Who has dialled this node while it was empty. Bootstrap goes by that, as well as by the seeds.
+//! Who has dialled this node while it was empty. Bootstrap goes by that, as well as by the seeds. It
+//! also keeps the invitations of other clusters that came too late.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
+use kore_model::Timestamp;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 /// A few of each kind say all that more would.
 const KEPT_MAX: usize = 8;
@@ -16,6 +19,8 @@ pub struct CallerLog {
     inviters: Mutex<VecDeque<String>>,
     ordered_at: Mutex<Option<Instant>>,
     not_founded: Mutex<Option<String>>,
+    /// When the oldest process of another cluster that has invited this node started, and where it is.
+    stranger: watch::Sender<Option<(Timestamp, String)>>,
 }
 
 impl CallerLog {
@@ -32,6 +37,19 @@ impl CallerLog {
             inviters.push_front(address);
             inviters.truncate(KEPT_MAX);
         }
+    }
+
+    pub fn note_stranger(&self, address: String, started_at: Timestamp) {
+        self.stranger.send_modify(|oldest| {
+            *oldest = oldest.take().into_iter().chain([(started_at, address)]).min();
+        });
+    }
+
+    /// Waits for an invitation from a process of another cluster that was running at this time.
+    pub async fn stranger_from_before(&self, time: Timestamp) -> String {
+        let mut strangers = self.stranger.subscribe();
+        let found = strangers.wait_for(|it| it.as_ref().is_some_and(|it| it.0 < time)).await;
+        found.ok().and_then(|it| it.clone()).expect("this holds the sender").1
     }
 
     /// Notes the operator's order to found a cluster, and returns why the last one came to nothing.

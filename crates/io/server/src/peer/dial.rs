@@ -7,7 +7,7 @@ use kore_model::NodeId;
 use kore_node::{Epoch, Input, LinkEvent};
 use kore_tls::MaybeTlsStream;
 
-use super::handshake::{self, ConnectionPurpose, DialerInfo, Hello, HelloResponse};
+use super::handshake::{self, ConnectionPurpose, DialerInfo, Hello, HelloResponse, Inviter};
 use super::{Peers, enable_keepalive};
 use crate::{Error, halt};
 
@@ -61,6 +61,8 @@ pub async fn dial(
             report(LinkEvent::EmptyDisk);
             invite(peers, address).await
         }
+        // It may have founded a second cluster before any invitation reached it.
+        HelloResponse::OtherNode if address == member.address => invite(peers, address).await,
         HelloResponse::Retired => _ = peers.node.retired_by.send_replace(Some(address)),
         HelloResponse::Fenced(later) => peers.fence.stop(later, peer).await,
         HelloResponse::Duplicate => halt(Error::Duplicate),
@@ -83,8 +85,9 @@ pub fn post_accepted_before(peers: &Peers, earlier: Epoch) {
     peers.node.inboxes.iter().for_each(|inbox| inbox.post([Input::AcceptedBefore(earlier)]));
 }
 
-/// Tells an empty node at this address where its cluster is, in case none of its seeds knows.
+/// Tells the node at this address where its cluster is, in case none of its seeds knows.
 async fn invite(peers: &Peers, to: String) {
-    let hello = Hello::Invite { from: peers.address.clone(), to: to.clone() };
+    let from = Inviter::new(&peers.address, peers.node.view.map().cluster);
+    let hello = Hello::Invite { from, to: to.clone() };
     _ = handshake::dial(&peers.node.security, &to, &hello).await;
 }

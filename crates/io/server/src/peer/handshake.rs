@@ -9,7 +9,7 @@ use std::io;
 use std::time::Duration;
 
 use kore_control::{ClusterId, ClusterVersion, DiskId, MetadataProposal};
-use kore_model::NodeId;
+use kore_model::{Instant, NodeId};
 use kore_node::{Epoch, HeartbeatId};
 use kore_tls::{Connector, MaybeTlsStream};
 use serde::de::DeserializeOwned;
@@ -19,6 +19,7 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
 use crate::cluster::node_info::NodeInfo;
+use crate::os::clock;
 use crate::security::Security;
 use crate::shared::peer_connection::PeerLane;
 use crate::shared::peer_frames::{self, FrameReader, malformed};
@@ -48,20 +49,37 @@ pub enum Hello {
     GetEpoch(DiskId),
     /// As `GetNodeInfo`, from the empty node at this address to one of its seeds.
     FindCluster(String),
-    /// Tells an empty node that the member at the address `from` expects one at the address `to`.
-    /// The answer is as to `GetNodeInfo`, but has no map.
+    /// Tells a node that a cluster expects another disk at the address `to`. The answer is as to
+    /// `GetNodeInfo`, but has no map.
     Invite {
-        from: String,
+        from: Inviter,
         to: String,
     },
     /// As `Invite`, to one of the member's `seeds` at which it knows of no member.
     InviteSeed {
-        from: String,
+        from: Inviter,
         seeds: Vec<String>,
     },
     /// The operator's order to found a cluster. It lapses unless it is repeated. A node that
     /// has a cluster answers as to `GetNodeInfo`.
     Init,
+}
+
+/// The member that sends an invitation.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Inviter {
+    pub address: String,
+    pub cluster: ClusterId,
+    /// For how long its process has run.
+    pub uptime_millis: u64,
+}
+
+impl Inviter {
+    /// This process, which is at `address`.
+    pub fn new(address: &str, cluster: ClusterId) -> Self {
+        let uptime = clock::instant() - Instant(0);
+        Self { address: address.into(), cluster, uptime_millis: uptime.as_millis() as u64 }
+    }
 }
 
 /// Which process is dialling, and what it knows of the node that it means to reach.

@@ -18,7 +18,7 @@ use crate::cluster::node_info::NodeInfo;
 use crate::error::IdentityMismatch;
 use crate::listener::native::NativeListener;
 use crate::peer::Peers;
-use crate::peer::handshake::{self, Hello, HelloResponse};
+use crate::peer::handshake::{self, Hello, HelloResponse, Inviter};
 use crate::security::Security;
 use crate::shared::node::Node;
 use crate::{Error, halt};
@@ -326,8 +326,6 @@ pub async fn register_address(peers: Arc<Peers>, me: NodeInfo) {
 /// Invites the successors of seeds that have been removed, for ever. No member dials their addresses
 /// otherwise, and if all the seeds were lost, their successors would found a cluster.
 pub async fn invite_removed_seeds(node: Arc<Node>, me: NodeInfo) {
-    let seeds = me.seeds.iter().take(SEEDS_SENT_MAX).cloned().collect();
-    let hello = Hello::InviteSeed { from: me.address.clone(), seeds };
     // A seed may be another name for a member's address.
     let mut disks = BTreeMap::new();
     loop {
@@ -343,6 +341,10 @@ pub async fn invite_removed_seeds(node: Arc<Node>, me: NodeInfo) {
             node.view.map_after(map.version).await;
             continue;
         }
+        let hello = Hello::InviteSeed {
+            from: Inviter::new(&me.address, map.cluster),
+            seeds: me.seeds.iter().take(SEEDS_SENT_MAX).cloned().collect(),
+        };
         let invited = ask_all(&node.security, &seeds, &hello, VERIFY_TIMEOUT);
         let (answers, ()) = tokio::join!(invited, sleep(INVITATION_PERIOD));
         disks

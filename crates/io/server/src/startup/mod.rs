@@ -6,6 +6,7 @@
 pub mod bootstrap;
 pub mod flags;
 pub mod former_cluster;
+pub mod founding;
 pub mod identity;
 pub mod init;
 pub mod joining;
@@ -33,6 +34,7 @@ use tracing::{info, warn};
 
 use self::flags::{ServeArgs, ServerConfig};
 use self::former_cluster::FormerClusterFile;
+use self::founding::Founding;
 use self::identity::{ClusterMembership, Identity};
 use crate::Error;
 use crate::api::{Api, HttpGateway};
@@ -178,6 +180,13 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         }
     };
     info!(node = %id, cluster = %map.cluster, %address, "starting");
+    if let Some(founding) = Founding::load(&*disk, map.cluster).filter(|_| !options.join_only) {
+        founding.check()?;
+        runtimes.peers.spawn(founding.watch(listener.clone(), disk.clone()));
+    }
+    if id > map.last_founder {
+        former.note_directory(map.cluster, &address);
+    }
 
     let mut fence = Fence::open(disk.clone(), id, Incarnation(rand::random()), clock::wall())?;
     let generation = generation::read();
@@ -390,6 +399,9 @@ async fn join(
     let check_directory = || disk.is_at(&options.data_dir).then_some(()).ok_or(Error::MountedOver);
     let map = joining::find_cluster(listener, options.settings, check_directory).await?;
     let node = map.node_with_disk(listener.disk()).expect("it was found or joined with this disk");
+    if node <= map.last_founder && !options.join_only {
+        Founding::now(map.cluster, listener.node_info().address).save(disk)?;
+    }
     let membership = ClusterMembership::new(node, map);
     Identity { disk: listener.disk(), membership: Some(membership.clone()) }.save(disk)?;
     listener.set_saved_map(membership.map.clone());

@@ -163,8 +163,9 @@ async fn goes_on(nodes: &Cluster, reason: &str) -> bool {
 async fn grown() -> (Kore, Cluster, TempDir) {
     let memory = TempDir::new_in("/dev/shm").unwrap();
     let flags = vec![format!("--runtime-dir={}", memory.path().display())];
-    let kore = Kore::start_with(Options { flags, ..Kore::options(3) }).await;
-    let fourth = join(&kore.nodes);
+    let kore = Kore::start_with(Options { flags: flags.clone(), ..Kore::options(3) }).await;
+    let flags = [flags, vec![format!("--seeds={}", kore.nodes.addresses().join(","))]].concat();
+    let fourth = Cluster::start(Options { flags, ..Kore::options(1) }).unwrap();
     until("the seeds' machines know of the fourth", async || remembered(&memory).len() == 3).await;
     (kore, fourth, memory)
 }
@@ -213,6 +214,54 @@ async fn nor_do_they_without_join_only_if_all_their_machines_have_rebooted() {
     assert!(!has_founded(), "known issue 180: the seeds founded a second cluster");
 }
 
+/// Three emptied seeds that have founded a second cluster while the fourth member was frozen.
+async fn founded_again() -> (Kore, Cluster, TempDir) {
+    let (mut kore, mut fourth, memory) = grown().await;
+    fourth.freeze(0);
+    kore.nodes.kill_all();
+    remembered(&memory).iter().for_each(|it| std::fs::remove_file(it).unwrap());
+    restart_empty(&mut kore.nodes, 0..3);
+    kore.nodes.wait_ready().unwrap();
+    kore.client = kore.stranger().await;
+    kore.client.create_table(TABLE).await.unwrap();
+    kore.client.put(key("k"), "second").await.unwrap();
+    (kore, fourth, memory)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn but_the_second_cluster_stops_for_good_when_it_hears_from_the_first() {
+    let (mut kore, mut fourth, _memory) = founded_again().await;
+    kore.nodes.restart(1).unwrap();
+    fourth.thaw(0);
+    for node in 0..3 {
+        assert_eq!(kore.nodes.await_end(node).and_then(|end| end.code()), Some(1));
+        assert!(log(&kore.nodes, node).contains("was founded in the place of another"));
+    }
+    fourth.check().unwrap();
+    fourth.kill(0);
+    kore.nodes.restart(0).unwrap();
+    let refusal = kore.nodes.wait_ready().unwrap_err().to_string();
+    assert!(refusal.contains(fourth.address(0)), "{refusal}");
+
+    // The operator gives up the first cluster.
+    kore.nodes.options_mut().flags.push("--join-only".into());
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    kore.nodes.wait_ready().unwrap();
+    assert_eq!(kore.value(&key("k")).await.unwrap(), "second");
+}
+
+/// The old member's seed is down, so nothing keeps it from starting and calling its former peers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_of_a_cluster_that_was_given_up_stops_nobody() {
+    let (mut kore, mut fourth, _memory) = founded_again().await;
+    *fourth.options_mut().flags.last_mut().unwrap() = "--seeds=127.0.0.1:1".into();
+    std::fs::remove_file(fourth.log_file(0)).unwrap();
+    fourth.restart(0).unwrap();
+    until("it has called them", async || log(&fourth, 0).contains("problem began")).await;
+    kore.nodes.check().unwrap();
+    assert_eq!(kore.value(&key("k")).await.unwrap(), "second");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_cluster_that_was_deleted_starts_again_with_the_same_command_lines() {
     let (mut kore, mut fourth, _memory) = grown().await;
@@ -225,6 +274,19 @@ async fn a_cluster_that_was_deleted_starts_again_with_the_same_command_lines() {
     let mut seeds = Cluster::start(Kore::options(3)).unwrap();
     restart_empty(&mut seeds, 0..3);
     seeds.wait_ready().unwrap();
+}
+
+/// As when a script that starts three nodes, and adds one later, is run a second time.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn its_seeds_do_not_wait_for_a_member_whose_directory_on_their_machine_was_deleted_too() {
+    let (mut kore, mut fourth, _memory) = grown().await;
+    fourth.kill(0);
+    restart_empty(&mut kore.nodes, 0..3);
+    assert!(!goes_on(&kore.nodes, fourth.address(0)).await, "the seeds founded a second cluster");
+
+    fourth.wipe(0).unwrap();
+    restart_empty(&mut kore.nodes, 0..3);
+    assert!(goes_on(&kore.nodes, fourth.address(0)).await, "the seeds wait for a deleted member");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
