@@ -17,9 +17,6 @@ founds a cluster in the one case does so in the other. Only an input that differ
 
 - **An operator's word.** `kore cluster init` lets the first seed found a cluster in spite of `--join-only`. The order is a message, which lapses after a second,
   so nothing stays behind in a file or a flag. All other conditions for founding still hold.
-- **No minority of one or two.** The first seed's flags say how many empty nodes it needs: its distinct seeds, or up to three of `--nodes`. If that is one or two,
-  they must be a majority of the members. A newcomer asks every member of a small cluster before it joins, and a member checks itself when it starts, and exits.
-  Before, only a cluster that had never had a second member was checked, and only through the newcomer's seed.
 - **Machines, not disks.** The empty nodes that ask a lone seed are counted by address. One machine that lost two disks in turn had counted twice.
 - **The machine's memory.** A node notes up to eight members that are no seeds in its runtime directory. An empty seed tells the first seed of them, and
   they must answer as seeds must. If one has the cluster, the nodes join it. If all are empty too, the whole cluster was deleted, and a new one is founded.
@@ -33,7 +30,7 @@ founds a cluster in the one case does so in the other. Only an input that differ
 All of these must hold at once:
 
 1. The first seed runs without `--join-only`.
-2. Every seed is empty, and so are three nodes in all, or a majority of a cluster of up to three. They need not all have lost a disk: new nodes
+2. Every seed is empty, and so are three nodes in all, or `--nodes` of them if that is fewer. They need not all have lost a disk: new nodes
    that ask a lone seed count, as do the successors of removed seeds.
 3. No member reaches any of them for a second.
 4. No seed's machine remembers a member that is no seed. It has rebooted, or has a new container or new flags, or the parent of its data directory was on the lost disk. Or the cluster had no such member.
@@ -44,18 +41,19 @@ acknowledgements back until it is sure, since a true first start never hears mor
 The second cluster is not stopped if every member of the first has restarted since the founding. Those members exit instead, and name both clusters. To the seeds such a member looks like the disk of a cluster
 that was given up long ago, and one misplaced disk must not stop a cluster.
 
-The check of newcomers can miss a cluster with two seeds: if its third and fourth nodes join at the same moment, or its first seed is down.
-That seed then refuses its next start. Until then, condition 2 needs only the two seeds.
+So two lost disks can be enough for a cluster that grew from two seeds. One can be for a node that is its own only seed. Such a node [takes no second member](bug-020-emptied-seed.md), so its cluster must have
+grown under an earlier release, or its flags must have changed since. It then logs a warning. To refuse these command lines was tried, and undone: they work today, and a refusal kept a sound member down
+until an operator came.
 
 ## The tests
 
-In `joining.rs`: `three_emptied_seeds_that_are_cut_off_found_no_second_cluster`, `a_member_that_could_found_a_cluster_alone_does_not_start`,
-`two_seeds_never_become_a_minority_that_could_found_a_cluster`, `nodes_that_may_only_join_found_one_cluster_on_the_operators_order` and
+In `joining.rs`: `three_emptied_seeds_that_are_cut_off_found_no_second_cluster`, `a_member_that_is_its_own_only_seed_starts_and_founds_nothing_when_it_is_emptied`,
+`a_cluster_with_two_seeds_grows_and_restarts_with_the_same_command_lines`, `nodes_that_may_only_join_found_one_cluster_on_the_operators_order` and
 `a_cluster_that_was_deleted_starts_again_with_the_same_command_lines`. For the stop, `but_the_second_cluster_stops_for_good_when_it_hears_from_the_first` and
 `a_disk_of_a_cluster_that_was_given_up_stops_nobody`. What is left is shown by
 `nor_do_they_without_join_only_if_all_their_machines_have_rebooted`, which is expected to fail.
 
 ## The cost
 
-The first node of a cluster that grew from one node, or from two to four, needs `--join-only` to start. A test cluster that grew and was deleted waits if only some of its nodes
+A test cluster that grew to other machines and was deleted waits if only some of its nodes
 are started again, until `kore cluster init`.

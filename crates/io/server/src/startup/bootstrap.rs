@@ -6,7 +6,7 @@
 //! - Only the first seed founds the cluster, and only if all seeds agree on which seed is first.
 //! - An empty disk cannot tell a first start from a loss, so a few lost disks must never be enough
 //!   to found a second cluster. It takes [`EMPTY_NODES_MIN`] empty nodes, or all that are expected.
-//!   A cluster never grows so large that a minority of its nodes would be enough.
+//!   A node that could found a cluster alone takes no second member.
 //! - A member that a seed's machine remembers must answer too, as a seed must.
 
 use std::collections::BTreeSet;
@@ -129,25 +129,13 @@ fn choose_cluster<'a>(
     })
 }
 
-/// Whether [`minority_founds`] can hold for this node in a cluster of so many members. It needs no
-/// answer from the node's seeds.
-pub fn expects_a_minority(node: &NodeInfo, members: usize) -> bool {
-    node.expects.is_some_and(|expected| is_too_few(expected as usize, members))
-}
-
-/// Whether this node's flags would let a few lost disks found a second cluster, beside one of so many
-/// members. `responses` has one entry for each of its seeds.
-pub fn minority_founds(node: &NodeInfo, members: usize, responses: &[Option<NodeInfo>]) -> bool {
+/// Whether this node's flags would let it found a cluster with no other node. `responses` has one
+/// entry for each of its seeds.
+pub fn founds_alone(node: &NodeInfo, responses: &[Option<NodeInfo>]) -> bool {
     // One node may be listed under two names.
-    let seeds = node.seeds.iter().zip(responses);
-    let seeds = Vec::from_iter(seeds.map(|(seed, it)| it.as_ref().map_or(seed, |it| &it.address)));
-    expects_a_minority(node, members)
-        && seeds.first().is_none_or(|first| **first == node.address)
-        && is_too_few(BTreeSet::from_iter(seeds).len().max(1), members)
-}
-
-fn is_too_few(empty: usize, members: usize) -> bool {
-    empty < EMPTY_NODES_MIN && 2 * empty <= members
+    let mut seeds = node.seeds.iter().zip(responses);
+    node.expects.is_some_and(|expected| expected <= 1)
+        && seeds.all(|(seed, it)| *it.as_ref().map_or(seed, |it| &it.address) == node.address)
 }
 
 /// Checks that a node which has an identity may start. Silent seeds do not stop it, and nor does a
@@ -279,25 +267,22 @@ mod tests {
     }
 
     #[test]
-    fn one_or_two_empty_nodes_may_found_only_a_cluster_of_which_they_are_a_majority() {
-        // The smallest cluster in which the node at `a` must not run. `alias` leads to it too.
-        let too_large = |seeds: &[&str], expects| {
+    fn a_node_founds_alone_if_it_expects_no_other_and_has_no_other_seed() {
+        // The node is at `a`, and `alias` leads to it too.
+        let is_alone = |seeds: &[&str], expects| {
             let seeds = Vec::from_iter(seeds.iter().map(|it| it.to_string()));
             let answer = |seed: &String| (seed == "alias").then(|| empty(1, "a"));
             let responses = Vec::from_iter(seeds.iter().map(answer));
-            let node = NodeInfo { seeds, expects, ..empty(1, "a") };
-            (1..10).find(|&members| minority_founds(&node, members, &responses))
+            founds_alone(&NodeInfo { seeds, expects, ..empty(1, "a") }, &responses)
         };
-        assert_eq!(too_large(&[], Some(1)), Some(2));
-        assert_eq!(too_large(&["a"], Some(1)), Some(2));
-        assert_eq!(too_large(&["alias", "a"], Some(1)), Some(2));
-        assert_eq!(too_large(&["a"], Some(2)), Some(4));
-        assert_eq!(too_large(&["a", "b"], Some(1)), Some(4));
-        assert_eq!(too_large(&["alias", "b"], Some(2)), Some(4));
-        assert_eq!(too_large(&["a"], Some(3)), None);
-        assert_eq!(too_large(&["a"], None), None);
-        assert_eq!(too_large(&["b"], Some(1)), None);
-        assert_eq!(too_large(&["a", "b", "c"], Some(1)), None);
+        for seeds in [&[][..], &["a"], &["alias", "a"]] {
+            assert!(
+                is_alone(seeds, Some(1)) && !is_alone(seeds, Some(2)) && !is_alone(seeds, None)
+            );
+        }
+        for seeds in [&["b"][..], &["a", "b"], &["alias", "b"]] {
+            assert!(!is_alone(seeds, Some(1)));
+        }
     }
 
     #[test]

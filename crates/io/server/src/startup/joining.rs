@@ -134,35 +134,34 @@ async fn ask_former_members(
     members.into_iter().zip(answers).collect()
 }
 
-/// Whether the node's flags would let a minority of so many members found a second cluster.
-pub async fn minority_founds(security: &Security, node: &NodeInfo, members: usize) -> bool {
-    if !bootstrap::expects_a_minority(node, members) {
-        return false;
+/// Whether the node's flags would let the loss of its disk alone found a second cluster.
+async fn founds_alone(security: &Security, node: &NodeInfo) -> bool {
+    node.expects.is_some_and(|expected| expected <= 1) && {
+        let responses = ask_all(security, &node.seeds, &Hello::GetNodeInfo, VERIFY_TIMEOUT).await;
+        bootstrap::founds_alone(node, &responses)
     }
-    let responses = ask_all(security, &node.seeds, &Hello::GetNodeInfo, VERIFY_TIMEOUT).await;
-    bootstrap::minority_founds(node, members, &responses)
 }
 
-/// Fails if a member's flags do not allow the cluster one more. A large cluster has passed this check,
-/// and a member that is away checks itself when it starts.
+/// A cluster can have such a member if it grew under an earlier release, or flags have changed since.
+pub async fn warn_if_it_founds_alone(node: Arc<Node>, me: NodeInfo) {
+    if node.view.map().nodes().count() > 1 && founds_alone(&node.security, &me).await {
+        warn!("this node could found a second cluster if it lost its disk; give it --join-only");
+    }
+}
+
+/// Fails if the cluster's only member has flags that do not allow it a second.
 async fn check_growth(security: &Security, map: &ClusterMap) -> Result<(), String> {
-    let members = Vec::from_iter(map.nodes().map(|(_, member)| member.address.clone()));
-    if members.len() > bootstrap::EMPTY_NODES_MIN {
-        return Ok(());
+    let [(_, only)] = Vec::from_iter(map.nodes())[..] else { return Ok(()) };
+    let (address, hello) = (std::slice::from_ref(&only.address), Hello::GetNodeInfo);
+    match &ask_all(security, address, &hello, handshake::HANDSHAKE_TIMEOUT).await[..] {
+        [Some(only)] if !founds_alone(security, only).await => Ok(()),
+        [Some(_)] => Err(format!(
+            "{} would found a second cluster if it lost its disk; restart it with --join-only, or \
+             with --seeds that name three nodes",
+            only.address
+        )),
+        _ => Err(format!("the cluster's only member, {}, is silent", only.address)),
     }
-    let hello = Hello::GetNodeInfo;
-    for member in
-        ask_all(security, &members, &hello, handshake::HANDSHAKE_TIMEOUT).await.iter().flatten()
-    {
-        if minority_founds(security, member, members.len() + 1).await {
-            return Err(format!(
-                "{} has so few seeds that a few lost disks could found a second cluster; restart it \
-                 with --join-only, or with --seeds that name three nodes",
-                member.address
-            ));
-        }
-    }
-    Ok(())
 }
 
 fn check_versions<'a>(

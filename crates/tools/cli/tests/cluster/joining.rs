@@ -315,36 +315,39 @@ async fn nodes_that_may_only_join_found_one_cluster_on_the_operators_order() {
 
 /// A cluster that grew from one node under an earlier release is in this state too.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_member_that_could_found_a_cluster_alone_does_not_start() {
+async fn a_member_that_is_its_own_only_seed_starts_and_founds_nothing_when_it_is_emptied() {
     let mut kore = Kore::start(1).await;
     kore.client.put(key("k"), "kept").await.unwrap();
     kore.nodes.options_mut().flags.push("--join-only".into());
     kore.nodes.restart(0).unwrap();
-    let _second = join(&kore.nodes);
+    let mut others = [(); 2].map(|()| join(&kore.nodes));
     kore.run("cluster status --wait 60s").text();
 
-    let flag = kore.nodes.options_mut().flags.pop();
+    let memory = TempDir::new_in("/dev/shm").unwrap();
+    kore.nodes.options_mut().flags = vec![format!("--runtime-dir={}", memory.path().display())];
     kore.nodes.restart(0).unwrap();
-    let refusal = kore.nodes.wait_ready().unwrap_err().to_string();
-    assert!(refusal.contains("start it with --join-only"), "{refusal}");
-    kore.nodes.options_mut().flags.extend(flag);
-    kore.nodes.restart(0).unwrap();
-    assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
+    kore.nodes.wait_ready().unwrap();
+    until("it has warned, and noted the others", async || {
+        log(&kore.nodes, 0).contains("give it --join-only") && remembered(&memory).len() == 1
+    })
+    .await;
+    kore.run("cluster status --wait 60s").text();
+
+    others.iter_mut().for_each(|it| it.freeze(0));
+    restart_empty(&mut kore.nodes, 0..1);
+    assert!(!goes_on(&kore.nodes, "waiting to join").await, "it founded a second cluster");
+    others.iter_mut().for_each(|it| it.thaw(0));
+    kore.nodes.wait_ready().unwrap();
+    assert_eq!(kore.stranger().await.get(key("k")).await.unwrap().unwrap().value, "kept");
 }
 
-/// The newcomers' only seed is the second node, whose own flags are harmless.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn two_seeds_never_become_a_minority_that_could_found_a_cluster() {
+async fn a_cluster_with_two_seeds_grows_and_restarts_with_the_same_command_lines() {
     let mut kore = Kore::start(2).await;
-    let flags = vec![format!("--seeds={}", kore.nodes.address(1))];
-    let options = Options { flags, ..Kore::options(1) };
-    let _third = Cluster::start(options.clone()).unwrap();
-    let mut fourth = Cluster::launch(options).unwrap();
-    assert!(!goes_on(&fourth, "restart it with --join-only").await);
-
-    kore.nodes.options_mut().flags.push("--join-only".into());
+    let _others = [(); 2].map(|()| join(&kore.nodes));
     kore.nodes.restart(0).unwrap();
-    fourth.wait_ready().unwrap();
+    kore.nodes.wait_ready().unwrap();
+    assert!(kore.run("cluster status --wait 60s").text().contains("4 nodes"));
 }
 
 /// Its only other seed is down, so it can learn of the cluster from no seed.
