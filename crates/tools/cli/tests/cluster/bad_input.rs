@@ -29,6 +29,10 @@ async fn assert_untouched(kore: &Kore) {
 }
 
 async fn refusal(kore: &Kore, batch: impl Into<pb::Batch>) -> Invalid {
+    refusal_at(kore, 0, batch).await
+}
+
+pub async fn refusal_at(kore: &Kore, node: usize, batch: impl Into<pb::Batch>) -> Invalid {
     let options = Some(
         kore_wire::CallOptions {
             timeout: TEST_TIMEOUT,
@@ -40,7 +44,7 @@ async fn refusal(kore: &Kore, batch: impl Into<pb::Batch>) -> Invalid {
         .into(),
     );
     let request = pb::BatchRequest { batch: Some(batch.into()), options };
-    let answer = from_result(kore.plain(0).await.batch(request).await).unwrap();
+    let answer = from_result(kore.plain(node).await.batch(request).await).unwrap();
     match CallResponse::try_from(answer).unwrap().response {
         Response::NotAttempted(NotAttempted::Invalid(invalid)) => invalid,
         other => panic!("it was not refused as invalid: {other:?}"),

@@ -7,9 +7,10 @@
 use std::path::Path;
 
 use kore_local::Options;
-use kore_model::{Add, Batch, NotAttempted, Outcome};
+use kore_model::{Add, Batch};
 
 use self::Release::{New, Old};
+use crate::bad_input::refusal_at;
 use crate::support::command::finish;
 use crate::support::load::Load;
 use crate::support::{BINARY, Kore, TEST_TIMEOUT, committed, key, until};
@@ -62,11 +63,12 @@ fn escrow() -> Batch {
 }
 
 async fn expect_nothing_new_is_allowed(kore: &Kore, backups: &Path) {
-    let outcome = kore.client.commit_outcome(escrow()).await;
-    let Outcome::NotAttempted(NotAttempted::Invalid(why)) = &outcome else {
-        panic!("an escrow add was not refused: {outcome:?}");
-    };
-    assert!(why.to_string().contains("an escrow add needs cluster version 2"), "{why}");
+    // Each node is asked by plain gRPC. The library gives up on a copy if the leader changes before
+    // the refusal comes, as it may just after a restart, and must then call the outcome unknown.
+    for node in 0..3 {
+        let why = refusal_at(kore, node, escrow()).await;
+        assert!(why.to_string().contains("an escrow add needs cluster version 2"), "{why}");
+    }
     let backup = kore.run(&format!("backup create {}", backups.display()));
     assert_ne!(backup.code, 0);
     assert!(backup.stderr.contains("a backup needs cluster version 2"), "{backup:?}");
