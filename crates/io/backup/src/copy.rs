@@ -27,6 +27,9 @@ const STATE_TIMEOUT: Duration = Duration::from_secs(10);
 /// that the leader is spared, and an incremental backup reads the same file as its base.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How often one part of a state is asked for, from a replica that still offers that state.
+const READ_TRIES: u32 = 3;
+
 /// Writes one backup's objects.
 pub struct Copier<'a, S> {
     pub session: &'a Session<'a, S>,
@@ -66,7 +69,7 @@ impl<S: Source> Copier<'_, S> {
                     break;
                 }
                 if let Some(CutResponse::State(state)) = answer
-                    && let Some(file) = self.copy_file(node, partition, &state, base).await?
+                    && let Some(file) = self.copy_file(cut, node, partition, &state, base).await?
                     && let Some(delta) = self.copy_delta(cut, node, partition, &state).await?
                 {
                     let (next_offsets, first_term) = (state.next_offsets, state.first_term.0);
@@ -211,6 +214,7 @@ impl<S: Source> Copier<'_, S> {
 
     async fn copy_file(
         &self,
+        cut: &Cut,
         node: NodeId,
         partition: PartitionId,
         state: &CutState,
@@ -226,7 +230,7 @@ impl<S: Source> Copier<'_, S> {
                 old.and_then(|(it, _)| Some(blake3::Hash::from_hex(&it.blake3).ok()?.into()));
             let block_bytes = old.map_or(options.object_bytes.min(left), |it| it.1);
             let read = NodeRequest::ReadFile(ReadFile { partition, from, block_bytes, known });
-            match self.session.ask(node, read, READ_TIMEOUT).await? {
+            match self.read_state(cut, node, partition, state, read).await? {
                 NodeResponse::File { contents, hash, block_bytes, next } if block_bytes <= left => {
                     self.session.pace(block_bytes).await;
                     if let Some(old) = old.filter(|_| known == Some(hash)) {
@@ -264,7 +268,10 @@ impl<S: Source> Copier<'_, S> {
         let (mut objects, mut first, mut copied) = (Vec::new(), 0, 0);
         while copied < state.delta_bytes {
             let read = CutRequest::ReadDelta { id: cut.id, incarnation: state.incarnation, first };
-            let blocks = match self.step(node, partition, read).await? {
+            let read = NodeRequest::Steps(vec![(partition, read)]);
+            let answer = self.read_state(cut, node, partition, state, read).await?;
+            let NodeResponse::Steps(mut answers) = answer else { return Ok(None) };
+            let blocks = match answers.pop() {
                 Some(CutResponse::Delta(blocks)) if !blocks.is_empty() => blocks,
                 _ => return Ok(None),
             };
@@ -275,6 +282,29 @@ impl<S: Source> Copier<'_, S> {
             objects.push(self.put(partition, join_blocks(&blocks)).await?);
         }
         Ok(Some(objects))
+    }
+
+    /// Asks for a part of `state`, and asks again if no answer comes though the replica still has
+    /// that state. Any other replica would have to be copied from its start.
+    async fn read_state(
+        &self,
+        cut: &Cut,
+        node: NodeId,
+        partition: PartitionId,
+        state: &CutState,
+        read: NodeRequest,
+    ) -> Result<NodeResponse, Error> {
+        for _ in 0..READ_TRIES {
+            let answer = self.session.ask(node, read.clone(), READ_TIMEOUT).await?;
+            if !matches!(answer, NodeResponse::Unavailable) {
+                return Ok(answer);
+            }
+            let offered = self.step(node, partition, cut.describe(partition)).await?;
+            if !matches!(offered, Some(CutResponse::State(it)) if it == *state) {
+                break;
+            }
+        }
+        Ok(NodeResponse::Unavailable)
     }
 
     async fn step(

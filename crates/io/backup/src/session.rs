@@ -20,7 +20,8 @@ pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// A backup that is done waits this long for the nodes to hear of it.
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(100);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// A node that failed to answer is left alone for this long, or each partition would wait for it.
+/// A node that failed to answer is left alone for this long, or until it has answered another request.
+/// Otherwise each partition would wait for it.
 const AVOID_FOR: Duration = Duration::from_secs(3);
 
 /// A running cluster, with the clocks and the randomness of the machine that takes the backup.
@@ -147,7 +148,10 @@ impl<'a, S: Source> Session<'a, S> {
         timeout: Duration,
     ) -> Result<NodeResponse, Error> {
         match self.source.ask(&self.map(), node, request, timeout).await {
-            Ok(response) => Ok(response),
+            Ok(response) => {
+                self.avoided_until.borrow_mut().remove(&node);
+                Ok(response)
+            }
             Err(SourceError::Refused(why)) => Err(Error::Refused(why)),
             Err(SourceError::Unreachable) => {
                 if timeout >= STEP_TIMEOUT {

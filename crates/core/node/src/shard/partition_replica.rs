@@ -37,6 +37,8 @@ pub(super) struct PartitionReplica {
     /// An entry at which the leader's state was smaller than one that we have no room to save.
     pub smaller_state: Option<LogId>,
     pub rebuild: RebuildRecord,
+    /// The end of the log that an earlier process left. Nothing is kept for a Cut up to there.
+    recovered_to: LogIndex,
     /// The first step of [`Self::start_over`] has begun.
     pub is_writing_empty_checkpoint: bool,
     leader_state: Option<Box<LeaderState>>,
@@ -73,6 +75,7 @@ impl PartitionReplica {
             applier.drop_backlog_through(LogIndex::MAX);
         }
         Self {
+            recovered_to: raft.log_end().index,
             raft,
             applier,
             checkpoints: CheckpointScheduler::new(checkpoint.map(|(_, bytes)| bytes), cx),
@@ -286,6 +289,9 @@ impl PartitionReplica {
                 let mut cut = None;
                 let observe = |output, partition: &Partition| {
                     if let ApplyOutput::Cut(id) = output {
+                        if entry.index() <= self.recovered_to {
+                            return;
+                        }
                         self.checkpoints.hold_cut(id, partition, now);
                         let next_offsets = partition.next_offsets().clone();
                         cut = Some(Effect::Cut { id, partition: partition.id(), next_offsets });

@@ -292,7 +292,7 @@ async fn a_node_that_cannot_confirm_its_map_deletes_nothing() {
     until("they go", async || start_offset_on_disk(&kore, 0) == end).await;
 }
 
-fn start_offset_on_disk(kore: &Kore, node: usize) -> u64 {
+pub fn start_offset_on_disk(kore: &Kore, node: usize) -> u64 {
     let files = fs::read_dir(kore.nodes.data_dir(node).join("events")).unwrap();
     let offset = |name: String| name.strip_suffix(".floor")?.rsplit('.').next()?.parse().ok();
     files.filter_map(|it| offset(it.unwrap().file_name().into_string().unwrap())).max().unwrap_or(0)

@@ -6,6 +6,7 @@ mod support;
 
 mod added_partitions;
 mod backup;
+mod backup_faults;
 mod bad_input;
 mod batches;
 mod bench;
