@@ -35,7 +35,7 @@ pub struct PurgeState {
     /// The offset to which we want to purge next, and since when every peer is clean to it.
     next: Option<(Offset, Option<Timestamp>)>,
     reports: BTreeMap<NodeId, CompactionProgress>,
-    /// How far any peer has purged. It is `None` until a majority of the replicas has been heard.
+    /// How far any peer may have purged. It is `None` until a majority of the replicas has been heard.
     peers_purged_to: Option<Offset>,
 }
 
@@ -129,8 +129,14 @@ impl PartitionLog {
         let state = &mut *self.purge.lock();
         state.reports.retain(|node, _| peers.contains(node));
         if state.peers_purged_to.is_some() || 2 * state.reports.len() >= peers.len() {
+            // A peer that has yet to be heard may have purged as far as the others are clean.
+            let has_heard_all = state.reports.len() == peers.len();
             let reports = state.reports.values().filter(|it| it.epoch >= epoch);
-            let purged_to = reports.map(|it| it.purged_to).max().unwrap_or_default();
+            let bounds = reports.map(|it| match has_heard_all {
+                true => it.purged_to,
+                false => it.purged_to.max(it.clean_to),
+            });
+            let purged_to = bounds.max().unwrap_or_default();
             (state.peers_purged_to, state.wanted) = (Some(purged_to), state.wanted.max(purged_to));
         }
         let is_clean = |peer: &NodeId, to: Offset| {
