@@ -15,3 +15,5 @@ events before it may have been replaced or deleted by those that are lost, so th
 reproduction sends DeleteRecords, as the old runbook did, so a copy of it was changed to follow the new step for each gap, and to wait for a healthy status.
 
 **Cost.** None.
+
+**Review.** An independent review ran the changed reproduction again, with gaps in 36 partitions. The cluster became healthy, and kept every event after them.
