@@ -59,7 +59,7 @@ type call struct {
 	// unknown is set once any copy may have run.
 	unknown     Reason
 	lastRefusal *NotAttemptedError
-	// dateMs is the date of a chosen ID's copies. It stays as it is once any copy may have run.
+	// dateMs is the date of a chosen ID's first copy that may have run, or else of its last.
 	dateMs uint64
 }
 
@@ -90,10 +90,13 @@ func (c *call) run() (result, error) {
 			}
 			continue
 		}
-		if c.id.isChosen && !c.isRepeatable && c.unknown == "" {
-			c.dateMs = router.clock.dateMs()
+		options := callOptions{timeout: (c.deadline - now) / 10 * 9, coordinator: noGroup}
+		if c.id.isChosen && !c.isRepeatable {
+			if c.unknown == "" {
+				c.dateMs = router.clock.dateMs()
+			}
+			options.dateMs = laterDateMs(c.dateMs, router.clock.dateMs(), c.id.keep)
 		}
-		options := callOptions{timeout: (c.deadline - now) / 10 * 9, coordinator: noGroup, dateMs: c.dateMs}
 		if c.batch != nil {
 			if options.coordinator = router.hotHomes.coordinator(m, g, c.batch, now); options.coordinator != noGroup {
 				g = options.coordinator

@@ -67,3 +67,10 @@ func (c *idClock) dateMs() uint64 {
 	}
 	return reading.clusterMs + uint64((monotonic() - reading.at).Milliseconds())
 }
+
+// laterDateMs returns the date for a later copy of a call, whose first copy that may have run had the date
+// first. It trails now, so that the copy is not too old. But it stops where the copy could outlive the ID.
+func laterDateMs(first, now uint64, keep time.Duration) uint64 {
+	trailing := now - min(now, uint64(copyDelay.Milliseconds())/2)
+	return min(max(trailing, first), first+uint64(max(keep-copyDelay, 0).Milliseconds()))
+}

@@ -42,10 +42,10 @@ type CallOptions struct {
 	// which saves a round trip. Use it only while the node reports `CallResponse.has_spare_capacity`.
 	Unconfirmed bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// For a `direct` batch with a chosen ID: the last `ClusterDescription.date_ms`, plus the monotonic
-	// time since. Once any copy may have run, give all later copies its date. A copy that is older
-	// than the ID's `keep_ms`, or whose date is wrong, gets the ID's outcome if there is one, and
-	// `UNKNOWN_OUTCOME_TOO_OLD` otherwise. It is never run. Without a date, a copy that is delayed
-	// until the ID has been forgotten is applied again.
+	// time since. Once any copy may have run, later ones go by its date: see docs/protocol.md. A
+	// copy that is older than the ID's `keep_ms` or 2 minutes, or whose date is wrong, gets the ID's
+	// outcome if there is one, and `UNKNOWN_OUTCOME_TOO_OLD` otherwise. It is never run. Without a
+	// date, a copy that is delayed until the ID has been forgotten is applied again.
 	DateMs        *uint64 `protobuf:"varint,5,opt,name=date_ms,json=dateMs,proto3,oneof" json:"date_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -10,6 +10,7 @@ import pytest
 
 import kore
 from kore import Reason
+from kore._caller import later_date_ms
 from kore._codec import frame
 from kore.v1.batch_pb2 import Batch
 from kore.v1.call_pb2 import Call, CallResponse
@@ -101,3 +102,8 @@ def test_a_fast_clock_is_corrected() -> None:
 def test_a_token_needs_tls() -> None:
     with pytest.raises(ValueError):
         kore.Config(token="secret")
+
+
+def test_a_later_copys_date_trails_the_present_until_it_could_outlive_the_id() -> None:
+    assert [later_date_ms(1000, now, 600) for now in (61_000, 200_000, 900_000)] == [1000, 140_000, 481_000]
+    assert later_date_ms(1000, 900_000, 60) == 1000

@@ -42,8 +42,9 @@ pub const LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 pub const PARTITIONS: u32 = 1 << 16;
 /// The longest timeout. Longer ones are reduced to this, so that no request is held for ever.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
-/// How late a copy of a request may arrive. It is TCP's maximum segment lifetime. A client that may
-/// have two copies under way ends its call this long before a chosen ID could be forgotten.
+/// How late a copy of a request may arrive. It is TCP's maximum segment lifetime, and a dated
+/// copy that is later is not run. A client that may have two copies under way ends its call this long
+/// before a chosen ID could be forgotten.
 pub const COPY_DELAY: Duration = Duration::from_secs(120);
 /// How far a [`crate::CopyDate`] may be ahead of cluster time, and how old it may be however briefly
 /// its ID is kept. A client's estimate of the time is never exact, and a copy takes time to run.

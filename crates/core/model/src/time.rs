@@ -10,6 +10,8 @@ use std::time::Duration;
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::COPY_DELAY;
+
 /// Milliseconds since the Unix epoch, by a wall clock or by cluster time. A wall clock may be
 /// wrong, and may jump.
 #[derive(
@@ -51,6 +53,13 @@ impl CopyDate {
 
     pub fn new(epoch: u64, time: Timestamp) -> Self {
         Self((epoch << Self::TIME_BITS).saturating_add(time.0))
+    }
+
+    /// The date for a later copy of a call, whose first copy that may have run had this one. It trails
+    /// `now`, so that the copy is not too old. But it stops where the copy could outlive the ID.
+    pub fn for_later_copy(self, now: Self, keep: Duration) -> Self {
+        let trailing = Self(now.0.saturating_sub(COPY_DELAY.as_millis() as u64 / 2));
+        trailing.clamp(self, self + keep.saturating_sub(COPY_DELAY))
     }
 
     pub fn time(self) -> Timestamp {
@@ -155,3 +164,17 @@ macro_rules! saturating_arithmetic {
 saturating_arithmetic!(Timestamp, as_millis, from_millis);
 saturating_arithmetic!(Instant, as_micros, from_micros);
 saturating_arithmetic!(CopyDate, as_millis, from_millis);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_copys_date_trails_the_present_until_it_could_outlive_the_id() {
+        let date = |now, keep| CopyDate(1000).for_later_copy(now, Duration::from_secs(keep)).0;
+        let dates = [61_000, 200_000, 900_000].map(|now| date(CopyDate(now), 600));
+        assert_eq!(dates, [1000, 140_000, 481_000]);
+        assert_eq!(date(CopyDate(900_000), 60), 1000);
+        assert_eq!(date(CopyDate::new(1, Timestamp(0)), 600), 481_000);
+    }
+}

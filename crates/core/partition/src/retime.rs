@@ -149,14 +149,16 @@ impl Partition {
         created + self.request_ids.window() < self.time() + doubt.stop.min
     }
 
-    /// Whether another copy of this date may have run and been forgotten, or would be forgotten too
+    /// Whether another copy may have run and been forgotten, or would be forgotten too
     /// soon if this one ran. Ask only while an entry is applied, because the log's time is old
     /// between entries.
     pub(crate) fn is_misdated(&self, id: &RequestIdPart) -> bool {
         let IdLifetime::Dated { keep, date } = id.lifetime else { return false };
         let epoch = self.time_basis().unwrap_or_default().epoch;
         let TimeBounds { earliest, latest } = self.time_bounds;
-        date + keep.max(limits::DATE_TOLERANCE) < CopyDate::new(epoch, earliest)
+        // An earlier call may have stored the ID, long before this date.
+        let age_max = keep.clamp(limits::DATE_TOLERANCE, limits::COPY_DELAY);
+        date + age_max < CopyDate::new(epoch, earliest)
             || date > CopyDate::new(epoch, latest) + limits::DATE_TOLERANCE
     }
 

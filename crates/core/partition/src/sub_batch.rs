@@ -59,7 +59,7 @@ pub enum IdLifetime {
     /// one, and its batch never runs.
     Lookup { created: Timestamp },
     /// A chosen ID, in a copy that says when it was sent. The copy runs only for `keep` from then,
-    /// and the ID is remembered for at least as long.
+    /// and never after [`limits::COPY_DELAY`]. The ID is remembered for at least `keep` from the date.
     Dated { keep: Duration, date: CopyDate },
 }
 

@@ -31,6 +31,38 @@ fn a_copy_that_arrives_after_its_ids_time_is_not_applied() -> Judgement {
     Ok(())
 }
 
+/// The application calls again, well within the ID's time. That call's date is later than the commit.
+#[test]
+fn nor_is_a_copy_of_a_later_call() -> Judgement {
+    let (mut world, keep) = (cluster()?, 400 * SECOND);
+    let payment = payment().with_id(RequestId::chosen("pay/7".into(), keep));
+    let operation = commit(&mut world, payment)?;
+    world.run_for(keep - limits::COPY_DELAY - SECOND)?;
+    let date = date_of(&world);
+    world.run_for(limits::COPY_DELAY + 2 * SECOND)?;
+    is_refused(&mut world, operation, 0, date)?;
+    assert_eq!(balance(&mut world)?, "1");
+    Ok(())
+}
+
+/// The first copy is lost with its node, and the call's later ones must not be too old.
+#[test]
+fn a_call_in_doubt_commits_after_an_outage_of_minutes() -> Judgement {
+    let mut world = cluster()?;
+    let payment = payment().with_id(RequestId::chosen("pay/7".into(), 3600 * SECOND));
+    let operation = world.history.begin(Request::Batch(payment));
+    run(&mut world, "first", KEEP, Batch::new().put(key(), "0"))?;
+    world.cluster.hosts().for_each(|host| world.cluster.pause(host));
+    let call = world.begin_call(0, operation, 600 * SECOND);
+    world.run_for(SECOND / 10)?;
+    world.cluster.hosts().for_each(|host| world.cluster.kill(host));
+    world.run_for(200 * SECOND)?;
+    world.cluster.hosts().for_each(|host| world.cluster.start(host));
+    let response = world.finish(call)?;
+    assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
+    Ok(())
+}
+
 /// By the clocks, the copy is only seconds old when it arrives.
 #[test]
 fn a_copy_from_before_the_time_was_set_back_is_not_applied() -> Judgement {

@@ -32,6 +32,15 @@ _COPY_DELAY = 120
 _MISSING_NAMES = (Reason.UNKNOWN_TABLE, Reason.UNKNOWN_STREAM)
 
 
+def later_date_ms(first: int, now: int, keep: float) -> int:
+    """The date for a later copy of a call, whose first copy that may have run had the date `first`.
+
+    It trails `now`, so that the copy is not too old. But it stops where the copy could outlive the ID.
+    """
+    trailing = max(now - _COPY_DELAY * 1000 // 2, first)
+    return min(trailing, first + int(max(keep - _COPY_DELAY, 0) * 1000))
+
+
 class Caller:
     def __init__(self, router: Router) -> None:
         self.router = router
@@ -73,7 +82,8 @@ class _Call:
         self.request, self.route, self.id, self.hold = request, route, id, hold
         self.kind = request.WhichOneof("request")
         self.is_dated = self.kind == "batch" and isinstance(id, ChosenId)
-        self.date_ms: int | None = None
+        # The date of the first copy that may have run, or else of the last.
+        self.date_ms = 0
         self.began = monotonic()
         self.deadline = self.began + limit
         # A later retry would probably be cut short, and turn "not attempted" into "unknown".
@@ -130,9 +140,11 @@ class _Call:
         if self.kind in ("group", "alter_cluster"):
             options = getattr(self.request, self.kind).options
             options.timeout_ms, options.direct = timeout_ms, True
-        # Once a copy may have run, all later ones keep its date.
-        if self.is_dated and not self.unknown:
-            self.date_ms = self.router.clock.date_ms()
+        date_ms = None
+        if self.is_dated and isinstance(self.id, ChosenId):
+            if not self.unknown:
+                self.date_ms = self.router.clock.date_ms()
+            date_ms = later_date_ms(self.date_ms, self.router.clock.date_ms(), to_seconds(self.id.keep))
         body = self.request.SerializeToString()
         # The node would close the connection, which other calls share. The margin is for the options.
         if len(body) > FRAME_BYTES_MAX - 64:
@@ -141,7 +153,7 @@ class _Call:
         if pipeline.is_full():
             return NotAttemptedError(Reason.BUSY, "the connection is stalled", retryable=True)
         attempt = Attempt(group, now + self.hold, self.deadline, self.router.loop.create_future())
-        correlation_id = pipeline.send(attempt, now, timeout_ms, body, self.date_ms)
+        correlation_id = pipeline.send(attempt, now, timeout_ms, body, date_ms)
         self.router.has_work.notify()
         try:
             return await attempt.result

@@ -4,8 +4,8 @@
 //! not attempted, the caller is still told that the outcome is unknown.
 //!
 //! That copy may also have started the lifetime of a chosen ID. So the call then ends before the ID
-//! could be forgotten. See `journal/bug-054-copy-outlives-its-id.md`. Its later copies also keep
-//! that copy's date, so that none runs once the ID is forgotten, however long it is delayed.
+//! could be forgotten. See `journal/bug-054-copy-outlives-its-id.md`. Its later copies are also dated
+//! from that copy's date, so that none runs once the ID is forgotten, however long it is delayed.
 
 use std::time::Duration;
 
@@ -53,7 +53,7 @@ pub struct PendingCall {
     retry_cutoff: Instant,
     /// Set once any copy may have been run.
     unknown_outcome: Option<UnknownOutcome>,
-    /// The date of the last copy, if the client knew one.
+    /// The date of the first copy that may have run, or else of the last one, if the client knew one.
     date: Option<CopyDate>,
     last_refusal: Option<NotAttempted>,
     map_check: MapCheck,
@@ -206,21 +206,24 @@ impl PendingCall {
         self.stage = CallStage::Sent { node, group, at: now };
         self.attempts += 1;
         self.date = self.date.filter(|_| self.unknown_outcome.is_some()).or(date);
+        let dated = |keep| match self.date.zip(date) {
+            Some((first, now)) => first.for_later_copy(now, keep),
+            None => CopyDate::UNKNOWN,
+        };
         let left = self.deadline - now;
         CallOptions {
             timeout: left - left / 10,
             direct: true,
             coordinator: self.coordinator,
             unconfirmed: self.confirmation.is_some(),
-            date: self.is_dated().then(|| self.date.unwrap_or(CopyDate::UNKNOWN)),
+            date: self.time_to_keep().map(dated),
         }
     }
 
-    /// Whether the next copy, or the one in flight, is of a batch with a chosen ID.
-    fn is_dated(&self) -> bool {
-        let ClientTask::Request(request) = &self.task else { return false };
-        matches!(&**request, Request::Batch(Batch { id: Some(RequestId::Chosen { .. }), .. }))
-            && !self.is_awaiting_barrier()
+    /// The ID's time to keep, if the next copy, or the one in flight, is of a batch with a chosen ID.
+    fn time_to_keep(&self) -> Option<Duration> {
+        let Some(RequestId::Chosen { keep, .. }) = self.batch()?.id else { return None };
+        (!self.is_awaiting_barrier()).then_some(keep)
     }
 
     /// Handles the response to the copy in flight. Returns the caller's response if the call is
@@ -235,7 +238,7 @@ impl PendingCall {
         self.confirmation = None;
         let response = match response {
             // Only this copy was refused, for its date. The next may have a better one.
-            Response::Unknown(UnknownOutcome::TooOld) if self.is_dated() => {
+            Response::Unknown(UnknownOutcome::TooOld) if self.time_to_keep().is_some() => {
                 let partition = self.sent_to().and_then(GroupId::partition);
                 Response::NotAttempted(NotAttempted::Unavailable { partition })
             }

@@ -69,7 +69,7 @@ abstract class Call<T> {
 
   private NotAttemptedException lastRefusal;
 
-  /** The date of a chosen ID's copies. It stays as it is once any copy may have run. */
+  /** The date of a chosen ID's first copy that may have run, or else of its last. */
   private long dateMs;
 
   Call(Router router) {
@@ -196,7 +196,8 @@ abstract class Call<T> {
                         Math.max((deadline - now) / 10 * 9 / Time.MS, 1), NODE_TIMEOUT_MS_MAX));
     if (isDated()) {
       dateMs = unknown == null ? router.clock.dateMs() : dateMs;
-      options.setDateMs(dateMs);
+      long keepMs = id.message.getChosen().getKeepMs();
+      options.setDateMs(laterDateMs(dateMs, router.clock.dateMs(), keepMs));
     }
     if (coordinator != ClusterMap.NO_GROUP) {
       group = coordinator;
@@ -227,6 +228,16 @@ abstract class Call<T> {
     } else {
       onRefusal(NotAttemptedException.passing(refused, ""));
     }
+  }
+
+  /**
+   * Returns the date for a later copy of a call, whose first copy that may have run had the date
+   * {@code first}. It trails {@code now}, so that the copy is not too old. But it stops where the
+   * copy could outlive the ID.
+   */
+  static long laterDateMs(long first, long now, long keepMs) {
+    long trailing = Math.max(now - COPY_DELAY_MS / 2, first);
+    return first + Math.min(trailing - first, Math.max(keepMs - COPY_DELAY_MS, 0));
   }
 
   /** Returns whether this is a batch with a chosen ID. */
