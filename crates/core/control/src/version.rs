@@ -48,6 +48,8 @@ impl ClusterVersion {
     pub const FORGETTING: Self = Self(3);
     /// A sub-batch's chosen ID may have the date of its copy.
     pub const DATED_COPIES: Self = Self(3);
+    /// A node's write-ahead log may hold its machine's last pause.
+    pub const SAVED_PAUSES: Self = Self(3);
     /// The highest version that this build can follow.
     pub const LATEST: Self = Self(3);
 }

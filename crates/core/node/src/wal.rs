@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::replica::{EpochGap, LogEntry, TruncationPoint};
-use crate::system::{MarkScope, SavedTime, StopRecord, WalMark};
+use crate::system::{MarkScope, Pause, SavedTime, StopRecord, WalMark};
 use crate::{Effect, WalSpan};
 
 /// A disk that has synced nothing for this long is taken to be hung, and its replicas stop taking
@@ -71,6 +71,9 @@ pub(crate) enum WalRecord {
     TimeOrigin(kore_model::TimeOrigin),
     /// It needs [`kore_control::ClusterVersion::MARK_SCOPES`].
     MarkScope(Box<MarkScope>),
+    /// The last pause of our machine, in the clock epoch of the time before it. It needs
+    /// [`kore_control::ClusterVersion::SAVED_PAUSES`].
+    Pause(Pause),
 }
 
 /// Numbers the chunks that one worker has replayed or written, in order.

@@ -88,7 +88,7 @@ impl Partition {
     /// later. So it is if a row may have expired during a stop of unknown length.
     pub(crate) fn expire_for(&mut self, sub_batch: &SubBatchRef) -> Result<(), EvalError> {
         let now = self.time_bounds.earliest;
-        let in_doubt = self.time_basis().filter(|basis| basis.doubt.is_some());
+        let in_doubt = self.time_basis().filter(|basis| !basis.is_exact());
         for (_, part) in sub_batch.parts() {
             let Some(key) = row_observed(&part) else { continue };
             if !self.tables.get(&key.table).is_some_and(|rows| rows.is_expired(key.bytes, now)) {

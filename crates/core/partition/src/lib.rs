@@ -54,7 +54,7 @@ pub use partition::{Partition, PartitionStats};
 pub use request_ids::Duplicate;
 pub use restore::{CutSummary, RESTORED_INDEX, TornBatch};
 pub use results::PartResults;
-pub use retime::{Retime, StopLength, TimeBasis, TimeDoubt};
+pub use retime::{LateRows, Retime, StopLength, TimeBasis, TimeDoubt};
 pub use sub_batch::{IdLifetime, RequestIdPart, SubBatch, SubBatchHeader};
 pub use txn_record::{Participant, Participants, TxnRecord};
 pub use unordered::Unordered;

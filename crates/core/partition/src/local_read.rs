@@ -46,7 +46,7 @@ impl ReadTime {
 
     /// No row that expires later than this is overdue.
     pub(crate) fn latest(&self) -> Timestamp {
-        self.basis.doubt.map_or(self.now, |doubt| self.now + doubt.stop.max)
+        self.basis.latest(self.now, true, true)
     }
 }
 

@@ -4,6 +4,7 @@
 //!   [`Retime`], which moves the ends of the lifetimes that the leap would cut short or prolong.
 //! - After a stop of unknown length, the log's time leaves the stop out. So a lifetime that begins
 //!   then is exact. What may have ended during the stop is neither used nor deleted.
+//! - Nor is what may have ended during a second stop, even once the sum of the two is known.
 //! - An ID that was too old stays too old, and event times never fall, even if the time is set back.
 //!
 //! See `journal/bug-058-leaps-of-cluster-time.md`.
@@ -27,7 +28,22 @@ pub struct TimeBasis {
     /// a stop, this much of the leap was not the stop.
     pub walls_ahead: Duration,
     pub doubt: Option<TimeDoubt>,
+    pub late: Option<LateRows>,
 }
+
+/// The rows that were put during a stop in doubt, and have not aged by a later gap. Only the clocks in
+/// doubt say how long that was, so it ends no lifetime. See `journal/bug-230-two-stops-in-doubt.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LateRows {
+    /// Their versions are in this range. A later version has [`LATE_BIT`] if its row has kept such a
+    /// lifetime.
+    pub after: ApplyPosition,
+    pub through: ApplyPosition,
+    /// The length of the gap, by most wall clocks.
+    pub by_ms: i64,
+}
+
+const LATE_BIT: u64 = 2;
 
 /// A stop of all machines that the log's time leaves out, because its length is not known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,7 +55,7 @@ pub struct TimeDoubt {
 }
 
 /// What the wall clocks say of a stop's length.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StopLength {
     /// A majority of them, or else of those that are heard, says that it was at least this long.
     pub min: Duration,
@@ -76,12 +92,39 @@ impl TimeDoubt {
     }
 }
 
+impl LateRows {
+    fn has(&self, Version(version): Version) -> bool {
+        version > self.after.0 && (version <= self.through.0 || version & LATE_BIT != 0)
+    }
+}
+
 impl TimeBasis {
+    /// Whether every row's lifetime is known.
+    pub(crate) fn is_exact(&self) -> bool {
+        self.doubt.is_none() && self.late.is_none()
+    }
+
     /// Whether a row has expired by `now`, or may have during a stop.
     pub(crate) fn may_have_expired(&self, row: RowRef, now: Timestamp) -> bool {
-        let doubt = self.doubt.filter(|doubt| doubt.is_older(row.version));
-        let latest = doubt.map_or(now, |doubt| now + doubt.stop.max);
-        row.expires.is_some_and(|expires| expires <= latest)
+        let (is_older, is_late) = self.class_of(row.version);
+        row.expires.is_some_and(|expires| expires <= self.latest(now, is_older, is_late))
+    }
+
+    /// The latest that `now` may be for a lifetime of this class.
+    pub(crate) fn latest(&self, now: Timestamp, is_older: bool, is_late: bool) -> Timestamp {
+        let stop = self.doubt.map(|doubt| doubt.stop).unwrap_or_default();
+        let late_ms = self.late.filter(|_| is_late).map_or(0, |late| late.by_ms);
+        match (is_older, is_late) {
+            (true, _) => now.moved(late_ms.max(0)) + stop.max,
+            (false, true) => now.max(now.moved(late_ms) + stop.max.saturating_sub(stop.min)),
+            (false, false) => now,
+        }
+    }
+
+    /// Whether the lifetime of the row with this version began before the stop, and whether it is late.
+    fn class_of(&self, version: Version) -> (bool, bool) {
+        let is_older = self.doubt.is_some_and(|doubt| doubt.is_older(version));
+        (is_older, self.late.is_some_and(|late| late.has(version)))
     }
 }
 
@@ -120,24 +163,35 @@ impl Partition {
         self.timeline.map_or(self.time(), |timeline| timeline.set_back_from.max(self.time()))
     }
 
+    /// Whether any of these rows is left. It reads every row that has a TTL.
+    pub fn has_late_rows(&self, late: LateRows) -> bool {
+        let is_late = |row: RowRef| late.has(row.version);
+        self.tables.values().any(|rows| rows.has_expired(Timestamp(u64::MAX), is_late))
+    }
+
     /// The version for a put or a delete.
     pub(crate) fn next_version(&mut self) -> Version {
-        self.next_version_if(|_, _| false)
+        self.next_version_keeping(None)
     }
 
     /// The version for an add, which keeps its row's lifetime.
     pub(crate) fn next_version_of_add(&mut self, key: KeyRef) -> Version {
-        self.next_version_if(|it, doubt| it.row(key).is_some_and(|row| doubt.is_older(row.version)))
+        self.next_version_keeping(Some(key))
     }
 
-    fn next_version_if(&mut self, is_older: impl Fn(&Self, TimeDoubt) -> bool) -> Version {
-        let version = Version(self.next_position().0);
-        match self.time_basis().and_then(|basis| basis.doubt) {
-            Some(doubt) if doubt.is_older(version) != is_older(self, doubt) => {
-                Version(self.next_position().0)
+    fn next_version_keeping(&mut self, lifetime_of: Option<KeyRef>) -> Version {
+        let mut version = Version(self.next_position().0);
+        if let Some(basis) = self.time_basis().filter(|basis| !basis.is_exact()) {
+            let row = lifetime_of.and_then(|key| self.row(key));
+            let class = row.map(|row| basis.class_of(row.version)).unwrap_or_default();
+            // Any four positions have every class, once they are past those that the basis names.
+            for _ in 1..4 {
+                if basis.class_of(version) != class {
+                    version = Version(self.next_position().0);
+                }
             }
-            _ => version,
         }
+        version
     }
 
     /// Whether a generated ID is past its window by most wall clocks, though not by the log's time.

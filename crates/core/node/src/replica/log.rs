@@ -291,6 +291,7 @@ impl LogStorage {
             | WalRecord::MarkScope(_)
             | WalRecord::Time(_)
             | WalRecord::TimeOrigin(_)
+            | WalRecord::Pause(_)
             | WalRecord::Stop(_) => {}
             WalRecord::Diverged(gap) => *self = Self::after_divergence(gap),
         }

@@ -1,6 +1,8 @@
 //! The messages between the replicas of a group. They have Kore's own encoding, because the
 //! library's Protobuf parser must not see bytes from the network (RUSTSEC-2024-0437).
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use kore_model::{LogIndex, NodeId, Term};
 use kore_partition::EpochStart;
@@ -29,8 +31,9 @@ pub(crate) enum Message {
     RecoveryRequest(RecoveryRequest),
     RecoveryResponse(RecoveryResponse),
     ReadIndex(ReadIndexId),
-    /// It has the time that cluster time has certainly reached, if the sender knows one.
-    ReadIndexAck(ReadIndexId, Option<FollowerTime>),
+    /// It has the time that cluster time has certainly reached, if the sender knows one. It also has
+    /// the sender's last entry, and the least age of the commands up to there.
+    ReadIndexAck(ReadIndexId, Option<FollowerTime>, (LogId, Duration)),
     SalvageRequest(SalvageRequest),
     SalvageResponse(Box<SalvageResponse>),
     /// A leader's committed history, and where its epochs began, for a holder that is no longer in the

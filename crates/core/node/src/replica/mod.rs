@@ -209,7 +209,7 @@ impl RaftGroup {
             election: Election::default(),
             leader_transfer: LeaderTransfer::default(),
             read_index: ReadIndexState::default(),
-            time_reports: TimeReports::default(),
+            time_reports: TimeReports::new(cx.now.instant),
             in_sync: InSync::default(),
             log_samples: LogSamples::default(),
             unsynced: VecDeque::new(),
@@ -319,7 +319,10 @@ impl RaftGroup {
             // Only a partition has events, and its shard takes these.
             Message::History(_) | Message::Summary(_) => {}
             Message::ReadIndex(request) => self.answer_read_index(from, request, cx),
-            Message::ReadIndexAck(request, time) => {
+            Message::ReadIndexAck(request, time, (log_id, age)) => {
+                if log_id == self.last_log_id() {
+                    self.time_reports.note_log_age(age, cx.now.instant);
+                }
                 self.note_read_index_ack(from, request, time, cx)
             }
         }

@@ -108,7 +108,8 @@ impl RaftGroup {
     pub fn answer_read_index(&self, leader: NodeId, request: ReadIndexId, cx: &mut Context) {
         if self.knows_its_term() && self.term() <= request.term {
             let time = cx.state.clock.map(|clocks| clocks.follower_time(cx.now.instant));
-            self.send(leader, Message::ReadIndexAck(request, time), cx);
+            let log_age = (self.last_log_id(), self.time_reports.log_age(cx.now.instant));
+            self.send(leader, Message::ReadIndexAck(request, time, log_age), cx);
         }
     }
 

@@ -1,13 +1,14 @@
 //! What the answers to a leader's ReadIndex rounds have shown of its followers' clocks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kore_model::{Instant, NodeId, Term, Timestamp};
 
 use crate::system::{FollowerTime, LEAP_MIN_MS, NodeClocks, Pause};
 
 /// The followers that have checked this replica's time, and the leaders that came before it.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct TimeReports {
     followers: BTreeMap<NodeId, Report>,
     /// When the last round began whose quorum did not agree with our time.
@@ -16,6 +17,8 @@ pub(crate) struct TimeReports {
     led: Option<(Term, Instant)>,
     /// The same instant for the term before that.
     led_before: Option<Instant>,
+    /// At this instant, every command in our log was at least this old.
+    log_age: (Instant, Duration),
 }
 
 /// The last answer of a follower that counted towards a quorum.
@@ -27,6 +30,27 @@ struct Report {
 }
 
 impl TimeReports {
+    pub(super) fn new(now: Instant) -> Self {
+        let (followers, log_age) = (BTreeMap::new(), (now, Duration::ZERO));
+        Self { followers, overruled: None, led: None, led_before: None, log_age }
+    }
+
+    /// Our log has got a command, or a snapshot.
+    pub(super) fn note_command(&mut self, now: Instant) {
+        self.log_age = (now, Duration::ZERO);
+    }
+
+    /// A follower has had the same commands as we have for this long.
+    pub(super) fn note_log_age(&mut self, age: Duration, now: Instant) {
+        self.log_age = (now, age.max(self.log_age(now)));
+    }
+
+    /// How long ago the log's last command was made, at least. No clock of a leader counts for it,
+    /// and a pause of a follower only makes it less.
+    pub fn log_age(&self, now: Instant) -> Duration {
+        self.log_age.1.saturating_add(now - self.log_age.0)
+    }
+
     pub(super) fn note_answer(
         &mut self,
         follower: NodeId,

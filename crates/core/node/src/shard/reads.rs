@@ -45,6 +45,7 @@ pub(super) struct ReadQueue {
     /// The reads that the open round will confirm.
     current_round: Vec<PendingRead>,
     is_round_open: bool,
+    round_began: Instant,
     /// How many rounds have begun, and the last that a command waits for.
     rounds: u64,
     wanted_round: u64,
@@ -97,7 +98,8 @@ impl ReadQueue {
         loop {
             if self.is_round_open {
                 // The whole quorum may have been paused with us.
-                if cx.state.clock.as_ref().is_some_and(|clocks| clocks.may_have_woken(cx.now)) {
+                let clocks = cx.state.clock.as_ref();
+                if clocks.is_some_and(|it| it.may_have_woken(self.round_began, cx.now)) {
                     return;
                 }
                 let Some(index) = raft.take_read_index() else { return };
@@ -111,7 +113,7 @@ impl ReadQueue {
             }
             assert!(self.current_round.is_empty(), "the last round left reads unconfirmed");
             self.current_round = take(&mut self.next_round);
-            self.rounds += 1;
+            (self.rounds, self.round_began) = (self.rounds + 1, cx.now.instant);
             raft.begin_read_index(cx);
         }
     }

@@ -11,7 +11,8 @@
 //! quorum has told it of their pauses, and moves the lifetimes that began in one.
 //!
 //! A leader measures a leap within its term by its monotonic clock. For one before its term it
-//! takes an upper bound, so that a lifetime may grow, but never shrinks.
+//! takes an upper bound, so that a lifetime may grow, but never shrinks. A quorum tells it how long
+//! they have had the log's last command, so that the time without a leader is not in that bound.
 //!
 //! See `journal/bug-058-leaps-of-cluster-time.md`.
 
@@ -21,18 +22,20 @@ use std::time::Duration;
 use kore_control::ClusterVersion;
 use kore_model::{Instant, Timestamp};
 use kore_partition::{
-    ApplyPosition, Partition, ReadTime, Retime, TimeBasis, TimeBounds, TimeDoubt, rare,
+    ApplyPosition, LateRows, Partition, ReadTime, Retime, TimeBasis, TimeBounds, TimeDoubt, rare,
 };
 
 use crate::context::Context;
 use crate::replica::TimeReports;
 use crate::system::{CONFIRMATION_TIME, ClockReading, LEAP_MIN_MS, NodeClocks, Pause};
 
-/// While a stop is in doubt, the log gets the time this often. The next leader takes all the time
-/// since the last entry for a leap.
+/// While a stop is in doubt, the log gets the time this often. If a whole quorum restarts, the next
+/// leader takes all the time since the last entry for a leap.
 const DOUBT_PERIOD: Duration = Duration::from_secs(1);
 /// The lead of the wall clocks is logged in steps of this, so that jitter costs no entries.
 const WALLS_STEP: Duration = Duration::from_secs(2);
+/// Lifetimes are only this exact, so a shorter gap holds up no reader.
+const GAP_MIN_MS: i64 = 1000;
 /// The nodes of a paused quorum learn of their pause within this time of each other.
 const WAKING_SPREAD: Duration = Duration::from_secs(1);
 
@@ -45,7 +48,8 @@ pub(super) struct Timekeeper {
     clock: Option<ClockReading>,
     /// The last two spans of our entries. Peers have confirmed the times of all before the first.
     unchecked: [Span; 2],
-    logged: Instant,
+    /// When we last logged a [`Retime`].
+    logged: Option<Instant>,
     /// The start of our term, until we have logged that earlier leaders' lifetimes are right.
     inherited: Option<Span>,
     /// Whether we have yet to ask a quorum about those lifetimes.
@@ -66,6 +70,8 @@ struct Correction {
 struct Span {
     began: Instant,
     position: ApplyPosition,
+    /// None of them has an earlier time.
+    time: Timestamp,
     /// The slowest clock by which they may have started a lifetime.
     slowest: ClockReading,
 }
@@ -75,13 +81,18 @@ impl Timekeeper {
         let (clocks, start) = (clocks(cx), Span::new(partition, cx));
         // If we were paused with the last leader, we may not know it yet.
         let unconfirmed = partition.lifetimes_since(clocks.confirmed_time);
-        let first = Span { position: unconfirmed.unwrap_or(start.position), ..start };
+        let position = unconfirmed.unwrap_or(start.position);
+        let first = Span { position, time: clocks.confirmed_time, ..start };
         let inherited = partition.lifetimes_since(Timestamp(0)).map(|_| start);
+        let basis = partition.time_basis().map(|basis| TimeBasis {
+            late: basis.late.filter(|&late| partition.has_late_rows(late)),
+            ..basis
+        });
         Self {
-            basis: partition.time_basis(),
+            basis,
             clock: None,
             unchecked: [first, start],
-            logged: start.began,
+            logged: None,
             inherited,
             must_ask: inherited.is_some(),
             correction: None,
@@ -91,11 +102,13 @@ impl Timekeeper {
     /// Whether nothing may be logged until a quorum has answered a new round of ReadIndex.
     pub fn must_ask_quorum(&self, cx: &Context) -> bool {
         let clocks = clocks(cx);
-        let is_in_doubt = clocks.stop.is_some() || self.basis.is_some_and(|it| it.doubt.is_some());
+        if self.is_log_in_doubt() {
+            return self.clock.is_none();
+        }
         (self.must_ask || self.paused_ms(cx) > LEAP_MIN_MS)
             && self.correction.is_none()
             && self.may_retime(cx)
-            && !is_in_doubt
+            && clocks.stop.is_none()
             && self.epoch() == clocks.epoch
     }
 
@@ -108,13 +121,19 @@ impl Timekeeper {
         cx: &Context,
     ) {
         let (clocks, [first, _]) = (clocks(cx), self.unchecked);
+        let (now, log_age) = (cx.now.instant, reports.log_age(cx.now.instant));
+        if self.is_log_in_doubt() {
+            self.clock = Some(ClockReading::new(partition.time() + log_age, now));
+            return;
+        }
+        let made_by = clocks.reached.at(now).moved(-millis(log_age));
         let mut corrections = Vec::new();
         if take(&mut self.must_ask) {
             let led = reports.leader_before(partition.term()).map(|at| clocks.reached.at(at));
             // A leader that ran on after a pause was not in it, or has moved its own lifetimes.
             let is_open = |it: &Pause| led.is_none_or(|led| led <= it.found + CONFIRMATION_TIME);
             let pauses = reports.pauses(asked).chain(clocks.last_pause).filter(is_open);
-            corrections.extend(pauses.filter_map(|pause| Correction::of_log(partition, pause)));
+            corrections.extend(pauses.filter_map(|it| Correction::of_log(partition, it, made_by)));
         }
         let by_ms = self.paused_ms(cx);
         if by_ms > LEAP_MIN_MS {
@@ -123,7 +142,7 @@ impl Timekeeper {
             corrections.push(if is_ours && reports.were_right_since(first.began, time, asked) {
                 Correction { since: partition.position(), by_ms: 0 }
             } else {
-                Correction { since: first.position, by_ms }
+                Correction { since: first.position, by_ms: by_ms.min(millis(made_by - first.time)) }
             });
         }
         self.correction = corrections
@@ -159,7 +178,7 @@ impl Timekeeper {
             self.clock = Some(clocks.cluster.earliest);
         }
         if let Some(retime) = retime {
-            if self.basis.is_some_and(|it| it.doubt.is_some()) || self.epoch() != clocks.epoch {
+            if self.is_log_in_doubt() || self.epoch() != clocks.epoch {
                 self.unchecked = [Span::new(partition, cx); 2];
             } else if has_moved || self.correction.is_some() {
                 self.unchecked.iter_mut().for_each(|span| span.slowest = clocks.reached);
@@ -168,7 +187,7 @@ impl Timekeeper {
                 self.unchecked[0].position = self.unchecked[0].position.min(retime.since);
             }
             self.inherited.take_if(|start| has_moved || start.position <= retime.since);
-            (self.basis, self.logged) = (Some(retime.basis), now);
+            (self.basis, self.logged) = (Some(retime.basis), Some(now));
         } else if clocks.confirmed >= self.unchecked[1].began {
             self.unchecked = [self.unchecked[1], Span::new(partition, cx)];
         }
@@ -190,7 +209,7 @@ impl Timekeeper {
             _ => self.correction.map_or((first.position, 0, 0), |it| (it.since, 0, it.by_ms)),
         };
         let is_due = match (old.doubt, basis.doubt) {
-            (Some(_), Some(_)) => now - self.logged >= DOUBT_PERIOD || self.clock.is_none(),
+            (Some(_), Some(_)) => self.logged.is_none_or(|at| now - at >= DOUBT_PERIOD),
             (None, None) => {
                 let is_confirmed =
                     |start: Span| clocks.confirmed >= start.began && start.position <= since;
@@ -228,9 +247,7 @@ impl Timekeeper {
         let gap =
             clocks.cluster.earliest.ahead_of(ClockReading::new(partition.time(), cx.now.instant));
         match clocks.skipped.total.checked_sub(old.skipped) {
-            Some(skipped) if clocks.epoch > old.epoch && old.doubt.is_none() => {
-                gap.min(millis(skipped))
-            }
+            Some(skipped) if clocks.epoch > old.epoch => gap.min(millis(skipped)),
             _ => gap,
         }
     }
@@ -246,7 +263,32 @@ impl Timekeeper {
             skipped: clocks.skipped.total,
             walls_ahead: if has_changed { ahead } else { old.walls_ahead },
             doubt: clocks.stop.map(|stop| TimeDoubt { since, stop }),
+            late: old.doubt.map_or(old.late, |doubt| self.late_rows(doubt, partition, cx)),
         }
+    }
+
+    /// The rows that have not aged by all the time that the wall clocks show. Before our term, that may
+    /// be a second stop, or a restart of a whole quorum that we take for a leap.
+    fn late_rows(&self, doubt: TimeDoubt, partition: &Partition, cx: &Context) -> Option<LateRows> {
+        let (stop, old) = (clocks(cx).stop, self.basis.and_then(|basis| basis.late));
+        let leap = Some(self.leap(partition, cx)).filter(|&it| it > LEAP_MIN_MS || stop.is_none());
+        let shown = leap.unwrap_or(0).saturating_add(stop.map_or(0, |stop| millis(stop.min)));
+        let gap_ms = shown.saturating_sub(millis(doubt.stop.min));
+        let by_ms = old.map_or(0, |old| old.by_ms).saturating_add(gap_ms);
+        if self.logged.is_none() && gap_ms > GAP_MIN_MS {
+            let after = old.map_or(doubt.since, |old| old.after);
+            return Some(LateRows {
+                after,
+                through: partition.position(),
+                by_ms: by_ms.max(gap_ms),
+            });
+        }
+        // The clocks may be put right before this doubt ends.
+        old.map(|old| if old.through > doubt.since { LateRows { by_ms, ..old } } else { old })
+    }
+
+    fn is_log_in_doubt(&self) -> bool {
+        self.basis.is_some_and(|basis| basis.doubt.is_some())
     }
 
     fn epoch(&self) -> u64 {
@@ -260,10 +302,12 @@ impl Timekeeper {
 }
 
 impl Correction {
-    /// What is left to move, if the log ends in this pause.
-    fn of_log(partition: &Partition, pause: Pause) -> Option<Self> {
+    /// What is left to move, if the log ends in this pause. Its last command existed at the true time
+    /// `made_by`, so none is further behind than that.
+    fn of_log(partition: &Partition, pause: Pause, made_by: Timestamp) -> Option<Self> {
         let corrected = partition.last_correction().filter(|&time| time >= pause.from);
         let by = corrected.map_or(pause.by, |time| pause.by.min(pause.found - time));
+        let by = by.min(made_by - pause.from);
         let end = corrected.unwrap_or_default().max(pause.to) + WAKING_SPREAD;
         let since = partition.lifetimes_since(pause.from)?;
         (partition.time() <= end && millis(by) > LEAP_MIN_MS).then(|| {
@@ -275,8 +319,9 @@ impl Correction {
 
 impl Span {
     fn new(partition: &Partition, cx: &Context) -> Self {
-        let slowest = clocks(cx).cluster.latest;
-        Self { began: cx.now.instant, position: partition.position(), slowest }
+        let (began, cluster) = (cx.now.instant, clocks(cx).cluster);
+        let (time, slowest) = (cluster.earliest.at(began), cluster.latest);
+        Self { began, position: partition.position(), time, slowest }
     }
 }
 

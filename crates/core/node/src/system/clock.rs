@@ -53,7 +53,7 @@ pub(crate) struct NodeClocks {
     /// from before this process began.
     pub confirmed: Instant,
     pub confirmed_time: Timestamp,
-    /// The last pause that this process has found, and the time since which it would have.
+    /// The last pause that this node has found, and the time since which it would have found any.
     pub last_pause: Option<Pause>,
     pub watched_since: Timestamp,
     /// Our own wall clock, and when that last jumped forward.
@@ -83,10 +83,11 @@ impl NodeClocks {
     }
 
     /// Whether our wall clock has jumped forward, as it does after a suspension, and our neighbours
-    /// have yet to say if that time has passed. Those that stay silent are not awaited for long.
-    pub fn may_have_woken(&self, now: Now) -> bool {
+    /// have yet to say if that time had passed by `since`. Those that stay silent are not awaited for long.
+    pub fn may_have_woken(&self, since: Instant, now: Now) -> bool {
         let has_jumped = ClockReading::new(now.wall, now.instant) - self.own_wall > JUMP_MIN;
-        (has_jumped || self.checked < self.jumped) && now.instant - self.checked < CONFIRMATION_TIME
+        let is_awaited = self.checked < since && now.instant - self.checked < CONFIRMATION_TIME;
+        (has_jumped || self.checked < self.jumped) && is_awaited
     }
 }
 

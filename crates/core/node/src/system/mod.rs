@@ -170,7 +170,8 @@ impl SystemWorker {
                 self.mark_at = Some(location);
             }
             WalRecord::MarkScope(scope) => self.previous.replay_scope(*scope),
-            WalRecord::Time(time) => self.saved_time = Some(time),
+            WalRecord::Time(time) => (self.saved_time, self.time.last_pause) = (Some(time), None),
+            WalRecord::Pause(pause) => self.time.last_pause = Some(pause),
             WalRecord::TimeOrigin(origin) => self.time.origin = Some(origin),
             WalRecord::Stop(_) => {}
             record => self.control.replay(record, location)?,
@@ -213,10 +214,10 @@ impl SystemWorker {
                 let evidence = previous.judge(&cx.state.config, &replayed, cx.state.wal.end());
                 announce(LocalMessage::DiskEvidence(evidence.into()), cx);
                 self.on_probation = gained_groups(cx.id(), None, &map).collect();
-                let origin = self.time.origin;
+                let ClusterTime { origin, last_pause, .. } = self.time;
                 self.time =
                     ClusterTime::restore(self.saved_time, cx.state.config.boot, cx.now.instant);
-                self.time.origin = origin;
+                (self.time.origin, self.time.last_pause) = (origin, last_pause);
                 // Write a mark before any shard writes, so that no incarnation adds to a WAL whose
                 // last mark is another's.
                 self.write_mark(&map, cx);
@@ -592,6 +593,10 @@ impl SystemWorker {
         // The time goes in the same chunk as the mark, so it is kept for as long as the mark is.
         if let Some(time) = self.time.save(cx.state.config.boot, cx.now.instant) {
             cx.state.wal.append(GroupId::Control, &WalRecord::Time(time));
+            let may_save = map.cluster_version >= ClusterVersion::SAVED_PAUSES;
+            if let Some(pause) = self.time.last_pause.filter(|_| may_save) {
+                cx.state.wal.append(GroupId::Control, &WalRecord::Pause(pause));
+            }
         } else if let Some(origin) = self.time.origin {
             cx.state.wal.append(GroupId::Control, &WalRecord::TimeOrigin(origin));
         }

@@ -31,7 +31,6 @@ pub(super) struct PauseDetector {
     /// Heartbeats have confirmed our time up to the first of these.
     unconfirmed: [Period; 2],
     reached: ClockReading,
-    pub last_pause: Option<Pause>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -45,34 +44,36 @@ struct Period {
 impl PauseDetector {
     pub fn new(time: Timestamp, latest: ClockReading, now: Instant) -> Self {
         let unconfirmed = [Period { began: now, time, slowest: latest }; 2];
-        Self { unconfirmed, reached: latest, last_pause: None }
+        Self { unconfirmed, reached: latest }
     }
 
     pub fn confirmed_time(&self) -> Timestamp {
         self.unconfirmed[0].time
     }
 
-    /// A majority of the neighbours has told us its time since `confirmed`. A leap can come in steps,
-    /// because the first heartbeats that a node reads were sent early in its pause.
+    /// Returns a pause that has just been found. A majority of the neighbours has told us its time
+    /// since `confirmed`. A leap can come in steps, because the first heartbeats that a node reads
+    /// were sent early in its pause.
     pub fn update(
         &mut self,
         cluster: ClockBounds,
         reached: ClockReading,
         confirmed: Option<Instant>,
         now: Instant,
-    ) {
+    ) -> Option<Pause> {
         let [first, second] = self.unconfirmed;
         let slowest = first.slowest.min(second.slowest);
-        if reached.ahead_of(slowest.max(self.reached)) > LEAP_MIN_MS {
+        let pause = (reached.ahead_of(slowest.max(self.reached)) > LEAP_MIN_MS).then(|| {
             let (from, to, found) = (first.time, slowest.at(now), reached.at(now));
-            self.last_pause = Some(Pause { from, to, by: reached - slowest, found });
-        }
+            Pause { from, to, by: reached - slowest, found }
+        });
         self.reached = reached;
         if confirmed >= Some(second.began) {
             let time = cluster.earliest.at(now);
             self.unconfirmed = [second, Period { began: now, time, slowest: cluster.latest }];
         }
         self.unconfirmed[1].slowest = self.unconfirmed[1].slowest.min(cluster.latest);
+        pause
     }
 }
 
