@@ -280,7 +280,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-145-transfer-from-a-slow-disk](bug-145-transfer-from-a-slow-disk.md) | A snapshot from a slow disk started again and again. | A chunk is read once. | Fixed. |
 | [bug-146-old-copy-that-was-starting-over](bug-146-old-copy-that-was-starting-over.md) | A group went on although two of its disks were known to be old. | Such a replica counts as lost. | Fixed. |
 | [bug-151-escrow-convoy](bug-151-escrow-convoy.md) | Escrow adds near their floor all fell back to exclusive locks, and ran out of time. | They lock exclusively in one attempt of eight. | Fixed. |
-| [bug-153-copy-delayed-past-its-id](bug-153-copy-delayed-past-its-id.md) | A copy that is delayed past its chosen ID's time is applied again. | It needs a date in the request. | Open. |
 | [bug-154-chosen-ids-cannot-be-deleted](bug-154-chosen-ids-cannot-be-deleted.md) | Outcomes under chosen IDs could hold a cluster at its memory limit. | `kore cluster forget`. | Fixed. |
 | [bug-155-forwards-fill-the-pool](bug-155-forwards-fill-the-pool.md) | Forwards to many dead partitions crowd out others until their deadlines. | They leave a quarter of the pool, and are ended early if it runs short. | Fixed. |
 | [bug-153-copy-delayed-past-its-id](bug-153-copy-delayed-past-its-id.md) | A copy that is delayed past its chosen ID's time was applied again. | Each copy has a date, and an old one is not run. | Fixed. |
@@ -331,4 +330,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-242-waiting-for-room](bug-242-waiting-for-room.md) | The status did not say that a repair waited for room. | It names the partitions. | Fixed. |
 | [bug-243-senders-in-turn](bug-243-senders-in-turn.md) | A slow transfer begins again for ever if each sender in turn comes near its disk limit. | None yet. | Open. |
 | [bug-244-slow-senders](bug-244-slow-senders.md) | Many transfers from slow disks began again for ever. | A late chunk doubles the timeout. | Fixed. |
-| [bug-230-two-stops-in-doubt](bug-230-two-stops-in-doubt.md) | A key that is put between two stops in doubt does not age by the second. | No trusted clock says how long each was. | Open. |
+| [bug-230-two-stops-in-doubt](bug-230-two-stops-in-doubt.md) | A key that was put during a stop in doubt outlived its TTL by an outage or a second stop. | It ages by the outage, and waits for the length of the second stop. | Fixed. |
+| [bug-231-copy-of-a-later-call](bug-231-copy-of-a-later-call.md) | A delayed copy of an application's retry was applied again. | No dated copy runs after 2 minutes. | Fixed. |
+| [bug-233-clock-that-keeps-jumping](bug-233-clock-that-keeps-jumping.md) | A leader whose wall clock kept jumping served no read. | A round waits for one exchange of heartbeats at most. | Fixed. |
+| [bug-234-one-paused-follower](bug-234-one-paused-follower.md) | One paused follower prolonged lifetimes, if the leader failed. | The age of the log's last command bounds a correction. | Fixed. |
+| [bug-235-pause-forgotten](bug-235-pause-forgotten.md) | A follower that restarted forgot its pause, so lifetimes ended early. | It saves the pause with its time. | Fixed. |

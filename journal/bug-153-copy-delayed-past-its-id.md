@@ -21,8 +21,8 @@ asking for the outcome under the old date, and ends as unknown if there is none.
 A copy may always be a second old, or an ID that is kept for a millisecond could never run. So the date does not protect an ID that is kept for less than a second.
 Nor does it protect a request that has none: one from an older library, or on its way to a node by HTTP or plain gRPC. Such a copy cannot be told from a new use of the ID.
 
-The date makes bug 54's margin of 2 minutes needless at cluster version 3, for IDs that are kept for a second or more. The margin stays, because a library cannot
-count on the date while the cluster is older, and two rules are safer than one.
+**Review.** That covered one call. A later call's copy has a later date, and outlived the ID. Since [bug 231](bug-231-copy-of-a-later-call.md) no copy runs after bug 54's margin
+of 2 minutes, and the date of a long call trails the present.
 
 The tests are the first three of the simulator's `chosen_ids.rs`, the policy's `a_copy_gets_a_new_date_only_until_one_may_have_run`, and the conformance suite's
 `late_copy.rs` for every library. The test that first showed the bug sent a late copy with no date. It now sends the date that a library would.

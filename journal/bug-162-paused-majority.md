@@ -32,9 +32,12 @@ partition with a healthy majority serves, and the key is alive. So it shows the 
 and every request that depends on the time would pay a round trip to a majority of all nodes.
 
 The same holds for a put that is acknowledged just as the majority wakes, if those machines then lose power before any other node hears them. Their disks are those of a run in which the put came
-just before a power cut, with no pause. The key must expire by its logged time in that run, and so it does in both, which in the first is early. A follower's record of its pause is only in memory,
-so it is also lost if the follower restarts after it has learned of the pause, and before a new leader has asked.
+just before a power cut, with no pause. The key must expire by its logged time in that run, and so it does in both, which in the first is early. It is enough that
+the leader loses power, if the next quorum has no other node that was paused.
 
 For the same reason a majority cannot tell the puts of its last moments before the pause from those of its first moments after. It moves both, and all its chosen IDs, so those last longer by the pause.
+
+**Review.** Both arguments hold. A third limit that was listed here could be fixed: see [bug 235](bug-235-pause-forgotten.md). The fix itself caused
+bugs [233](bug-233-clock-that-keeps-jumping.md) and [234](bug-234-one-paused-follower.md).
 
 The test of what remains is `a_majority_that_was_paused_with_all_its_clocks_shows_no_expired_key`.
