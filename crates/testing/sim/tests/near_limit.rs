@@ -86,6 +86,29 @@ fn the_outcomes_of_deletes_are_bounded_and_expire() -> Judgement {
     Ok(())
 }
 
+/// Their IDs are on another partition, and their outcomes come to several times the allowance.
+#[test]
+fn deletes_that_free_more_than_they_store_are_never_refused() -> Judgement {
+    const ROWS: u32 = 3000;
+    let shape = Shape { queued_bytes: 64 << 10, ..Shape::plain(3, PARTITIONS) };
+    let mut world = World::new(shape, 0)?;
+    world.run_for(Duration::from_secs(3))?;
+    let away = world.cluster.map().catalog.partition_of_row(&key()).0 + 1;
+    let row = |nth: u32| Key::new(TABLE, nth.to_string()).routed_by(key().bytes);
+    let commit = |world: &mut World, batch: Batch, nth: u32| {
+        let batch = batch.with_id(generated(world, away + PARTITIONS * nth));
+        let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
+        assert!(matches!(response, Response::Final(Ok(_))), "batch {nth}: {response:?}");
+        Ok(())
+    };
+    for first in (0..ROWS).step_by(20) {
+        let puts = (first..first + 20).fold(Batch::new(), |it, nth| it.put(row(nth), vec![0; 200]));
+        commit(&mut world, puts, ROWS + first)?;
+    }
+    run_short(&mut world)?;
+    (0..ROWS).try_for_each(|nth| commit(&mut world, Batch::new().delete(row(nth)), nth))
+}
+
 fn cluster() -> Judgement<World> {
     let mut world = World::new(Shape::plain(3, PARTITIONS), 0)?;
     world.run_for(Duration::from_secs(3))?;

@@ -30,6 +30,8 @@ struct Account {
     /// will have expired.
     away_bytes: usize,
     away_until: Instant,
+    /// The size of the state when the first of those was stored.
+    state_bytes_before_away: usize,
 }
 
 impl ReceiptAllowance {
@@ -46,7 +48,13 @@ impl ReceiptAllowance {
         let Some(stored_at) = plan.id_partition().filter(is_short) else { return true };
         let (now, state_bytes, outcome_bytes) =
             (cx.now.instant, partition.bytes(), partition.request_id_bytes());
-        let opened = Account { state_bytes, outcome_bytes, away_bytes: 0, away_until: now };
+        let opened = Account {
+            state_bytes,
+            outcome_bytes,
+            away_bytes: 0,
+            away_until: now,
+            state_bytes_before_away: 0,
+        };
         let account = self.0.get_or_insert(opened);
         if stored_at == partition.id() {
             return state_bytes < account.state_bytes + allowance(cx)
@@ -54,9 +62,13 @@ impl ReceiptAllowance {
         }
         if now >= account.away_until {
             (account.away_bytes, account.away_until) = (0, now + cx.state.map.settings.id_window);
+            account.state_bytes_before_away = state_bytes;
         }
-        let has_room = account.away_bytes < allowance(cx);
-        account.away_bytes += OUTCOME_BYTES + plan.bytes() / PLAN_BYTES_PER_OUTCOME_BYTE;
+        let freed = account.state_bytes_before_away.saturating_sub(state_bytes);
+        let has_room = account.away_bytes < allowance(cx) + freed;
+        if has_room {
+            account.away_bytes += OUTCOME_BYTES + plan.bytes() / PLAN_BYTES_PER_OUTCOME_BYTE;
+        }
         has_room
     }
 }
