@@ -175,7 +175,7 @@ impl WorkerState {
             }
             LocalMessage::TrustDisk => self.is_disk_trusted = true,
             LocalMessage::NearLimit(node, pressure) if pressure.short_of.is_some() => {
-                _ = self.near_limit.insert(*node, *pressure)
+                _ = self.near_limit.insert(*node, pressure.clone())
             }
             LocalMessage::NearLimit(node, _) => _ = self.near_limit.remove(node),
             LocalMessage::CatchingUp(until) => {
@@ -193,6 +193,7 @@ impl WorkerState {
             LocalMessage::MapConfirmed => self.may_have_lost_map = false,
             LocalMessage::Halt
             | LocalMessage::Halted
+            | LocalMessage::NoRoomFor(..)
             | LocalMessage::MigrationDone(_)
             | LocalMessage::LoadProbe { .. }
             | LocalMessage::LoadReport { .. }
@@ -340,6 +341,8 @@ impl Context<'_> {
     ///
     /// A replica at its disk limit takes entries only while its group may not grow. So once there is
     /// one, a replica that is down counts as having no room, or not even deletes could commit.
+    ///
+    /// One replica that is near its disk limit is enough if it reports the partition as full.
     pub fn limiting_node(&self, group: GroupId) -> Option<(NodeId, Resource)> {
         if let Some(node) = self.holders(group).find(|&it| self.is_short_of(it, Resource::Memory)) {
             return Some((node, Resource::Memory));
@@ -348,6 +351,13 @@ impl Context<'_> {
         let can_spare = replicas.len().saturating_sub(1) / 2;
         let is_short = |node: &NodeId| self.is_short_of(*node, Resource::Disk);
         if let Some(&node) = replicas.iter().filter(|&it| is_short(it)).nth(can_spare) {
+            return Some((node, Resource::Disk));
+        }
+        let is_full = |node: &NodeId| {
+            let full = self.state.near_limit.get(node).map(|it| &it.full_partitions);
+            full.zip(group.partition()).is_some_and(|(full, partition)| full.contains(&partition))
+        };
+        if let Some(node) = self.holders(group).find(|it| is_short(it) && is_full(it)) {
             return Some((node, Resource::Disk));
         }
         let is_at_limit =

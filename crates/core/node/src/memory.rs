@@ -37,6 +37,11 @@ impl MemoryBudget {
         allowed.clamp(0, self.room.in_machine.into()) as usize
     }
 
+    /// As much of `bytes` as the machine has room for, whatever the limit.
+    pub fn within_machine(&self, bytes: usize) -> usize {
+        self.room(usize::MAX).min(bytes)
+    }
+
     /// Whether this shard has any of its share of `room` left.
     pub fn may_spend(&self, room: usize) -> bool {
         self.spent.saturating_mul(2 * self.shards) < room

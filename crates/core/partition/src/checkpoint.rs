@@ -243,6 +243,11 @@ impl CheckpointLoader {
         self.is_complete.then_some(self.partition.index)
     }
 
+    /// About how much memory the state loaded so far takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.partition.memory_bytes()
+    }
+
     /// Returns the partition, or `None` if the blocks stopped in the middle of a checkpoint.
     pub fn finish(mut self) -> Option<Partition> {
         self.partition.note_unknown_lifetime_starts();

@@ -10,13 +10,20 @@
 //! See `journal/bug-173-behind-at-the-disk-limit.md` and
 //! `journal/bug-174-catching-up-past-the-memory-limit.md`.
 
+use std::time::Duration;
+
 use kore_model::{LogIndex, NodeId, Offset, StreamId};
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::election::CHECK_TICKS;
 use super::{LogId, Message, RaftGroup, node_id};
+use crate::WorkerId;
 use crate::context::Context;
+use crate::local_message::LocalMessage;
+
+/// How long a partition stays in its node's pressure reports once its leader has ceased to need it.
+const NEEDED_TTL: Duration = Duration::from_millis(500);
 
 /// How a replica stands with its node's limits. It is sent apart from the eligibility, because a
 /// replica that has restarted is on probation for as long as it is behind.
@@ -60,6 +67,20 @@ impl RaftGroup {
     pub fn is_held_by_disk_limit(&self, cx: &Context) -> bool {
         cx.state.is_at_disk_limit
             && !(self.is_needed && !cx.state.is_disk_full && cx.limiting_node(self.group).is_some())
+    }
+
+    /// Has the partition's new data refused if our leader needs us at the disk limit. Other nodes may
+    /// not see why: the third replica may be restoring, or be cut off from the leader alone. Call it
+    /// every Raft tick.
+    pub fn report_if_needed(&self, cx: &mut Context) {
+        let is_led = self.leader().is_some() && !self.is_leader();
+        if cx.state.is_at_disk_limit
+            && self.is_needed
+            && let Some(partition) = self.group.partition().filter(|_| is_led)
+        {
+            let until = cx.now.instant + NEEDED_TTL;
+            cx.send_local(WorkerId::SYSTEM, LocalMessage::NoRoomFor(partition, until));
+        }
     }
 
     /// The bytes of memory that catching up may take, if it then frees `replaced`.

@@ -13,15 +13,16 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{CutId, Instant, LogIndex};
+use kore_model::{CutId, Instant, LogIndex, PartitionId};
 use kore_partition::{Partition, rare};
 use rand::Rng;
 
 use super::cut::HeldCut;
 use super::snapshot_transfer::ChunkReads;
-use crate::Effect;
 use crate::context::Context;
+use crate::local_message::LocalMessage;
 use crate::replica::RaftGroup;
+use crate::{Effect, RewriteRoom, WorkerId};
 
 /// A checkpoint is due when the log has grown by this fraction of its budget since the first entry
 /// that no checkpoint covers, or after `DUE_AFTER`. Both are drawn at random each time, so that
@@ -59,6 +60,8 @@ pub(super) struct CheckpointScheduler {
     pinned_until: Instant,
     /// See [`Self::pin_file_for_peer`].
     fetched_until: Instant,
+    /// See [`Self::keep_file_for_peer`].
+    kept_until: Instant,
     /// The state at a backup's cut. It begins with the file, so it pins the file, and is dropped
     /// with it.
     pub cut: Option<Box<HeldCut>>,
@@ -98,6 +101,7 @@ impl CheckpointScheduler {
             due_at: cx.now.instant + cx.state.rng.random_range(DUE_AFTER),
             pinned_until: Instant::default(),
             fetched_until: Instant::default(),
+            kept_until: Instant::default(),
             cut: None,
             reads: ChunkReads::default(),
         }
@@ -140,6 +144,13 @@ impl CheckpointScheduler {
         self.has_whole_file()
     }
 
+    /// Keeps the file for a peer even near the disk limit. The node's pressure reports then have the
+    /// partition's new data refused, so that the file stops growing.
+    pub fn keep_file_for_peer(&mut self, partition: PartitionId, cx: &mut Context) {
+        self.kept_until = cx.now.instant + PIN_DURATION;
+        cx.send_local(WorkerId::SYSTEM, LocalMessage::NoRoomFor(partition, self.kept_until));
+    }
+
     /// Asks for a rewrite if the file is larger than `room` and need not be, and returns whether one
     /// is coming. A peer loads each row in the file before it comes to the row's tombstone.
     pub fn shrinks_to(&mut self, room: usize, partition: &Partition, cx: &Context) -> bool {
@@ -177,7 +188,10 @@ impl CheckpointScheduler {
 
     fn is_pinned(&self, cx: &Context) -> bool {
         let is_fetched = cx.now.instant < self.fetched_until && !cx.is_near_disk_limit();
-        is_fetched || cx.now.instant < self.pinned_until || self.cut.is_some()
+        let is_kept = cx.now.instant < self.kept_until
+            && !cx.state.is_at_disk_limit
+            && cx.state.rewrite_room != RewriteRoom::Lacking;
+        is_fetched || is_kept || cx.now.instant < self.pinned_until || self.cut.is_some()
     }
 
     /// Whether the node is short of disk or a peer of memory, and a rewrite would help.
@@ -255,6 +269,7 @@ impl CheckpointScheduler {
         *self = Self {
             pinned_until: self.pinned_until,
             fetched_until: self.fetched_until,
+            kept_until: self.kept_until,
             growth_max,
             overhead,
             cut: self.cut.take(),

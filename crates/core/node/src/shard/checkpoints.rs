@@ -49,6 +49,7 @@ impl PartitionReplica {
         }
         self.raft.set_state_bytes(self.applier.partition.bytes());
         self.raft.send_summaries(self.applier.partition.start_offsets(), cx);
+        self.raft.report_if_needed(cx);
         self.skip_entries_without_room(cx);
         if self.has_room_to_restore(cx) {
             self.smaller_state = None;
@@ -71,10 +72,12 @@ impl PartitionReplica {
         }
     }
 
-    /// Whether we may install a snapshot of this size. It must fit in memory, and at the disk limit
-    /// it must free disk.
+    /// Whether we may install a snapshot of this size. It must fit within the memory limit or free a
+    /// tenth of our state, and at the disk limit it must free disk.
     pub fn has_room_for_state(&self, bytes: usize, cx: &Context) -> bool {
-        bytes <= self.raft.memory_room(self.applier.partition.bytes(), cx)
+        let ours = self.applier.partition.bytes();
+        let smaller = cx.state.memory.within_machine(ours - ours / 10);
+        bytes <= self.raft.memory_room(ours, cx).max(smaller)
             && (!self.raft.is_held_by_disk_limit(cx) || self.exceeds_by_a_tenth(bytes, cx))
     }
 
@@ -176,7 +179,11 @@ impl PartitionReplica {
     pub fn advance_transfer(&mut self, throttle: &TransferThrottle, cx: &mut Context) {
         let entry = self.transfer.as_ref().and_then(|_| self.entry_to_fetch());
         if let Some((transfer, entry)) = self.transfer.as_mut().zip(entry) {
-            let room = self.raft.memory_room(self.applier.partition.memory_bytes(), cx);
+            // However far the node is past its limit, it may load as much as it will then free.
+            let ours = self.applier.partition.memory_bytes();
+            let unused =
+                cx.state.memory.within_machine(ours.saturating_sub(transfer.loaded_bytes()));
+            let room = self.raft.memory_room(ours, cx).max(unused);
             transfer.request_next_chunk(entry, self.raft.leader(), room, throttle, cx);
         }
     }
@@ -219,8 +226,11 @@ impl PartitionReplica {
         if self.raft.has_diverged() {
             return;
         }
-        if let TransferMessage::Fetch { min_entry, from, slices, room } = message {
+        if let TransferMessage::Fetch { min_entry, from, slices, room, must_keep } = message {
             self.raft.learn_committed(min_entry);
+            if must_keep && from.is_some_and(|it| it.incarnation == cx.state.config.incarnation) {
+                self.checkpoints.keep_file_for_peer(self.applier.partition.id(), cx);
+            }
             return self.serve_snapshot(peer, min_entry.index(), from, slices, room, cx);
         }
         let entry = self.entry_to_fetch();

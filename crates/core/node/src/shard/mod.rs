@@ -458,6 +458,7 @@ impl Shard {
             | LocalMessage::NearLimit(..) => {}
             LocalMessage::Proven { .. }
             | LocalMessage::ProbationEnded(_)
+            | LocalMessage::NoRoomFor(..)
             | LocalMessage::LoadReport { .. }
             | LocalMessage::Halted => {
                 unreachable!("this is for the system worker")

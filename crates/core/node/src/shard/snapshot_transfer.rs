@@ -9,8 +9,11 @@
 //! - The sender's file grows with the partition's writes, so a transfer must outrun those. It may
 //!   always fetch twice what is committed meanwhile, and only the rest counts against the node's rate.
 //! - A sender that sends nothing is replaced, whatever it answers.
+//! - A sender that is near its disk limit may replace its file. If we come back to it after trying the
+//!   others, we ask it to keep the file. See `journal/bug-243-senders-in-turn.md`.
 //! - A state that does not fit in memory is not begun, and one that turns out not to is given up.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -59,6 +62,8 @@ pub(crate) enum TransferMessage {
         slices: usize,
         /// The bytes of memory that the receiver has for the state.
         room: usize,
+        /// Whether to keep the file even near the disk limit, and have new data refused instead.
+        must_keep: bool,
     },
     Chunk {
         from: Option<TransferCursor>,
@@ -93,6 +98,10 @@ pub(super) struct SnapshotTransfer {
     sender_timeout: Duration,
     /// The senders that were replaced for their silence, since the timeout last doubled.
     silent: Vec<NodeId>,
+    /// The senders that have replaced their files while we were outrunning the writes.
+    replaced_by: BTreeSet<NodeId>,
+    /// The bytes fetched from this sender, less those committed meanwhile.
+    gained: isize,
     cursor: Option<TransferCursor>,
     /// When the sender last sent a chunk, or we last held back.
     last_progress: Instant,
@@ -155,6 +164,8 @@ impl SnapshotTransfer {
             sender: None,
             sender_timeout: SENDER_TIMEOUT,
             silent: Vec::new(),
+            replaced_by: BTreeSet::new(),
+            gained: 0,
             cursor: None,
             last_progress: now,
             last_heard: now,
@@ -170,11 +181,17 @@ impl SnapshotTransfer {
     pub fn note_committed(&mut self, bytes: usize, cx: &Context) {
         let unused_max = 2 * CHUNK_SLICES_MAX * cx.state.config.slice_bytes;
         self.earned = self.earned.min(unused_max) + EARNED_PER_BYTE * bytes;
+        self.gained -= if self.cursor.is_some() { bytes as isize } else { 0 };
     }
 
     /// Whether senders keep failing it, so that there is no telling when it will end.
     pub fn is_stuck(&self) -> bool {
         self.tries >= STUCK_AFTER_TRIES && self.cursor.is_none()
+    }
+
+    /// About how much memory the state that it has loaded takes.
+    pub fn loaded_bytes(&self) -> usize {
+        self.loader.memory_bytes()
     }
 
     pub fn lacks_memory(&self) -> bool {
@@ -208,6 +225,7 @@ impl SnapshotTransfer {
             rare!("a transfer's sender fell silent");
             self.silent.retain(|&node| Some(node) != self.sender);
             self.silent.extend(self.sender);
+            self.replaced_by.retain(|&node| Some(node) != self.sender);
             self.try_another(cx);
         }
         if self.sender.is_none() {
@@ -218,7 +236,8 @@ impl SnapshotTransfer {
         if let Some(sender) = self.sender.filter(|_| now >= self.next_request_at) {
             self.next_request_at = now + RESEND_TIMEOUT;
             let (from, slices) = (self.cursor, self.chunk_slices);
-            let fetch = TransferMessage::Fetch { min_entry, from, slices, room };
+            let must_keep = from.is_some() && self.replaced_by.contains(&sender);
+            let fetch = TransferMessage::Fetch { min_entry, from, slices, room, must_keep };
             cx.send(sender, self.id.into(), PeerMessage::Transfer(fetch));
         }
     }
@@ -249,6 +268,7 @@ impl SnapshotTransfer {
                 (self.cursor, self.next_request_at, self.is_too_large) = (Some(next), now, false);
                 for block in blocks {
                     cx.state.memory.spend(block.len());
+                    self.gained += block.len() as isize;
                     throttle.charge(block.len().saturating_sub(self.earned), cx);
                     self.earned = self.earned.saturating_sub(block.len());
                     cx.state.transfer_stats.bytes += block.len() as u64;
@@ -270,6 +290,8 @@ impl SnapshotTransfer {
             // A sender that is near its disk limit would do it again.
             TransferMessage::FileReplaced(cursor) if Some(cursor) == self.cursor => {
                 rare!("a transfer had to start again");
+                // No writes are held up for a link that could not carry them afterwards.
+                self.replaced_by.extend((self.gained > 0).then_some(sender));
                 self.try_another(cx);
             }
             // A follower is often one heartbeat behind, so it gets a moment to catch up.
@@ -299,6 +321,7 @@ impl SnapshotTransfer {
     pub fn try_another(&mut self, cx: &mut Context) {
         cx.state.transfer_stats.restarted += u64::from(self.cursor.is_some());
         let (sender_timeout, silent) = (self.sender_timeout, std::mem::take(&mut self.silent));
-        *self = Self { tries: self.tries + 1, sender_timeout, silent, ..Self::new(self.id, cx) };
+        let (tries, replaced_by) = (self.tries + 1, std::mem::take(&mut self.replaced_by));
+        *self = Self { tries, sender_timeout, silent, replaced_by, ..Self::new(self.id, cx) };
     }
 }

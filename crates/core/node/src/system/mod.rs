@@ -296,6 +296,9 @@ impl SystemWorker {
                     self.proven[shard.0 - 1] = Some(map_version)
                 }
                 LocalMessage::ProbationEnded(groups) => self.note_probation_ended(&groups),
+                LocalMessage::NoRoomFor(partition, until) => {
+                    self.pressure.note_full_partition(partition, until)
+                }
                 LocalMessage::LoadReport { shard, sent, work, logged_bytes } => {
                     self.gauges.note_answer(shard, sent, work, logged_bytes, cx.now.instant);
                 }

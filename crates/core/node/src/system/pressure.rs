@@ -7,11 +7,11 @@
 //!
 //! See `journal/limits.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::{Instant, NodeId, Resource};
+use kore_model::{Instant, NodeId, PartitionId, Resource};
 use serde::{Deserialize, Serialize};
 
 use super::announce;
@@ -28,10 +28,13 @@ const PERIOD_PER_NODE: Duration = Duration::from_millis(4);
 const REPORT_TTL: Duration = Duration::from_secs(2);
 
 /// How a node stands with its limits.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pressure {
     pub short_of: Option<Resource>,
     pub is_at_disk_limit: bool,
+    /// The partitions that must not grow while this node is short of disk, whatever room their other
+    /// replicas have. It keeps their checkpoint files for a peer, or they have no quorum without it.
+    pub full_partitions: BTreeSet<PartitionId>,
 }
 
 /// Sends this node's pressure reports, and expires those of other nodes.
@@ -39,6 +42,8 @@ pub(crate) struct Pressure {
 pub(super) struct PressureReports {
     /// The resource that this node is short of.
     ours: Option<Resource>,
+    /// Until when each of our [`Pressure::full_partitions`] is listed.
+    full_until: BTreeMap<PartitionId, Instant>,
     repeats: Interval,
     /// When each node that is near a limit last said so.
     heard: BTreeMap<NodeId, Instant>,
@@ -48,10 +53,12 @@ impl PressureReports {
     pub fn broadcast(&mut self, short_of: Option<Resource>, cx: &mut Context) {
         self.ours = short_of;
         let is_at_disk_limit = short_of.is_some() && cx.state.is_at_disk_limit;
-        let pressure = Pressure { short_of, is_at_disk_limit };
+        let full_partitions =
+            self.full_until.keys().copied().filter(|_| short_of.is_some()).collect();
+        let pressure = Pressure { short_of, is_at_disk_limit, full_partitions };
         let nodes: Vec<_> = cx.state.map.nodes().map(|(node, _)| node).collect();
         for node in nodes {
-            cx.send(node, GroupId::Control, PeerMessage::PressureReport(pressure));
+            cx.send(node, GroupId::Control, PeerMessage::PressureReport(pressure.clone()));
         }
     }
 
@@ -62,13 +69,19 @@ impl PressureReports {
         }
     }
 
+    /// Lists the partition from the next report on.
+    pub fn note_full_partition(&mut self, partition: PartitionId, until: Instant) {
+        let latest = self.full_until.entry(partition).or_default();
+        *latest = until.max(*latest);
+    }
+
     pub fn hear(&mut self, node: NodeId, pressure: Pressure, cx: &mut Context) {
         match pressure.short_of {
             Some(_) => self.heard.insert(node, cx.now.instant),
             None => self.heard.remove(&node),
         };
         cx.effects.push(Effect::ShortOfMemory(node, pressure.short_of == Some(Resource::Memory)));
-        if cx.state.near_limit.get(&node).copied().unwrap_or_default() != pressure {
+        if cx.state.near_limit.get(&node).cloned().unwrap_or_default() != pressure {
             announce(LocalMessage::NearLimit(node, pressure), cx);
         }
     }
@@ -77,6 +90,7 @@ impl PressureReports {
         let now = cx.now.instant;
         let period = PERIOD.max(PERIOD_PER_NODE * cx.state.map.ring.len() as u32);
         let ttl = REPORT_TTL.max(3 * period);
+        self.full_until.retain(|_, until| now < *until);
         if self.ours.is_some() && self.repeats.is_due(now, period) {
             self.broadcast(self.ours, cx);
         }
