@@ -328,10 +328,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-240-stuck-offset-fetches](bug-240-stuck-offset-fetches.md) | Stuck fetches of one group's offsets held up all others. | A group has a quarter of the turns. | Fixed. |
 | [bug-241-receipts-near-the-limit](bug-241-receipts-near-the-limit.md) | The outcomes of deletes were unbounded near a memory limit. | They have an allowance. | Fixed. |
 | [bug-242-waiting-for-room](bug-242-waiting-for-room.md) | The status did not say that a repair waited for room. | It names the partitions. | Fixed. |
-| [bug-243-senders-in-turn](bug-243-senders-in-turn.md) | A slow transfer begins again for ever if each sender in turn comes near its disk limit. | None yet. | Open. |
+| [bug-243-senders-in-turn](bug-243-senders-in-turn.md) | A slow transfer began again for ever if each sender in turn came near its disk limit. | A sender keeps its file, and new data is refused. | Fixed. |
 | [bug-244-slow-senders](bug-244-slow-senders.md) | Many transfers from slow disks began again for ever. | A late chunk doubles the timeout. | Fixed. |
 | [bug-230-two-stops-in-doubt](bug-230-two-stops-in-doubt.md) | A key that was put during a stop in doubt outlived its TTL by an outage or a second stop. | It ages by the outage, and waits for the length of the second stop. | Fixed. |
 | [bug-231-copy-of-a-later-call](bug-231-copy-of-a-later-call.md) | A delayed copy of an application's retry was applied again. | No dated copy runs after 2 minutes. | Fixed. |
 | [bug-233-clock-that-keeps-jumping](bug-233-clock-that-keeps-jumping.md) | A leader whose wall clock kept jumping served no read. | A round waits for one exchange of heartbeats at most. | Fixed. |
 | [bug-234-one-paused-follower](bug-234-one-paused-follower.md) | One paused follower prolonged lifetimes, if the leader failed. | The age of the log's last command bounds a correction. | Fixed. |
 | [bug-235-pause-forgotten](bug-235-pause-forgotten.md) | A follower that restarted forgot its pause, so lifetimes ended early. | It saves the pause with its time. | Fixed. |
+| [bug-245-past-the-memory-limit](bug-245-past-the-memory-limit.md) | A follower that was past its memory limit never learned of deletes. | It may load as much as it will free. | Fixed. |
+| [bug-246-needed-but-held](bug-246-needed-but-held.md) | With one link cut, a follower at its disk limit did not help deletes to commit. | It reports the partition as full. | Fixed. |
+| [bug-247-deletes-refused-as-busy](bug-247-deletes-refused-as-busy.md) | Near a memory limit, deletes that freed memory were refused as busy. | What they free counts. | Fixed. |
+| [bug-248-too-large-to-hold-twice](bug-248-too-large-to-hold-twice.md) | A follower cannot replace a state that its machine cannot hold twice. | None yet. | Open. |

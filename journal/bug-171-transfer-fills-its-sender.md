@@ -16,4 +16,4 @@ A backup still pins a file.
 
 **Cost.** A transfer starts again if its sender comes near its disk limit.
 
-**Review.** The receiver can go from one sender to the other until they have room, which is [bug 243](bug-243-senders-in-turn.md).
+**Review.** The receiver could go from one sender to the other until they had room, which was [bug 243](bug-243-senders-in-turn.md).

@@ -23,4 +23,4 @@ The old state stays in memory until the new one is loaded. Dropping it first wou
 was near its limit. Such a node must still catch up, so the test now says that no room is left.
 
 **Cost.** A node that has filled itself is near its limit, so its partitions refuse new data until it has room or is stopped. A partition whose old and new states do not fit in the machine together stays
-behind, where it used to kill the node: such a node needs more memory, or to be replaced. Catching up is slower close to the limit.
+behind, where it used to kill the node: that is [bug 248](bug-248-too-large-to-hold-twice.md). Catching up is slower close to the limit.
