@@ -174,7 +174,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-020-emptied-seed](bug-020-emptied-seed.md) | A seed with an empty disk founded a second cluster. | A node that could found one alone takes no members, and members invite empty nodes. | Fixed. |
 | [bug-021-flipped-bit-always-trusted](bug-021-flipped-bit-always-trusted.md) | Where disks are always trusted, one flipped bit lost a write. | A log that does not reach its flush record is not excused, even by `trust-disk --always on`. | Fixed. |
 | [bug-022-always-off](bug-022-always-off.md) | `trust-disk --always off` was acknowledged before it held. | The command succeeds only once every member has the map. | Fixed. |
-| [bug-023-resumed-machine](bug-023-resumed-machine.md) | A machine that is resumed from a snapshot of its memory undoes writes. | It starts again if a peer's echo or the hypervisor shows that. What remains cannot be told from a pause. | Open. |
+| [bug-023-resumed-machine](bug-023-resumed-machine.md) | A machine that is resumed from a snapshot of its memory undoes writes. | It starts again if a peer's echo, its clock or the hypervisor shows that. What remains cannot be told from a pause. | Open. |
 | [bug-024-known-old-disk](bug-024-known-old-disk.md) | A disk that was known to be old did not count as having lost data. | A disk that its machine or a peer shows to be old counts as having lost data, until it has caught up. | Fixed. |
 | [bug-025-map-goes-back](bug-025-map-goes-back.md) | A log that was cut back to an older map made the node delete a partition. | The map is also saved with the checkpoints. | Fixed. |
 | [bug-026-floor-of-a-dead-peer](bug-026-floor-of-a-dead-peer.md) | A restarted replica waited for good for an uncommitted entry. | A complete disk may measure its floor again with a quorum, and the status names the peers that a floor waits for. | Fixed. |
@@ -301,6 +301,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-190-link-to-a-replacement](bug-190-link-to-a-replacement.md) | The Rust client took a replacement for the node that it had replaced. | It closes that connection. | Fixed. |
 | [bug-191-calls-sent-after-their-deadlines](bug-191-calls-sent-after-their-deadlines.md) | The Rust client sent calls whose callers had given up. | A call's wait counts against its timeout. | Fixed. |
 | [bug-192-founder-with-no-entry](bug-192-founder-with-no-entry.md) | A founder that never had an entry counted as having forgotten. | A node remembers which of the groups that it founded it has left and been given again. | Fixed. |
+| [bug-200-resumed-and-restarted](bug-200-resumed-and-restarted.md) | A resumed machine undid writes if its process restarted. | What shows a resume is kept with the flush record. | Fixed. |
 | [bug-193-lone-node-behind-its-map](bug-193-lone-node-behind-its-map.md) | A lone node acknowledged changes to the map that it never made. | It restores its saved map. | Fixed. |
 | [bug-220-invitations](bug-220-invitations.md) | Invitations took in a stranger at a lost seed's address, and missed the successor of a removed seed. | A member invites at every seed that is no member, and only a node with the same seeds accepts. | Fixed. |
 | [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gave out table numbers again. | A group of old copies begins an epoch. | Fixed. |

@@ -1,7 +1,7 @@
 # Bug 23: a machine that is resumed from a snapshot of its memory undoes writes
 
-**A process starts again, on probation, if a peer echoes a heartbeat that it never sent, or if the hypervisor has counted a resume.
-With neither sign, no node can tell a resume from a pause.**
+**A process starts again, on probation, if a peer echoes a stamp that its machine has forgotten, if its clock has stood still, or if
+the hypervisor has counted a resume. With none of those signs, no node can tell a resume from a pause of the process.**
 
 **How it showed.** A and B commit a write that C misses. B goes away, and A's machine is resumed from before the write. A and C
 go on without it.
@@ -11,30 +11,45 @@ the memory.
 
 **Fix.**
 
-- Each side of a handshake echoes the last heartbeat that it heard from the other. A process that never sent that one has gone
-  back. It leaves a flush record that no log reaches, so that its disk counts as old, and starts again in place. The check is in the
-  handshake because refusing votes is not enough: a resumed leader needs none. A resume breaks every connection that has carried a
-  byte since the snapshot, because TCP's sequence numbers go back too.
-- A heartbeat is known by the microsecond at which it was sent. A count would not do, since a resumed process that is cut off counts
-  past the echo. A process remembers an hour of them.
-- What a node has heard is kept beside its flush record. So a peer that restarts either remembers it, or has to hear every replica.
+- Neighbours put a *stamp* on each of their connections, ten times a second while it is in use. Each side of a handshake echoes the last
+  that it heard from the other. A machine that never sent that one has gone back. Its process leaves a flush record that no log reaches,
+  so that its disk counts as old, and starts again in place. The check is in the handshake because refusing votes is not enough: a
+  resumed leader needs none.
+- A stamp has the time at which it was sent, and a process remembers half an hour of those. It also has a *round*, which ends only when the
+  peer echoes it. So a resumed machine cannot count past the echo, however long it is cut off.
+- The rounds, and what a node has heard, are kept beside its flush record. So a node that restarts either remembers them, or has to hear
+  every replica. See [bug 200](bug-200-resumed-and-restarted.md).
+- A resume breaks every connection that has carried a byte since the snapshot, because TCP's sequence numbers go back too. So an idle
+  connection between neighbours carries a stamp every second. If the two are cut off, that ends it within about 5 s.
+- The echo says how long ago the stamp was heard. If that is 3 s and 0.1% more than the sender's clock has run since, that clock has stood
+  still or gone back. The peer needs to have heard nothing since the snapshot for that. A pause of a virtual machine looks the same,
+  as a reboot looks like an old disk, and so it counts as a reboot. Only a handshake checks this: a pause that the connections
+  have survived was no resume, and one clock that jumps must not restart all its peers.
 - Linux keeps ACPI's generation ID from processes, but `/dev/vmclock0` has a count of resumes where the hypervisor offers one. A node
   reads it for each handshake and heartbeat, and a new count is a new boot. That also voids the record of a process that had ended before
-  the snapshot. The layout is from the kernel's header, and has not been tried under a hypervisor.
+  the snapshot. The layout is from the kernel's header.
 
-**What remains, and why no code can fix it.** Suppose that the hypervisor says nothing, and that C has heard nothing from A or B since
-before the snapshot. Take two runs that are the same until then. In the first, A's machine is paused at that moment, B dies, and A wakes
-and reaches C. In the second, A and B commit a write, B dies, and A is resumed from that moment and reaches C. A has the same memory, disk
-and clocks in both, and C has had the same messages, so they act the same in both. In the first they are a sound majority after a pause, a cut
-and one death, and must serve with no operator. So they serve in the second, and the write is lost. To wait in both would be to need all
-three replicas after every pause or cut.
+None of this has been tried under a hypervisor. What TCP and the clocks do there is argued.
 
-Three narrower cases could be told, and are not. C has heard something since the snapshot, but no heartbeat. Or the resumed process is
-cut off from C for over an hour. Or a connection that carried nothing since the snapshot survives, and is used before C has dialled again.
+**What remains, and why no code can fix it.** Suppose that the hypervisor says nothing and moves the clock on, and that C has heard
+nothing from A or B since before the snapshot. Take two runs that are the same until then. In the first, A's process is paused at that
+moment, B dies, and A wakes and reaches C. In the second, A and B commit a write, B dies, and A is resumed from that moment and reaches
+C. A has the same memory, disk and clocks in both, and C has had the same messages, so they act the same in both. In the first they
+are a sound majority after a pause, a cut and one death, and must serve with no operator. So they serve in the second, and the write
+is lost. To wait in both would be to need all three replicas after every stall of a process.
 
-**Test.** In `sim/tests/old_disk.rs`, `a_machine_that_is_resumed_from_a_snapshot_undoes_no_write` and the three after it.
-`a_resumed_machine_undoes_no_write_though_nobody_heard_it` is expected to fail. On real processes, a test plays the peer:
-`a_node_that_has_forgotten_a_heartbeat_starts_again_and_waits_for_all_its_peers`.
+A resume that goes back by less than about 5 s is in the same class, as a live migration looks like it. Word from B would not change
+what can be promised, since the network may lose that too.
 
-**Cost.** One write to memory for each heartbeat that is heard, and 300 KB. Where resumes are counted, a harmless one restarts the node too,
-which then waits as after a reboot.
+**Test.** In `sim/tests/old_disk.rs`, `a_machine_that_is_resumed_from_a_snapshot_undoes_no_write` and those after it.
+`a_resumed_machine_undoes_no_write_though_nobody_heard_it` is expected to fail. Any simulation fails if a node sees a sign with no cause.
+On real processes, `a_node_that_has_forgotten_a_heartbeat_starts_again_and_waits_for_all_its_peers` and the three after it. Also
+`a_resumed_machine_does_not_catch_up_however_long_it_is_cut_off`, and `an_idle_connection_between_neighbours_carries_rounds_of_stamps`.
+
+**Cost.** About 80 bytes and one write to memory for each stamp, a packet a second each way on an idle connection, and 300 KB.
+A virtual machine that is paused with its clock for over 3 s, and loses its connections, restarts its node. So does any resume where
+they are counted. The node then waits as after a reboot: if another replica is down, for that one or for `trust-disk`.
+
+**Review.** The first fix echoed only heartbeats, by their time. It missed a restart after the resume, a peer that had heard other
+messages, a cut of over an hour, and an idle connection. It also called every resume impossible to tell that no peer had heard, though
+the clock shows it unless the hypervisor moves that on.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::shard::TransferMessage;
 use crate::system::{MapChanges, MapQuestion, NodeHeartbeat, Pressure};
-use crate::{CheckpointCursor, Corrupt, HeartbeatId, replica};
+use crate::{CheckpointCursor, Corrupt, Stamp, replica};
 
 /// A message from one node to another, with the Raft group that it concerns. The driver delivers it
 /// to that group's worker.
@@ -57,6 +57,8 @@ pub(crate) enum PeerMessage {
     Compaction(Vec<CompactionProgress>),
     /// Makes a system worker's connection carry packets of full size. Only drivers send it.
     Padding(Bytes),
+    /// The sender's stamp, and the last that it has heard. Only drivers send it.
+    Stamp(Box<(Stamp, Option<Stamp>)>),
 }
 
 /// A two-phase commit message, with what is needed to route its answer.
@@ -103,6 +105,14 @@ impl Envelope {
         matches!(self.body, PeerMessage::Padding(_))
     }
 
+    pub fn of_stamp(stamp: Stamp, echo: Option<Stamp>) -> Self {
+        Self { group: GroupId::Control, body: PeerMessage::Stamp((stamp, echo).into()) }
+    }
+
+    pub fn stamp(&self) -> Option<(Stamp, Option<Stamp>)> {
+        if let PeerMessage::Stamp(both) = &self.body { Some(**both) } else { None }
+    }
+
     pub fn of_probe(probe: RttProbe) -> Self {
         Self { group: GroupId::Control, body: PeerMessage::RttProbe(probe) }
     }
@@ -117,10 +127,6 @@ impl Envelope {
 
     pub fn is_heartbeat(&self) -> bool {
         matches!(self.body, PeerMessage::Heartbeat(_))
-    }
-
-    pub fn heartbeat_id(&self) -> Option<HeartbeatId> {
-        if let PeerMessage::Heartbeat(heartbeat) = &self.body { Some(heartbeat.id()) } else { None }
     }
 
     /// Whether the two are one kind of message, such as a vote. The simulator loses one kind at a time.

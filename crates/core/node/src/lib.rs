@@ -49,7 +49,7 @@ pub use location::{DiskLocation, MachineId};
 pub use memory::MemoryRoom;
 pub use rare::RARE_PATHS;
 pub use restore::restored_log;
-pub use rollback::{HeartbeatId, Rollback, RollbackDetector};
+pub use rollback::{PeerStamps, Rollback, RollbackDetector, Stamp, StampEcho, StampMemory};
 pub use shard::Migration;
 pub use status::{LocalReplicaStatus, TransferStats, WorkerStatus};
 pub use urgency::Urgency;

@@ -73,7 +73,9 @@ pub enum Error {
          of one data directory: to add a node, give it an empty directory and its own address"
     )]
     Duplicate,
-    #[error("this machine was resumed from a snapshot of its memory; start the node again")]
+    #[error(
+        "this machine may have been resumed from a snapshot of its memory; start the node again"
+    )]
     Resumed,
     #[error(transparent)]
     Storage(#[from] kore_storage::Error),

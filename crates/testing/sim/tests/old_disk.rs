@@ -10,7 +10,8 @@ use std::time::Duration;
 use kore_control::{GroupId, MetadataChange};
 use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_sim::{
-    CALL_TIMEOUT, Cluster, Delivery, DiskDamage, FOR_EVER, HostId, Judgement, Shape, TABLE, World,
+    CALL_TIMEOUT, Cluster, Delivery, DiskDamage, FOR_EVER, HostId, Judgement, Packet, Shape, TABLE,
+    World,
 };
 
 use self::order::{
@@ -669,7 +670,60 @@ fn nor_if_only_its_hypervisor_knows() -> Judgement {
     only_b_knows(world)
 }
 
-/// To A and C, this is a pause of A's machine in which B has died.
+/// The next process finds a flush record that fits its disk.
+#[test]
+fn nor_if_its_process_restarts_before_it_meets_a_peer() -> Judgement {
+    let mut world = a_machine_that_has_been_resumed(lagging)?;
+    world.cluster.isolate(A);
+    world.run_for(30 * A_MOMENT)?;
+    world.cluster.kill(A);
+    only_b_knows(world)
+}
+
+#[test]
+fn nor_if_the_peer_has_heard_it_but_no_heartbeat() -> Judgement {
+    only_b_knows(a_machine_that_has_been_resumed(|world| {
+        world.cluster.network.intercept(|Packet { to, envelope, .. }| {
+            let is_missed = envelope.group() != GroupId::Control || envelope.is_heartbeat();
+            if *to == NODE_C && is_missed { Delivery::Drop } else { Delivery::Pass }
+        })
+    })?)
+}
+
+/// Most hypervisors put the clocks back with the memory.
+#[test]
+fn nor_if_only_its_clock_shows_it() -> Judgement {
+    for restarts in [None, Some(A), Some(C)] {
+        let mut world = a_machine_that_has_been_resumed(cut_off)?;
+        world.cluster.pause(A);
+        world.run_for(Duration::from_secs(4))?;
+        world.cluster.resume_machine(A, Duration::from_secs(4));
+        restarts.into_iter().for_each(|host| world.cluster.kill(host));
+        only_b_knows(world)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_machine_whose_clock_stood_still_starts_again_only_once() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    world.cluster.isolate(A);
+    world.run_for(A_MOMENT)?;
+    world.cluster.pause(A);
+    world.run_for(Duration::from_secs(30))?;
+    world.cluster.resume_machine(A, Duration::from_secs(30));
+    let paused = world.cluster[A].incarnation();
+    world.cluster.network.heal();
+    world.expect("it starts again", |it| it.cluster[A].incarnation() != paused)?;
+    let next = world.cluster[A].incarnation();
+    world.run_for(10 * A_MOMENT)?;
+    world.cluster.cut_power(B);
+    commit(&mut world, "paid")?;
+    assert_eq!(world.cluster[A].incarnation(), next);
+    world.recover_and_judge()
+}
+
+/// To A and C, this is a pause of A's process in which B has died.
 #[test]
 #[should_panic(expected = "known issue 23")]
 fn a_resumed_machine_undoes_no_write_though_nobody_heard_it() {

@@ -404,6 +404,7 @@ impl Shard {
             PeerMessage::Heartbeat(_)
             | PeerMessage::RttProbe(_)
             | PeerMessage::Padding(_)
+            | PeerMessage::Stamp(_)
             | PeerMessage::Map(_)
             | PeerMessage::MapChanges(_)
             | PeerMessage::MapQuestion(_)

@@ -442,6 +442,7 @@ impl SystemWorker {
             | PeerMessage::Map(_)
             | PeerMessage::RttProbe(_)
             | PeerMessage::Padding(_)
+            | PeerMessage::Stamp(_)
             | PeerMessage::Elected { .. }
             | PeerMessage::Txn(_)
             | PeerMessage::Transfer(_) => {}

@@ -23,9 +23,9 @@ use super::cluster_time::{PeerClocks, TimeEstimate, TimeReport};
 use super::map_log::{MapDigest, MapLog};
 use super::mark::WalMark;
 use super::slow_node::SpeedReport;
+use crate::Incarnation;
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
-use crate::{HeartbeatId, Incarnation};
 
 /// A peer that has been silent for this long no longer counts in the vote on the time.
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -109,10 +109,6 @@ impl Peer {
 }
 
 impl NodeHeartbeat {
-    pub fn id(&self) -> HeartbeatId {
-        HeartbeatId { incarnation: self.mark.incarnation, sent: self.sent }
-    }
-
     pub(super) fn incarnation(&self) -> Incarnation {
         self.mark.incarnation
     }

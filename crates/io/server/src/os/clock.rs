@@ -20,6 +20,11 @@ pub fn instant() -> Instant {
     Instant(0) + ORIGIN.elapsed()
 }
 
+/// The machine's monotonic clock, which all its processes share and NTP does not slew.
+pub fn uptime() -> Instant {
+    Instant(0) + Duration::try_from(clock_gettime(ClockId::MonotonicRaw)).unwrap_or_default()
+}
+
 pub fn to_std(instant: Instant) -> time::Instant {
     *ORIGIN + (instant - Instant(0))
 }

@@ -134,7 +134,7 @@ pub async fn serve(
             } else if dialer.accepted == Some(peers.fence.epoch) {
                 peers.fence.note_accepted_by(dialer.node);
             }
-            peers.rollback.check(dialer.echo);
+            peers.rollback.check_handshake(dialer.node, dialer.echo);
             match check_dialer(&dialer, peers).await? {
                 Some(response) => response,
                 None => return serve_envelopes(socket, dialer, peers).await,
@@ -257,9 +257,10 @@ async fn read_system_connection(
         while let Some(body) = frames.take()? {
             peers.fence.check(from, epoch)?;
             let envelope = Envelope::decode(body).map_err(malformed)?;
-            if let Some(heartbeat) = envelope.heartbeat_id() {
-                peers.rollback.note_heard(from, heartbeat);
-                had_heartbeat = true;
+            had_heartbeat |= envelope.is_heartbeat();
+            if let Some(stamp) = envelope.stamp() {
+                peers.rollback.hear(from, stamp);
+                continue;
             }
             if envelope.is_padding() {
                 continue;

@@ -8,6 +8,8 @@
 //! - One shard reads ([`super::PeerInbound`]). It also resumes writing when a full socket has room
 //!   again.
 //! - Envelopes keep their order on one socket. They may be lost when it is full or fails.
+//! - A socket between neighbours is never idle for long, so it does not survive when a machine is
+//!   resumed from a snapshot. See `journal/bug-023-resumed-machine.md`.
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
@@ -41,6 +43,10 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(20);
 const PACKET_BYTES: usize = 48 << 10;
 /// A write carries a probe of the round-trip time if none has for this long.
 const PROBE_PERIOD: Duration = Duration::from_millis(20);
+/// A write to a neighbour carries a stamp if none has for this long.
+const STAMP_PERIOD: Duration = Duration::from_millis(100);
+/// How often a neighbour is sent a stamp if there is nothing else to send.
+const IDLE_STAMP_PERIOD: Duration = Duration::from_secs(1);
 
 /// In a large cluster, a socket is closed after a whole period of this length with no traffic. Load
 /// connects every node to every other, and idle ones would go on probing each other.
@@ -89,6 +95,8 @@ struct State {
     /// Whether anything has been read since the last write, which TCP has yet to acknowledge.
     owes_ack: bool,
     next_probe: Instant,
+    is_neighbour: bool,
+    next_stamp: Instant,
     /// When the peer sent its last probe by its clock, and when that arrived by ours.
     to_echo: Option<(Instant, Instant)>,
     /// Whether anything has been sent or read in this [`IDLE_PERIOD`].
@@ -126,6 +134,27 @@ impl Channels {
 }
 
 impl Peers {
+    /// Runs for ever.
+    pub async fn keep_channels_busy(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(IDLE_STAMP_PERIOD).await;
+            self.stamp_idle_channels();
+        }
+    }
+
+    pub(super) fn stamp_idle_channels(&self) {
+        let neighbours = self.node.view.map().neighbours(self.node.id);
+        let channels: Vec<_> = self.channels.all.lock().values().cloned().collect();
+        for channel in channels {
+            let (now, mut state) = (clock::instant(), channel.state.lock());
+            state.is_neighbour = neighbours.contains(&channel.peer);
+            if state.is_neighbour && state.socket.is_some() && now >= state.next_stamp {
+                state.coalescer.make_due(now);
+                channel.write_due(state, self);
+            }
+        }
+    }
+
     /// Runs for ever.
     pub async fn close_idle_channels(self: Arc<Self>) {
         loop {
@@ -275,6 +304,10 @@ impl Channel {
                     return;
                 }
                 state.take_pending(now);
+                if state.is_neighbour && now >= state.next_stamp {
+                    state.next_stamp = now + STAMP_PERIOD;
+                    peers.rollback.put_stamp(self.peer, &mut state.outgoing);
+                }
                 self.generation.fetch_add(1, Relaxed);
             }
             let socket = state.socket.clone().expect("it was there above");

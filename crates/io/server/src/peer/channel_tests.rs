@@ -197,3 +197,16 @@ async fn an_idle_connection_is_closed_at_both_ends_and_dialled_again_when_needed
     ends[1].send([3]);
     run_until(&mut ends, |ends| ends[0].received == [2, 3]);
 }
+
+/// One that carried nothing would still work after its machine was resumed from a snapshot.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_connection_between_neighbours_carries_rounds_of_stamps() {
+    let mut ends = pair().await;
+    ends[0].send([1]);
+    run_until(&mut ends, |ends| {
+        ends.iter().for_each(|end| end.peers.stamp_idle_channels());
+        let echoes = [0, 1].map(|end| ends[end].peers.rollback.echo_for(NodeId(2 - end as u32)));
+        echoes.iter().all(|echo| echo.is_some_and(|it| it.stamp.round > 1))
+    });
+    assert_eq!(ends.each_ref().map(|end| end.received.len()), [0, 1]);
+}

@@ -43,7 +43,7 @@ pub async fn dial(
         })?;
     match response {
         HelloResponse::Accepted { epoch, accepted_before, echo } => {
-            peers.rollback.check(echo);
+            peers.rollback.check_handshake(peer, echo);
             if let Some(earlier) = accepted_before {
                 post_accepted_before(peers, earlier);
             }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterId, ClusterVersion, DiskId, MetadataProposal};
 use kore_model::{Instant, NodeId};
-use kore_node::{Epoch, HeartbeatId};
+use kore_node::{Epoch, StampEcho};
 use kore_tls::{Connector, MaybeTlsStream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -95,8 +95,8 @@ pub struct DialerInfo {
     pub accepted: Option<Epoch>,
     /// The epoch that it accepted before that one.
     pub accepted_before: Option<Epoch>,
-    /// The last heartbeat that it heard from that node.
-    pub echo: Option<HeartbeatId>,
+    /// The last stamp that it heard from that node.
+    pub echo: Option<StampEcho>,
     /// Where the dialer listens, which the map may not have yet.
     pub address: String,
     /// The target cluster version in the dialer's map.
@@ -122,8 +122,8 @@ pub enum HelloResponse {
         epoch: Epoch,
         /// The last process of the dialer's node that was accepted before this one.
         accepted_before: Option<Epoch>,
-        /// The last heartbeat that was heard from the dialer's node.
-        echo: Option<HeartbeatId>,
+        /// The last stamp that was heard from the dialer's node.
+        echo: Option<StampEcho>,
     },
     /// This is the expected node, but its workers do not run yet.
     Starting,

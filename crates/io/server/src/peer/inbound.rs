@@ -75,10 +75,12 @@ impl ChannelReader {
             peers.fence.check(connection.peer, connection.epoch)?;
             while let Some(body) = connection.frames.take()? {
                 let group = Envelope::peek_group(body).map_err(malformed)?;
-                if group.partition().is_none()
-                    && let Some(probe) = Envelope::decode(body).map_err(malformed)?.probe()
-                {
+                let control = group.partition().is_none().then(|| Envelope::decode(body));
+                let control = control.transpose().map_err(malformed)?;
+                if let Some(probe) = control.as_ref().and_then(Envelope::probe) {
                     channel.on_probe(probe, peers);
+                } else if let Some(stamp) = control.as_ref().and_then(Envelope::stamp) {
+                    peers.rollback.hear(connection.peer, stamp);
                 } else {
                     by_worker[peers.node.worker_of(group).0].extend_from_slice(body);
                 }

@@ -72,9 +72,6 @@ impl PeerOutbox {
     }
 
     pub fn put(&mut self, peer: NodeId, envelope: &Envelope) {
-        if let Some(heartbeat) = envelope.heartbeat_id() {
-            self.peers.rollback.note_sent(heartbeat);
-        }
         let is_bulk = envelope.snapshot_chunk_end().is_some();
         let lane = self.lane.map(|usual| if is_bulk { PeerLane::Bulk } else { usual });
         let lane = lane.or_else(|| self.broadcast_lane(peer, envelope));
@@ -93,6 +90,9 @@ impl PeerOutbox {
         let Route { frames, urgencies, .. } = &mut self.routes[index];
         if frames.is_empty() {
             self.filled.push(index);
+        }
+        if envelope.is_heartbeat() {
+            self.peers.rollback.put_stamp(peer, frames);
         }
         if lane.is_none() || frames.len() < ITERATION_BYTES_MAX {
             metrics::local(|it| it.peer_messages_sent.add(1));

@@ -4,15 +4,17 @@
 use std::sync::Arc;
 
 use kore_model::NodeId;
-use kore_node::{HeartbeatId, Incarnation, RollbackDetector};
+use kore_node::{Envelope, Incarnation, Rollback, RollbackDetector, Stamp, StampEcho, StampMemory};
 use parking_lot::Mutex;
 use tracing::warn;
 
-use crate::os::{generation, restart};
+use crate::os::{clock, generation, restart};
 use crate::shared::flush_record::FlushRecordFile;
+use crate::shared::peer_frames;
 use crate::{Error, halt};
 
-/// Sees every heartbeat that the node sends or hears.
+/// Sees every stamp that the node sends or hears. It keeps its lock from a sign to the restart, so
+/// that no other handshake gets past it.
 pub struct RollbackGuard {
     detector: Mutex<RollbackDetector>,
     record: Option<Arc<FlushRecordFile>>,
@@ -25,37 +27,50 @@ impl RollbackGuard {
         generation: Option<u64>,
         record: Option<Arc<FlushRecordFile>>,
     ) -> Self {
-        let heard = record.as_ref().map(|it| it.read_heard()).unwrap_or_default();
-        Self { detector: RollbackDetector::new(incarnation, generation, heard).into(), record }
+        let memory = record.as_ref().map_or(StampMemory::new(incarnation), |it| it.open_stamps());
+        Self { detector: RollbackDetector::new(incarnation, generation, memory).into(), record }
     }
 
-    pub fn note_sent(&self, heartbeat: HeartbeatId) {
-        if self.detector.lock().note_sent(heartbeat) {
-            self.check(None);
+    /// Appends a frame with our stamp and our echo.
+    pub fn put_stamp(&self, peer: NodeId, frames: &mut Vec<u8>) {
+        let (mut detector, now) = (self.detector.lock(), clock::uptime());
+        let echo = detector.echo_for(peer, now).map(|it| it.stamp);
+        let stamp = detector.stamp_for(peer, now);
+        // Most stamps share the time of an earlier one, which was checked.
+        if stamp.sent == now {
+            self.act_on(detector.check_generation(generation::read()));
+        }
+        peer_frames::put(frames, |out| Envelope::of_stamp(stamp, echo).encode(out));
+    }
+
+    pub fn hear(&self, peer: NodeId, (stamp, echo): (Stamp, Option<Stamp>)) {
+        let mut detector = self.detector.lock();
+        self.act_on(echo.and_then(|echo| detector.check(peer, echo)));
+        let changed = detector.hear(peer, stamp, echo, clock::uptime());
+        if let Some((record, stamps)) = self.record.as_ref().zip(changed) {
+            record.write_stamps(peer, stamps);
         }
     }
 
-    pub fn note_heard(&self, peer: NodeId, heartbeat: HeartbeatId) {
-        if self.detector.lock().note_heard(peer, heartbeat)
-            && let Some(record) = &self.record
-        {
-            record.write_heard(peer, heartbeat);
-        }
-    }
-
-    pub fn echo_for(&self, peer: NodeId) -> Option<HeartbeatId> {
-        self.detector.lock().echo_for(peer)
+    pub fn echo_for(&self, peer: NodeId) -> Option<StampEcho> {
+        self.detector.lock().echo_for(peer, clock::uptime())
     }
 
     /// Returns only if neither a peer's `echo` nor the hypervisor shows a rollback.
-    pub fn check(&self, echo: Option<HeartbeatId>) {
-        let generation = generation::read();
-        // The lock is held to the end, so that no other handshake gets past this.
+    pub fn check_handshake(&self, peer: NodeId, echo: Option<StampEcho>) {
         let detector = self.detector.lock();
-        let Some(rollback) = detector.check(echo, generation) else { return };
-        warn!(sign = ?rollback, "this machine was resumed from a snapshot, so the node starts again");
+        let heard = echo.and_then(|echo| detector.check_handshake(peer, echo, clock::uptime()));
+        self.act_on(heard.or_else(|| detector.check_generation(generation::read())));
+    }
+
+    fn act_on(&self, sign: Option<Rollback>) {
+        let Some(sign) = sign else { return };
+        warn!(
+            ?sign,
+            "this machine may have been resumed from a snapshot, so the node starts again"
+        );
         if let Some(record) = &self.record {
-            record.void(rollback).unwrap_or_else(|error| halt(Error::FlushRecord(error)));
+            record.void(sign).unwrap_or_else(|error| halt(Error::FlushRecord(error)));
         }
         if let Err(error) = restart::in_place() {
             warn!(%error, "cannot start again");

@@ -255,14 +255,13 @@ async fn only_an_orderly_end_between_frames_is_reported_as_an_end() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_handshake_echoes_the_last_heartbeat_that_was_heard() {
-    let (_peer, address) = listening_peer().await;
-    let (mut bytes, heartbeat) = (Vec::new(), heartbeat());
-    peer_frames::put(&mut bytes, |out| heartbeat.encode(out));
-    end_with(dial_as_system_worker(&address).await, &bytes).await;
-    let response = dial_as(EPOCH, &address).await.1;
-    let expected = heartbeat.heartbeat_id();
-    assert!(matches!(response, HelloResponse::Accepted { echo, .. } if echo == expected));
+async fn a_handshake_echoes_the_stamp_of_the_last_heartbeat() {
+    let (peer, address) = listening_peer().await;
+    let sender = node(1, &address);
+    let _outbox = send_heartbeat(&sender);
+    take(&peer, &mut InboxBatch::default(), Instant::now() + Duration::from_secs(60));
+    let HelloResponse::Accepted { echo, .. } = dial_as(EPOCH, &address).await.1 else { panic!() };
+    assert_eq!(echo.unwrap().stamp.incarnation, INCARNATION);
 }
 
 #[tokio::test(flavor = "multi_thread")]

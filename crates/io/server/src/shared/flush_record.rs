@@ -7,9 +7,8 @@
 //! - A record from another boot is ignored.
 //! - The file may be deleted at any time. That costs at most a wait after the next restart.
 //!
-//! After the record come the last heartbeats that were heard, for [`kore_node::RollbackDetector`].
+//! After the record comes the [`StampMemory`].
 
-use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -19,21 +18,25 @@ use std::time::{Duration, Instant};
 
 use kore_control::DiskId;
 use kore_model::NodeId;
-use kore_node::{Epoch, FlushRecord, HeartbeatId, Incarnation, Rollback, WalPosition};
+use kore_node::{
+    Epoch, FlushRecord, Incarnation, PeerStamps, Rollback, Stamp, StampMemory, WalPosition,
+};
 use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
 const PREFIX: &str = "kore-flush-";
 /// The record's fields: the boot, the epoch's two, the position and a checksum.
 const FIELDS: usize = 5;
-/// Each heartbeat's fields: the peer, its incarnation and when it sent the heartbeat.
-const HEARD_BYTES: usize = 8 * 3;
-/// As many as fit in the record's page. In a larger cluster, peers share a slot.
-const HEARD_SLOTS: usize = (4096 - 8 * FIELDS) / HEARD_BYTES;
+/// The file is made of slots, so that none lies across two pages. The first has the record, and then
+/// the boot and the series of the stamps. Each of the others has one peer's stamps.
+const SLOT_BYTES: usize = 64;
+/// In a larger cluster, peers may share a slot.
+const PEER_SLOTS: usize = 127;
+const FILE_BYTES: usize = SLOT_BYTES * (1 + PEER_SLOTS);
 const NO_FLUSH: u64 = u64::MAX;
 /// A process that is ending may release its data directory a moment before this file.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
-/// Data directories that are deleted leave their records behind, a page each. Beyond this many, the
+/// Data directories that are deleted leave their records behind, two pages each. Beyond this many, the
 /// oldest are deleted.
 const RECORDS_MAX: usize = 1024;
 /// The magic numbers of tmpfs and ramfs.
@@ -75,9 +78,9 @@ impl FlushRecordFile {
             }
         };
         delete_oldest(dir, PREFIX);
-        // Take the page now, so that no later write can fail for want of room.
+        // Take the pages now, so that no later write can fail for want of room.
         if file.metadata()?.len() == 0 {
-            file.write_all_at(&[0; 8 * FIELDS + HEARD_SLOTS * HEARD_BYTES], 0)?;
+            file.write_all_at(&[0; FILE_BYTES], 0)?;
         }
         Ok(Self { file, path, disk, boot, epoch })
     }
@@ -119,26 +122,42 @@ impl FlushRecordFile {
         }
         let Some(record) = rollback.flush_record(self.epoch) else { return Ok(()) };
         let mut page = self.encode(record.flushed.map(|it| it.0)).as_flattened().to_vec();
-        page.resize(8 * FIELDS + HEARD_SLOTS * HEARD_BYTES, 0);
+        page.resize(FILE_BYTES, 0);
         open_own(&self.path, true)?.write_all_at(&page, 0)
     }
 
-    pub fn write_heard(&self, peer: NodeId, HeartbeatId { incarnation, sent }: HeartbeatId) {
-        let fields = [peer.0.into(), incarnation.0, sent.0].map(u64::to_le_bytes);
-        let at = 8 * FIELDS + peer.0 as usize % HEARD_SLOTS * HEARD_BYTES;
-        // The page is there already, so this cannot fail unless the record's own write does too.
-        _ = self.file.write_all_at(fields.as_flattened(), at as u64);
+    /// The memory that earlier processes have left in this boot. If there is none, it begins one.
+    pub fn open_stamps(&self) -> StampMemory {
+        let mut slots = [[[0; 8]; 8]; 1 + PEER_SLOTS];
+        let read = self.file.read_exact_at(slots.as_flattened_mut().as_flattened_mut(), 0);
+        let [[.., boot, series, _], slots @ ..] = slots.map(|slot| slot.map(u64::from_le_bytes));
+        if read.is_err() || boot != self.boot {
+            let header = [self.boot, self.epoch.incarnation.0].map(u64::to_le_bytes);
+            self.write_at(SLOT_BYTES, &[0; SLOT_BYTES * PEER_SLOTS]);
+            self.write_at(8 * FIELDS, header.as_flattened());
+            return StampMemory::new(self.epoch.incarnation);
+        }
+        let peers = slots.into_iter().filter(|&[peer, ..]| peer != 0);
+        let peers = peers.map(|[peer, ours, series, incarnation, round, sent, heard, _]| {
+            let [series, incarnation] = [series, incarnation].map(Incarnation);
+            let [sent, heard] = [sent, heard].map(kore_model::Instant);
+            let heard = Some((Stamp { series, incarnation, round, sent }, heard));
+            (NodeId(peer as u32), PeerStamps { echoed: ours.checked_sub(1), heard })
+        });
+        StampMemory { series: Incarnation(series), peers: peers.collect() }
     }
 
-    pub fn read_heard(&self) -> BTreeMap<NodeId, HeartbeatId> {
-        let mut slots = [[[0; 8]; 3]; HEARD_SLOTS];
-        _ = self.file.read_at(slots.as_flattened_mut().as_flattened_mut(), 8 * FIELDS as u64);
-        let slots = slots.into_iter().map(|fields| fields.map(u64::from_le_bytes));
-        let heard = slots.filter(|&[peer, ..]| peer != 0).map(|[peer, incarnation, sent]| {
-            let (incarnation, sent) = (Incarnation(incarnation), kore_model::Instant(sent));
-            (NodeId(peer as u32), HeartbeatId { incarnation, sent })
-        });
-        heard.collect()
+    pub fn write_stamps(&self, peer: NodeId, PeerStamps { echoed, heard }: PeerStamps) {
+        let Some((Stamp { series, incarnation, round, sent }, heard)) = heard else { return };
+        let ours = echoed.map_or(0, |it| it.saturating_add(1));
+        let fields = [peer.0.into(), ours, series.0, incarnation.0, round, sent.0, heard.0];
+        let at = SLOT_BYTES * (1 + peer.0 as usize % PEER_SLOTS);
+        self.write_at(at, fields.map(u64::to_le_bytes).as_flattened());
+    }
+
+    /// The pages are there already, so this cannot fail unless the record's own write does too.
+    fn write_at(&self, at: usize, bytes: &[u8]) {
+        _ = self.file.write_all_at(bytes, at as u64);
     }
 
     fn encode(&self, flushed: Option<u64>) -> [[u8; 8]; FIELDS] {
@@ -249,9 +268,18 @@ pub mod tests {
     #[test]
     fn the_next_process_knows_what_was_heard_and_of_a_rollback() {
         let dir = memory_dir();
-        let heard = HeartbeatId { incarnation: Incarnation(5), sent: kore_model::Instant(6) };
-        open(&dir, 1, 1).unwrap().write_heard(NodeId(200), heard);
-        assert_eq!(open(&dir, 1, 1).unwrap().read_heard(), [(NodeId(200), heard)].into());
+        let (series, incarnation) = (Incarnation(4), Incarnation(5));
+        let stamp = Stamp { series, incarnation, round: 6, sent: kore_model::Instant(7) };
+        let stamps = PeerStamps { echoed: Some(0), heard: Some((stamp, kore_model::Instant(8))) };
+        let (first, blank) = (open(&dir, 1, 1).unwrap(), StampMemory::new(EPOCH.incarnation));
+        assert_eq!(first.open_stamps(), blank);
+        first.write_stamps(NodeId(200), stamps);
+        drop(first);
+        let memory = StampMemory { peers: [(NodeId(200), stamps)].into(), ..blank.clone() };
+        assert_eq!(open(&dir, 1, 1).unwrap().open_stamps(), memory);
+        for _ in 0..2 {
+            assert_eq!(open(&dir, 1, 2).unwrap().open_stamps(), blank);
+        }
 
         for rollback in [Rollback::Heard, Rollback::NewGeneration] {
             let resumed = open(&dir, 1, 1).unwrap();

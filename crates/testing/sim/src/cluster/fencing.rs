@@ -1,7 +1,7 @@
 //! Cloned nodes, and the handshake by which a node fences all but one process of each peer.
 //!
 //! The rules are those of [`kore_node::Epochs`] and [`kore_node::RollbackDetector`].
-//! Here every envelope has a handshake of its own, which takes no time.
+//! Here every envelope has a handshake of its own, which takes no time, and a stamp.
 
 use std::time::Duration;
 
@@ -40,28 +40,51 @@ impl Cluster {
 
     /// Whether the two running processes will talk. One that learns that it is fenced stops.
     pub(super) fn shake_hands(&mut self, sender: HostId, receiver: HostId) -> bool {
-        self.accepts(receiver, sender)
+        let will_talk = self.accepts(receiver, sender)
             && self.accepts(sender, receiver)
             && !self.has_gone_back(receiver, sender)
-            && !self.has_gone_back(sender, receiver)
+            && !self.has_gone_back(sender, receiver);
+        if will_talk && !self.running(receiver).is_paused {
+            self.pass_stamp(sender, receiver);
+        }
+        will_talk
+    }
+
+    fn pass_stamp(&mut self, sender: HostId, receiver: HostId) {
+        let [(from, sent), (to, heard)] =
+            [sender, receiver].map(|host| (self.running(host).node, self.uptime(host)));
+        let detector = &mut self.running(sender).rollback;
+        let (stamp, echo) = (detector.stamp_for(to, sent), detector.echo_for(to, sent));
+        self.running(receiver).rollback.hear(from, stamp, echo.map(|it| it.stamp), heard);
     }
 
     fn has_gone_back(&mut self, host: HostId, peer: HostId) -> bool {
-        let (node, generation) = (self.running(host).node, Some(self[host].generation));
-        let echo = self.running(peer).rollback.echo_for(node);
+        let [(node, now), (other, their_now)] =
+            [host, peer].map(|host| (self.running(host).node, self.uptime(host)));
+        let echo = self.running(peer).rollback.echo_for(node, their_now);
+        let generation = Some(self[host].generation);
         let process = self.running(host);
-        let Some(rollback) = process.rollback.check(echo, generation) else { return false };
+        let (detector, is_connected) =
+            (&process.rollback, process.connections.contains_key(&other));
+        let heard = echo.and_then(|echo| match is_connected {
+            true => detector.check(other, echo.stamp),
+            false => detector.check_handshake(other, echo, now),
+        });
+        let Some(rollback) = heard.or(detector.check_generation(generation)) else { return false };
         let due = Due::GoneBack(host, process.incarnation, rollback);
         self.schedule.after(Duration::ZERO, due);
         true
     }
 
     pub(super) fn start_again(&mut self, host: HostId, rollback: Rollback) {
-        info!("{host} finds that it was resumed from a snapshot: {rollback:?}");
+        info!("{host} finds that it may have been resumed from a snapshot: {rollback:?}");
+        let was_paused = rollback == Rollback::LostTime && !self[host].paused_for.is_zero();
+        assert!(self[host].has_gone_back || was_paused, "{host} saw {rollback:?} with no cause");
         let (record, disk) =
             (rollback.flush_record(self.running(host).epoch), self[host].disk_id.0);
         self.kill(host);
         self[host].flush_records = record.map(|record| (disk, record)).into_iter().collect();
+        self[host].stamps.clear();
         self.start(host);
     }
 

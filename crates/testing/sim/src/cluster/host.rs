@@ -7,7 +7,7 @@ use std::time::Duration;
 use kore_control::{ClusterMap, DiskId};
 use kore_model::{Instant, NodeId, Timestamp};
 use kore_node::{
-    Boot, DiskLocation, DiskState, Epochs, FlushRecord, HeartbeatId, Incarnation, Now,
+    Boot, DiskLocation, DiskState, Epochs, FlushRecord, Incarnation, Now, StampMemory,
 };
 use kore_storage::MemoryDisk;
 use tracing::info;
@@ -38,10 +38,11 @@ pub struct Host {
     pub(super) location: Option<DiskLocation>,
     /// The flush record of each disk that has run here since the machine last lost power.
     pub(super) flush_records: BTreeMap<u64, FlushRecord>,
-    /// The last heartbeat from each peer, which is kept with the flush records.
-    pub(super) heard: BTreeMap<NodeId, HeartbeatId>,
+    /// What the last process of each of those disks remembered of stamps.
+    pub(super) stamps: BTreeMap<u64, StampMemory>,
     /// The hypervisor's count of resumes. One that keeps no count never changes it.
     pub generation: u64,
+    pub(super) has_gone_back: bool,
     pub(super) unmounted: Option<Volume>,
     /// How many rounds of heartbeats its system workers have sent, all told.
     pub heartbeats: u64,
@@ -80,8 +81,9 @@ impl Host {
             epochs: Epochs::default(),
             location: None,
             flush_records: BTreeMap::new(),
-            heard: BTreeMap::new(),
+            stamps: BTreeMap::new(),
             generation: 0,
+            has_gone_back: false,
             unmounted: None,
             heartbeats: 0,
             heartbeats_without_time: None,
@@ -142,6 +144,13 @@ impl Cluster {
         self.resume(host);
     }
 
+    /// Resumes a host that has been given a snapshot of its memory, which breaks its connections.
+    pub(crate) fn resume_snapshot(&mut self, host: HostId) {
+        self[host].has_gone_back = true;
+        self.running(host).connections.clear();
+        self.resume(host);
+    }
+
     /// Whether every host has synced cluster time to its disk. Until then the clocks are believed.
     pub fn has_saved_time(&self) -> bool {
         let has_saved =
@@ -177,7 +186,7 @@ impl Cluster {
             self.stop(host, HostState::Off);
             self[host].power_cuts += 1;
             self[host].flush_records.clear();
-            self[host].heard.clear();
+            self[host].stamps.clear();
             let seed = self.rng.bits();
             self[host].disk.crash(seed);
             self[host].events_disk.crash(seed);
@@ -210,11 +219,18 @@ impl Cluster {
 
     fn stop(&mut self, host: HostId, after: HostState) {
         if let HostState::Running(mut process) = std::mem::replace(&mut self[host].state, after) {
+            let disk = self[host].disk_id.0;
+            self[host].stamps.insert(disk, process.rollback.memory().clone());
             self.interrupt_flush(host, &mut process.log);
             self.interrupt_task(host, &process);
             self.close_connections(host, &process);
             self.observations.push_back(Observation::Stopped(host));
         }
+    }
+
+    /// The monotonic clock that the host's processes share.
+    pub(super) fn uptime(&self, host: HostId) -> Instant {
+        Instant(0) + (self.now() - self[host].paused_for)
     }
 
     pub(super) fn clocks(&self, host: HostId) -> Now {

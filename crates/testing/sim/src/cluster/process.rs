@@ -12,8 +12,8 @@ use kore_model::{
 };
 use kore_node::{
     Caller, DiskLocation, DiskState, Effect, Epoch, FlushRecord, Incarnation, Input,
-    LocalReplicaStatus, MachineId, NodeConfig, RollbackDetector, WalPosition, Worker, WorkerId,
-    WorkerStatus,
+    LocalReplicaStatus, MachineId, NodeConfig, RollbackDetector, StampMemory, WalPosition, Worker,
+    WorkerId, WorkerStatus,
 };
 use kore_storage::EventStore;
 use kore_wire::{ClusterDescription, Leadership};
@@ -305,9 +305,9 @@ impl Cluster {
                 stalled_until: Time::ZERO,
             }
         });
-        let (generation, heard) = (Some(self[host].generation), self[host].heard.clone());
+        let stamps = self[host].stamps.remove(&disk).unwrap_or(StampMemory::new(incarnation));
         let process = Process {
-            rollback: RollbackDetector::new(incarnation, generation, heard),
+            rollback: RollbackDetector::new(incarnation, Some(self[host].generation), stamps),
             epoch,
             node,
             incarnation: config.incarnation,
@@ -340,12 +340,6 @@ impl Cluster {
     }
 
     pub(super) fn post(&mut self, host: HostId, worker: WorkerId, input: Input) {
-        if let Input::Peer { from, envelope } = &input
-            && let Some(heartbeat) = envelope.heartbeat_id()
-            && self.running(host).rollback.note_heard(*from, heartbeat)
-        {
-            self[host].heard.insert(*from, heartbeat);
-        }
         self.running(host).threads[worker.0].inbox.push(input);
         self.schedule_wake(host, worker);
     }

@@ -5,9 +5,10 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::symlink;
 use std::process::Command;
+use std::time::Duration;
 
 use kore_model::{Instant, NodeId};
-use kore_node::HeartbeatId;
+use kore_node::{Epoch, Incarnation, Stamp, StampEcho};
 use kore_server::formats::{
     ConnectionPurpose, DialerInfo, Hello, HelloResponse, PEER_MAGIC, put_frame,
 };
@@ -119,7 +120,7 @@ async fn trust_is_not_taken_back_until_every_node_knows() {
         run.stderr.contains("may not have reached node 3")
     })
     .await;
-    let library = kore.client.with_timeout(std::time::Duration::from_secs(2));
+    let library = kore.client.with_timeout(Duration::from_secs(2));
     assert!(library.always_trust_disks(false).await.is_err());
 
     kore.nodes.restart(2).unwrap();
@@ -155,7 +156,7 @@ async fn expect_to_wait(kore: &Kore, for_node: u32) {
 /// Every start waits for a moment, until it has heard a quorum.
 async fn expect_to_keep_waiting(kore: &Kore, for_node: u32) {
     expect_to_wait(kore, for_node).await;
-    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
     expect_to_wait(kore, for_node).await;
 }
 
@@ -198,18 +199,83 @@ async fn a_disk_from_another_machine_is_trusted_only_if_its_original_is_gone() {
     kore.run(&trust).text();
 }
 
-/// The test plays node 3, which has heard a heartbeat that node 1 has yet to send.
 #[tokio::test]
 async fn a_node_that_has_forgotten_a_heartbeat_starts_again_and_waits_for_all_its_peers() {
+    starts_again_and_waits_at(|stamp| StampEcho { stamp, age: Duration::ZERO }).await;
+}
+
+#[tokio::test]
+async fn so_does_one_whose_clock_has_stood_still() {
+    starts_again_and_waits_at(|stamp| StampEcho {
+        stamp: Stamp { incarnation: Incarnation(0), ..stamp },
+        age: Duration::from_secs(10),
+    })
+    .await;
+}
+
+/// The files are put back as a snapshot of the machine would, so the flush record fits the disk.
+#[tokio::test]
+async fn a_resumed_machine_waits_though_its_process_has_restarted() {
+    let mut kore = Kore::start(3).await;
+    kore.run("cluster status --wait 60s").text();
+    let prefix = format!("kore-flush-{:016x}-", kore.client.map().members[&NodeId(1)].disk.0);
+    let mut records = fs::read_dir("/dev/shm").unwrap().flatten();
+    let record = records.find(|it| it.file_name().to_string_lossy().starts_with(&prefix));
+    let record = record.unwrap().path();
+    let (dir, snapshot) = (kore.nodes.data_dir(0), kore.nodes.dir().join("snapshot"));
+    kore.nodes.freeze(0);
+    let memory = fs::read(&record).unwrap();
+    assert!(Command::new("cp").arg("-a").args([&dir, &snapshot]).status().unwrap().success());
+    kore.nodes.thaw(0);
+    kore.nodes.kill(1);
+    // Each takes a round trip between nodes 1 and 3, and stamps are 0.1 s apart.
+    for _ in 0..10 {
+        until("it commits", async || kore.client.put(key("k"), "paid").await.is_ok()).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+
+    kore.nodes.kill(0);
+    fs::remove_dir_all(&dir).unwrap();
+    fs::rename(snapshot, dir).unwrap();
+    fs::write(record, memory).unwrap();
+    kore.nodes.restart(0).unwrap();
+    expect_to_keep_waiting(&kore, 2).await;
+    kore.nodes.restart(1).unwrap();
+    expect_health(&mut kore).await;
+    assert_eq!(kore.value(&key("k")).await.unwrap(), "paid");
+}
+
+#[tokio::test]
+async fn no_pause_or_restart_of_a_process_is_taken_for_a_resume() {
+    let mut kore = Kore::start(3).await;
+    kore.run("cluster status --wait 60s").text();
+    let first = epoch_of_node_1(&kore);
+    kore.nodes.kill(2);
+    kore.nodes.freeze(0);
+    kore.nodes.restart(1).unwrap();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    kore.nodes.thaw(0);
+    until("it commits", async || kore.client.put(key("k"), "paid").await.is_ok()).await;
+    assert_eq!(epoch_of_node_1(&kore), first);
+}
+
+fn epoch_of_node_1(kore: &Kore) -> Epoch {
+    let disk = kore.client.map().members[&NodeId(1)].disk;
+    match greet(kore.nodes.address(0), &Hello::GetEpoch(disk)) {
+        Some(HelloResponse::Epoch(epoch)) => epoch,
+        other => panic!("node 1 gave no epoch: {other:?}"),
+    }
+}
+
+/// The test plays node 3, and makes its `echo` of a stamp that node 1 has yet to send.
+async fn starts_again_and_waits_at(echo: fn(Stamp) -> StampEcho) {
     let mut kore = Kore::start(3).await;
     kore.client.put(key("k"), "kept").await.unwrap();
     kore.run("cluster status --wait 60s").text();
     kore.nodes.kill(2);
     let (map, address) = (kore.client.map(), kore.nodes.address(0));
-    let disk = map.members[&NodeId(1)].disk;
-    let Some(HelloResponse::Epoch(epoch)) = greet(address, &Hello::GetEpoch(disk)) else {
-        panic!("node 1 gave no epoch");
-    };
+    let (disk, epoch) = (map.members[&NodeId(1)].disk, epoch_of_node_1(&kore));
+    let Epoch { incarnation, .. } = epoch;
     let hello = Hello::Envelopes(DialerInfo {
         cluster: map.cluster,
         node: NodeId(3),
@@ -218,7 +284,12 @@ async fn a_node_that_has_forgotten_a_heartbeat_starts_again_and_waits_for_all_it
         expected_disk: disk,
         accepted: Some(epoch),
         accepted_before: None,
-        echo: Some(HeartbeatId { incarnation: epoch.incarnation, sent: Instant(u64::MAX) }),
+        echo: Some(echo(Stamp {
+            series: incarnation,
+            incarnation,
+            round: 0,
+            sent: Instant(u64::MAX),
+        })),
         address: kore.nodes.address(2).into(),
         target_version: map.target_cluster_version,
         max_version: map.target_cluster_version,
