@@ -22,6 +22,7 @@ can hold back. It took part without C in two ways: by trust, and by passing over
 
 A machine is known by `/etc/machine-id`, its host name and its first network card, and by the runtime directory and the user, since
 those decide which records a process can see. A container that has only a name counts each boot of its host as another machine.
+Within one boot, [the file system of the records](bug-201-two-containers-of-one-name.md) counts too.
 
 **The other option** was a lease on the record, which a trust would outwait. It must last as long as any restart that should need no
 operator, so every trust would take that long. And an original that starts within its lease goes on with C, which the copy cannot know.
@@ -36,4 +37,5 @@ operator. Starting a copy on the same machine makes the stopped original wait fo
 
 **What it rests on.** The operator's word, and that two machines differ in one of those names. The word is that a disk is the one that
 its node last wrote to. The model shows that this matters even if the later copy wrote nothing: if the original is trusted after that
-copy has run, the copy can go on by its own flush record. The original cannot refuse, since it may have met no peer when it is trusted.
+copy has run, the copy can go on by its own flush record. The original does not refuse. It would learn of that run from its first peer, but that
+looks like any old copy, which `trust-disk` exists to overrule.

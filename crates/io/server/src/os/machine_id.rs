@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use kore_node::MachineId;
@@ -18,8 +19,9 @@ pub fn read(runtime_dir: Option<&Path>) -> MachineId {
     let card = links.filter(|link| link.join("device").exists()).min();
     let mut machine = read("/etc/machine-id".as_ref());
     machine.extend(card.map(|card| read(&card.join("address"))).unwrap_or_default());
+    let boot = read("/proc/sys/kernel/random/boot_id".as_ref());
     if machine.is_empty() {
-        machine = read("/proc/sys/kernel/random/boot_id".as_ref());
+        machine.clone_from(&boot);
     }
     let runtime_dir = runtime_dir.and_then(|dir| dir.canonicalize().ok()).unwrap_or_default();
     let parts = [
@@ -28,5 +30,6 @@ pub fn read(runtime_dir: Option<&Path>) -> MachineId {
         runtime_dir.as_os_str().as_bytes().to_vec(),
         rustix::process::geteuid().as_raw().to_le_bytes().to_vec(),
     ];
-    MachineId(xxh3_64(&parts.join(&0)))
+    let device = fs::metadata(&runtime_dir).map_or(0, |it| it.dev());
+    MachineId { names: xxh3_64(&parts.join(&0)), boot: xxh3_64(&boot), device }
 }

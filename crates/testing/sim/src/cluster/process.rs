@@ -255,7 +255,8 @@ impl Cluster {
         let wall = self.clocks(host).wall;
         let epoch = self[host].epochs.begin(node, incarnation, wall);
         let (disk, record) = (self[host].disk_id.0, FlushRecord { epoch, flushed: None });
-        let location = DiskLocation::at_start(self[host].location, MachineId(host.0 as u64));
+        let machine = MachineId { names: host.0 as u64, boot: self[host].power_cuts, device: 0 };
+        let location = DiskLocation::at_start(self[host].location, machine);
         self[host].location = Some(location);
         let config = NodeConfig {
             may_have_original: location.has_moved,
