@@ -302,6 +302,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-191-calls-sent-after-their-deadlines](bug-191-calls-sent-after-their-deadlines.md) | The Rust client sent calls whose callers had given up. | A call's wait counts against its timeout. | Fixed. |
 | [bug-192-founder-with-no-entry](bug-192-founder-with-no-entry.md) | A founder that never had an entry counted as having forgotten. | A node remembers which of the groups that it founded it has left and been given again. | Fixed. |
 | [bug-200-resumed-and-restarted](bug-200-resumed-and-restarted.md) | A resumed machine undid writes if its process restarted. | What shows a resume is kept with the flush record. | Fixed. |
+| [bug-201-two-containers-of-one-name](bug-201-two-containers-of-one-name.md) | An original could undo what its copy wrote in another container of the same name. | Within one boot, another file system for the flush records is another machine. | Fixed. |
+| [bug-202-distrust-not-synced](bug-202-distrust-not-synced.md) | A power cut could undo an acknowledged `trust-disk --always off`. | The command waits until every member has synced the map. | Fixed. |
 | [bug-193-lone-node-behind-its-map](bug-193-lone-node-behind-its-map.md) | A lone node acknowledged changes to the map that it never made. | It restores its saved map. | Fixed. |
 | [bug-220-invitations](bug-220-invitations.md) | Invitations took in a stranger at a lost seed's address, and missed the successor of a removed seed. | A member invites at every seed that is no member, and only a node with the same seeds accepts. | Fixed. |
 | [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gave out table numbers again. | A group of old copies begins an epoch. | Fixed. |

@@ -13,8 +13,8 @@ the flush records at the restore. No key is lost.
 
 **Test.** `trust_is_not_taken_back_until_every_node_knows`, in `cli/tests/cluster/restarts.rs`. It fails without the fix.
 
-**Cost.** While a member is away the command ends with an unknown outcome. A node shows a map a moment before it has synced it,
-and the command does not wait for that.
+**Cost.** While a member is away the command ends with an unknown outcome. So it does while a member's
+disk hangs: see [bug 202](bug-202-distrust-not-synced.md).
 
 **Review.** A reading found that the command could compare with a map from before its own change, if its refresh had failed. It now gets the
 latest map through the control group. That race has no test.

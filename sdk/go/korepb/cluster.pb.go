@@ -1667,10 +1667,12 @@ type NodeStatus struct {
 	// The peers from which it expects heartbeats, and has had none for two seconds.
 	SilentPeers []uint32 `protobuf:"varint,13,rep,packed,name=silent_peers,json=silentPeers,proto3" json:"silent_peers,omitempty"`
 	// Set while the node leads nothing because it has been much slower than its peers.
-	Slowness      *Slowness    `protobuf:"bytes,14,opt,name=slowness,proto3" json:"slowness,omitempty"`
-	Clocks        *ClockStatus `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Slowness *Slowness `protobuf:"bytes,14,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	// The version of its map, or 0 while a power cut could still take that map from it.
+	SyncedMapVersion uint64       `protobuf:"varint,15,opt,name=synced_map_version,json=syncedMapVersion,proto3" json:"synced_map_version,omitempty"`
+	Clocks           *ClockStatus `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1799,6 +1801,13 @@ func (x *NodeStatus) GetSlowness() *Slowness {
 		return x.Slowness
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetSyncedMapVersion() uint64 {
+	if x != nil {
+		return x.SyncedMapVersion
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetClocks() *ClockStatus {
@@ -2821,7 +2830,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"partitions\x120\n" +
 	"\tretention\x18\x05 \x01(\v2\x12.kore.v1.RetentionR\tretention\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12/\n" +
-	"\aconfigs\x18\a \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigs\"\xdf\x04\n" +
+	"\aconfigs\x18\a \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigs\"\x8d\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x122\n" +
@@ -2842,6 +2851,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"isStopping\x12!\n" +
 	"\fsilent_peers\x18\r \x03(\rR\vsilentPeers\x12-\n" +
 	"\bslowness\x18\x0e \x01(\v2\x11.kore.v1.SlownessR\bslowness\x12,\n" +
+	"\x12synced_map_version\x18\x0f \x01(\x04R\x10syncedMapVersion\x12,\n" +
 	"\x06clocks\x18\x14 \x01(\v2\x14.kore.v1.ClockStatusR\x06clocks\"\xaf\x01\n" +
 	"\bSlowness\x12<\n" +
 	"\n" +

@@ -21,6 +21,8 @@ pub struct WorkerStatus {
     pub silent_peers: Vec<NodeId>,
     /// Why the node is demoted for being slow, if it is.
     pub slowness: Option<Slowness>,
+    /// The version of the system worker's map, once that is synced.
+    pub synced_map_version: Option<u64>,
     /// The answer to [`crate::Input::ListUnsettled`].
     pub unsettled: Vec<UnsettledPart>,
 }
@@ -34,6 +36,7 @@ impl WorkerStatus {
             disk_is_full: cx.state.is_disk_full,
             is_stopping: cx.state.is_stopping,
             silent_peers: Vec::new(),
+            synced_map_version: None,
             slowness: None,
             unsettled: Vec::new(),
         }

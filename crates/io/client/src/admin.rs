@@ -143,7 +143,7 @@ impl Client {
         Err(Error::Unreachable { address: addresses.join(", "), why })
     }
 
-    /// Returns the node, unless it shows a map as new as `map` by the deadline.
+    /// Returns the node, unless it has synced a map as new as `map` by the deadline.
     async fn lacks(
         &self,
         map: &ClusterMap,
@@ -151,9 +151,7 @@ impl Client {
         deadline: tokio::time::Instant,
     ) -> Option<NodeId> {
         let has_it = || async {
-            let (target, older) = (self.driver.member(map, node), map.version - 1);
-            let theirs = GrpcClient::ask(target, self.timeout, |it| it.describe(older)).await;
-            theirs.is_ok_and(|it| it.node == node && it.map.is_some())
+            self.member_status(map, node).await.is_ok_and(|it| it.synced_map_version >= map.version)
         };
         let wait = async {
             while !has_it().await {

@@ -81,6 +81,9 @@ pub struct NodeStatus {
     pub silent_peers: Vec<NodeId>,
     /// Set while the node leads nothing because it has been much slower than its peers.
     pub slowness: Option<Slowness>,
+    /// The version of its map, or 0 while a power cut could still take that map from it.
+    #[serde(skip)]
+    pub synced_map_version: u64,
 }
 
 /// Use of memory or disk, in bytes.
@@ -369,6 +372,7 @@ impl From<NodeStatus> for pb::NodeStatus {
             disk_is_full: status.disk_is_full,
             is_stopping: status.is_stopping,
             silent_peers: node_numbers(&status.silent_peers),
+            synced_map_version: status.synced_map_version,
             slowness: status.slowness.map(Into::into),
         }
     }
@@ -391,6 +395,7 @@ impl From<pb::NodeStatus> for NodeStatus {
             disk_is_full: status.disk_is_full,
             is_stopping: status.is_stopping,
             silent_peers: nodes(status.silent_peers),
+            synced_map_version: status.synced_map_version,
             slowness: status.slowness.map(Into::into),
         }
     }

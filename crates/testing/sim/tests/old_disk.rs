@@ -816,6 +816,31 @@ fn where_disks_are_always_trusted_a_flipped_bit_in_the_last_flush_loses_no_write
     only_b_knows(world)
 }
 
+/// `trust-disk --always off` succeeds once every node says that it has synced the map.
+#[test]
+fn a_node_that_has_shown_the_end_of_trust_does_not_forget_it() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    world.alter_cluster(MetadataChange::TrustDisks(true), CALL_TIMEOUT)?;
+    world.run_for(A_MOMENT)?;
+    let copy = world.cluster.copy_disk(A);
+    lagging(&mut world);
+    world.cluster[C].is_disk_hung = true;
+    world.run_for(A_MOMENT)?;
+    world.alter_cluster(MetadataChange::TrustDisks(false), CALL_TIMEOUT)?;
+    commit(&mut world, "paid")?;
+    let version = Some(world.cluster.map().version);
+    let is_shown = |it: &mut World| it.cluster.worker_statuses(C)[0].synced_map_version >= version;
+    world.run_for(10 * A_MOMENT)?;
+    if !is_shown(&mut world) {
+        world.cluster[C].is_disk_hung = false;
+        world.expect("C has synced the map", is_shown)?;
+    }
+    [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+    world.cluster[C].is_disk_hung = false;
+    world.cluster.put_back(A, &copy);
+    only_b_knows(world)
+}
+
 /// A's second process meets nobody, and ends as the first did or is killed.
 #[test]
 fn a_process_that_met_nobody_leaves_its_disk_as_complete_as_it_found_it() -> Judgement {

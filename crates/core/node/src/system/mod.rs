@@ -267,8 +267,14 @@ impl SystemWorker {
                 let replicas = self.control.replica.iter().map(|it| it.status(cx)).collect();
                 let silent_peers = self.neighbours.silent(cx.now.instant);
                 let slowness = self.slow_node.slowness();
-                let status =
-                    WorkerStatus { silent_peers, slowness, ..WorkerStatus::new(replicas, cx) };
+                let is_synced = self.map_at.is_none_or(|at| cx.state.wal.position(at).is_some());
+                let synced_map_version = is_synced.then_some(cx.state.map.version);
+                let status = WorkerStatus {
+                    silent_peers,
+                    slowness,
+                    synced_map_version,
+                    ..WorkerStatus::new(replicas, cx)
+                };
                 cx.effects.push(Effect::Status { caller, status });
             }
             Input::CheckMap { asked } => MapCheck::ask(asked, cx),

@@ -24,6 +24,7 @@ impl Api {
             (any(|it| it.disk_is_hung), any(|it| it.disk_is_full), any(|it| it.is_stopping));
         let silent_peers = statuses.iter().flat_map(|it| &it.silent_peers).copied().collect();
         let slowness = statuses.iter().find_map(|it| it.slowness);
+        let synced_map_version = statuses.iter().find_map(|it| it.synced_map_version).unwrap_or(0);
         let replicas = statuses.into_iter().flat_map(|status| status.replicas);
         let mut replicas: Vec<_> =
             replicas.map(|replica| replica_status(replica, &missing)).collect();
@@ -48,6 +49,7 @@ impl Api {
             is_stopping,
             silent_peers,
             slowness,
+            synced_map_version,
         }
     }
 }

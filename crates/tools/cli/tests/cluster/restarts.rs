@@ -129,6 +129,29 @@ async fn trust_is_not_taken_back_until_every_node_knows() {
     assert!(!node.map().trusts_disks);
 }
 
+#[tokio::test]
+async fn nor_while_a_power_cut_could_make_a_node_forget_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut kore, delay) = (Kore::start(3).await, dir.path().join("delay"));
+    kore.nodes.options_mut().own_flags =
+        vec![vec![], vec![], vec![format!("--fsync-delay-file={}", delay.display())]];
+    kore.nodes.restart(2).unwrap();
+    expect_health(&mut kore).await;
+    kore.run("cluster trust-disk --always on --yes").text();
+    fs::write(&delay, "1h").unwrap();
+    let hangs = async || {
+        let status = kore.client.member_status(&kore.client.map(), NodeId(3)).await;
+        status.is_ok_and(|it| it.disk_is_hung)
+    };
+    until("its disk hangs", hangs).await;
+    until("the command names the node whose disk hangs", async || {
+        let run = kore.run("cluster trust-disk --always off --timeout 2s");
+        assert!(!run.stdout.contains("now waits"), "it was acknowledged");
+        run.stderr.contains("may not have reached node 3")
+    })
+    .await;
+}
+
 /// Node 1 is killed while node 3 is down, and starts from a copy at another path.
 async fn start_a_copy_of_node_1(kore: &mut Kore, flags: &[String]) {
     kore.client.put(key("k"), "pending").await.unwrap();

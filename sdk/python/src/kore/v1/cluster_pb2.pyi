@@ -305,7 +305,7 @@ class StreamInfo(_message.Message):
     def __init__(self, name: _Optional[str] = ..., id: _Optional[int] = ..., first: _Optional[int] = ..., partitions: _Optional[int] = ..., retention: _Optional[_Union[Retention, _Mapping]] = ..., revision: _Optional[int] = ..., configs: _Optional[_Union[TopicConfigs, _Mapping]] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "replicas", "cpu_us", "peak_rss_bytes", "memory", "disk", "transferred_bytes", "transfers_finished", "transfers_restarted", "disk_is_hung", "disk_is_full", "is_stopping", "silent_peers", "slowness", "clocks")
+    __slots__ = ("node", "replicas", "cpu_us", "peak_rss_bytes", "memory", "disk", "transferred_bytes", "transfers_finished", "transfers_restarted", "disk_is_hung", "disk_is_full", "is_stopping", "silent_peers", "slowness", "synced_map_version", "clocks")
     NODE_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     CPU_US_FIELD_NUMBER: _ClassVar[int]
@@ -320,6 +320,7 @@ class NodeStatus(_message.Message):
     IS_STOPPING_FIELD_NUMBER: _ClassVar[int]
     SILENT_PEERS_FIELD_NUMBER: _ClassVar[int]
     SLOWNESS_FIELD_NUMBER: _ClassVar[int]
+    SYNCED_MAP_VERSION_FIELD_NUMBER: _ClassVar[int]
     CLOCKS_FIELD_NUMBER: _ClassVar[int]
     node: int
     replicas: _containers.RepeatedCompositeFieldContainer[ReplicaStatus]
@@ -335,8 +336,9 @@ class NodeStatus(_message.Message):
     is_stopping: bool
     silent_peers: _containers.RepeatedScalarFieldContainer[int]
     slowness: Slowness
+    synced_map_version: int
     clocks: ClockStatus
-    def __init__(self, node: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., cpu_us: _Optional[int] = ..., peak_rss_bytes: _Optional[int] = ..., memory: _Optional[_Union[ResourceUsage, _Mapping]] = ..., disk: _Optional[_Union[ResourceUsage, _Mapping]] = ..., transferred_bytes: _Optional[int] = ..., transfers_finished: _Optional[int] = ..., transfers_restarted: _Optional[int] = ..., disk_is_hung: bool = ..., disk_is_full: bool = ..., is_stopping: bool = ..., silent_peers: _Optional[_Iterable[int]] = ..., slowness: _Optional[_Union[Slowness, _Mapping]] = ..., clocks: _Optional[_Union[ClockStatus, _Mapping]] = ...) -> None: ...
+    def __init__(self, node: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., cpu_us: _Optional[int] = ..., peak_rss_bytes: _Optional[int] = ..., memory: _Optional[_Union[ResourceUsage, _Mapping]] = ..., disk: _Optional[_Union[ResourceUsage, _Mapping]] = ..., transferred_bytes: _Optional[int] = ..., transfers_finished: _Optional[int] = ..., transfers_restarted: _Optional[int] = ..., disk_is_hung: bool = ..., disk_is_full: bool = ..., is_stopping: bool = ..., silent_peers: _Optional[_Iterable[int]] = ..., slowness: _Optional[_Union[Slowness, _Mapping]] = ..., synced_map_version: _Optional[int] = ..., clocks: _Optional[_Union[ClockStatus, _Mapping]] = ...) -> None: ...
 
 class Slowness(_message.Message):
     __slots__ = ("bottleneck", "measured", "usual")
