@@ -1,6 +1,6 @@
 //! Altering a live stream: its retention, its number of partitions, and Kafka's settings for it.
 
-use kore_model::{Invalid, Name, NotAttempted, Retention, StreamId, TopicConfigs, limits};
+use kore_model::{Catalog, Invalid, Name, NotAttempted, Retention, StreamId, TopicConfigs, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, ClusterVersion};
@@ -42,6 +42,7 @@ impl ClusterMap {
             let why = format!("`{name}` can have {least} to {most} partitions");
             return Err(Invalid::Malformed(why).into());
         }
+        let was_compacted = self.catalog.was_ever_compacted(&stream);
         stream.retention = retention.unwrap_or(stream.retention);
         if stream.id.changed_table().is_some() {
             check_change_stream(stream.retention)?;
@@ -49,6 +50,13 @@ impl ClusterMap {
         if let Some(configs) = configs {
             self.check_topic_configs(Some(stream.id), &configs)?;
             self.set_topic_configs(stream.id, configs);
+        }
+        if was_compacted
+            && !self.catalog.was_ever_compacted(&stream)
+            && self.cluster_version >= ClusterVersion::WAS_COMPACTED
+        {
+            let configs = self.catalog.topic_configs.entry(stream.id).or_default();
+            configs.insert(Catalog::WAS_COMPACTED.into(), "true".into());
         }
         stream.revision = self.version + 1;
         self.catalog.streams.insert(name.clone(), stream);

@@ -42,6 +42,8 @@ impl ClusterVersion {
     pub const MARK_SCOPES: Self = Self(3);
     /// A partition's checkpoint may hold its term history, and where its epochs began.
     pub const SAVED_TERMS: Self = Self(3);
+    /// The map remembers that a stream was compacted once that is turned off.
+    pub const WAS_COMPACTED: Self = Self(3);
     /// An event segment may have a salt.
     pub const SALTED_SEGMENTS: Self = Self(3);
     /// A batch may order a partition to forget chosen IDs, or the values in their outcomes.

@@ -108,6 +108,10 @@ impl Default for Compaction {
 }
 
 impl Catalog {
+    /// Kore adds this to a stream's [`TopicConfigs`] for good when its compaction is turned off. Kafka's
+    /// clients are not shown it.
+    pub const WAS_COMPACTED: &str = "kore.was.compacted";
+
     pub fn new(partitions: u32) -> Self {
         let (tables, streams, topic_configs) = Default::default();
         Self { partitions, tables, streams, topic_configs }
@@ -126,6 +130,13 @@ impl Catalog {
 
     pub fn stream(&self, name: &Name) -> Result<&StreamInfo, Invalid> {
         self.streams.get(name).ok_or_else(|| Invalid::UnknownStream(name.clone()))
+    }
+
+    /// Whether the stream is compacted or has been, so that some replicas may have purged tombstones.
+    pub fn was_ever_compacted(&self, stream: &StreamInfo) -> bool {
+        let configs = || self.topic_configs.get(&stream.id);
+        stream.retention.compaction.is_some()
+            || configs().is_some_and(|it| it.contains_key(Self::WAS_COMPACTED))
     }
 
     pub fn retentions(&self) -> BTreeMap<StreamId, Retention> {

@@ -5,11 +5,11 @@
 //! the control group has confirmed the stream's settings as of a later moment. A node that is
 //! starting or cut off therefore keeps everything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use kore_model::{PartitionId, Retention, SkippedTime, StreamId, Timestamp};
+use kore_model::{Compaction, PartitionId, Retention, SkippedTime, StreamId, Timestamp, limits};
 use kore_node::{Input, WorkerId};
 use kore_storage::{CompactionPass, Error, RetentionPlan};
 use tracing::warn;
@@ -121,9 +121,16 @@ pub fn agree_on_purges(node: &Node) {
             let holders = map.placement(id.into()).into_iter().flat_map(|it| it.holders());
             holders.filter(|&it| it != node.id).collect()
         };
-        if settings.compacts_any() {
-            let questions =
-                node.events.agree_on_purges(settings.now, |id| settings.retention(id), peers);
+        let streams = map.catalog.streams.values().filter(|it| map.catalog.was_ever_compacted(it));
+        let compacted: BTreeSet<_> = streams.map(|it| it.id).collect();
+        // Once compaction is off, no tombstone comes of age, but earlier purges still count.
+        let off = Compaction { tombstone_age: limits::LIFETIME, ..Compaction::default() };
+        let retention = |id| {
+            let retention = settings.retention(id).filter(|_| compacted.contains(&id))?;
+            Some(Retention { compaction: retention.compaction.or(Some(off)), ..retention })
+        };
+        if !compacted.is_empty() {
+            let questions = node.events.agree_on_purges(settings.now, retention, peers);
             for (to, progress) in questions {
                 node.inbox(WorkerId::SYSTEM).post([Input::Compaction { to, progress }]);
             }

@@ -124,13 +124,13 @@ impl ReadCursor {
     }
 
     fn may_miss_deletion(&self, node: &Node, first: Offset) -> bool {
-        self.is_compacted(node)
+        self.was_ever_compacted(node)
             && node.events.may_miss_deletion(self.stream, self.raft_partition, first)
     }
 
-    fn is_compacted(&self, node: &Node) -> bool {
+    fn was_ever_compacted(&self, node: &Node) -> bool {
         let map = node.view.borrow_map();
-        map.catalog.streams.get(&self.name).is_some_and(|it| it.retention.compaction.is_some())
+        map.catalog.streams.get(&self.name).is_some_and(|it| map.catalog.was_ever_compacted(it))
     }
 
     /// Reads a page from disk. A cached page may start earlier or be larger, so it is trimmed.

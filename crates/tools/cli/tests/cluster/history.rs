@@ -427,6 +427,15 @@ async fn a_gap_in_a_survivor_s_compacted_stream_is_in_the_status_and_can_be_pass
 
 #[tokio::test]
 async fn a_new_replica_serves_no_key_whose_tombstone_its_peers_have_purged() {
+    replace_a_replica_after_a_purge(true).await;
+}
+
+#[tokio::test]
+async fn a_new_replica_serves_no_key_whose_tombstone_was_purged_before_compaction_was_turned_off() {
+    replace_a_replica_after_a_purge(false).await;
+}
+
+async fn replace_a_replica_after_a_purge(stays_compacted: bool) {
     let mut kore = Kore::start(3).await;
     let compacted = |max_lag| {
         let (tombstone_age, min_lag) = (Duration::from_millis(1), Duration::ZERO);
@@ -440,23 +449,30 @@ async fn a_new_replica_serves_no_key_whose_tombstone_its_peers_have_purged() {
         committed(kore.client.commit_outcome(Batch::new().append("latest", event)).await);
     }
     kore.client.alter_stream("latest", compacted(Duration::from_millis(1))).await.unwrap();
-    let offsets = async |kore: &Kore, node| {
-        let fetch = Fetch { direct: true, ..Fetch::new("latest", FIRST, Start::Offset(Offset(0))) };
+    let offsets = async |kore: &Kore, node, direct| {
+        let fetch = Fetch { direct, ..Fetch::new("latest", FIRST, Start::Offset(Offset(0))) };
         let page = ask(kore, node, fetch).await.ok()?;
         Some(Vec::from_iter(page.records().map(|it| it.unwrap().offset.0)))
     };
     for node in 0..3 {
-        until("it has purged", async || offsets(&kore, node).await == Some(vec![1, 3])).await;
+        until("it has purged", async || offsets(&kore, node, true).await == Some(vec![1, 3])).await;
     }
 
     // The new replica gets every event from the Raft log, and has no pass due by itself.
     kore.client.alter_stream("latest", compacted(Duration::from_secs(86_400))).await.unwrap();
+    if !stays_compacted {
+        kore.run("stream alter latest --compact=false --retention forever").text();
+        // The map remembers it even if Kafka's settings are replaced.
+        let change = StreamChange { configs: Some(Default::default()), ..StreamChange::default() };
+        kore.client.alter_stream("latest", change).await.unwrap();
+    }
     kore.nodes.wipe(2).unwrap();
     kore.nodes.restart(2).unwrap();
     kore.settle().await;
     let mut served = None;
     until("it serves", async || {
-        served = offsets(&kore, 2).await;
+        // Without compaction it never becomes clean, and must ask a peer for those events.
+        served = offsets(&kore, 2, stays_compacted).await;
         served.is_some()
     })
     .await;
