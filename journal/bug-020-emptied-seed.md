@@ -20,7 +20,7 @@ amount of listening is enough. The flags must differ.
 - A lone seed that is told to expect more `--nodes` founds nothing until two other empty nodes have asked it, or one if it expects only two.
 - A member that finds an empty node at another member's address invites it, and the control group's nodes do so at the address of a
   removed seed. An empty node listens for a second before it founds a cluster, and joins one that has invited it.
-- The first node of a cluster that grew from one node under an earlier release logs a warning until it has such flags.
+- The first node of a cluster that grew from one node under an earlier release does not start until it has such flags.
 
 What is left is [bug 180](bug-180-all-seeds-emptied.md).
 
@@ -34,4 +34,4 @@ What is left is [bug 180](bug-180-all-seeds-emptied.md).
 Growing from one node takes one restart. Founding a cluster takes a second longer.
 
 **Review.** An independent review read the rules for each mix of `--seeds`, `--nodes` and `--join-only`. One lost disk is still enough if an only seed runs without
-`--join-only` after its cluster has grown, and is cut off. That is part of bug 180. A second review found [bug 220](bug-220-invitations.md).
+`--join-only` after its cluster has grown, and is cut off. That was fixed under bug 180. A second review found [bug 220](bug-220-invitations.md).

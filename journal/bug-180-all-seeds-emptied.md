@@ -17,6 +17,7 @@ founds a cluster in the one case does so in the other. Only an input that differ
 
 - **An operator's word.** `kore cluster init` lets the first seed found a cluster in spite of `--join-only`. The order is a message, which lapses after a second,
   so nothing stays behind in a file or a flag. All other conditions for founding still hold.
+- **Never one disk.** A member of a cluster of several exits at its start if its flags would let it found a cluster alone. Before, only a cluster that had never had a second member was checked.
 - **Machines, not disks.** The empty nodes that ask a lone seed are counted by address. One machine that lost two disks in turn had counted twice.
 - **The machine's memory.** A node notes up to eight members that are no seeds in its runtime directory. An empty seed tells the first seed of them, and
   they must answer as seeds must. If one has the cluster, the nodes join it. If all are empty too, the whole cluster was deleted, and a new one is founded.
@@ -41,13 +42,12 @@ acknowledgements back until it is sure, since a true first start never hears mor
 The second cluster is not stopped if every member of the first has restarted since the founding. Those members exit instead, and name both clusters. To the seeds such a member looks like the disk of a cluster
 that was given up long ago, and one misplaced disk must not stop a cluster.
 
-So two lost disks can be enough for a cluster that grew from two seeds. One can be for a node that is its own only seed. Such a node [takes no second member](bug-020-emptied-seed.md), so its cluster must have
-grown under an earlier release, or its flags must have changed since. It then logs a warning. To refuse these command lines was tried, and undone: they work today, and a refusal kept a sound member down
-until an operator came.
+So two lost disks can be enough for a cluster that grew from two seeds. To refuse that growth was tried, and undone. Those command lines work today, and the check could miss a newcomer, and then
+kept a sound seed from its next start.
 
 ## The tests
 
-In `joining.rs`: `three_emptied_seeds_that_are_cut_off_found_no_second_cluster`, `a_member_that_is_its_own_only_seed_starts_and_founds_nothing_when_it_is_emptied`,
+In `joining.rs`: `three_emptied_seeds_that_are_cut_off_found_no_second_cluster`, `a_member_that_could_found_a_cluster_alone_does_not_start`,
 `a_cluster_with_two_seeds_grows_and_restarts_with_the_same_command_lines`, `nodes_that_may_only_join_found_one_cluster_on_the_operators_order` and
 `a_cluster_that_was_deleted_starts_again_with_the_same_command_lines`. For the stop, `but_the_second_cluster_stops_for_good_when_it_hears_from_the_first` and
 `a_disk_of_a_cluster_that_was_given_up_stops_nobody`. What is left is shown by
@@ -55,5 +55,5 @@ In `joining.rs`: `three_emptied_seeds_that_are_cut_off_found_no_second_cluster`,
 
 ## The cost
 
-A test cluster that grew to other machines and was deleted waits if only some of its nodes
+The first node of a cluster that grew from one node needs `--join-only` to start. A test cluster that grew to other machines and was deleted waits if only some of its nodes
 are started again, until `kore cluster init`.

@@ -58,6 +58,12 @@ pub enum Error {
     )]
     SecondCluster { member: String },
     #[error(
+        "this node's cluster has {members} members, and its flags would let it found a second one \
+         if it lost its disk. Nothing is damaged: start it with --join-only, or with --seeds that \
+         name three nodes"
+    )]
+    TooFewSeeds { members: usize },
+    #[error(
         "the identity file has a good checksum, but is not laid out as format {} is in this build \
          of Kore. Do not delete anything: run the build that wrote it",
         kore_storage::FORMAT

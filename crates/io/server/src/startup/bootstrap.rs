@@ -6,7 +6,8 @@
 //! - Only the first seed founds the cluster, and only if all seeds agree on which seed is first.
 //! - An empty disk cannot tell a first start from a loss, so a few lost disks must never be enough
 //!   to found a second cluster. It takes [`EMPTY_NODES_MIN`] empty nodes, or all that are expected.
-//!   A node that could found a cluster alone takes no second member.
+//!   A node that could found a cluster alone takes no second member, and does not start as
+//!   one of several.
 //! - A member that a seed's machine remembers must answer too, as a seed must.
 
 use std::collections::BTreeSet;

@@ -135,17 +135,10 @@ async fn ask_former_members(
 }
 
 /// Whether the node's flags would let the loss of its disk alone found a second cluster.
-async fn founds_alone(security: &Security, node: &NodeInfo) -> bool {
+pub async fn founds_alone(security: &Security, node: &NodeInfo) -> bool {
     node.expects.is_some_and(|expected| expected <= 1) && {
         let responses = ask_all(security, &node.seeds, &Hello::GetNodeInfo, VERIFY_TIMEOUT).await;
         bootstrap::founds_alone(node, &responses)
-    }
-}
-
-/// A cluster can have such a member if it grew under an earlier release, or flags have changed since.
-pub async fn warn_if_it_founds_alone(node: Arc<Node>, me: NodeInfo) {
-    if node.view.map().nodes().count() > 1 && founds_alone(&node.security, &me).await {
-        warn!("this node could found a second cluster if it lost its disk; give it --join-only");
     }
 }
 

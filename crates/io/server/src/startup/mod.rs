@@ -232,6 +232,14 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let pinned = ServerConfig { data_dir: directory.path().into(), ..options.clone() };
     threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, &pinned)?;
     info!(took = ?began.elapsed(), "replayed the log");
+    let (me, members) = (listener.node_info(), node.view.map().nodes().count());
+    if members > 1 && runtimes.peers.block_on(joining::founds_alone(&node.security, &me)) {
+        // A node that has just been admitted must take over first, or the cluster is a copy short.
+        match is_member {
+            true => return Err(Error::TooFewSeeds { members }),
+            false => warn!("before its next start: {}", Error::TooFewSeeds { members }),
+        }
+    }
 
     // Bind the Kafka port only now. Otherwise its clients would wait for the replay, when other
     // nodes could serve them.
@@ -275,7 +283,6 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let versions = NodeVersions { min: min_version, max: options.max_version };
     runtimes.peers.spawn(version::follow(node.clone(), disk, versions));
     runtimes.peers.spawn(joining::invite_removed_seeds(node.clone(), listener.node_info()));
-    runtimes.peers.spawn(joining::warn_if_it_founds_alone(node.clone(), listener.node_info()));
     runtimes.peers.spawn(former.follow(node.clone()));
     runtimes.peers.spawn(joining::register_address(peers, listener.node_info()));
     runtimes.peers.spawn(joining::ask_if_retired(node.clone(), listener.node_info()));

@@ -301,7 +301,7 @@ async fn a_clone_that_is_not_at_its_nodes_address_stops_and_the_original_goes_on
     kore.nodes.restart(0).unwrap();
     kore.settle().await;
 
-    let flags = vec![format!("--advertise={}", kore.nodes.address(0))];
+    let flags = vec![format!("--advertise={}", kore.nodes.address(0)), "--join-only".into()];
     let options = Options { flags, dir: Some(dir.path().into()), ..Kore::options(1) };
     let mut clone = Cluster::launch(options).unwrap();
     assert_eq!(block_in_place(|| clone.await_end(0)).and_then(|end| end.code()), Some(1));
@@ -342,7 +342,7 @@ async fn voters_that_all_move_find_each_other_through_a_seed() {
 
     kore.nodes.kill_all();
     let seed = format!("--seeds={}", kore.nodes.address(0));
-    kore.nodes.options_mut().flags.push(seed);
+    kore.nodes.options_mut().flags.extend([seed, "--join-only".into()]);
     (1..4).for_each(|node| kore.nodes.change_address(node).unwrap());
     (0..4).for_each(|node| kore.nodes.restart(node).unwrap());
     block_in_place(|| kore.nodes.wait_ready()).unwrap();

@@ -239,9 +239,10 @@ async fn but_the_second_cluster_stops_for_good_when_it_hears_from_the_first() {
     }
     fourth.check().unwrap();
     fourth.kill(0);
+    std::fs::remove_file(kore.nodes.log_file(0)).unwrap();
     kore.nodes.restart(0).unwrap();
-    let refusal = kore.nodes.wait_ready().unwrap_err().to_string();
-    assert!(refusal.contains(fourth.address(0)), "{refusal}");
+    assert_eq!(kore.nodes.await_end(0).and_then(|end| end.code()), Some(1));
+    assert!(log(&kore.nodes, 0).contains(fourth.address(0)) && !has_joined(&kore.nodes, 0));
 
     // The operator gives up the first cluster.
     kore.nodes.options_mut().flags.push("--join-only".into());
@@ -315,30 +316,21 @@ async fn nodes_that_may_only_join_found_one_cluster_on_the_operators_order() {
 
 /// A cluster that grew from one node under an earlier release is in this state too.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_member_that_is_its_own_only_seed_starts_and_founds_nothing_when_it_is_emptied() {
+async fn a_member_that_could_found_a_cluster_alone_does_not_start() {
     let mut kore = Kore::start(1).await;
     kore.client.put(key("k"), "kept").await.unwrap();
     kore.nodes.options_mut().flags.push("--join-only".into());
     kore.nodes.restart(0).unwrap();
-    let mut others = [(); 2].map(|()| join(&kore.nodes));
+    let _second = join(&kore.nodes);
     kore.run("cluster status --wait 60s").text();
 
-    let memory = TempDir::new_in("/dev/shm").unwrap();
-    kore.nodes.options_mut().flags = vec![format!("--runtime-dir={}", memory.path().display())];
+    let flag = kore.nodes.options_mut().flags.pop();
     kore.nodes.restart(0).unwrap();
-    kore.nodes.wait_ready().unwrap();
-    until("it has warned, and noted the others", async || {
-        log(&kore.nodes, 0).contains("give it --join-only") && remembered(&memory).len() == 1
-    })
-    .await;
-    kore.run("cluster status --wait 60s").text();
-
-    others.iter_mut().for_each(|it| it.freeze(0));
-    restart_empty(&mut kore.nodes, 0..1);
-    assert!(!goes_on(&kore.nodes, "waiting to join").await, "it founded a second cluster");
-    others.iter_mut().for_each(|it| it.thaw(0));
-    kore.nodes.wait_ready().unwrap();
-    assert_eq!(kore.stranger().await.get(key("k")).await.unwrap().unwrap().value, "kept");
+    let refusal = kore.nodes.wait_ready().unwrap_err().to_string();
+    assert!(refusal.contains("start it with --join-only"), "{refusal}");
+    kore.nodes.options_mut().flags.extend(flag);
+    kore.nodes.restart(0).unwrap();
+    assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
