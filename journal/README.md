@@ -314,6 +314,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-272-new-partition-called-unknown](bug-272-new-partition-called-unknown.md) | A node that was behind called a new partition unknown, over HTTP and in a reset. | Look partitions up as names are. | Fixed. |
 | [bug-274-blamed-for-another-processor](bug-274-blamed-for-another-processor.md) | A healthy event became a dead letter when another processor crashed its process. | An event that has crashed has the process to itself. | Fixed. |
 | [bug-275-outage-counted-as-a-crash](bug-275-outage-counted-as-a-crash.md) | Outages, rebalances and orderly stops were counted as crashes. | Say that a call has returned until the coordinator hears it. | Fixed. |
+| [bug-276-resumed-http-tail](bug-276-resumed-http-tail.md) | An HTTP tail that was resumed missed the events of added partitions. | `*` in its list adds all other partitions. | Fixed. |
 | [bug-250-freed-memory-kept](bug-250-freed-memory-kept.md) | An idle node stayed near its memory limit after the memory had been freed. | Near the limit, the gauge has the allocator return free memory. | Fixed. |
 | [bug-251-empty-protocols](bug-251-empty-protocols.md) | A Kafka member with many empty protocols took eight times what it counted for. | Each protocol counts for its own size. | Fixed. |
 | [bug-252-abort-without-room](bug-252-abort-without-room.md) | A batch that had to abort was refused as contended, if some participants had no room for its reads. | Any vote against ends it, and the ID is prepared alone. | Fixed. |

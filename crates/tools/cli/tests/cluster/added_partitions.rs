@@ -38,6 +38,24 @@ async fn a_tail_of_a_whole_stream_follows_its_new_partitions() {
     }
 }
 
+/// One partition is added while the reader is away, and one after it has resumed.
+#[tokio::test]
+async fn an_http_tail_that_is_resumed_still_follows_new_partitions() {
+    let kore = Kore::start_with_http(1).await;
+    kore.client.create_stream(GROWS, Some(1), Retention::default()).await.unwrap();
+    kore.client.append(GROWS, Event::new("key", "read before")).await.unwrap();
+    add_with_event(&kore, 1).await;
+    let mut lines = kore.http(0).lines("/v1/streams/grows/tail?partitions=0:1,*").await.unwrap();
+    for partition in [1, 2] {
+        let mut line = lines.next().await.unwrap();
+        while line["type"] == "start" {
+            line = lines.next().await.unwrap();
+        }
+        assert!(line["partition"] == partition && line["offset"] == 0, "{line}");
+        add_with_event(&kore, partition + 1).await;
+    }
+}
+
 #[tokio::test]
 async fn a_group_that_began_at_the_end_reads_new_partitions_from_their_first_events() {
     let kore = Kore::start(1).await;

@@ -47,12 +47,16 @@ pub struct PageParameters {
     wait: Option<Duration>,
 }
 
+/// In a tail's list of partitions, all that are not named.
+const OTHERS: &str = "*";
+
 /// The query parameters of a request for a tail.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TailParameters {
     from: Option<String>,
-    /// `3,4` for two partitions, or `3:120,4:77` to say where to resume each.
+    /// `3,4` for two partitions, or `3:120,4:77` to say where to resume each. An item `*` adds
+    /// all other partitions, from their first events.
     partitions: Option<String>,
 }
 
@@ -161,7 +165,7 @@ pub async fn tail(
     let encoder =
         TailEncoder { started: BTreeSet::new(), last_sent: Instant::now(), has_ended: false };
     let mut pushes = stream::iter([first]).chain(pushes).boxed();
-    if parameters.partitions.is_none() {
+    if parameters.is_whole() {
         pushes = with_new_partitions(api.fanout.clone(), principal, request, pushes);
     }
     let chunks = stream::unfold((pushes, encoder), async |(mut pushes, mut encoder)| {
@@ -208,11 +212,17 @@ fn with_new_partitions(
 }
 
 impl TailParameters {
-    /// Returns the named partitions in order, whether they exist or not, or else all `count`.
+    /// Whether the tail is of every partition, and so also of those that the stream gains.
+    fn is_whole(&self) -> bool {
+        self.partitions.as_ref().is_none_or(|list| list.split(',').any(|item| item == OTHERS))
+    }
+
+    /// Returns the named partitions in order, whether they exist or not. A whole tail has all `count`.
     pub fn positions(&self, count: u32) -> Result<Vec<ReadPosition>, HttpError> {
         let start = parse_start(self.from.as_deref().unwrap_or("end"))?;
         let mut starts = BTreeMap::new();
-        for item in self.partitions.iter().flat_map(|list| list.split(',')) {
+        let items = self.partitions.iter().flat_map(|list| list.split(','));
+        for item in items.filter(|&item| item != OTHERS) {
             let (partition, start) = match item.split_once(':') {
                 Some((partition, own)) => (partition, parse_start(own)?),
                 None => (item, start),
@@ -224,8 +234,9 @@ impl TailParameters {
                 return Err(malformed(format!("partition {partition} is named twice")));
             }
         }
-        if self.partitions.is_none() {
-            starts.extend((0..count).map(|partition| (partition, start)));
+        let others = if self.partitions.is_some() { Start::Offset(Offset(0)) } else { start };
+        for partition in (0..count).filter(|_| self.is_whole()) {
+            starts.entry(partition).or_insert(others);
         }
         let position =
             |(partition, start)| ReadPosition { partition: StreamPartition(partition), start };
