@@ -9,6 +9,7 @@ partition that had been added meanwhile. A reset of a group could be refused in 
 
 **Fix.** Their look-ups include the partitions.
 
-**Test.** `a_node_that_is_behind_does_not_call_a_new_partition_unknown`, in `cli/tests/cluster/added_partitions.rs`.
+**Test.** `a_node_that_is_behind_does_not_call_a_new_partition_unknown`, in `cli/tests/cluster/added_partitions.rs`. A review found that it shows only the
+tail's part, and added `a_coordinator_does_not_call_a_partition_unknown_on_the_word_of_its_own_map` for the group's.
 
 **Cost.** A partition that does not exist is refused only after a barrier.

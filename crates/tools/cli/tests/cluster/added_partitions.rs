@@ -159,3 +159,39 @@ async fn a_node_that_is_behind_does_not_call_a_new_partition_unknown() {
         assert!(!reset.contains("UnknownPartition"), "{reset}");
     }
 }
+
+/// The group's partition has a majority and the control group has none, so no node can know that its
+/// map is the latest.
+#[tokio::test]
+async fn a_coordinator_does_not_call_a_partition_unknown_on_the_word_of_its_own_map() {
+    let mut kore = Kore::start(4).await;
+    kore.client.create_stream(GROWS, Some(1), Retention::default()).await.unwrap();
+    kore.settle().await;
+    let (map, members) = (kore.client.map(), kore.client.status().await.members);
+    let voters = &map.placement(kore_control::GroupId::Control).unwrap().replicas;
+    let voter_outside = |group: String| {
+        let replicas = &map.placement(map.catalog.partition_of_group(&group).into())?.replicas;
+        Some((voters.iter().position(|it| !replicas.contains(it))?, group))
+    };
+    let (outside, group) = (0..100).map(|n| format!("g{n}")).find_map(voter_outside).unwrap();
+    let [first, second, survivor] = [0, 1, 2].map(|n| {
+        let member = members.iter().find(|it| it.node == voters[(outside + n) % 3]).unwrap();
+        kore.nodes.node_at(&member.address).unwrap()
+    });
+    let reset = async |kore: &Kore, node, partition| {
+        let of = Some(pb::StreamPartitionRef { stream: GROWS.into(), partition });
+        let offsets = vec![pb::committed_offsets::Entry { partition: of, ..Default::default() }];
+        let request =
+            Some(pb::group_request::Request::ResetOffsets(pb::CommittedOffsets { offsets }));
+        let reset = pb::GroupRequest { group: group.clone(), options: None, request };
+        format!("{:?}", kore.plain(node).await.group(reset).await.unwrap().into_inner())
+    };
+    for node in 0..4 {
+        until("it knows the stream", async || reset(&kore, node, 0).await.contains("Done")).await;
+    }
+    kore.nodes.kill(first);
+    kore.nodes.kill(second);
+    until("a reset works", async || reset(&kore, survivor, 0).await.contains("Done")).await;
+    let reply = reset(&kore, survivor, 1).await;
+    assert!(reply.contains("Unavailable"), "{reply}");
+}
