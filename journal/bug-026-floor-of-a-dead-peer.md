@@ -13,3 +13,5 @@ round.
 **Test.** `a_complete_replica_does_not_wait_for_an_entry_that_only_a_dead_node_has`, in `sim/tests/restarts.rs`.
 
 **Cost.** None.
+
+**Review.** The test had come to pass without the fix, since a leader with no quorum no longer logs a batch with a chosen ID. It now uses a generated ID, and checks that the entry is logged.

@@ -12,3 +12,5 @@ everybody's floor.
 **Test.** `a_group_recovers_from_a_power_cut_at_the_end_of_a_move`, in `sim/tests/restarts.rs`.
 
 **Cost.** None.
+
+**Review.** The test had come to pass without the fix, as had [that of bug 26](bug-026-floor-of-a-dead-peer.md). Seven of its ten seeds now fail without it.

@@ -15,3 +15,4 @@ epoch 0.
 **Cost.** A replica that has yet to enter its group's latest epoch fills no holes until it has.
 
 **Review.** An independent review read the marks for a store that has just started, and for one whose epoch is not named yet, and found no fault. Backups had the same mistake, which is [bug 221](bug-221-backup-of-a-lost-history.md).
+The test had come to pass without the fix, because its second epoch had another number. It now checks that the two are the same.

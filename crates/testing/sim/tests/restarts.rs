@@ -8,9 +8,11 @@ mod order;
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, PlacementChange};
-use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_model::{Batch, GeneratedId, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::{LocalReplicaStatus, Urgency};
-use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
+use kore_sim::{
+    CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World, wall_clock,
+};
 
 use self::order::{
     A_MOMENT, P0, boot, commit, order, replica, status, stop_cleanly, terminate, update,
@@ -179,7 +181,7 @@ fn a_complete_replica_does_not_wait_for_an_entry_that_only_a_dead_node_has() {
         world.run_for(A_MOMENT)?;
         // C misses one write, which therefore does not commit.
         lag(&mut world, C);
-        world.ask(A, update(&world, "paid"), A_MOMENT)?;
+        log_an_entry(&mut world, A, A_MOMENT)?;
         boot(&mut world, B)?;
         world.expect("B has a floor", |world| replica(world, B).waiting_for.is_empty())?;
         world.cluster.cut_power(A);
@@ -207,7 +209,7 @@ fn a_group_recovers_from_a_power_cut_at_the_end_of_a_move() {
             P0 if packet.to != node(C) => Delivery::Drop,
             _ => Delivery::Pass,
         });
-        world.ask(A, update(&world, "paid"), Duration::from_millis(20))?;
+        log_an_entry(&mut world, A, Duration::from_millis(20))?;
         // The heartbeat that commits the end of the move reaches only B and D.
         world.cluster.network.intercept(|packet| match packet.envelope.group() {
             P0 if packet.to == node(C) => Delivery::Drop,
@@ -543,6 +545,15 @@ fn finish_move(world: &mut World) -> Judgement {
 fn alter(world: &mut World, change: MetadataChange) -> Judgement {
     let response = world.alter_cluster(change, CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Changed { .. }), "{response:?}");
+    Ok(())
+}
+
+/// The batch has a generated ID, since a leader logs none with a chosen ID until a quorum has answered.
+fn log_an_entry(world: &mut World, leader: HostId, timeout: Duration) -> Judgement {
+    let before = replica(world, leader).last_index;
+    let id = RequestId::Generated(GeneratedId::new(wall_clock(world.now()), PartitionId(0), 7));
+    world.ask(leader, Request::Batch(Batch::new().with_id(id).put(order(), "paid")), timeout)?;
+    assert!(replica(world, leader).last_index > before, "nothing was logged");
     Ok(())
 }
 
