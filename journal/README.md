@@ -340,6 +340,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-233-clock-that-keeps-jumping](bug-233-clock-that-keeps-jumping.md) | A leader whose wall clock kept jumping served no read. | A round waits for one exchange of heartbeats at most. | Fixed. |
 | [bug-234-one-paused-follower](bug-234-one-paused-follower.md) | One paused follower prolonged lifetimes, if the leader failed. | The age of the log's last command bounds a correction. | Fixed. |
 | [bug-235-pause-forgotten](bug-235-pause-forgotten.md) | A follower that restarted forgot its pause, so lifetimes ended early. | It saves the pause with its time. | Fixed. |
+| [bug-236-pause-in-doubt](bug-236-pause-in-doubt.md) | One paused machine ended a doubt, or prolonged the lifetimes that began in it. | A woken node hears its neighbours again, and a leader asks its followers. | Fixed. |
+| [bug-237-pause-that-nobody-can-place](bug-237-pause-that-nobody-can-place.md) | Keys that were put just before a pause outlive their TTLs, if no follower can vouch for them. | None yet. They could wait. | Open. |
 | [bug-245-past-the-memory-limit](bug-245-past-the-memory-limit.md) | A follower that was past its memory limit never learned of deletes. | It may load as much as it will free. | Fixed. |
 | [bug-246-needed-but-held](bug-246-needed-but-held.md) | With one link cut, a follower at its disk limit did not help deletes to commit. | It reports the partition as full. | Fixed. |
 | [bug-247-deletes-refused-as-busy](bug-247-deletes-refused-as-busy.md) | Near a memory limit, deletes that freed memory were refused as busy. | What they free counts. | Fixed. |

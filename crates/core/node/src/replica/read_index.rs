@@ -82,6 +82,11 @@ impl RaftGroup {
         };
     }
 
+    /// Makes the next round ask every voter.
+    pub fn ask_all_voters(&mut self) {
+        self.read_index.must_ask_all = true;
+    }
+
     /// Once a quorum has acknowledged the round, returns the index that must be applied before its
     /// reads are served.
     pub fn take_read_index(&mut self) -> Option<LogIndex> {

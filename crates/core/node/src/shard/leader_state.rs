@@ -32,6 +32,9 @@ use crate::{Caller, Effect};
 const EXPIRY_PERIOD: Duration = Duration::from_millis(100);
 /// How often the control group is told of a drop, for as long as it keeps the name reserved.
 const DROP_REPORT_PERIOD: Duration = Duration::from_millis(500);
+/// How long a leader waits for the rest of its followers before it moves lifetimes far. One of them may
+/// show that there is no need.
+const LATE_ANSWER_WAIT: Duration = Duration::from_millis(100);
 /// The answer to a request that is shed.
 pub(super) const BUSY: NotAttempted = NotAttempted::Busy { retry_after: Duration::from_millis(20) };
 
@@ -274,11 +277,19 @@ impl LeaderState {
             self.time_round = None;
         } else if self.time_round.is_none() {
             self.time_round = Some((self.reads.want_round(), cx.now.instant));
+            raft.ask_all_voters();
         }
         self.reads.advance_read_index(raft, cx);
         let confirmed = self.reads.confirmed_round();
-        if let Some((_, asked)) = self.time_round.take_if(|(round, _)| *round <= confirmed) {
-            self.time.on_quorum_answered(raft.time_reports(), asked, partition, cx);
+        if let Some((_, asked)) = self.time_round.filter(|(round, _)| *round <= confirmed) {
+            let mut time = self.time.clone();
+            time.on_quorum_answered(raft.time_reports(), asked, partition, cx);
+            // The rows that move are named by their versions, so our entries must all be applied.
+            let has_waited = cx.now.instant - asked >= LATE_ANSWER_WAIT
+                && raft.applied_index() == raft.log_end().index;
+            if has_waited || !time.would_move_far(partition, cx) {
+                (self.time, self.time_round) = (time, None);
+            }
         }
     }
 

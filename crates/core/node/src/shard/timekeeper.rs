@@ -34,7 +34,7 @@ use crate::system::{CONFIRMATION_TIME, ClockReading, LEAP_MIN_MS, NodeClocks, Pa
 const DOUBT_PERIOD: Duration = Duration::from_secs(1);
 /// The lead of the wall clocks is logged in steps of this, so that jitter costs no entries.
 const WALLS_STEP: Duration = Duration::from_secs(2);
-/// Lifetimes are only this exact, so a shorter gap holds up no reader.
+/// Lifetimes are only this exact, so a shorter gap or move is worth no wait.
 const GAP_MIN_MS: i64 = 1000;
 /// The nodes of a paused quorum learn of their pause within this time of each other.
 const WAKING_SPREAD: Duration = Duration::from_secs(1);
@@ -54,6 +54,8 @@ pub(super) struct Timekeeper {
     inherited: Option<Span>,
     /// Whether we have yet to ask a quorum about those lifetimes.
     must_ask: bool,
+    /// Whether a quorum has bounded the leap that is due, in a log whose time is in doubt.
+    is_leap_bounded: bool,
     /// What the answers of a quorum have shown to be due.
     correction: Option<Correction>,
 }
@@ -95,6 +97,7 @@ impl Timekeeper {
             logged: None,
             inherited,
             must_ask: inherited.is_some(),
+            is_leap_bounded: false,
             correction: None,
         }
     }
@@ -103,7 +106,9 @@ impl Timekeeper {
     pub fn must_ask_quorum(&self, cx: &Context) -> bool {
         let clocks = clocks(cx);
         if self.is_log_in_doubt() {
-            return self.clock.is_none();
+            // A pause of our own machine looks like a leap, but the log ages in it.
+            let has_leapt = |clock| clocks.cluster.earliest.ahead_of(clock) > LEAP_MIN_MS;
+            return !self.is_leap_bounded && self.clock.is_none_or(has_leapt);
         }
         (self.must_ask || self.paused_ms(cx) > LEAP_MIN_MS)
             && self.correction.is_none()
@@ -123,7 +128,8 @@ impl Timekeeper {
         let (clocks, [first, _]) = (clocks(cx), self.unchecked);
         let (now, log_age) = (cx.now.instant, reports.log_age(cx.now.instant));
         if self.is_log_in_doubt() {
-            self.clock = Some(ClockReading::new(partition.time() + log_age, now));
+            self.clock = self.clock.max(Some(ClockReading::new(partition.time() + log_age, now)));
+            self.is_leap_bounded = true;
             return;
         }
         let made_by = clocks.reached.at(now).moved(-millis(log_age));
@@ -150,6 +156,10 @@ impl Timekeeper {
             .reduce(|a, b| Correction { since: a.since.min(b.since), by_ms: a.by_ms.max(b.by_ms) });
     }
 
+    pub fn would_move_far(&self, partition: &Partition, cx: &Context) -> bool {
+        self.due_retime(partition, cx).is_some_and(|retime| retime.newer_ms > GAP_MIN_MS)
+    }
+
     /// The time for an entry. [`Self::next_retime`] must have just returned `None`.
     pub fn stamp(&self, cx: &Context) -> TimeBounds {
         let (clocks, now) = (clocks(cx), cx.now.instant);
@@ -172,6 +182,7 @@ impl Timekeeper {
     pub fn next_retime(&mut self, partition: &Partition, cx: &Context) -> Option<Retime> {
         let (clocks, now) = (clocks(cx), cx.now.instant);
         let retime = self.due_retime(partition, cx).filter(|_| self.may_retime(cx));
+        self.is_leap_bounded = false;
         let has_moved = retime.is_some_and(|it| (it.older_ms, it.newer_ms) != (0, 0));
         // While a stop is in doubt, small steps must add up to a leap.
         if has_moved || clocks.stop.is_none() || self.clock.is_none() {
@@ -268,14 +279,15 @@ impl Timekeeper {
     }
 
     /// The rows that have not aged by all the time that the wall clocks show. Before our term, that may
-    /// be a second stop, or a restart of a whole quorum that we take for a leap.
+    /// be a second stop, or a restart of a whole quorum that we take for a leap. In it, only a pause.
     fn late_rows(&self, doubt: TimeDoubt, partition: &Partition, cx: &Context) -> Option<LateRows> {
         let (stop, old) = (clocks(cx).stop, self.basis.and_then(|basis| basis.late));
         let leap = Some(self.leap(partition, cx)).filter(|&it| it > LEAP_MIN_MS || stop.is_none());
         let shown = leap.unwrap_or(0).saturating_add(stop.map_or(0, |stop| millis(stop.min)));
         let gap_ms = shown.saturating_sub(millis(doubt.stop.min));
         let by_ms = old.map_or(0, |old| old.by_ms).saturating_add(gap_ms);
-        if self.logged.is_none() && gap_ms > GAP_MIN_MS {
+        let may_have_gap = self.logged.is_none() || leap.and(stop).is_some();
+        if may_have_gap && gap_ms > GAP_MIN_MS {
             let after = old.map_or(doubt.since, |old| old.after);
             return Some(LateRows {
                 after,
