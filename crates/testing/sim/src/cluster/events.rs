@@ -84,7 +84,8 @@ impl Cluster {
                         ours.delete_before(hole.stream, hole.partition, hole.offsets.end);
                     }
                     // As the server does, if every other holder runs and retention has passed it.
-                    let holders = map.partitions[hole.partition.0 as usize].holders();
+                    let Some(placement) = map.placement(hole.partition.into()) else { break };
+                    let holders = placement.holders();
                     let peers = holders.map(|node| self.host_of(node)).filter(|&it| it != host);
                     let starts =
                         peers.map(|it| self.first_stored(it, (hole.stream, hole.partition)));

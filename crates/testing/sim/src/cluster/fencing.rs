@@ -116,6 +116,6 @@ impl Cluster {
         let node = self.running(host).node;
         self[host].epochs.raise(node, later);
         self.kill(host);
-        self.schedule.after(RESTART_DELAY, Due::Start(host));
+        self.schedule.after(RESTART_DELAY, Due::Start(host, self[host].power_cuts));
     }
 }

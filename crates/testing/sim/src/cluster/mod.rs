@@ -86,7 +86,8 @@ pub(crate) enum Due {
     Fenced(HostId, Incarnation, Epoch),
     /// The process has found that its machine was resumed from a snapshot.
     GoneBack(HostId, Incarnation, kore_node::Rollback),
-    Start(HostId),
+    /// A supervisor restarts the process, if the machine has still had only so many power cuts.
+    Start(HostId, u64),
     /// A packet arrives, for whichever process of its node then runs on the host.
     Arrival(HostId, Box<Packet>),
 }
@@ -249,7 +250,8 @@ impl Cluster {
         let Some(due) = self.schedule.pop() else { return };
         let (host, incarnation) = match due {
             Due::Arrival(host, packet) => return self.deliver_at(host, *packet),
-            Due::Start(host) => return self.start(host),
+            Due::Start(host, cuts) if cuts == self[host].power_cuts => return self.start(host),
+            Due::Start(..) => return,
             Due::Tick(host, incarnation)
             | Due::Wake(host, incarnation, _)
             | Due::Input(host, incarnation, ..)
@@ -274,7 +276,7 @@ impl Cluster {
             Due::Join(..) => self.try_to_join(host),
             Due::Fenced(.., later) => self.stop_fenced(host, later),
             Due::GoneBack(.., rollback) => self.start_again(host, rollback),
-            Due::Arrival(..) | Due::Start(_) => unreachable!("these are for no one process"),
+            Due::Arrival(..) | Due::Start(..) => unreachable!("these are for no one process"),
         }
         set_trace_context(self.now(), None);
     }

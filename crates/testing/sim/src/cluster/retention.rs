@@ -29,7 +29,7 @@ impl Cluster {
         let passes: Vec<_> =
             store.plan_compaction(now, retention).map(|it| it.expect(SOUND)).collect();
         let peers = |id: PartitionId| {
-            let holders = process.map.partitions[id.0 as usize].holders();
+            let holders = process.map.placement(id.into()).into_iter().flat_map(|it| it.holders());
             holders.filter(|&it| it != process.node).collect()
         };
         let questions = store.agree_on_purges(now, retention, peers);
