@@ -446,6 +446,25 @@ fn a_founder_that_never_had_an_entry_does_not_count_as_having_forgotten() -> Jud
     it_is_paid_once_all_are_back(world)
 }
 
+/// B and C lose power before their first flush. The partition moves twice before it has a leader.
+#[test]
+fn founders_that_restart_before_their_first_flush_do_not_count_as_having_forgotten() -> Judgement {
+    let mut world = World::bootstrap_after(Shape::plain(4, 1), 0, |world| {
+        world.cluster.network.intercept(|packet| match packet.envelope.group() {
+            P0 => Delivery::Drop,
+            _ => Delivery::Pass,
+        });
+        for host in [B, C] {
+            world.cluster.cut_power(host);
+            world.cluster.start(host);
+        }
+    })?;
+    start_move(&mut world, &[A, B, D])?;
+    start_move(&mut world, &[A, B, C])?;
+    world.cluster.network.heal();
+    commit(&mut world, "paid")
+}
+
 /// Runs every seed, and reports how many fail.
 fn for_each_seed(test: fn(u64) -> Judgement) {
     let fails = |&seed: &u64| match std::panic::catch_unwind(|| test(seed)) {

@@ -71,7 +71,10 @@ impl PreviousIncarnation {
             scope.unwrap_or_else(|| {
                 let incomplete: Vec<_> =
                     held().map(|(group, _)| group).filter(|_| !is_proven).collect();
-                MarkScope { returned: incomplete.clone(), incomplete, ..MarkScope::default() }
+                // A mark is written before anything else, so a sound WAL with none has discarded no log.
+                let is_new = writer.is_none() && config.disk != DiskState::Damaged;
+                let returned = if is_new { Vec::new() } else { incomplete.clone() };
+                MarkScope { returned, incomplete, ..MarkScope::default() }
             });
         let returned = returned.into_iter().chain(self.returned).collect();
         let unproven: BTreeSet<_> = incomplete.into_iter().chain(self.gained).collect();
