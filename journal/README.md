@@ -307,7 +307,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-202-distrust-not-synced](bug-202-distrust-not-synced.md) | A power cut could undo an acknowledged `trust-disk --always off`. | The command waits until every member has synced the map. | Fixed. |
 | [bug-193-lone-node-behind-its-map](bug-193-lone-node-behind-its-map.md) | A lone node acknowledged changes to the map that it never made. | It restores its saved map. | Fixed. |
 | [bug-220-invitations](bug-220-invitations.md) | Invitations took in a stranger at a lost seed's address, and missed the successor of a removed seed. | A member invites at every seed that is no member, and only a node with the same seeds accepts. | Fixed. |
-| [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gave out table numbers again. | A group of old copies begins an epoch. | Fixed. |
 | [bug-271-stale-node-and-a-new-partition](bug-271-stale-node-and-a-new-partition.md) | A node that had not heard of a new partition ended processors, or made dead letters. | Check all the request's partitions against the latest map. | Fixed. |
 | [bug-270-crashing-event](bug-270-crashing-event.md) | An event that crashed its processor never became a dead letter. | The coordinator counts the handler's calls that never returned. | Fixed. |
 | [bug-273-rust-member-lags](bug-273-rust-member-lags.md) | A Rust member that committed after each poll fell several commits behind. | Bound a tail's queue in bytes. | Fixed. |
@@ -324,7 +323,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-256-crashed-calls-undercounted](bug-256-crashed-calls-undercounted.md) | The calls that a group remembers as crashed took six times what they counted for. | Each counts for its own size. | Fixed. |
 | [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gave out table numbers again. | A control group of old copies skips numbers. | Fixed. |
 | [bug-210-diverged-replica-drops-shared-events](bug-210-diverged-replica-drops-shared-events.md) | A replica that had diverged destroyed the last copy of old events. | It keeps the events from before the gap. | Fixed. |
-| [bug-211-lost-history-recovered-later](bug-211-lost-history-recovered-later.md) | A lost history that is recovered later can have rows under a new table's number. | None yet. | Open. |
+| [bug-211-lost-history-recovered-later](bug-211-lost-history-recovered-later.md) | A lost history that is recovered later had rows under a new table's number. | A partition records its history's reservations, and drops what a lost one made. | Fixed. |
+| [bug-212-leader-with-a-lost-map](bug-212-leader-with-a-lost-map.md) | A leader with a lost map dropped a new table. | It serves and drops nothing by a map of another history. | Fixed. |
+| [bug-213-restart-before-the-first-flush](bug-213-restart-before-the-first-flush.md) | A founder that restarted before its first flush counted as having forgotten. | A sound log with no mark has discarded nothing. | Fixed. |
+| [bug-214-old-voters-outrank-a-newer-map](bug-214-old-voters-outrank-a-newer-map.md) | Old copies of the control voters dropped tables that other nodes had. | They wait for a newer map, and go on from it. | Fixed. |
 | [bug-221-backup-of-a-lost-history](bug-221-backup-of-a-lost-history.md) | A backup could copy the events of an epoch that began twice from the wrong history. | It names the epoch by its first term. | Fixed. |
 | [bug-222-two-nodes-never-healthy](bug-222-two-nodes-never-healthy.md) | A recovered cluster of two was never healthy again. | A lost member and its successor count as one node. | Fixed. |
 | [bug-223-old-id-after-a-long-stop](bug-223-old-id-after-a-long-stop.md) | An old ID was run after a long stop, while most clocks were unheard. | The clocks that are heard bound a stop of any length. | Fixed. |

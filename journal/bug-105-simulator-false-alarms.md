@@ -16,3 +16,6 @@ About one seed in 20,000 failed in one of these ways, though Kore had done nothi
 
 **Test.** Seeds take other paths as the code changes. So these four changes alone were applied to `b0ff177b`: all eight seeds failed before, and each passed after, in under 3 s.
 That clears 7120329 too. `a_read_amid_many_adds_is_sound_if_some_of_them_make_its_count`, in `oracle/tests.rs`, failed without the third change. The other three have no scripted test.
+
+**Review.** By an independent reading, no real failure is hidden. A history still passes only once a whole order has run, and a search that gives up still fails.
+The repeated drops come after the history is judged, and spare the stream whose backup is compared.

@@ -19,7 +19,7 @@ A skip also stops at the last number now. Beyond it, Kore's own tables would hav
 **Why it waits.** A partition that does not answer may be the only one with the lost rows. So a new table is refused as busy until
 that partition is back, or `recover` has rebuilt it. A drop waits in the same way. Reads, writes and other changes do not wait.
 
-**What is left.** A number that only a replica which is away has ever known: see [bug 211](bug-211-lost-history-recovered-later.md).
+For a number that only a replica which is away has ever known, see [bug 211](bug-211-lost-history-recovered-later.md).
 
 **Test.** `no_number_that_a_partition_has_known_is_given_to_a_new_table`, in `sim/tests/trust_disk.rs`, sets the clocks so that both
 epochs skip alike, and fails without the fix. See also `two_epochs_that_are_18_hours_apart_give_out_different_table_numbers`, in

@@ -23,3 +23,5 @@ the fix. `the_trusted_node_can_restart_while_the_others_start_over` needs a copy
 version 2.
 
 **Cost.** A history has up to 64 terms for each epoch, where it had 64 in all. A checkpoint is longer by a few hundred bytes.
+
+**Review.** The first test passed without folding, because its replica's last term was the log's first, which is always kept. It now fails without it.

@@ -11,6 +11,6 @@ node ignored its maps as old. A leader restored a newer map only in a new epoch,
 
 **Test.** `a_lone_node_whose_log_is_cut_back_goes_on_from_its_saved_map`, in `sim/tests/lost_log.rs`, fails without the fix. An independent reading found no way to break it.
 
-**The seed still fails,** in another way, which is [bug 194](bug-194-lone-node-reuses-numbers.md).
+The seed then failed in another way, which was [bug 194](bug-194-lone-node-reuses-numbers.md).
 
 **Cost.** None.

@@ -21,3 +21,5 @@ with three, fails without the fix. `old_copies_of_all_the_leaving_replicas_undo_
 `two_maps_of_one_version_do_not_stay_different` now reboots its machines, so that nothing shows them that their disks are old.
 
 **Cost.** Table numbers jump after such a restore.
+
+**Review.** The skip could itself drop a table that other nodes had: see [bug 214](bug-214-old-voters-outrank-a-newer-map.md).

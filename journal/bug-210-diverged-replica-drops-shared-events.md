@@ -23,3 +23,6 @@ the fix. The store's part has a test in each of `history.rs` and `compaction.rs`
 
 **Cost.** A replica that starts over frees the disk of its events only once it has its snapshot. A checkpoint has up to four more
 offsets for each stream. The fix needs cluster version 3.
+
+**Review.** The first test passed without the fix: the simulator had filled the holes from the replica that was cut off. That replica is now down,
+the test checks that the others lack the events, and it fails without the fix.

@@ -339,8 +339,10 @@ impl ClusterMap {
         if self.is_reserving_numbers() {
             return Err(NAME_NOT_YET_FREE);
         }
-        let names =
-            self.catalog.tables.len() + self.catalog.streams.len() + self.dropping.len() + 1;
+        let names = self.catalog.tables.len()
+            + self.catalog.streams.len()
+            + self.pending_drops().count()
+            + 1;
         if names > NAMES_MAX {
             let what = "the number of tables and streams".into();
             let (size, limit) = (names as u64, NAMES_MAX as u64);

@@ -72,7 +72,7 @@ pub struct ClusterMap {
     pub partitions: Vec<Placement>,
     pub catalog: Catalog,
     /// The tables and streams whose drop may not yet be in every partition's log. Their names are
-    /// not free.
+    /// not free. It also holds the [reservations](Self::reservations).
     pub dropping: BTreeMap<Collection, Name>,
     /// The last ID given to a table or a stream. An ID up to this one that is not in the catalog
     /// has been dropped.

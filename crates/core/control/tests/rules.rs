@@ -381,7 +381,7 @@ fn first_table_of_epoch(epoch: u64, highest: u32) -> TableId {
     let create = MetadataChange::CreateTable { name: "orders".into() };
     for _round in 0..2 {
         assert!(matches!(apply(&mut map, create.clone()), Err(NotAttempted::Busy { .. })));
-        let change = map.change_after_drop(*map.dropping.keys().next().unwrap(), highest);
+        let change = map.change_after_drop(map.pending_drops().next().unwrap(), highest);
         apply(&mut map, change).unwrap();
     }
     apply(&mut map, create).unwrap();

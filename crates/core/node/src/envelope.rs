@@ -59,6 +59,11 @@ pub(crate) enum PeerMessage {
     Padding(Bytes),
     /// The sender's stamp, and the last that it has heard. Only drivers send it.
     Stamp(Box<(Stamp, Option<Stamp>)>),
+    /// Asks the control group's leader for its last reservation, because the partition has one that
+    /// its leader's map lacks. It gives the highest number that the partition knows.
+    NumberingQuestion(PartitionId, u32),
+    /// The version of that reservation, or 0.
+    NumberingAnswer(u64),
 }
 
 /// A two-phase commit message, with what is needed to route its answer.
@@ -69,6 +74,9 @@ pub(crate) struct TxnMessage {
     pub origin: NodeId,
     /// Whether a follower has passed the message on to its leader. That happens at most once.
     pub relayed: bool,
+    /// The origin's [`ClusterMap::settled_reservation`]. A partition that lacks it may have other
+    /// tables and streams under the message's numbers.
+    pub reservation: u64,
     pub message: kore_commit::Message,
 }
 

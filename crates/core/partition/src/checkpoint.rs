@@ -13,7 +13,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use kore_model::{LogIndex, Offset, PartitionId, StreamId, TableId, Term};
+use kore_model::{LogIndex, Offset, PartitionId, Reservations, StreamId, TableId, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::intent::{Intent, Intents};
@@ -50,6 +50,7 @@ pub(crate) enum Item<'a> {
     /// It goes only with a term history, which is written from a later cluster version on.
     EpochStarts(Vec<EpochStart>),
     FormerHistory(#[serde(with = "serde_bytes")] &'a [u8]),
+    Reservations(Reservations),
 }
 
 /// The last item of a checkpoint: its log position, and the state that is too small to track as
@@ -82,6 +83,7 @@ pub struct CheckpointLoader {
     intents: Intents,
     locks: Locks,
     records: Unordered<HashMap<Attempt, TxnRecord>>,
+    reservations: Reservations,
     is_complete: bool,
 }
 
@@ -188,6 +190,9 @@ impl Partition {
         if !self.former_history.is_empty() {
             slice.push(&Item::FormerHistory(&self.former_history));
         }
+        if !self.reservations.0.is_empty() {
+            slice.push(&Item::Reservations(self.reservations.clone()));
+        }
         let timeline = self.timeline.map(Item::Timeline);
         for item in intents.chain(locks).chain(records).chain(timeline).chain([end]) {
             slice.push(&item);
@@ -203,6 +208,7 @@ impl CheckpointLoader {
             intents: Intents::default(),
             locks: Locks::default(),
             records: Unordered::default(),
+            reservations: Reservations::default(),
             is_complete: true,
         }
     }
@@ -231,6 +237,7 @@ impl CheckpointLoader {
                 Item::TermHistory(history) => self.partition.set_term_history(history.into()),
                 Item::EpochStarts(starts) => self.partition.epoch_starts = starts,
                 Item::FormerHistory(history) => self.partition.set_former_history(history.into()),
+                Item::Reservations(all) => self.reservations = all,
                 Item::Timeline(timeline) => self.partition.timeline = Some(timeline),
                 Item::End(end) => self.load_end(end),
             }
@@ -268,5 +275,6 @@ impl CheckpointLoader {
         partition.intents = take(&mut self.intents);
         partition.locks = take(&mut self.locks);
         partition.records = take(&mut self.records);
+        partition.reservations = take(&mut self.reservations);
     }
 }

@@ -5,7 +5,7 @@
 use std::fmt;
 
 use derive_more::Display;
-use kore_model::{AbortReason, CutId, PartitionId, Receipt, Term, Timestamp};
+use kore_model::{AbortReason, CutId, PartitionId, Receipt, Reservations, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Collection, PartResults, Participants, Retime, SubBatch};
@@ -130,6 +130,8 @@ pub enum PartitionCommand<S = SubBatch> {
     Sweep,
     /// Follow a leap of cluster time, or a change in what is known of it.
     Retime(Box<Retime>),
+    /// Take the map's reservations, and drop what was numbered after any that they lack.
+    SetReservations(Reservations),
 }
 
 /// The command that decides a batch at its home.

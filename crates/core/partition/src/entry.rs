@@ -117,6 +117,7 @@ impl Partition {
             PartitionCommand::Sweep => self.sweep(out),
             PartitionCommand::Retime(retime) => self.retime(*retime),
             PartitionCommand::Drop(collection) => self.drop_collection(collection, out),
+            PartitionCommand::SetReservations(all) => self.set_reservations(all, out),
             PartitionCommand::Cut(id) => out.push(ApplyOutput::Cut(id)),
         }
         self.wake_queued(out);

@@ -27,6 +27,7 @@ mod part;
 mod participant;
 mod partition;
 mod request_ids;
+mod reservations;
 mod restore;
 mod results;
 mod retime;

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use kore_model::changes::FIRST_ID;
 use kore_model::{
-    Event, FinalOutcome, LogIndex, Offset, PartitionId, Row, StreamId, TableId, Term, Timestamp,
+    Event, FinalOutcome, LogIndex, Offset, PartitionId, Reservations, Row, StreamId, TableId, Term,
+    Timestamp,
 };
 
 use crate::changes::PendingChanges;
@@ -39,6 +39,7 @@ pub struct Partition {
     pub(crate) tables: BTreeMap<TableId, Table>,
     pub(crate) next_offsets: BTreeMap<StreamId, Offset>,
     pub(crate) dropped: BTreeSet<Collection>,
+    pub(crate) reservations: Reservations,
     pub(crate) request_ids: RequestIds,
     pub(crate) intents: Intents,
     pub(crate) locks: Locks,
@@ -85,6 +86,7 @@ impl Partition {
             tables: BTreeMap::new(),
             next_offsets: BTreeMap::new(),
             dropped: BTreeSet::new(),
+            reservations: Reservations::default(),
             request_ids: RequestIds::new(id_window),
             intents: Intents::default(),
             locks: Locks::default(),
@@ -197,16 +199,6 @@ impl Partition {
     /// Whether the log has had a [`crate::PartitionCommand::Drop`] for it, so that no later batch can use it.
     pub fn has_dropped(&self, collection: Collection) -> bool {
         self.dropped.contains(&collection)
-    }
-
-    /// The highest number of a user's table or stream that holds something here, has an intent, or
-    /// has been dropped.
-    pub fn highest_number(&self) -> u32 {
-        let mut known: Vec<_> = self.collections().chain(self.dropped.iter().copied()).collect();
-        for intent in self.intents.all.values() {
-            known.extend(intent.sub_batch.open().parts().map(|(_, part)| part.collection()));
-        }
-        known.into_iter().map(Collection::number).filter(|&it| it < FIRST_ID).max().unwrap_or(0)
     }
 
     /// The size of the rows and request IDs, which is about that of a full checkpoint.

@@ -42,6 +42,7 @@ impl Partition {
         self.membership.clear();
         self.term_history.clear();
         self.epoch_starts.clear();
+        self.reservations.0.clear();
         self.start_full_checkpoint();
         self
     }

@@ -129,6 +129,44 @@ fn a_cluster_that_knows_all_its_disks_to_be_old_gives_out_no_number_again() -> J
     Ok(())
 }
 
+/// Only the control group's voters go back. The other nodes have the newer map, and the partition.
+#[test]
+fn old_copies_of_all_the_control_voters_drop_no_table_that_other_nodes_have() -> Judgement {
+    for tables in [1, 3] {
+        let mut world = World::new(Shape { initial_nodes: 3, ..Shape::plain(6, 1) }, 0)?;
+        let change = PlacementChange { group: P0, after: 0, to: [4, 5, 6].map(NodeId).into() };
+        world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT)?;
+        world.run_for(5 * SECOND)?;
+        world.alter_cluster(MetadataChange::FinishMoves(vec![(P0, 1)]), CALL_TIMEOUT)?;
+        world.run_for(SECOND)?;
+        let copies = [0, 1, 2].map(HostId).map(|host| (host, world.cluster.copy_disk(host)));
+        let create = |world: &mut World, name: String| {
+            world.alter_cluster(MetadataChange::CreateTable { name: name.into() }, CALL_TIMEOUT)
+        };
+        for nth in 0..tables {
+            create(&mut world, format!("ledger{nth}"))?;
+        }
+        let (key, label) = (Key::new("ledger0", "k"), world.history.next_id().label(0));
+        let put = Batch::new().with_id(RequestId::chosen(label, FOR_EVER)).put(key.clone(), "paid");
+        let response = world.call(Request::Batch(put), CALL_TIMEOUT)?;
+        assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
+
+        world.accept_loss();
+        world.cluster.may_reuse_map_versions = true;
+        copies.iter().for_each(|(host, _)| world.cluster.kill(*host));
+        copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+        copies.iter().for_each(|(host, _)| world.cluster.start(*host));
+        world.run_for(10 * SECOND)?;
+        for nth in 0..5 {
+            create(&mut world, format!("later{nth}"))?;
+        }
+        world.run_for(3 * SECOND)?;
+        let response = world.call(Request::Get(key), CALL_TIMEOUT)?;
+        assert!(matches!(response, Response::Row(Some(_))), "{tables} tables: {response:?}");
+    }
+    Ok(())
+}
+
 /// The old disks are from before the move, and know nothing of it. They must not outrank the new
 /// replicas, as they would by beginning an epoch.
 #[test]

@@ -52,6 +52,7 @@ impl HeldCut {
 impl PartitionReplica {
     pub fn answer_cut_request(&mut self, request: CutRequest, cx: &mut Context) -> CutResponse {
         let (now, our_incarnation) = (cx.now.instant, cx.state.config.incarnation.0);
+        let has_foreign_map = self.has_foreign_map(cx);
         match request {
             CutRequest::Checkpoint(index) => {
                 let index = index.unwrap_or(self.applier.partition.index());
@@ -63,7 +64,7 @@ impl PartitionReplica {
                 self.checkpoints.make_due();
                 CutResponse::Checkpointing(index)
             }
-            CutRequest::Pause(span) if self.can_cut() => {
+            CutRequest::Pause(span) if self.can_cut() && !has_foreign_map => {
                 self.set_pause(now + span.min(PAUSE_MAX));
                 CutResponse::Paused(self.raft.log_end())
             }

@@ -16,6 +16,7 @@ use kore_partition::{
 
 use super::entry::PendingEntries;
 use super::hot_partition::HotPartitionDetector;
+use super::numbering::NumberingCheck;
 use super::reads::{PendingRead, ReadQueue};
 use super::receipts::ReceiptAllowance;
 use super::routes::LeaderRoutes;
@@ -50,6 +51,7 @@ pub(super) struct LeaderState {
     actions: Vec<TxnAction<Requester>>,
     expiry_timer: Interval,
     drop_report_timer: Interval,
+    pub numbering: NumberingCheck,
     hot_detector: HotPartitionDetector,
     vote_window: VoteWindow,
     receipts: ReceiptAllowance,
@@ -83,6 +85,7 @@ impl LeaderState {
             actions,
             expiry_timer,
             drop_report_timer: Interval::default(),
+            numbering: NumberingCheck::default(),
             hot_detector: HotPartitionDetector::default(),
             vote_window: VoteWindow::default(),
             receipts: ReceiptAllowance::default(),
@@ -248,22 +251,33 @@ impl LeaderState {
                 false => PartitionCommand::Expire,
             };
             let expire = partition.has_expired(cluster_time(cx).earliest).then_some(sweep);
-            let dropped = partition.collections().filter(|it| is_dropped(*it, &cx.state.map));
-            // Drop even a collection that has no data here, so that it never gets any.
-            let (logged, unlogged): (Vec<_>, Vec<_>) =
-                cx.state.map.dropping.keys().partition(|it| partition.has_dropped(**it));
-            let commands =
-                expire.into_iter().chain(dropped.chain(unlogged).map(PartitionCommand::Drop));
+            let commands = expire.into_iter().chain(self.numbering.reconcile(partition, cx));
             self.actions.extend(commands.map(TxnAction::Propose));
-            if !logged.is_empty() && self.drop_report_timer.is_due(now, DROP_REPORT_PERIOD) {
-                let highest = partition.highest_number();
-                for node in cx.replicas(GroupId::Control).to_vec() {
-                    let report = PeerMessage::Dropped(partition.id(), logged.clone(), highest);
-                    cx.send(node, GroupId::Control, report);
-                }
+            if !self.numbering.conflicts(partition, &cx.state.map) {
+                self.follow_drops(partition, cx);
             }
         }
         !self.actions.is_empty() || self.entries.is_due(now) || !self.reads.scans.is_empty()
+    }
+
+    /// Logs the drops that the map shows, and reports those that the control group waits for.
+    fn follow_drops(&mut self, partition: &Partition, cx: &mut Context) {
+        let map = &cx.state.map;
+        let agrees = self.numbering.agrees(partition, map);
+        let dropped = (partition.collections())
+            .filter(|&it| partition.has_dropped(it) || (agrees && is_dropped(it, map)));
+        // Drop even a collection that has no data here, so that it never gets any.
+        let (logged, unlogged): (Vec<_>, Vec<_>) =
+            map.pending_drops().partition(|&it| partition.has_dropped(it));
+        let commands = dropped.chain(unlogged).map(PartitionCommand::Drop);
+        self.actions.extend(commands.map(TxnAction::Propose));
+        if !logged.is_empty() && self.drop_report_timer.is_due(cx.now.instant, DROP_REPORT_PERIOD) {
+            let highest = partition.highest_number();
+            for node in cx.replicas(GroupId::Control).to_vec() {
+                let report = PeerMessage::Dropped(partition.id(), logged.clone(), highest);
+                cx.send(node, GroupId::Control, report);
+            }
+        }
     }
 
     /// Ends and begins ReadIndex rounds, including one to ask the followers of their pauses.
@@ -336,7 +350,14 @@ impl LeaderState {
             if matches!(&action, TxnAction::Propose(command) if partition.needs_time(command)) {
                 self.entries.wait_for(self.reads.want_round());
             }
-            run_action(action, partition.id(), &mut self.entries, routes, cx);
+            run_action(
+                action,
+                partition.id(),
+                self.numbering.settled,
+                &mut self.entries,
+                routes,
+                cx,
+            );
         }
     }
 
@@ -352,7 +373,7 @@ impl LeaderState {
         self.txn_leader
             .resign(leader, &mut TxnContext { now, partition, actions: &mut self.actions });
         for action in self.actions {
-            run_action(action, id, &mut self.entries, routes, cx);
+            run_action(action, id, self.numbering.settled, &mut self.entries, routes, cx);
         }
         let refusal = NotAttempted::NotLeader { partition: Some(id), leader };
         self.reads.refuse(Instant(u64::MAX), &refusal, cx);
@@ -374,6 +395,7 @@ impl LeaderState {
 fn run_action(
     action: TxnAction<Requester>,
     from: PartitionId,
+    reservation: u64,
     entries: &mut PendingEntries,
     routes: &mut LeaderRoutes,
     cx: &mut Context,
@@ -386,7 +408,7 @@ fn run_action(
                 Message::Inquire { .. } if is_resend => routes.choose_for_inquire(to, cx),
                 _ => routes.choose(to, is_resend, cx),
             };
-            let txn = TxnMessage { from, origin: cx.id(), relayed: false, message };
+            let txn = TxnMessage { from, origin: cx.id(), relayed: false, reservation, message };
             if let Some(detour) = routes.detour(to).filter(|&detour| Some(detour) != node) {
                 cx.send(detour, to.into(), PeerMessage::Txn(txn.clone()));
             }

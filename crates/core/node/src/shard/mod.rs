@@ -26,6 +26,7 @@ mod hot_partition;
 mod in_flight;
 mod leader_state;
 mod migration;
+mod numbering;
 mod partition_replica;
 mod reads;
 mod rebuild;
@@ -401,6 +402,7 @@ impl Shard {
             PeerMessage::Transfer(message) => {
                 replica.receive_transfer(from, message, &mut self.throttle, cx)
             }
+            PeerMessage::NumberingAnswer(version) => replica.confirm_numbering(version),
             PeerMessage::Heartbeat(_)
             | PeerMessage::RttProbe(_)
             | PeerMessage::Padding(_)
@@ -411,6 +413,7 @@ impl Shard {
             | PeerMessage::MapAnswer { .. }
             | PeerMessage::Compaction(_)
             | PeerMessage::Dropped(..)
+            | PeerMessage::NumberingQuestion(..)
             | PeerMessage::PressureReport(_)
             | PeerMessage::Elected { .. }
             | PeerMessage::Ping

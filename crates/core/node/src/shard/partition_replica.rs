@@ -160,6 +160,18 @@ impl PartitionReplica {
         self.leader_state.as_ref().is_none_or(|leader_state| leader_state.has_room_for_batch(now))
     }
 
+    pub fn confirm_numbering(&mut self, version: u64) {
+        self.leader_state.iter_mut().for_each(|it| it.numbering.confirmed = Some(version));
+    }
+
+    /// Whether we lead, and our map is not of the partition's history.
+    pub fn has_foreign_map(&mut self, cx: &Context) -> bool {
+        let partition = &self.applier.partition;
+        self.leader_state
+            .as_mut()
+            .is_some_and(|it| it.numbering.conflicts(partition, &cx.state.map))
+    }
+
     /// Holds back this leader's proposals until `end`, if we lead.
     pub fn set_pause(&mut self, end: Instant) {
         if let Some(leader_state) = &mut self.leader_state {
@@ -179,6 +191,11 @@ impl PartitionReplica {
         let now = cx.now.instant;
         let (id, leader) = (self.applier.partition.id(), self.raft.leader());
         let is_open = self.raft.is_leader() && self.raft.transferee().is_none();
+        let is_foreign = matches!(&input, LeaderInput::Txn(txn) if txn.reservation > 0
+            && !self.applier.partition.reservations().has_version(txn.reservation));
+        if is_open && self.leader_state.is_some() && (is_foreign || self.has_foreign_map(cx)) {
+            return input.refuse_as_busy(cx);
+        }
         let leader_state = self.leader_state.as_mut().filter(|_| is_open);
         self.requests += u64::from(leader_state.is_some());
         match (input, leader_state, leader.filter(|leader| *leader != cx.id())) {

@@ -9,13 +9,15 @@ use kore_control::{
     ClusterMap, ClusterVersion, GroupId, MetadataChange, MetadataProposal, RebuildOrder,
 };
 use kore_model::{
-    Collection, Instant, LogIndex, Name, NotAttempted, PartitionId, Response, Term, UnknownOutcome,
+    Collection, Instant, LogIndex, Name, NodeId, NotAttempted, PartitionId, Response, Term,
+    UnknownOutcome,
 };
 use kore_partition::{epoch, first_term};
 use rand::Rng;
 
 use super::map_log::MapLog;
 use crate::context::Context;
+use crate::envelope::PeerMessage;
 use crate::replica::{LogEntry, LogStorage, RaftGroup, Salvage};
 use crate::wal::{WalLocation, WalRecord};
 use crate::{Caller, Corrupt, Effect};
@@ -47,6 +49,8 @@ pub(super) struct ControlReplica {
     restored: (Term, u64),
     /// The same for the last rival map that we proposed to supersede.
     superseded: (Term, u64),
+    /// By when the other nodes will have sent this process any newer map that they have.
+    pub maps_due: Instant,
 }
 
 /// A proposed change whose caller is waiting for the result.
@@ -72,6 +76,7 @@ impl ControlReplica {
             drops: BTreeMap::new(),
             restored: (Term(0), 0),
             superseded: (Term(0), 0),
+            maps_due: Instant::default(),
         }
     }
 
@@ -147,8 +152,9 @@ impl ControlReplica {
     ) {
         self.restore_newer_map(cx);
         self.skip_lost_numbers(cx);
+        let is_open = self.waiting.len() < WAITING_MAX && !self.awaits_maps(cx);
         match &mut self.replica {
-            Some(replica) if replica.can_propose() && self.waiting.len() < WAITING_MAX => {
+            Some(replica) if replica.can_propose() && is_open => {
                 propose(replica, &proposal, cx);
                 let (token, dropped) = (proposal.token, proposal.change.dropped_name().cloned());
                 self.waiting.push_back(PendingChange {
@@ -188,6 +194,26 @@ impl ControlReplica {
                     (cx.state.rng.random(), self.map.change_after_drop(of, highest));
                 propose(replica, &MetadataProposal { token, change }, cx);
             }
+        }
+    }
+
+    /// Tells a partition's leader which history is kept, if we lead. If the partition knows a number
+    /// that has yet to be given out, a new poll takes the numbers past it.
+    pub fn answer_numbering(
+        &mut self,
+        to: NodeId,
+        partition: PartitionId,
+        highest: u32,
+        cx: &mut Context,
+    ) {
+        if self.replica.as_ref().is_some_and(RaftGroup::can_propose)
+            && self.map.version == cx.state.map.version
+        {
+            if highest > self.map.last_name_id && !self.map.is_reserving_numbers() {
+                self.supersede(self.map.version + 1, cx);
+            }
+            let answer = PeerMessage::NumberingAnswer(self.map.reservations().last_version());
+            cx.send(to, partition.into(), answer);
         }
     }
 
@@ -303,27 +329,31 @@ impl ControlReplica {
         result
     }
 
-    /// Proposes the node's map, if we lead in a new epoch and that map is newer than the log's. A
-    /// map stays committed even if the entries that made it are lost, because partitions may have
-    /// moved by it.
-    ///
-    /// The only node of a cluster begins no epoch, but its saved map may have outlived its log too.
+    /// Proposes the node's map, if we lead and that map is newer than the log's. A map stays
+    /// committed even if the entries that made it are lost, because partitions may have moved by it.
     fn restore_newer_map(&mut self, cx: &mut Context) {
         let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
         let restoring = (replica.term(), cx.state.map.version);
-        let is_alone = cx.state.map.control.holders().eq([cx.id()]);
-        let may_have_lost_entries = epoch(restoring.0) > 0 || is_alone;
-        if may_have_lost_entries && restoring.1 > self.map.version && restoring > self.restored {
+        if restoring.1 > self.map.version && restoring > self.restored {
             self.restored = restoring;
             let change = MetadataChange::Restore(ClusterMap::clone(&cx.state.map).into());
             propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
         }
     }
 
+    /// Whether the group has gone back to old disks, and may yet hear of a newer map. A change that it
+    /// made meanwhile could outrank that map, and so drop its tables.
+    fn awaits_maps(&self, cx: &Context) -> bool {
+        self.replica.as_ref().is_some_and(|it| it.has_gone_back) && cx.now.instant < self.maps_due
+    }
+
     /// Proposes to skip the numbers of the tables that were lost, if the group has gone back to old
     /// disks. The map's version does not jump, because other nodes may have a truly newer map.
     fn skip_lost_numbers(&mut self, cx: &mut Context) {
-        let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
+        let is_due = !self.awaits_maps(cx);
+        let Some(replica) = self.replica.as_mut().filter(|it| is_due && it.can_propose()) else {
+            return;
+        };
         // The first change of an epoch makes it jump, so that must not be this one.
         if epoch(replica.term()) <= epoch(Term(self.map.version))
             && std::mem::take(&mut replica.has_gone_back)

@@ -62,8 +62,8 @@ use crate::{
 };
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
-/// A node that has just started does not rebuild the control group for this long. Members that its
-/// map does not name may be about to send it a newer one.
+/// A node that has just started does not rebuild the control group for this long, or change the map
+/// of one that has gone back. Members that its map does not name may be about to send it a newer one.
 const MAP_WAIT: Duration = Duration::from_secs(5);
 
 /// The worker that runs the control group, node heartbeats and cluster time. A node has one.
@@ -198,6 +198,7 @@ impl SystemWorker {
             }
             Input::Start => {
                 self.started = cx.now.instant;
+                self.control.maps_due = self.started + MAP_WAIT;
                 let replayed = self.next_map.take().expect("a node starts with a map");
                 // By an older map than their checkpoints', the shards would discard the partitions
                 // that have come since, and ours may be the last copies.
@@ -442,6 +443,9 @@ impl SystemWorker {
             PeerMessage::Dropped(partition, drops, highest) => {
                 self.control.count_drops(partition, drops, highest, cx)
             }
+            PeerMessage::NumberingQuestion(partition, highest) => {
+                self.control.answer_numbering(from, partition, highest, cx)
+            }
             PeerMessage::PressureReport(pressure) => self.pressure.hear(from, pressure, cx),
             PeerMessage::Ping => cx.send(from, GroupId::Control, PeerMessage::Pong),
             PeerMessage::Pong
@@ -450,6 +454,7 @@ impl SystemWorker {
             | PeerMessage::Padding(_)
             | PeerMessage::Stamp(_)
             | PeerMessage::Elected { .. }
+            | PeerMessage::NumberingAnswer(_)
             | PeerMessage::Txn(_)
             | PeerMessage::Transfer(_) => {}
         }

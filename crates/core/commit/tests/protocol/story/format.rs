@@ -55,6 +55,7 @@ pub fn command(command: &PartitionCommand) -> String {
         PartitionCommand::Expire | PartitionCommand::Sweep => "expire".into(),
         PartitionCommand::Drop(_) => "drop".into(),
         PartitionCommand::Retime(_) => "retime".into(),
+        PartitionCommand::SetReservations(_) => "set reservations".into(),
         PartitionCommand::Cut(_) => "cut".into(),
     }
 }

@@ -1,0 +1,80 @@
+//! Keeps a leader from reading its partition's numbers of tables and streams by the map of another
+//! history, in which they mean other things.
+//!
+//! The map and the partition each have the [`Reservations`] of their history.
+//!
+//! - If only the map has one more, the leader logs the map's.
+//! - If only the partition has, the map is behind, and cannot say what has been dropped.
+//! - If they conflict, one of the two is from a lost history. The leader serves nothing until it gets
+//!   another map, or the control group's leader confirms this one. It then logs the map's, which
+//!   drops what the lost history had made.
+//!
+//! See `journal/bug-211-lost-history-recovered-later.md`.
+
+use kore_control::{ClusterMap, GroupId};
+use kore_model::Reservations;
+use kore_partition::{Partition, PartitionCommand};
+use tracing::warn;
+
+use crate::context::Context;
+use crate::envelope::PeerMessage;
+
+/// Compares a leader's map with its partition.
+#[derive(Default)]
+pub(super) struct NumberingCheck {
+    /// The version of the map of which the rest is.
+    map_version: u64,
+    reservations: Reservations,
+    /// See [`ClusterMap::settled_reservation`].
+    pub settled: u64,
+    /// The version of the last reservation, by the control group's leader.
+    pub confirmed: Option<u64>,
+}
+
+impl NumberingCheck {
+    /// Whether the partition has the same reservations as the map.
+    pub fn agrees(&mut self, partition: &Partition, map: &ClusterMap) -> bool {
+        if self.map_version != map.version {
+            let (reservations, settled) = (map.reservations(), map.settled_reservation());
+            *self = Self { map_version: map.version, reservations, settled, confirmed: None };
+        }
+        partition.reservations().last_version() == self.reservations.last_version()
+    }
+
+    /// Whether the map and the partition are of different histories.
+    pub fn conflicts(&mut self, partition: &Partition, map: &ClusterMap) -> bool {
+        !self.agrees(partition, map)
+            && (partition.reservations().first_missing_from(&self.reservations))
+                .is_some_and(|number| self.has_more(partition) || map.names_number_above(number))
+    }
+
+    /// Returns the command that makes the partition agree with the map, if it may be proposed. In a
+    /// conflict that takes the control group's word, which this asks for.
+    pub fn reconcile(
+        &mut self,
+        partition: &Partition,
+        cx: &mut Context,
+    ) -> Option<PartitionCommand> {
+        if self.conflicts(partition, &cx.state.map) {
+            let (id, highest) = (partition.id(), partition.highest_number());
+            if self.confirmed.take() != Some(self.reservations.last_version()) {
+                for node in cx.replicas(GroupId::Control).to_vec() {
+                    cx.send(node, GroupId::Control, PeerMessage::NumberingQuestion(id, highest));
+                }
+                return None;
+            }
+            warn!(
+                "partition {id} drops the tables and streams of a history that the control group has \
+                 lost. If a new one has the number of one of those, this partition refuses it: drop \
+                 it, and create it again"
+            );
+        } else if self.agrees(partition, &cx.state.map) || !self.has_more(partition) {
+            return None;
+        }
+        Some(PartitionCommand::SetReservations(self.reservations.clone()))
+    }
+
+    fn has_more(&self, partition: &Partition) -> bool {
+        self.reservations.first_missing_from(partition.reservations()).is_some()
+    }
+}
