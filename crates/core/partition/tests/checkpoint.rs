@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Mutation, PartitionId, TableId, Term, Timestamp};
+use kore_model::forgetting::{FORGETTING_ID, Forget, ForgetOrder};
+use kore_model::{Catalog, Mutation, PartitionId, TableId, Term, Timestamp};
 use kore_partition::{
     ApplyPosition, Attempt, BatchPart, CheckpointLoader, Decide, EntryBuilder, IdLifetime,
     LocalRead, PartResults, Participants, Partition, PartitionCommand, Priority, RequestIdPart,
@@ -44,11 +45,13 @@ fn row_key(key: u8) -> RowKey {
 }
 
 fn write(sequence: u64, key: u8, change: Mutation, id: RequestIdPart) -> PartitionCommand {
+    decide(sequence, BatchPart::Write((&row_key(key)).into(), (&change).into()), id)
+}
+
+fn decide(sequence: u64, part: BatchPart, id: RequestIdPart) -> PartitionCommand {
     let attempt =
         Attempt { home: ID, term: Term(1), session: kore_partition::SessionId::HOME, sequence };
-    let (header, key) = (SubBatchHeader { id: Some(id), read_limit: None }, row_key(key));
-    let sub_batch =
-        SubBatch::new(header, &[(0, BatchPart::Write((&key).into(), (&change).into()))]);
+    let sub_batch = SubBatch::new(SubBatchHeader { id: Some(id), read_limit: None }, &[(0, part)]);
     PartitionCommand::Decide(Decide {
         attempt,
         priority: Priority { arrived: Timestamp(0), first: attempt },
@@ -144,6 +147,52 @@ proptest! {
             for (&key, expected) in &lasting {
                 prop_assert!(expected.as_ref().is_none_or(|it| *it == value(&partition, key)));
             }
+        }
+    }
+}
+
+proptest! {
+    /// One replica starts again from each checkpoint that it completes, and the other never does.
+    #[test]
+    fn replicas_forget_the_same_ids(steps in prop::collection::vec((0..10, 0..8u64), 0..150)) {
+        let minutes = |count: u64| Duration::from_secs(60 * count);
+        let mut replicas = [(); 2].map(|()| Partition::new(ID, minutes(2)));
+        let (mut blocks, mut ids, mut now) = (Vec::new(), Vec::new(), Timestamp(1 << 40));
+        for (sequence, (kind, number)) in (0u64..).zip(steps) {
+            let (digest, lifetime) = match kind {
+                0..3 => (u128::MAX - u128::from(sequence % 20), IdLifetime::Chosen { keep: minutes(1 + number) }),
+                _ => (sequence.into(), IdLifetime::Generated { created: now }),
+            };
+            let id = RequestIdPart { digest: digest.to_be_bytes(), fingerprint: [0; 8], lifetime };
+            ids.push(id);
+            let command = match kind {
+                0..3 => decide(sequence, BatchPart::Read((&row_key(0)).into()), id),
+                3 => write(sequence, 0, Mutation::Put { value: vec![7; 100].into(), ttl: None }, id),
+                4 | 5 => {
+                    let what = if kind == 4 { Forget::Values } else { Forget::Ids };
+                    let order = ForgetOrder { what, kept_longer_than: minutes(number) };
+                    let put = order.batches(&Catalog::new(1)).remove(0).writes.remove(0);
+                    let key = RowKey { table: FORGETTING_ID, bytes: put.key.bytes };
+                    decide(sequence, BatchPart::Write((&key).into(), (&put.mutation).into()), id)
+                }
+                6 | 7 => {
+                    now = now + minutes(number) / 4;
+                    PartitionCommand::Sweep
+                }
+                _ => {
+                    blocks.extend(replicas[0].checkpoint_slice(8 << (2 * number)).blocks);
+                    let mut loader = CheckpointLoader::new(ID, minutes(2));
+                    blocks.iter().for_each(|block: &Vec<u8>| loader.load(block).unwrap());
+                    if let Some(loaded) = loader.finish() {
+                        replicas[0] = loaded;
+                    }
+                    PartitionCommand::Sweep
+                }
+            };
+            let entry = Bytes::from(EntryBuilder::new(&command).finish(TimeBounds { earliest: now, latest: now }));
+            replicas.iter_mut().for_each(|it| it.apply(Term(1), &entry, |_, _| {}).unwrap());
+            prop_assert_eq!(replicas[0].stats(), replicas[1].stats());
+            prop_assert!(ids.iter().all(|id| replicas[0].duplicate(id) == replicas[1].duplicate(id)));
         }
     }
 }

@@ -1,5 +1,7 @@
 //! However many partitions a client reads on, the values that a node keeps for it are bounded.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use kore_model::{
@@ -80,6 +82,61 @@ fn a_failed_condition_aborts_a_batch_whose_other_participants_have_no_room() -> 
     let batch = (1..PARTITIONS).fold(batch(&world, 1..PARTITIONS), expect);
     let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Final(Err(AbortReason::ConditionFailed { .. }))));
+    Ok(())
+}
+
+/// Batches hold room, queue behind writers and outgrow their room, while leaders change.
+#[test]
+fn faults_abort_no_legal_batch_and_leak_no_room() -> Judgement {
+    const BYTES: usize = limits::VALUE_BYTES / 2;
+    let mut world = cluster(BYTES)?;
+    let mut readers = Vec::new();
+    for round in 0..12 {
+        for home in 0..6 {
+            let batch = batch(&world, (0..4).map(|it| 6 + (round + home + it) % 12));
+            let batch = Batch { home: Some(PartitionId(home)), ..batch };
+            readers.push(world.history.begin(Request::Batch(batch)));
+            world.begin_call(0, readers[readers.len() - 1], CALL_TIMEOUT);
+
+            let value = vec![7; if (round + home) % 2 == 0 { 1 } else { BYTES }];
+            let id = RequestId::chosen(format!("{round}/{home}").into(), FOR_EVER);
+            let put = Batch::new().put(key(&world, 6 + (round + 2 * home) % 12), value).with_id(id);
+            let put =
+                world.history.begin(Request::Batch(Batch { home: Some(PartitionId(home)), ..put }));
+            world.begin_call(0, put, CALL_TIMEOUT);
+        }
+        let host = HostId(round as usize % 3);
+        world.run_for(Duration::from_millis(1 + u64::from(round)))?;
+        if round % 2 == 0 {
+            world.cluster.kill(host)
+        } else {
+            world.cluster.isolate(host)
+        }
+        world.run_for(Duration::from_secs(2))?;
+        if round % 2 == 0 {
+            world.cluster.start(host)
+        } else {
+            world.cluster.network.heal()
+        }
+        world.run_for(Duration::from_secs(2))?;
+    }
+    world.run_for(CALL_TIMEOUT)?;
+    for reader in readers {
+        assert!(!matches!(world.history.last_answer(reader), Some(Response::Final(Err(_)))));
+    }
+
+    // This needs half of a shard's budget, and may not be refused even once.
+    let refusals = Rc::new(Cell::new(0));
+    let counted = refusals.clone();
+    world.cluster.network.intercept(move |packet| {
+        counted.set(counted.get() + u32::from(format!("{:?}", packet.envelope).contains("NoRoom")));
+        kore_sim::Delivery::Pass
+    });
+    for away in 6..18 {
+        let response = world.call(reads(&world, [away; 4]), CALL_TIMEOUT)?;
+        assert!(matches!(response, Response::Final(Ok(_))));
+    }
+    assert_eq!(refusals.get(), 0);
     Ok(())
 }
 
