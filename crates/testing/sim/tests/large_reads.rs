@@ -61,7 +61,7 @@ fn a_batch_at_the_limit_commits_and_one_far_beyond_it_is_aborted() -> Judgement 
 /// The other participants use up the budget in each attempt, before the ID's partition is asked.
 #[test]
 fn a_batch_that_reads_too_much_is_aborted_though_its_ids_partition_has_no_room() -> Judgement {
-    let mut world = cluster(limits::VALUE_BYTES)?;
+    let mut world = cluster_of(1, limits::VALUE_BYTES)?;
     for at in PARTITIONS - 3..PARTITIONS {
         let (name, routing_key) = ("all".into(), Some(key(&world, at).bytes));
         let id = RequestId::Chosen { name, routing_key, keep: FOR_EVER };
@@ -77,7 +77,7 @@ fn a_batch_that_reads_too_much_is_aborted_though_its_ids_partition_has_no_room()
 /// Each participant that has room votes against before it reads.
 #[test]
 fn a_failed_condition_aborts_a_batch_whose_other_participants_have_no_room() -> Judgement {
-    let mut world = cluster(limits::VALUE_BYTES)?;
+    let mut world = cluster_of(1, limits::VALUE_BYTES)?;
     let expect = |batch: Batch, at| batch.expect(key(&world, at), Expect::Absent);
     let batch = (1..PARTITIONS).fold(batch(&world, 1..PARTITIONS), expect);
     let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
@@ -140,9 +140,13 @@ fn faults_abort_no_legal_batch_and_leak_no_room() -> Judgement {
     Ok(())
 }
 
-/// A cluster with a value of this size on each partition.
 fn cluster(bytes: usize) -> Judgement<World> {
-    let shape = Shape { queued_bytes: 2 << 20, ..Shape::plain(NODES as _, PARTITIONS) };
+    cluster_of(NODES as _, bytes)
+}
+
+/// A cluster with a value of this size on each partition. On a lone node, more of them share a budget.
+fn cluster_of(nodes: u32, bytes: usize) -> Judgement<World> {
+    let shape = Shape { queued_bytes: 2 << 20, ..Shape::plain(nodes, PARTITIONS) };
     let (mut world, value) = (World::new(shape, 0)?, bytes::Bytes::from(vec![7; bytes]));
     world.run_for(Duration::from_secs(3))?;
     for partition in 0..PARTITIONS {
