@@ -11,3 +11,5 @@ The private form cannot change, because stored IDs have it. Forwarding repairs e
 call one more hop.
 
 The test is `a_users_longest_ids_are_inspected_and_cancelled`, on real processes.
+
+**Review.** It held for long routing keys too, by HTTP, and with cancellations that raced their batches at other nodes.

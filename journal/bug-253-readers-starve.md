@@ -10,3 +10,4 @@ The reserve is shared by whichever batches were the oldest when they came, so th
 batches out of the reserve.
 
 The test is `the_oldest_batch_gets_room_for_its_reads`, in the commit crate. The cost is that a shard's leaders may hold 4 MiB more, and reads of up to 4 KiB another 4 MiB.
+On three real nodes with a limit of 512 MiB, a flood of such batches now peaked at about 440 MiB on the fullest node, in a test build. It was 380 MiB in a release build before.
