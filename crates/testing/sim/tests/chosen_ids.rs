@@ -183,7 +183,7 @@ fn a_late_copy_of_an_order_gives_up_no_newer_id() -> Judgement {
 /// An older build would store the order as a row, and so differ from its peers.
 #[test]
 fn an_order_needs_its_cluster_version() -> Judgement {
-    let mut map = ClusterMap::clone(&cluster()?.cluster.map());
+    let mut map = ClusterMap::clone(cluster()?.cluster.map());
     let order = ForgetOrder { what: Forget::Values, kept_longer_than: Duration::ZERO };
     let batch = order.batches(&map.catalog).remove(0);
     let request = Request::Batch(batch.with_id(RequestId::chosen("order".into(), KEEP)));
