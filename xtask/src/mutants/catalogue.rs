@@ -52,7 +52,8 @@ mod tests {
     fn every_edit_still_fits_the_source() -> Result<()> {
         let sh = Shell::new()?;
         sh.change_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/.."));
-        for Mutant { name, edits, .. } in read(&sh)? {
+        for Mutant { name, edits, caught_by } in read(&sh)? {
+            caught_by.commands(&sh).with_context(|| format!("nothing judges `{name}`"))?;
             for edit in edits {
                 let advice = || format!("move `{name}` in xtask/mutants/ along with the code");
                 edit.apply(&sh.read_file(&edit.0)?).with_context(advice)?;

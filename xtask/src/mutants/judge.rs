@@ -55,7 +55,8 @@ impl Judge {
         Ok((if passed { Finding::Passed } else { Finding::Failed }, log))
     }
 
-    fn commands(&self, sh: &Shell) -> Result<(String, String)> {
+    /// The words that build the test, and those that run it.
+    pub(super) fn commands(&self, sh: &Shell) -> Result<(String, String)> {
         let test = |target: &str, name: &str| {
             (format!("test {target} --no-run"), format!("test {target} -- --exact {name}"))
         };
