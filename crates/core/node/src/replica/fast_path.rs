@@ -34,7 +34,7 @@ const DEFERRED_COMMIT_BYTES_MAX: usize = 16 << 10;
 pub(crate) struct FastAppend {
     log_id: LogId,
     pub(super) commit: u64,
-    payload: Bytes,
+    pub(super) payload: Bytes,
 }
 
 /// Says that the follower has synced its log up to this entry, which has its leader's term.

@@ -19,7 +19,6 @@ use serde::{Deserialize, Serialize};
 
 use super::RaftGroup;
 use super::election::CHECK_TICKS;
-use super::room::Room;
 use crate::context::Context;
 
 /// The preferred leader takes over after it has been ready at this many checks in a row. The number
@@ -35,7 +34,7 @@ pub(super) enum Eligibility {
     Restoring,
     /// It is on probation, its disk is hung, or its node is stopping.
     Ineligible,
-    /// Its node is at its disk or memory limit.
+    /// Its node is at its disk limit.
     AtLimit,
     /// Nobody seems able to connect to its node. It may still lead if no other replica can, since
     /// the fault may be with all of its neighbours.
@@ -122,7 +121,7 @@ impl RaftGroup {
             Eligibility::Restoring
         } else if !self.is_proven() || cx.is_disk_hung() || cx.state.is_stopping {
             Eligibility::Ineligible
-        } else if self.room(cx) != Room::BelowLimits {
+        } else if cx.state.is_at_disk_limit {
             Eligibility::AtLimit
         } else if cx.state.is_unreachable {
             Eligibility::Unreachable

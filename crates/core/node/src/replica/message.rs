@@ -136,10 +136,13 @@ impl Message {
         }
     }
 
-    /// The bytes of the entries in one of the library's appends.
+    /// The bytes of the entries in an append.
     pub fn entry_bytes(&self) -> usize {
-        let Self::Raft(message) = self else { return 0 };
-        message.entries.iter().map(|entry| entry.payload.len()).sum()
+        match self {
+            Self::Raft(message) => message.entries.iter().map(|entry| entry.payload.len()).sum(),
+            Self::FastAppend(append) => append.payload.len(),
+            _ => 0,
+        }
     }
 
     pub fn urgency(&self) -> Urgency {

@@ -138,6 +138,8 @@ pub(crate) struct RaftGroup {
     is_log_uncounted: bool,
     /// Whether our leader's last heartbeat said that it has no quorum without us.
     is_needed: bool,
+    /// Whether we have had no memory for old entries since we last had any, or kept up.
+    has_refused_entries: bool,
     /// The WAL position before which we need nothing, apart from reads under way.
     needs_from: WalPosition,
     /// The applied index at the last tick. A follower that has matched it is up to date.
@@ -231,6 +233,7 @@ impl RaftGroup {
             state_bytes: 0,
             is_log_uncounted: false,
             is_needed: false,
+            has_refused_entries: false,
             needs_from: WalPosition(0),
             applied_by_last_tick: 0,
             announced: (None, Term(0)),

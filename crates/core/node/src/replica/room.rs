@@ -25,6 +25,11 @@ use crate::local_message::LocalMessage;
 /// How long a partition stays in its node's pressure reports once its leader has ceased to need it.
 const NEEDED_TTL: Duration = Duration::from_millis(500);
 
+/// A follower at its memory limit takes old entries if it lacks no more than this many, in messages of
+/// no more than this size. A restart alone makes it miss the entries of an election.
+const FEW_ENTRIES: u64 = 32;
+const FEW_ENTRIES_BYTES: usize = 8 << 10;
+
 /// How a replica stands with its node's limits. It is sent apart from the eligibility, because a
 /// replica that has restarted is on probation for as long as it is behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,13 +51,17 @@ pub(crate) struct StateSummary {
 }
 
 impl RaftGroup {
-    /// Whether to take entries from a leader whose commit index is `commit`.
+    /// Whether to take `bytes` of entries from a leader whose commit index is `commit`.
     ///
     /// A follower that has kept up takes them at its memory limit, and at its disk limit if the group
     /// refuses new data. They are then deletes and elections.
-    pub fn has_room(&self, commit: LogIndex, cx: &Context) -> bool {
+    pub fn admit_entries(&mut self, commit: LogIndex, bytes: usize, cx: &Context) -> bool {
         let has_kept_up = !self.is_behind(commit);
-        (has_kept_up || cx.state.memory.may_spend(self.memory_room(0, cx)))
+        let fits = has_kept_up || cx.state.memory.may_spend(self.memory_room(0, cx));
+        let lacks_little =
+            commit.0 <= self.last_log_id().index + FEW_ENTRIES && bytes <= FEW_ENTRIES_BYTES;
+        self.has_refused_entries = !fits && (self.has_refused_entries || !lacks_little);
+        !self.has_refused_entries
             && (!self.is_held_by_disk_limit(cx)
                 || (has_kept_up && cx.limiting_node(self.group).is_some()))
     }
@@ -90,7 +99,10 @@ impl RaftGroup {
 
     /// The control group is small, so its replica always catches up.
     pub(super) fn room(&self, cx: &Context) -> Room {
-        let is_held = || self.is_held_by_disk_limit(cx) || self.memory_room(0, cx) == 0;
+        let is_held = || {
+            self.is_held_by_disk_limit(cx)
+                || (self.has_refused_entries && self.memory_room(0, cx) == 0)
+        };
         if !cx.state.is_at_disk_limit && cx.state.memory.room(0) > 0 {
             Room::BelowLimits
         } else if self.group.partition().is_some() && is_held() {

@@ -77,7 +77,7 @@ impl PartitionReplica {
     pub fn has_room_for_state(&self, bytes: usize, cx: &Context) -> bool {
         let ours = self.applier.partition.bytes();
         let smaller = cx.state.memory.within_machine(ours - ours / 10);
-        bytes <= self.raft.memory_room(ours, cx).max(smaller)
+        bytes < self.raft.memory_room(ours, cx).max(smaller)
             && (!self.raft.is_held_by_disk_limit(cx) || self.exceeds_by_a_tenth(bytes, cx))
     }
 

@@ -121,9 +121,10 @@ impl PartitionReplica {
                 true
             }
             Some(snapshot) => !self.prepare_to_install_snapshot(snapshot, permits, cx),
-            None => message
-                .append_commit()
-                .is_some_and(|commit| self.is_backlog_full(cx) || !self.raft.has_room(commit, cx)),
+            None => message.append_commit().is_some_and(|commit| {
+                self.is_backlog_full(cx)
+                    || !self.raft.admit_entries(commit, message.entry_bytes(), cx)
+            }),
         };
         if !must_wait {
             if message.append_commit().is_some_and(|commit| self.raft.is_behind(commit)) {
