@@ -84,13 +84,15 @@ fn a_copy_from_before_the_time_was_set_back_is_not_applied() -> Judgement {
 
 #[test]
 fn a_date_that_is_ahead_is_refused_or_keeps_its_id_for_longer() -> Judgement {
-    let mut world = cluster()?;
-    let (date, operation) = (date_of(&world), world.history.begin(Request::Batch(payment())));
-    is_refused(&mut world, operation, 0, date + KEEP)?;
+    // The ID's time is short, so that a copy may be as old as that.
+    let (mut world, keep) = (cluster()?, 60 * SECOND);
+    let payment = payment().with_id(RequestId::chosen("pay/7".into(), keep));
+    let (date, operation) = (date_of(&world), world.history.begin(Request::Batch(payment)));
+    is_refused(&mut world, operation, 0, date + keep)?;
     let date = date_of(&world) + SECOND * 9 / 10;
     let leader = world.cluster.leaders(PartitionId(0).into())[0];
     world.send_dated_copy(leader, operation, date);
-    world.run_for(KEEP + SECOND * 6 / 10)?;
+    world.run_for(keep + SECOND * 6 / 10)?;
     world.send_dated_copy(leader, operation, date);
     world.run_for(SECOND)?;
     assert_eq!(balance(&mut world)?, "1");
