@@ -98,6 +98,19 @@ impl Lab {
         .await
     }
 
+    /// Waits until all these nodes have opened their replicas, and one of those waits for a peer.
+    pub async fn expect_to_wait(&self, nodes: &[usize]) -> Result<()> {
+        let nodes = || nodes.iter().map(|&node| self.load.clients.nodes[node].status());
+        wait::until("a replica waits for a peer", || async {
+            let statuses = try_join_all(nodes()).await?;
+            ensure!(statuses.iter().all(|it| !it.replicas.is_empty()), "a node is starting");
+            let mut replicas = statuses.iter().flat_map(|it| &it.replicas);
+            ensure!(replicas.any(|it| !it.waiting_for.is_empty()), "none does");
+            Ok(())
+        })
+        .await
+    }
+
     /// Returns the moment that the node says it waits for nobody, or after `span`.
     pub async fn catch_trusted(&self, node: usize, span: Duration) {
         let node = &self.load.clients.nodes[node];

@@ -40,6 +40,7 @@ pub async fn trap(lab: &mut Lab, [a, b, c]: [usize; 3]) -> Result<()> {
 pub async fn partial_return(lab: &mut Lab, away: usize) -> Result<()> {
     restart_all_but(lab, away)?;
     pause(lab, 2500, 4000).await?;
+    lab.expect_to_wait(&Vec::from_iter((0..lab.nodes()).filter(|&node| node != away))).await?;
     lab.command("cluster trust-disk --all --yes").map(drop)
 }
 
@@ -59,7 +60,6 @@ fn restart_all_but(lab: &mut Lab, away: usize) -> Result<()> {
         lab.reboot_all()?;
     } else {
         lab.forget_flush_records();
-        // The one that stays away is the last to stop, so that no other counts it as absent.
         others.clone().chain([away]).try_for_each(|node| lab.stop(node))?;
     }
     others.into_iter().try_for_each(|node| lab.revive(node))
