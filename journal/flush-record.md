@@ -41,13 +41,15 @@ A record that the disk does not reach shows that the disk is old. Not even `trus
 `node/tests/restart_model.rs` tries this rule in every order of commits, moves, stale maps, late volumes, copies, reboots and trust.
 It loses no write. It loses one when the fix of any of bugs 15 to 20 is taken out, or any of the three parts of bug 132's, or the
 peers' epochs, or the test of whether a peer would know. It takes a round and an election as one step each, and only one node's disk
-is copied. `probation_model.rs` has the terms and the rounds.
+is copied. It has no seeds, so of bug 20 it shows only that an empty node must commit nothing. Nor has it snapshots of memory.
+`probation_model.rs` has the terms and the rounds.
 
 ## What it costs
 
 These restarts now wait for an absent replica, and did not before:
 
 - after a [clean stop and a reboot](bug-130-copy-from-before-trust.md);
+- after a [long pause of a virtual machine](bug-023-resumed-machine.md) that stopped its clock;
 - in a container that gets a new `/dev/shm`, or with the data directory at another path;
 - after a quick reboot, if a peer had happened to see the process end and its port closed ever since;
 - if the remaining peer has restarted and got ahead of our log, or the group's members have changed, while we were down.
