@@ -47,9 +47,11 @@ pub enum Error {
     NotMounted(PathBuf),
     #[error(
         "another directory is now at the path of the empty one in which this node started, as when \
-         a volume has been mounted. Nothing is damaged: start the node again"
+         a volume has been mounted"
     )]
     MountedOver,
+    #[error("this empty directory was a copy of another node's, and now has a disk ID of its own")]
+    CopiedWhileEmpty,
     #[error(
         "this node's cluster was founded in the place of another, whose member at {member} was \
          running all the while. Delete nothing: both may hold acknowledged writes. To go back to the \

@@ -9,6 +9,8 @@
 //!   A node that could found a cluster alone takes no second member, and does not start as
 //!   one of several.
 //! - A member that a seed's machine remembers must answer too, as a seed must.
+//! - An empty directory may be a copy of another, with its disk ID. It then takes a new one, and never
+//!   the place of a member at another address.
 
 use std::collections::BTreeSet;
 
@@ -30,6 +32,8 @@ pub enum BootstrapStep<'a> {
     Adopt(&'a ClusterMap),
     /// Ask this cluster to admit the node.
     Join(&'a ClusterMap),
+    /// Take a new disk ID, because a directory at another address has this one.
+    NewDiskId,
     Wait(WaitReason),
 }
 
@@ -40,6 +44,8 @@ pub enum WaitReason {
     Silent(String),
     #[error("{0} was given other seeds than this node")]
     OtherSeeds(String),
+    #[error("{0} has a copy of another seed's directory, and has yet to take a new disk ID")]
+    Copy(String),
     #[error("the seeds belong to different clusters")]
     TwoClusters,
     #[error("the first seed, {0}, has yet to found the cluster")]
@@ -76,6 +82,9 @@ pub fn decide<'a>(
     callers: &'a Callers,
 ) -> BootstrapStep<'a> {
     let others = callers.inviters.iter().chain(&callers.former).filter_map(|(_, it)| it.as_ref());
+    if responses.iter().flatten().any(|it| it.disk == me.disk && it.address != me.address) {
+        return BootstrapStep::NewDiskId;
+    }
     let step = choose_cluster(me, responses.iter().flatten());
     if let Some(step) = step.or_else(|| choose_cluster(me, others)) {
         return step;
@@ -86,8 +95,7 @@ pub fn decide<'a>(
     if let Some((silent, _)) = callers.former.iter().find(|(_, response)| response.is_none()) {
         return BootstrapStep::Wait(WaitReason::FormerMember(silent.clone()));
     }
-    let mut founders = Vec::new();
-    let mut disks = BTreeSet::new();
+    let mut founders: Vec<ClusterMember> = Vec::new();
     for (seed, response) in me.seeds.iter().zip(responses) {
         let Some(response) = response else {
             return BootstrapStep::Wait(WaitReason::Silent(seed.clone()));
@@ -95,9 +103,11 @@ pub fn decide<'a>(
         if response.seeds != me.seeds {
             return BootstrapStep::Wait(WaitReason::OtherSeeds(seed.clone()));
         }
-        // One node may be listed under two names.
-        if disks.insert(response.disk) {
-            founders.push(response.member());
+        match founders.iter().find(|it| it.disk == response.disk) {
+            None => founders.push(response.member()),
+            // One node may be listed under two names.
+            Some(same) if same.address == response.address => {}
+            Some(_) => return BootstrapStep::Wait(WaitReason::Copy(seed.clone())),
         }
     }
     let seeds = founders.iter().map(|founder| &founder.address);
@@ -123,8 +133,9 @@ fn choose_cluster<'a>(
     let newest = maps.clone().max_by_key(|map| map.version)?;
     Some(if maps.any(|map| map.cluster != newest.cluster) {
         BootstrapStep::Wait(WaitReason::TwoClusters)
-    } else if newest.node_with_disk(me.disk).is_some() {
-        BootstrapStep::Adopt(newest)
+    } else if let Some(node) = newest.node_with_disk(me.disk) {
+        let is_here = newest.members[&node].address == me.address;
+        if is_here { BootstrapStep::Adopt(newest) } else { BootstrapStep::NewDiskId }
     } else {
         BootstrapStep::Join(newest)
     })
@@ -237,6 +248,16 @@ mod tests {
         );
         let responses = [member(1, "a", &cluster(7)), None, None];
         assert_eq!(decide(&empty(2, "b"), &responses), BootstrapStep::Adopt(&cluster(7)));
+    }
+
+    #[test]
+    fn a_copy_of_an_empty_directory_takes_the_place_of_no_other_node() {
+        let copies = [empty(1, "a"), empty(2, "b"), empty(2, "c")].map(Some);
+        assert_eq!(decide(&empty(2, "b"), &copies), BootstrapStep::NewDiskId);
+        let wait = BootstrapStep::Wait(WaitReason::Copy("c".into()));
+        assert_eq!(decide(&empty(1, "a"), &copies), wait);
+        let original_is_down = [member(1, "a", &cluster(7)), None, None];
+        assert_eq!(decide(&empty(2, "d"), &original_is_down), BootstrapStep::NewDiskId);
     }
 
     #[test]

@@ -99,6 +99,7 @@ pub async fn find_cluster(
                 let map = ClusterMap::bootstrap(ClusterId(rand::random()), settings, founders);
                 return Ok(map.founded_at(versions.fold(me.max_version, Ord::min)));
             }
+            BootstrapStep::NewDiskId => return Err(Error::CopiedWhileEmpty),
             BootstrapStep::Adopt(map) => return Ok(map.clone()),
             BootstrapStep::Join(map) => match request_admission(me, map, security).await {
                 Ok(map) => return check_versions(me, [&map]).map(|()| map),

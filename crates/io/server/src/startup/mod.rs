@@ -398,7 +398,14 @@ async fn join(
 ) -> Result<ClusterMembership, Error> {
     // A volume that has come meanwhile may hold the very member that this node would replace.
     let check_directory = || disk.is_at(&options.data_dir).then_some(()).ok_or(Error::MountedOver);
-    let map = joining::find_cluster(listener, options.settings, check_directory).await?;
+    let map = match joining::find_cluster(listener, options.settings, check_directory).await {
+        Err(why @ Error::MountedOver) => return Err(start_again(why)),
+        Err(why @ Error::CopiedWhileEmpty) => {
+            Identity { disk: DiskId(rand::random()), membership: None }.save(disk)?;
+            return Err(start_again(why));
+        }
+        found => found?,
+    };
     let node = map.node_with_disk(listener.disk()).expect("it was found or joined with this disk");
     if node <= map.last_founder && !options.join_only {
         Founding::now(map.cluster, listener.node_info().address).save(disk)?;
@@ -407,6 +414,15 @@ async fn join(
     Identity { disk: listener.disk(), membership: Some(membership.clone()) }.save(disk)?;
     listener.set_saved_map(membership.map.clone());
     Ok(membership)
+}
+
+/// Returns only if that fails, and then leaves it to the supervisor.
+fn start_again(why: Error) -> Error {
+    warn!("starting again: {why}");
+    if let Err(error) = crate::os::restart::in_place() {
+        warn!(%error, "cannot start again");
+    }
+    why
 }
 
 fn disk_state(wal: &Wal, is_new: bool) -> DiskState {

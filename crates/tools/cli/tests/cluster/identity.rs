@@ -13,7 +13,7 @@ use kore_model::{Batch, NodeId};
 use tokio::task::block_in_place;
 
 use crate::support::load::Load;
-use crate::support::{Kore, STREAM, TABLE, committed, key, until};
+use crate::support::{Kore, STREAM, TABLE, TEST_TIMEOUT, committed, key, until};
 
 fn log(nodes: &Cluster, node: usize) -> String {
     fs::read_to_string(nodes.log_file(node)).unwrap()
@@ -122,22 +122,20 @@ fn files(dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn empty_nodes_stop_when_their_volumes_come_and_leave_those_as_they_were() {
+async fn empty_nodes_start_again_on_their_volumes_when_those_come() {
     let mut kore = Kore::start(3).await;
     kore.client.put(key("k"), "kept").await.unwrap();
     (0..3).for_each(|node| unmount(&mut kore.nodes, node));
     (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
     let waits = |node| log(&kore.nodes, node).contains("is silent");
     until("they wait for the third seed", async || (0..2).all(waits)).await;
-    let before = [0, 1].map(|node| mount_over(&kore.nodes, node));
+    (0..2).for_each(|node| _ = mount_over(&kore.nodes, node));
     kore.nodes.restart(2).unwrap();
-    for (node, before) in before.into_iter().enumerate() {
-        assert_eq!(block_in_place(|| kore.nodes.await_end(node)).and_then(|it| it.code()), Some(1));
-        assert!(log(&kore.nodes, node).contains("start the node again"));
-        assert!(files(&kore.nodes.data_dir(node)) == before, "the volume has changed");
-    }
+    let has_noticed = |node| log(&kore.nodes, node).contains("a volume has been mounted");
+    until("they have noticed", async || (0..2).all(has_noticed)).await;
     mount_and_restart(&mut kore.nodes, 2);
-    (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
+    block_in_place(|| kore.nodes.wait_ready()).unwrap();
+    assert_eq!(members(&kore).await, [1, 2, 3]);
     assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
 }
 
@@ -309,6 +307,24 @@ async fn a_clone_that_is_not_at_its_nodes_address_stops_and_the_original_goes_on
 
     kore.nodes.kill(1);
     kore.client.put(key("needs the original"), "stored").await.unwrap();
+}
+
+/// As from the image of a machine on which a node had started, and waited for its seeds.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_of_an_empty_directory_become_nodes_of_their_own() {
+    let mut nodes = Cluster::prepare(Kore::options(3)).unwrap();
+    nodes.restart(0).unwrap();
+    until("it waits", async || log(&nodes, 0).contains("is silent")).await;
+    nodes.kill(0);
+    let copy = |to: PathBuf| {
+        let mut copy = std::process::Command::new("cp");
+        assert!(copy.arg("-a").arg(nodes.data_dir(0)).arg(to).status().unwrap().success());
+    };
+    (1..3).for_each(|node| copy(nodes.data_dir(node)));
+    (0..3).for_each(|node| nodes.restart(node).unwrap());
+    block_in_place(|| nodes.wait_ready()).unwrap();
+    let client = Client::builder().timeout(TEST_TIMEOUT).connect(nodes.addresses()).await.unwrap();
+    assert_eq!(client.describe().await.unwrap().nodes().count(), 3);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
