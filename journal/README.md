@@ -350,3 +350,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-247-deletes-refused-as-busy](bug-247-deletes-refused-as-busy.md) | Near a memory limit, deletes that freed memory were refused as busy. | What they free counts. | Fixed. |
 | [bug-248-too-large-to-hold-twice](bug-248-too-large-to-hold-twice.md) | A follower cannot replace a state that its machine cannot hold twice. | None yet. | Open. |
 | [bug-249-restart-past-the-memory-limit](bug-249-restart-past-the-memory-limit.md) | A node that restarted past its memory limit never took part again. | It takes a few small entries. | Fixed. |
+| [bug-285-needed-unnoticed](bug-285-needed-unnoticed.md) | A leader did not notice that it needed its follower at the disk limit. | It goes by the answers to its heartbeats. | Fixed. |

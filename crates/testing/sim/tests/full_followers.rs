@@ -21,7 +21,7 @@ const READING_PERIOD: Duration = Duration::from_millis(100);
 
 #[test]
 fn nothing_is_lost_and_deletes_bring_every_replica_back() -> Judgement {
-    (0..8).try_for_each(|seed| {
+    (0..8).chain([1208]).try_for_each(|seed| {
         let mut story = Story::new(seed)?;
         story.fill_and_empty_under_faults()?;
         story.check_rows()?;

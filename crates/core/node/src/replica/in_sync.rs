@@ -1,6 +1,6 @@
 //! Tracks which voters are keeping up with the leader: what Kafka calls the in-sync replicas.
 //!
-//! Only status and speed depend on this, never safety. The library's `Progress` has no age, so on
+//! Only status, speed and [limits](super::room) depend on this, never safety. The library's `Progress` has no age, so on
 //! an idle partition it shows a follower that was cut off an hour ago as fully caught up.
 //!
 //! See `journal/health.md`.
@@ -27,6 +27,8 @@ pub(super) struct InSync {
     /// The end of our log at the last two samples, oldest first.
     log_ends: [u64; 2],
     samples: Interval,
+    /// The first tick of our present leadership.
+    led_since: Option<Instant>,
 }
 
 impl InSync {
@@ -39,7 +41,14 @@ impl InSync {
         self.log_ends[0] > 0 && log_end >= self.log_ends[0] + BUSY_ENTRIES
     }
 
-    pub fn tick(&mut self, log_end: u64, now: Instant) {
+    /// Whether we have led for a whole window, in which the follower has not answered.
+    pub fn is_unanswered(&self, follower: NodeId, now: Instant) -> bool {
+        let last = self.answered.get(&follower).copied();
+        self.led_since.is_some_and(|since| now - last.unwrap_or(since).max(since) > WINDOW)
+    }
+
+    pub fn tick(&mut self, log_end: u64, is_leader: bool, now: Instant) {
+        self.led_since = is_leader.then(|| self.led_since.unwrap_or(now));
         if self.samples.is_due(now, WINDOW) {
             self.log_ends = [self.log_ends[1], log_end];
         }

@@ -345,7 +345,7 @@ impl RaftGroup {
         self.send_recovery_requests(cx);
         self.leader_transfer.tick(self.raft.lead_transferee.is_some());
         self.tick_election(cx);
-        self.in_sync.tick(self.last_log_id().index, cx.now.instant);
+        self.in_sync.tick(self.last_log_id().index, self.is_leader(), cx.now.instant);
         self.applied_by_last_tick = self.applied();
         self.withhold_old_entries(cx);
         self.evict(is_cache_full, cx);

@@ -129,6 +129,7 @@ impl RaftGroup {
         let is_sound = |node: NodeId| {
             node == cx.id()
                 || !(cx.is_down(node)
+                    || self.in_sync.is_unanswered(node, cx.now.instant)
                     || self.restoring_peers.contains_key(&node)
                     || self.peers_at_limit.contains_key(&node))
         };
