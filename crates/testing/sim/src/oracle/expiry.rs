@@ -13,12 +13,13 @@ pub fn check(history: &History, transactions: &[Transaction]) -> Judgement {
     let expiries: BTreeMap<(&Key, Version), Timestamp> = rows_read(history)
         .filter_map(|(key, row)| Some(((key, row.version), row.expires?)))
         .collect();
-    for Transaction { id, began, touches, .. } in transactions {
+    for Transaction { id, began, to, touches, .. } in transactions {
         for (key, seen) in touches.iter().flat_map(|it| it.seen.iter().map(|seen| (it.key, seen))) {
             let Seen::Version(version) = *seen else { continue };
             let Some(&expires) = expiries.get(&(key, version)) else { continue };
             let late = wall_clock(*began) - expires;
-            let is_in_time = late <= history.lag_max(*began);
+            // The row may have been put since then, by a time that had fallen behind meanwhile.
+            let is_in_time = late <= history.lag_max(*to);
             require!(is_in_time, "{key:?} outlived its TTL: {id} found it {late:?} later");
         }
     }
