@@ -152,7 +152,7 @@ impl Envelope {
         matches!(
             self.body,
             Map(_) | MapChanges(_) | MapQuestion(_) | MapAnswer { .. } | PressureReport(_)
-        )
+        ) || matches!(self.body, PeerMessage::NumberingAnswer(_))
     }
 
     /// The commit protocol's message, if that is what this carries.
