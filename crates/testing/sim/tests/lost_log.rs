@@ -158,9 +158,10 @@ fn old_copies_of_all_the_control_voters_drop_no_table_that_other_nodes_have() ->
         copies.iter().for_each(|(host, _)| world.cluster.start(*host));
         world.run_for(10 * SECOND)?;
         for nth in 0..5 {
-            create(&mut world, format!("later{nth}"))?;
+            let response = create(&mut world, format!("later{nth}"))?;
+            assert!(matches!(response, Response::Changed { .. }), "{response:?}");
         }
-        world.run_for(3 * SECOND)?;
+        world.run_for(10 * SECOND)?;
         let response = world.call(Request::Get(key), CALL_TIMEOUT)?;
         assert!(matches!(response, Response::Row(Some(_))), "{tables} tables: {response:?}");
     }
