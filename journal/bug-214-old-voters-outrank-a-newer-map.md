@@ -1,7 +1,7 @@
 # Bug 214: old copies of the control voters dropped tables that other nodes had
 
 **The control group's leader always goes on from its node's map if that is newer than its log's. If the group is known to have gone back,
-it makes no change for the first five seconds of its process.**
+it first [waits five seconds](bug-215-old-lone-replica-goes-on.md) for such a map.**
 
 **How it showed.** In a story, during the review of [bug 194](bug-194-lone-node-reuses-numbers.md). All voters of the control group were put back
 to old disks, with no operator's command. The other nodes had a newer map, and a table with acknowledged rows. That table was dropped.
@@ -13,6 +13,5 @@ leader took up a newer map only in a new epoch, so its later changes would have 
 newer map, whose changes are lost, as in a recovery.
 
 **Test.** `old_copies_of_all_the_control_voters_drop_no_table_that_other_nodes_have`, in `sim/tests/lost_log.rs`, fails without the fix.
-`a_lone_control_voter_on_an_old_disk_gives_out_no_version_twice` now keeps its cut for longer than the wait, or it would lose nothing.
 
-**Cost.** After such a restore, changes to the map are refused as busy for five seconds.
+**Cost.** After such a restore, the control group has no leader for five seconds.

@@ -129,6 +129,33 @@ fn a_cluster_that_knows_all_its_disks_to_be_old_gives_out_no_number_again() -> J
     Ok(())
 }
 
+/// A's disk goes back to when it had the only replica. B has since got one, with every write.
+#[test]
+fn an_old_copy_of_a_lone_replica_catches_up_with_the_group_that_it_has_become() -> Judgement {
+    let mut shape = Shape { initial_nodes: 1, ..Shape::plain(2, 1) };
+    shape.settings.replicas = 1;
+    let mut world = World::new(shape, 0)?;
+    commit(&mut world, "pending")?;
+    world.run_for(SECOND)?;
+    let copy = world.cluster.copy_disk(A);
+    let change = PlacementChange { group: P0, after: 0, to: [1, 2].map(NodeId).into() };
+    world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT)?;
+    world.run_for(5 * SECOND)?;
+    commit(&mut world, "paid")?;
+
+    world.cluster.network.cut(A, B);
+    world.cluster.put_back(A, &copy);
+    world.cluster.start(A);
+    world.run_for(SECOND)?;
+    world.cluster.network.heal();
+    world.run_for(10 * SECOND)?;
+    let Response::Row(row) = world.call(Request::Get(order()), CALL_TIMEOUT)? else {
+        panic!("the order cannot be read");
+    };
+    assert_eq!(row.map(|it| it.value), Some("paid".into()));
+    world.converge()
+}
+
 /// Only the control group's voters go back. The other nodes have the newer map, and the partition.
 #[test]
 fn old_copies_of_all_the_control_voters_drop_no_table_that_other_nodes_have() -> Judgement {

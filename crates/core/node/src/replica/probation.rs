@@ -31,7 +31,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_control::{GroupId, Placement};
-use kore_model::{NodeId, Term};
+use kore_model::{Instant, NodeId, Term};
 use kore_partition::rare;
 use raft::INVALID_ID;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,7 @@ use super::recovery_round::{RecoveryResponse, RecoveryRound, RoundId};
 use super::{LogId, LogStorage, Membership, Message, RaftGroup, raft_internals};
 use crate::DiskState;
 use crate::context::{Context, Interval};
+use crate::system::MAP_WAIT;
 
 const REQUEST_PERIOD: Duration = Duration::from_millis(100);
 /// How often the floor is measured again, because it may be an entry that never commits and is
@@ -56,6 +57,7 @@ pub(crate) struct RecoveryRequest {
 /// The state of a replica that is on probation.
 #[derive(Debug)]
 pub(super) struct Probation {
+    began: Instant,
     pub recovery: RecoveryRound,
     /// The end of the log that the replica was opened with.
     pub found: LogId,
@@ -91,6 +93,7 @@ impl Probation {
             && placement.moves > 1
             && !unknown_majority(membership, placement, |_| true).is_empty();
         Self {
+            began: cx.now.instant,
             recovery: RecoveryRound::new(cx.state.config.incarnation),
             found: log.log_id_at(log.last()).expect("a log has its last entry"),
             floor: None,
@@ -302,7 +305,14 @@ impl RaftGroup {
         };
         recovery.has_found_latest_leader(cx.id())
             || ((has_heard_all() || self.is_excused(probation, cx))
-                && self.majority_with_data_loss(probation, cx).is_empty())
+                && self.majority_with_data_loss(probation, cx).is_empty()
+                && !self.awaits_newer_map(probation, cx))
+    }
+
+    /// Whether every voter that we know of is an old copy, and other nodes may yet send a map that
+    /// shows how the group went on.
+    fn awaits_newer_map(&self, probation: &Probation, cx: &Context) -> bool {
+        cx.now.instant - probation.began < MAP_WAIT && self.is_group_restored(probation, cx)
     }
 
     /// The end of the longest log that was reported. A learner or a former voter cannot be elected,

@@ -49,8 +49,6 @@ pub(super) struct ControlReplica {
     restored: (Term, u64),
     /// The same for the last rival map that we proposed to supersede.
     superseded: (Term, u64),
-    /// By when the other nodes will have sent this process any newer map that they have.
-    pub maps_due: Instant,
 }
 
 /// A proposed change whose caller is waiting for the result.
@@ -76,7 +74,6 @@ impl ControlReplica {
             drops: BTreeMap::new(),
             restored: (Term(0), 0),
             superseded: (Term(0), 0),
-            maps_due: Instant::default(),
         }
     }
 
@@ -152,9 +149,8 @@ impl ControlReplica {
     ) {
         self.restore_newer_map(cx);
         self.skip_lost_numbers(cx);
-        let is_open = self.waiting.len() < WAITING_MAX && !self.awaits_maps(cx);
         match &mut self.replica {
-            Some(replica) if replica.can_propose() && is_open => {
+            Some(replica) if replica.can_propose() && self.waiting.len() < WAITING_MAX => {
                 propose(replica, &proposal, cx);
                 let (token, dropped) = (proposal.token, proposal.change.dropped_name().cloned());
                 self.waiting.push_back(PendingChange {
@@ -341,19 +337,10 @@ impl ControlReplica {
         }
     }
 
-    /// Whether the group has gone back to old disks, and may yet hear of a newer map. A change that it
-    /// made meanwhile could outrank that map, and so drop its tables.
-    fn awaits_maps(&self, cx: &Context) -> bool {
-        self.replica.as_ref().is_some_and(|it| it.has_gone_back) && cx.now.instant < self.maps_due
-    }
-
     /// Proposes to skip the numbers of the tables that were lost, if the group has gone back to old
     /// disks. The map's version does not jump, because other nodes may have a truly newer map.
     fn skip_lost_numbers(&mut self, cx: &mut Context) {
-        let is_due = !self.awaits_maps(cx);
-        let Some(replica) = self.replica.as_mut().filter(|it| is_due && it.can_propose()) else {
-            return;
-        };
+        let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
         // The first change of an epoch makes it jump, so that must not be this one.
         if epoch(replica.term()) <= epoch(Term(self.map.version))
             && std::mem::take(&mut replica.has_gone_back)

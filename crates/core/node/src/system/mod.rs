@@ -62,9 +62,9 @@ use crate::{
 };
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
-/// A node that has just started does not rebuild the control group for this long, or change the map
-/// of one that has gone back. Members that its map does not name may be about to send it a newer one.
-const MAP_WAIT: Duration = Duration::from_secs(5);
+/// A node that has just started does not rebuild the control group for this long, or go on with a
+/// group of old copies. Members that its map does not name may be about to send it a newer one.
+pub(crate) const MAP_WAIT: Duration = Duration::from_secs(5);
 
 /// The worker that runs the control group, node heartbeats and cluster time. A node has one.
 pub(crate) struct SystemWorker {
@@ -198,7 +198,6 @@ impl SystemWorker {
             }
             Input::Start => {
                 self.started = cx.now.instant;
-                self.control.maps_due = self.started + MAP_WAIT;
                 let replayed = self.next_map.take().expect("a node starts with a map");
                 // By an older map than their checkpoints', the shards would discard the partitions
                 // that have come since, and ours may be the last copies.
