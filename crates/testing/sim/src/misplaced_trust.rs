@@ -33,7 +33,7 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
     // The only node of a cluster goes on from an old disk by itself, before anybody can trust it. It
     // cannot skip versions, because the cluster may have grown since. This one may be about to shrink.
     let staying = map.nodes().filter(|(_, member)| member.state == NodeState::Active);
-    world.cluster.may_reuse_map_versions |= staying.count() == 1;
+    world.cluster.may_reuse_map_versions |= staying.count() == 1 || map.nodes().count() == 1;
 
     traffic.run_for(rng.millis(10..500), world)?;
     let copy = world.cluster.copy_disk(forgetful);
