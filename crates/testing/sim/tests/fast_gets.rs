@@ -111,6 +111,17 @@ fn a_frozen_leader_that_was_deposed_is_not_confirmed() -> Judgement {
     world.recover_and_judge()
 }
 
+/// A answers such gets only until its next tick, when it begins to hand its leadership over.
+#[test]
+fn nor_does_the_library_return_what_it_reads_as_it_wakes() -> Judgement {
+    let (mut world, _) = start(3)?;
+    freeze_a(&mut world);
+    let value = put_without_a(&mut world)?;
+    world.cluster.resume(A);
+    assert_eq!(value_of(Some(world.call(get(), CALL_TIMEOUT)?)), Some(value));
+    world.recover_and_judge()
+}
+
 #[test]
 fn a_follower_that_missed_the_election_is_too_few_of_five() -> Judgement {
     let (mut world, _) = start(5)?;
@@ -135,6 +146,7 @@ fn a_follower_with_an_old_disk_reports_no_term() -> Judgement {
     world.run_for(A_WHILE)?;
     // They accept each other's processes, and B still waits for C.
     world.cluster.network.heal();
+    world.run_for(A_WHILE)?;
     assert_eq!(term(&mut world, B), term(&mut world, A));
     wake_a_unconfirmed(&mut world, &[B])?;
     world.recover_and_judge()

@@ -146,6 +146,33 @@ fn the_flush_record_of_the_original_does_not_excuse_what_a_clone_has_done() -> J
     world.recover_and_judge()
 }
 
+/// That peer has applied nothing that the original lacks. It knows only that it has met the clone.
+#[test]
+fn nor_if_the_only_peer_that_is_left_has_missed_it_too() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    commit(&mut world, "before")?;
+    world.run_for(A_WHILE)?;
+    let leader = world.cluster.leaders(P0)[0];
+    let [original, other] = [1, 2].map(|next| HostId((leader.0 + next) % 3));
+    world.cluster.kill(original);
+    let clone = world.cluster.start_clone(original);
+    for peer in [leader, other] {
+        world.cluster.network.misdirect(peer, original, clone);
+    }
+    world.run_for(A_WHILE)?;
+    world.cluster.isolate(other);
+    world.cluster.network.cut(other, clone);
+    assert!(wins(world.ask(leader, claim(&world, "claim"), A_WHILE)?));
+
+    world.cluster.destroy_clone();
+    world.cluster.kill(leader);
+    world.run_for(Duration::from_millis(300))?;
+    world.cluster.network.heal();
+    world.cluster.start(original);
+    assert!(!wins(Some(world.call(claim(&world, "claim"), CALL_TIMEOUT)?)));
+    world.recover_and_judge()
+}
+
 /// A is killed, and B and C each find a different copy of its final disk at its address.
 #[test]
 fn two_copies_of_a_killed_node_do_not_both_serve() -> Judgement {

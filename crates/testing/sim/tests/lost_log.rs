@@ -29,12 +29,15 @@ fn where_disks_are_always_trusted_a_log_with_no_readable_flush_loses_no_write() 
     })
 }
 
-/// That is a majority, so the partition must wait.
+/// That is a majority, so the partition must wait. After a power cut, only the disks show the loss.
 #[test]
 fn two_logs_with_no_readable_flush_do_not_pass_for_empty_ones() -> Judgement {
-    (0..SEEDS).try_for_each(|seed| {
+    (0..2 * SEEDS).try_for_each(|seed| {
         let mut world = pending(seed)?;
         pay_without_the_third(&mut world)?;
+        if seed >= SEEDS {
+            [A, B].into_iter().for_each(|host| world.cluster.cut_power(host));
+        }
         [A, B].into_iter().for_each(|host| garble_log(&mut world, host));
         world.cluster.network.heal();
         [A, B].into_iter().for_each(|host| world.cluster.start(host));

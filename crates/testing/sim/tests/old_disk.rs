@@ -156,17 +156,19 @@ fn a_copy_that_is_younger_than_the_last_heartbeat_waits() -> Judgement {
 
 #[test]
 fn reports_that_were_never_true_together_set_no_floor() -> Judgement {
-    the_write_moves(Loss::OldCopy)
+    [false, true].into_iter().try_for_each(|reboots| the_write_moves(Loss::OldCopy, reboots))
 }
 
 #[test]
 fn nor_do_reports_from_before_a_disk_was_emptied() -> Judgement {
-    the_write_moves(Loss::Everything)
+    [false, true].into_iter().try_for_each(|reboots| the_write_moves(Loss::Everything, reboots))
 }
 
 /// Of five replicas no more than two have forgotten at any moment. But while A waits for its
-/// reports, the write moves from a replica that it has not heard to one that it has.
-fn the_write_moves(loss: Loss) -> Judgement {
+/// reports, the write moves from a replica that it has not heard to one that it has. If each
+/// machine `reboots`, no flush record shows that its disk is old.
+fn the_write_moves(loss: Loss, reboots: bool) -> Judgement {
+    let stop = if reboots { Cluster::cut_power } else { Cluster::kill };
     let mut shape = Shape::plain(5, 1);
     shape.settings.replicas = 5;
     let mut world = World::new(shape, 0)?;
@@ -181,9 +183,11 @@ fn the_write_moves(loss: Loss) -> Judgement {
     let paid = replica(&mut world, leader).last_index;
 
     // B forgets, and has yet to catch up when A forgets too, and hears all but the leader.
+    stop(&mut world.cluster, b);
     world.cluster.put_back(b, &copies[1]);
     boot(&mut world, b)?;
     world.expect("B has a floor", |world| replica(world, b).waiting_for.is_empty())?;
+    stop(&mut world.cluster, a);
     world.cluster.put_back(a, &copies[0]);
     [a, b].into_iter().for_each(|host| world.cluster.network.cut(leader, host));
     boot(&mut world, a)?;
@@ -196,6 +200,7 @@ fn the_write_moves(loss: Loss) -> Judgement {
     world.cluster.network.restore_one_way(b.into(), leader.into());
     world.run_for(2 * A_MOMENT)?;
     assert_eq!(replica(&mut world, b).applied_index, paid);
+    stop(&mut world.cluster, leader);
     match loss {
         Loss::OldCopy => world.cluster.put_back(leader, &copies[2]),
         Loss::Everything => world.cluster.wipe_disk(leader),
@@ -308,8 +313,13 @@ fn where_disks_are_always_trusted_any_majority_serves_after_a_power_cut() -> Jud
     Ok(())
 }
 
+/// After a power cut there is no flush record to show the loss too.
 #[test]
 fn but_a_log_that_is_known_to_be_damaged_still_waits() -> Judgement {
+    [Cluster::kill, Cluster::cut_power].into_iter().try_for_each(damage_a_trusted_log)
+}
+
+fn damage_a_trusted_log(stop: fn(&mut Cluster, HostId)) -> Judgement {
     let mut world = an_order_that_is_pending()?;
     world.alter_cluster(MetadataChange::TrustDisks(true), CALL_TIMEOUT)?;
     world.run_for(A_MOMENT)?;
@@ -324,7 +334,7 @@ fn but_a_log_that_is_known_to_be_damaged_still_waits() -> Judgement {
     });
     let flip = flips.rev().find(|flip| copy.clone().damaged(flip).shows_damage());
     commit(&mut world, "paid")?;
-    world.cluster.kill(A);
+    stop(&mut world.cluster, A);
     flip.expect("the log has several flushes").inflict(&world.cluster[A].disk);
     assert!(world.cluster.copy_disk(A).shows_damage());
     only_b_knows(world)
