@@ -41,7 +41,7 @@ A record that the disk does not reach shows that the disk is old. Not even `trus
 `node/tests/restart_model.rs` tries this rule in every order of commits, moves, stale maps, late volumes, copies, reboots and trust.
 It loses no write. It loses one when the fix of any of bugs 15 to 20 is taken out, or any of the three parts of bug 132's, or the
 peers' epochs, or the test of whether a peer would know. It takes a round and an election as one step each, and only one node's disk
-is copied. It has no seeds, so of bug 20 it shows only that an empty node must commit nothing. Nor has it snapshots of memory.
+is copied. For bug 20 a group grows from one seed, which is then emptied. It has no invitations, and no snapshots of memory.
 `probation_model.rs` has the terms and the rounds.
 
 ## What it costs

@@ -7,6 +7,9 @@
 //!
 //! Node A restarts, in any of three places, from its disk or from a copy. The volume of any other node
 //! may be late, but not while A has forgotten something. An operator trusts only a disk that has not.
+//!
+//! A node whose volume is late runs on an empty directory. It may be cut off from all but its seeds, so
+//! invitations and what its machine remembers are left out.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -33,6 +36,11 @@ fn nor_does_a_lost_log_where_disks_are_always_trusted() {
 }
 
 #[test]
+fn nor_does_an_emptied_seed_from_which_the_group_has_grown() {
+    assert!(Group::growing().holds());
+}
+
+#[test]
 fn each_bug_is_found_when_its_fix_is_taken_out() {
     for (group, flaw) in [
         (Group::at_rest(), Flaw::CleanStopIsProof),
@@ -40,7 +48,8 @@ fn each_bug_is_found_when_its_fix_is_taken_out() {
         (Group::moving(), Flaw::AsksByTheMapAlone),
         (Group::at_rest(), Flaw::RefusedPortIsProof),
         (Group::always_trusted(), Flaw::LostLogIsIntact),
-        (Group::at_rest(), Flaw::EmptyNodeFounds),
+        (Group::growing(), Flaw::LoneSeedGrows),
+        (Group::growing(), Flaw::LoneSeedStartsAsAMember),
         (Group::at_rest(), Flaw::CopyLeavesTheRecord),
         (Group::at_rest(), Flaw::MovedDiskIsTrusted),
         (Group::at_rest(), Flaw::MovedDiskPassesOver),
@@ -64,7 +73,9 @@ enum Flaw {
     /// Bug 19.
     LostLogIsIntact,
     /// Bug 20.
-    EmptyNodeFounds,
+    LoneSeedGrows,
+    /// Bug 180.
+    LoneSeedStartsAsAMember,
     /// This and the next two are bug 132.
     CopyLeavesTheRecord,
     MovedDiskIsTrusted,
@@ -88,6 +99,7 @@ const OTHER_MACHINE: usize = 2;
 struct Group {
     /// The voters in turn, the founders first. Each move takes two maps, to start and to finish it.
     plan: &'static [Set],
+    seeds: Set,
     starts: u8,
     late_volumes: u8,
     /// Where A may start. With none, it restarts in place and its disk is never copied.
@@ -116,6 +128,10 @@ struct State {
     promised: (Epoch, Log),
     has_written: bool,
     late_volumes: u8,
+    /// Whether the first seed has `--join-only`.
+    is_join_only: bool,
+    /// The empty nodes that have founded a cluster of their own.
+    second_cluster: Set,
     has_lost_a_write: bool,
 }
 
@@ -164,6 +180,9 @@ enum Step {
     Trust { original_is_gone: bool },
     Unmount(usize),
     Mount(usize),
+    SetJoinOnly(bool),
+    Found,
+    CommitInSecondCluster,
 }
 
 fn members(set: Set) -> impl Iterator<Item = usize> + Clone {
@@ -178,6 +197,7 @@ impl Group {
     fn at_rest() -> Self {
         Self {
             plan: &[0b0111],
+            seeds: 0b0111,
             starts: 2,
             late_volumes: 1,
             places: &[0, 1, OTHER_MACHINE],
@@ -210,6 +230,10 @@ impl Group {
         Self { plan: &[0b01, 0b10, 0b01], places: &[], loses_logs: false, ..Self::at_rest() }
     }
 
+    fn growing() -> Self {
+        Self { plan: &[0b010, 0b111], seeds: 0b010, starts: 1, places: &[0], ..Self::at_rest() }
+    }
+
     fn always_trusted() -> Self {
         Self { trusts_disks: true, places: &[], ..Self::at_rest() }
     }
@@ -240,6 +264,10 @@ impl Group {
     /// The nodes that run a replica, each by its own map.
     fn running(&self, state: &State) -> Set {
         state.those(|node, it| !it.is_late && self.holders(it.disk.map) & 1 << node != 0)
+    }
+
+    fn founds_alone(&self, is_join_only: bool) -> bool {
+        self.seeds.count_ones() == 1 && !is_join_only
     }
 
     /// Whether the replica's log is known to lack what it once held.
@@ -373,6 +401,20 @@ impl Group {
         steps.extend(behind.map(|follower| Step::CatchUp { leader, follower }));
     }
 
+    /// The seeds found a cluster if all are empty. An operator may restart a lone seed with other flags.
+    fn foundings(&self, state: &State, steps: &mut Vec<Step>) {
+        if state.second_cluster != 0 {
+            steps.push(Step::CommitInSecondCluster);
+        } else if members(self.seeds).all(|seed| state.nodes[seed].is_late) {
+            steps.extend((!state.is_join_only).then_some(Step::Found));
+        } else if self.seeds.count_ones() == 1 {
+            let is_refused = self.founds_alone(!state.is_join_only)
+                && self.holders(state.map).count_ones() > 1
+                && !self.has(Flaw::LoneSeedStartsAsAMember);
+            steps.extend((!is_refused).then_some(Step::SetJoinOnly(!state.is_join_only)));
+        }
+    }
+
     fn faults(&self, state: &State, steps: &mut Vec<Step>) {
         let a = state.nodes[A];
         let (is_any_late, has_forgotten) =
@@ -422,9 +464,6 @@ impl Model for Group {
         for (node, it) in state.nodes.iter().enumerate() {
             if it.is_late {
                 steps.push(Step::Mount(node));
-                // Its seeds name only itself.
-                let founds = Step::Commit { leader: node, quorum: 0, changes_voters: false };
-                steps.extend(self.has(Flaw::EmptyNodeFounds).then_some(founds));
                 continue;
             }
             steps.extend((it.disk.map < state.map).then_some(Step::LearnMap(node)));
@@ -444,10 +483,12 @@ impl Model for Group {
         }
         // A move is finished only once every new voter has it.
         let (target, is_moving) = (usize::from(state.map / 2) + 1, state.map % 2 == 1);
-        if let Some(&voters) = self.plan.get(target) {
+        let may_grow = !self.founds_alone(state.is_join_only) || self.has(Flaw::LoneSeedGrows);
+        if let Some(&voters) = self.plan.get(target).filter(|_| is_moving || may_grow) {
             let has_it = |it: usize| state.moves_in(state.nodes[it].disk.log) == target;
             steps.extend((!is_moving || members(voters).all(has_it)).then_some(Step::NextMap));
         }
+        self.foundings(state, steps);
         self.faults(state, steps);
     }
 
@@ -501,6 +542,14 @@ impl Model for Group {
             Step::Mount(node) => {
                 let it = &mut state.nodes[node];
                 (it.is_late, it.is_complete) = (false, it.disk.was_proven);
+                state.second_cluster &= !(1 << node);
+            }
+            Step::SetJoinOnly(is_join_only) => state.is_join_only = is_join_only,
+            Step::Found => state.second_cluster = self.seeds,
+            // It takes an offset that is taken. That counts only if a majority has kept its disks.
+            Step::CommitInSecondCluster => {
+                let kept = state.those(|_, it| !it.is_late && it.disk.log > 0);
+                state.has_lost_a_write |= is_quorum(self.voters(&state, state.history), kept);
             }
         }
         let (node, others) = contacts;
