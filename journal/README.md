@@ -334,6 +334,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-224-mounted-over-a-running-node](bug-224-mounted-over-a-running-node.md) | A node wrote to a volume that was mounted over it, and destroyed its identity. | It keeps to the directory that it has locked. | Fixed. |
 | [bug-225-note-of-a-deleted-cluster](bug-225-note-of-a-deleted-cluster.md) | A new cluster waited for a member of one that had been deleted. | A member whose directory on this machine is gone is not asked. | Fixed. |
 | [bug-226-copy-of-an-empty-directory](bug-226-copy-of-an-empty-directory.md) | A copy of an empty directory took the original's place, and led an empty log. | It takes a new disk ID. | Fixed. |
+| [bug-227-ordered-cluster-stopped](bug-227-ordered-cluster-stopped.md) | A cluster that `kore cluster init` had founded stopped as a second one. | The order counts as `--join-only` does. | Fixed. |
+| [bug-228-stopped-by-another-cluster](bug-228-stopped-by-another-cluster.md) | A wrong address in an older cluster stopped a younger one's seed. | The caller must have expected a node there since before the founding. | Fixed. |
 | [bug-240-stuck-offset-fetches](bug-240-stuck-offset-fetches.md) | Stuck fetches of one group's offsets held up all others. | A group has a quarter of the turns. | Fixed. |
 | [bug-241-receipts-near-the-limit](bug-241-receipts-near-the-limit.md) | The outcomes of deletes were unbounded near a memory limit. | They have an allowance. | Fixed. |
 | [bug-242-waiting-for-room](bug-242-waiting-for-room.md) | The status did not say that a repair waited for room. | It names the partitions. | Fixed. |

@@ -23,8 +23,8 @@ founds a cluster in the one case does so in the other. Only an input that differ
   they must answer as seeds must. If one has the cluster, the nodes join it. If all are empty too, the whole cluster was deleted, and a new one is founded.
   The note counts only for the same seeds, address and path, so that other test clusters on a machine are not held up. See also [bug 225](bug-225-note-of-a-deleted-cluster.md).
 - **A second cluster stops.** A seed without `--join-only` notes in its directory when it founded its cluster. A member that finds another cluster's node at a peer's address invites that
-  too, and says for how long it has run. If that is since before the founding, the seed notes the proof and exits, and starts again only with `--join-only`. So a second cluster
-  takes writes only while it is cut off. Before, both ran on, and nothing said so.
+  too, and says for how long it has expected a node there. If that is since before the founding, the seed notes the proof and exits, and starts again only with `--join-only`. So a second cluster
+  takes writes only while it is cut off. Before, both ran on, and nothing said so. See also bugs [227](bug-227-ordered-cluster-stopped.md) and [228](bug-228-stopped-by-another-cluster.md).
 
 ## What is left
 
@@ -43,7 +43,7 @@ The second cluster is not stopped if every member of the first has restarted sin
 that was given up long ago, and one misplaced disk must not stop a cluster.
 
 So two lost disks can be enough for a cluster that grew from two seeds. To refuse that growth was tried, and undone. Those command lines work today, and the check could miss a newcomer, and then
-kept a sound seed from its next start.
+kept a sound seed from its next start. Nothing short of a refusal closes it. Whatever the two seeds learn of the growth is on their disks or their machines, and goes with those.
 
 ## The tests
 
@@ -51,9 +51,10 @@ In `joining.rs`: `three_emptied_seeds_that_are_cut_off_found_no_second_cluster`,
 `a_cluster_with_two_seeds_grows_and_restarts_with_the_same_command_lines`, `nodes_that_may_only_join_found_one_cluster_on_the_operators_order` and
 `a_cluster_that_was_deleted_starts_again_with_the_same_command_lines`. For the stop, `but_the_second_cluster_stops_for_good_when_it_hears_from_the_first` and
 `a_disk_of_a_cluster_that_was_given_up_stops_nobody`. What is left is shown by
-`nor_do_they_without_join_only_if_all_their_machines_have_rebooted`, which is expected to fail.
+`nor_do_they_without_join_only_if_all_their_machines_have_rebooted` and `two_emptied_seeds_of_five_nodes_found_no_second_cluster`, which are expected to fail.
 
 ## The cost
 
 The first node of a cluster that grew from one node needs `--join-only` to start. A test cluster that grew to other machines and was deleted waits if only some of its nodes
 are started again, until `kore cluster init`.
+A deleted cluster's last node, if it is paused or cut off during the next first start at the same addresses, stops the new seeds when it is heard again. They cannot tell that from this bug.

@@ -6,27 +6,48 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use kore_control::{ClusterMap, DiskId};
 use kore_model::NodeId;
 use parking_lot::RwLock;
 
-/// The nodes that have been found at another address than the map's.
-#[derive(Default)]
-pub struct AddressBook(RwLock<BTreeMap<NodeId, String>>);
+pub struct AddressBook {
+    /// The nodes that have been found at another address than the map's.
+    found: RwLock<BTreeMap<NodeId, String>>,
+    /// Since when this process's map has had a member at each address.
+    listed_at: RwLock<BTreeMap<String, Instant>>,
+}
 
 impl AddressBook {
+    pub fn new(map: &ClusterMap) -> Self {
+        let book = Self { found: RwLock::default(), listed_at: RwLock::default() };
+        book.note_listed(map);
+        book
+    }
+
+    /// For how long this process's map has had a member at the address.
+    pub fn listed_for(&self, address: &str) -> Duration {
+        self.listed_at.read().get(address).map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    fn note_listed(&self, map: &ClusterMap) {
+        let (mut listed_at, now) = (self.listed_at.write(), Instant::now());
+        let since = |address: &String| (address.clone(), *listed_at.get(address).unwrap_or(&now));
+        *listed_at = map.nodes().map(|(_, member)| since(&member.address)).collect();
+    }
+
     /// The address at which to dial a member, if it has one.
     pub fn of(&self, map: &ClusterMap, node: NodeId) -> Option<String> {
-        let found = self.0.read().get(&node).cloned();
+        let found = self.found.read().get(&node).cloned();
         found.or_else(|| Some(map.members.get(&node)?.address.clone())).filter(|it| !it.is_empty())
     }
 
     pub fn set(&self, map: &ClusterMap, node: NodeId, address: &str) {
         if map.members.get(&node).is_some_and(|member| member.address != address) {
-            self.0.write().insert(node, address.into());
+            self.found.write().insert(node, address.into());
         } else {
-            self.0.write().remove(&node);
+            self.found.write().remove(&node);
         }
     }
 
@@ -34,13 +55,16 @@ impl AddressBook {
     pub fn routes(&self, map: &ClusterMap) -> Vec<(DiskId, String)> {
         let route =
             |(node, address): (_, &String)| Some((map.members.get(node)?.disk, address.clone()));
-        self.0.read().iter().filter_map(route).collect()
+        self.found.read().iter().filter_map(route).collect()
     }
 
     /// Forgets where a node was found, once the map has moved it.
     pub fn follow_map(&self, old: &ClusterMap, new: &ClusterMap) {
+        if new.version != old.version {
+            self.note_listed(new);
+        }
         let address = |map: &ClusterMap, node| Some(map.members.get(&node)?.address.clone());
-        self.0.write().retain(|&node, _| {
+        self.found.write().retain(|&node, _| {
             let now = address(new, node);
             now == address(old, node) || now.is_some_and(|it| it.is_empty())
         });
@@ -49,7 +73,7 @@ impl AddressBook {
     /// The map with the addresses that are known to be right. Without that, no client could reach a
     /// node that has moved while the control group has no majority.
     pub fn correct(&self, mut map: Arc<ClusterMap>) -> Arc<ClusterMap> {
-        for (node, address) in self.0.read().iter() {
+        for (node, address) in self.found.read().iter() {
             if let Some(member) = Arc::make_mut(&mut map).members.get_mut(node) {
                 member.address.clone_from(address);
             }

@@ -20,6 +20,8 @@ pub struct NodeInfo {
     pub expects: Option<u32>,
     /// What its machine remembers, if the node started with an empty directory.
     pub former: Option<FormerCluster>,
+    /// Whether this process saw its cluster founded on `kore cluster init`.
+    pub founded_on_order: bool,
 }
 
 /// The cluster that a data directory belonged to, and the addresses of some members that are no seeds.

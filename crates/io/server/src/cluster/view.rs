@@ -55,13 +55,12 @@ struct ElectionCount(AtomicU64);
 
 impl LocalView {
     pub fn new(map: ClusterMap) -> Self {
-        let map = ArcSwap::from_pointee(map);
         Self {
-            map,
+            addresses: AddressBook::new(&map),
+            map: ArcSwap::from_pointee(map),
             map_changed: Notify::new(),
             map_current_as_of: RwLock::default(),
             short_of_memory: RwLock::default(),
-            addresses: AddressBook::default(),
             leaders: RwLock::default(),
             leader_updates: RwLock::default(),
             elections: ElectionCount::default(),

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, DiskId, MetadataChange, MetadataProposal};
-use kore_model::{Response, Timestamp};
+use kore_model::Response;
 use kore_node::{Envelope, Epoch, EpochOrder, Input, Job, LinkEvent, WorkerId};
 use kore_tls::MaybeTlsStream;
 use tokio::time::timeout;
@@ -44,7 +44,9 @@ impl LocalNode<'_> {
         let routes = self.peers.zip(newest.as_ref());
         let routes =
             routes.map(|(peers, map)| peers.node.view.addresses.routes(map)).unwrap_or_default();
-        NodeInfo { map: newest.or_else(|| self.saved_map.cloned()), routes, ..self.info.clone() }
+        let map = newest.or_else(|| self.saved_map.cloned());
+        let founded_on_order = self.callers.is_founded_on_order();
+        NodeInfo { map, routes, founded_on_order, ..self.info.clone() }
     }
 
     /// Copying and encoding a large map takes a millisecond, and a whole fleet may ask at once. So
@@ -61,8 +63,8 @@ impl LocalNode<'_> {
             None => self.callers.note_inviter(from.address),
             Some(map) if map.cluster == from.cluster => {}
             Some(_) => {
-                let started_at = Timestamp(clock::wall().0.saturating_sub(from.uptime_millis));
-                self.callers.note_stranger(from.address, started_at);
+                let expected_for = Duration::from_millis(from.expected_for_millis);
+                self.callers.note_stranger(from.address, expected_for);
             }
         }
     }

@@ -4,7 +4,6 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use kore_model::Timestamp;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -19,8 +18,22 @@ pub struct CallerLog {
     inviters: Mutex<VecDeque<String>>,
     ordered_at: Mutex<Option<Instant>>,
     not_founded: Mutex<Option<String>>,
-    /// When the oldest process of another cluster that has invited this node started, and where it is.
-    stranger: watch::Sender<Option<(Timestamp, String)>>,
+    is_founded_on_order: Mutex<bool>,
+    /// The one that has expected a node here for longest.
+    stranger: watch::Sender<Option<Stranger>>,
+}
+
+/// A member of another cluster that has invited this node.
+struct Stranger {
+    address: String,
+    heard_at: Instant,
+    expected_for: Duration,
+}
+
+impl Stranger {
+    fn expected_for_now(&self) -> Duration {
+        self.expected_for.saturating_add(self.heard_at.elapsed())
+    }
 }
 
 impl CallerLog {
@@ -39,17 +52,21 @@ impl CallerLog {
         }
     }
 
-    pub fn note_stranger(&self, address: String, started_at: Timestamp) {
+    pub fn note_stranger(&self, address: String, expected_for: Duration) {
         self.stranger.send_modify(|oldest| {
-            *oldest = oldest.take().into_iter().chain([(started_at, address)]).min();
+            if oldest.as_ref().is_none_or(|it| it.expected_for_now() < expected_for) {
+                *oldest = Some(Stranger { address, heard_at: Instant::now(), expected_for });
+            }
         });
     }
 
-    /// Waits for an invitation from a process of another cluster that was running at this time.
-    pub async fn stranger_from_before(&self, time: Timestamp) -> String {
+    /// Waits for an invitation from a process of another cluster that has expected a node here for
+    /// long enough, and returns its address.
+    pub async fn wait_for_stranger(&self, is_long_enough: impl Fn(Duration) -> bool) -> String {
         let mut strangers = self.stranger.subscribe();
-        let found = strangers.wait_for(|it| it.as_ref().is_some_and(|it| it.0 < time)).await;
-        found.ok().and_then(|it| it.clone()).expect("this holds the sender").1
+        let is_it = |it: &Stranger| is_long_enough(it.expected_for_now());
+        let found = strangers.wait_for(|it| it.as_ref().is_some_and(is_it)).await;
+        found.ok().and_then(|it| Some(it.as_ref()?.address.clone())).expect("this holds the sender")
     }
 
     /// Notes the operator's order to found a cluster, and returns why the last one came to nothing.
@@ -60,6 +77,14 @@ impl CallerLog {
 
     pub fn is_ordered_to_found(&self) -> bool {
         self.ordered_at.lock().is_some_and(|at| at.elapsed() < ORDER_LIFETIME)
+    }
+
+    pub fn set_founded_on_order(&self, was_ordered: bool) {
+        *self.is_founded_on_order.lock() = was_ordered;
+    }
+
+    pub fn is_founded_on_order(&self) -> bool {
+        *self.is_founded_on_order.lock()
     }
 
     pub fn note_not_founded(&self, why: &str) {

@@ -87,7 +87,8 @@ pub fn post_accepted_before(peers: &Peers, earlier: Epoch) {
 
 /// Tells the node at this address where its cluster is, in case none of its seeds knows.
 async fn invite(peers: &Peers, to: String) {
-    let from = Inviter::new(&peers.address, peers.node.view.map().cluster);
+    let view = &peers.node.view;
+    let from = Inviter::new(&peers.address, view.map().cluster, view.addresses.listed_for(&to));
     let hello = Hello::Invite { from, to: to.clone() };
     _ = handshake::dial(&peers.node.security, &to, &hello).await;
 }

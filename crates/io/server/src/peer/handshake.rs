@@ -9,7 +9,7 @@ use std::io;
 use std::time::Duration;
 
 use kore_control::{ClusterId, ClusterVersion, DiskId, MetadataProposal};
-use kore_model::{Instant, NodeId};
+use kore_model::NodeId;
 use kore_node::{Epoch, StampEcho};
 use kore_tls::{Connector, MaybeTlsStream};
 use serde::de::DeserializeOwned;
@@ -19,7 +19,6 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
 use crate::cluster::node_info::NodeInfo;
-use crate::os::clock;
 use crate::security::Security;
 use crate::shared::peer_connection::PeerLane;
 use crate::shared::peer_frames::{self, FrameReader, malformed};
@@ -70,15 +69,14 @@ pub enum Hello {
 pub struct Inviter {
     pub address: String,
     pub cluster: ClusterId,
-    /// For how long its process has run.
-    pub uptime_millis: u64,
+    /// For how long its process has expected a node of its cluster where it sends this.
+    pub expected_for_millis: u64,
 }
 
 impl Inviter {
-    /// This process, which is at `address`.
-    pub fn new(address: &str, cluster: ClusterId) -> Self {
-        let uptime = clock::instant() - Instant(0);
-        Self { address: address.into(), cluster, uptime_millis: uptime.as_millis() as u64 }
+    pub fn new(address: &str, cluster: ClusterId, expected_for: Duration) -> Self {
+        let expected_for_millis = expected_for.as_millis() as u64;
+        Self { address: address.into(), cluster, expected_for_millis }
     }
 }
 

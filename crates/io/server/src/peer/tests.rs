@@ -113,6 +113,7 @@ pub async fn native_listener(disk: DiskId) -> (Arc<NativeListener>, String) {
         max_version: ClusterVersion::LATEST,
         expects: None,
         former: None,
+        founded_on_order: false,
     };
     let native_listener = Arc::new(NativeListener::new(info, Arc::default()));
     tokio::spawn(native_listener.clone().accept(listener));

@@ -220,6 +220,7 @@ mod tests {
             max_version: ClusterVersion::LATEST,
             expects: Some(3),
             former: None,
+            founded_on_order: false,
         }
     }
 

@@ -1,13 +1,15 @@
 //! Stops a cluster that turns out to have been founded in the place of one that was running. See
 //! `journal/bug-180-all-seeds-emptied.md`.
 //!
-//! - The proof is an invitation from another cluster's process that is older than the founding. Had
-//!   it come in time, this node would have joined that cluster.
+//! - The proof is an invitation from another cluster's process that has expected a node here since
+//!   before the founding. Had it come in time, this node would have joined that cluster.
 //! - A process that started later proves nothing. It may be the disk of a cluster that was given up
 //!   long ago, and one misplaced disk must not stop its neighbours.
 //! - `--join-only` is the operator's word that this is the right cluster, so it turns all this off.
+//!   So is `kore cluster init`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kore_control::ClusterId;
 use kore_model::Timestamp;
@@ -19,7 +21,7 @@ use crate::listener::native::NativeListener;
 use crate::os::clock;
 use crate::{Error, halt};
 
-/// What a seed keeps in its directory if it has founded a cluster without `--join-only`.
+/// What a seed keeps in its directory if it has founded a cluster by itself.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Founding {
     cluster: ClusterId,
@@ -51,16 +53,37 @@ impl Founding {
         self.earlier_member.clone().map_or(Ok(()), |member| Err(Error::SecondCluster { member }))
     }
 
+    /// Whether the founding lies in this last stretch of time. A clock that shows an earlier time than
+    /// the founding's is wrong, or was then, and proves nothing.
+    fn is_within(&self, last: Duration, now: Timestamp) -> bool {
+        self.at <= now && Duration::from_millis(now.0 - self.at.0) < last
+    }
+
     /// Ends the process if the cluster proves to be a second one, and keeps it from starting again.
     pub async fn watch(self, listener: Arc<NativeListener>, disk: Arc<dyn Disk>) {
         if listener.node_info().address != self.address {
             return;
         }
-        let member = listener.callers.stranger_from_before(self.at).await;
+        let is_proof = |expected_for| self.is_within(expected_for, clock::wall());
+        let member = listener.callers.wait_for_stranger(is_proof).await;
         let proven = Self { earlier_member: Some(member.clone()), ..self };
         if let Err(error) = tokio::task::block_in_place(|| proven.save(&*disk)) {
             warn!(%error, "cannot note that this cluster is a second one");
         }
         halt(Error::SecondCluster { member })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_has_gone_back_before_the_founding_proves_nothing() {
+        let at = Timestamp(60_000);
+        let founding = Founding { at, ..Founding::now(ClusterId(1), "a".into()) };
+        let is_proof = |seconds, now| founding.is_within(Duration::from_secs(seconds), now);
+        assert!(is_proof(11, Timestamp(70_000)) && !is_proof(9, Timestamp(70_000)));
+        assert!(!is_proof(1, Timestamp(50_000)) && !is_proof(100, Timestamp(50_000)));
     }
 }

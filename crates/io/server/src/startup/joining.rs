@@ -95,12 +95,17 @@ pub async fn find_cluster(
                 continue;
             }
             BootstrapStep::Found(founders) => {
+                listener.callers.set_founded_on_order(is_ordered);
                 let versions = responses.iter().flatten().map(|seed| seed.max_version);
                 let map = ClusterMap::bootstrap(ClusterId(rand::random()), settings, founders);
                 return Ok(map.founded_at(versions.fold(me.max_version, Ord::min)));
             }
             BootstrapStep::NewDiskId => return Err(Error::CopiedWhileEmpty),
-            BootstrapStep::Adopt(map) => return Ok(map.clone()),
+            BootstrapStep::Adopt(map) => {
+                let was_ordered = responses.iter().flatten().any(|seed| seed.founded_on_order);
+                listener.callers.set_founded_on_order(was_ordered);
+                return Ok(map.clone());
+            }
             BootstrapStep::Join(map) => match request_admission(me, map, security).await {
                 Ok(map) => return check_versions(me, [&map]).map(|()| map),
                 Err(why) => why,
@@ -320,7 +325,7 @@ pub async fn register_address(peers: Arc<Peers>, me: NodeInfo) {
 /// otherwise, and if all the seeds were lost, their successors would found a cluster.
 pub async fn invite_removed_seeds(node: Arc<Node>, me: NodeInfo) {
     // A seed may be another name for a member's address.
-    let mut disks = BTreeMap::new();
+    let (mut disks, began) = (BTreeMap::new(), Instant::now());
     loop {
         let map = node.view.map();
         let is_member = |seed: &String| {
@@ -335,7 +340,7 @@ pub async fn invite_removed_seeds(node: Arc<Node>, me: NodeInfo) {
             continue;
         }
         let hello = Hello::InviteSeed {
-            from: Inviter::new(&me.address, map.cluster),
+            from: Inviter::new(&me.address, map.cluster, began.elapsed()),
             seeds: me.seeds.iter().take(SEEDS_SENT_MAX).cloned().collect(),
         };
         let invited = ask_all(&node.security, &seeds, &hello, VERIFY_TIMEOUT);

@@ -148,6 +148,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         max_version: options.max_version,
         expects: (!options.join_only).then_some(options.settings.nodes),
         former: if is_member { None } else { former.read() },
+        founded_on_order: false,
     };
     let listener = Arc::new(NativeListener::new(info, security.clone()));
     let http = runtimes.http.block_on(HttpGateway::start(
@@ -407,7 +408,7 @@ async fn join(
         found => found?,
     };
     let node = map.node_with_disk(listener.disk()).expect("it was found or joined with this disk");
-    if node <= map.last_founder && !options.join_only {
+    if node <= map.last_founder && !options.join_only && !listener.callers.is_founded_on_order() {
         Founding::now(map.cluster, listener.node_info().address).save(disk)?;
     }
     let membership = ClusterMembership::new(node, map);

@@ -14,6 +14,9 @@ use crate::support::command::{Finished, command, finish};
 use crate::support::load::Load;
 use crate::support::{Kore, TABLE, TEST_TIMEOUT, key, until};
 
+/// Long enough for a member to invite the node at a peer's address several times.
+const INVITATIONS: Duration = Duration::from_secs(5);
+
 /// One more node, which is not among the seeds.
 fn join(seeds: &Cluster) -> Cluster {
     let flags = vec![format!("--seeds={}", seeds.addresses().join(","))];
@@ -161,10 +164,15 @@ async fn goes_on(nodes: &Cluster, reason: &str) -> bool {
 
 /// A cluster that has grown beyond its three seeds, and their runtime directory, which shows that.
 async fn grown() -> (Kore, Cluster, TempDir) {
+    grown_to(false).await
+}
+
+async fn grown_to(their_own_machine: bool) -> (Kore, Cluster, TempDir) {
     let memory = TempDir::new_in("/dev/shm").unwrap();
     let flags = vec![format!("--runtime-dir={}", memory.path().display())];
     let kore = Kore::start_with(Options { flags: flags.clone(), ..Kore::options(3) }).await;
-    let flags = [flags, vec![format!("--seeds={}", kore.nodes.addresses().join(","))]].concat();
+    let mut flags = if their_own_machine { flags } else { Vec::new() };
+    flags.push(format!("--seeds={}", kore.nodes.addresses().join(",")));
     let fourth = Cluster::start(Options { flags, ..Kore::options(1) }).unwrap();
     until("the seeds' machines know of the fourth", async || remembered(&memory).len() == 3).await;
     (kore, fourth, memory)
@@ -263,6 +271,37 @@ async fn a_disk_of_a_cluster_that_was_given_up_stops_nobody() {
     assert_eq!(kore.value(&key("k")).await.unwrap(), "second");
 }
 
+/// The member that the operator has given up was only paused.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_any_old_member_stop_a_cluster_that_was_founded_on_the_operators_order() {
+    let (mut kore, mut fourth, _memory) = grown().await;
+    fourth.freeze(0);
+    restart_empty(&mut kore.nodes, 0..3);
+    init(&kore.nodes, "--timeout 60s").text();
+    kore.nodes.wait_ready().unwrap();
+
+    fourth.thaw(0);
+    tokio::time::sleep(INVITATIONS).await;
+    kore.nodes.check().unwrap();
+}
+
+/// A new node of the older cluster has been given the younger one's address by mistake.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_an_older_cluster_that_lists_a_seeds_address_only_later() {
+    let older = Kore::start(3).await;
+    let mut kore = Kore::start(1).await;
+    let address = kore.nodes.address(0).to_string();
+    let seeds = format!("--seeds={}", older.nodes.addresses().join(","));
+    let flags = vec![seeds, format!("--advertise={address}")];
+    let _mistake = Cluster::launch(Options { flags, ..Kore::options(1) }).unwrap();
+    until("it is listed", async || {
+        older.client.describe().await.is_ok_and(|map| map.node_at(&address).is_some())
+    })
+    .await;
+    tokio::time::sleep(INVITATIONS).await;
+    kore.nodes.check().unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_cluster_that_was_deleted_starts_again_with_the_same_command_lines() {
     let (mut kore, mut fourth, _memory) = grown().await;
@@ -280,7 +319,7 @@ async fn a_cluster_that_was_deleted_starts_again_with_the_same_command_lines() {
 /// As when a script that starts three nodes, and adds one later, is run a second time.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn its_seeds_do_not_wait_for_a_member_whose_directory_on_their_machine_was_deleted_too() {
-    let (mut kore, mut fourth, _memory) = grown().await;
+    let (mut kore, mut fourth, _memory) = grown_to(true).await;
     fourth.kill(0);
     restart_empty(&mut kore.nodes, 0..3);
     assert!(!goes_on(&kore.nodes, fourth.address(0)).await, "the seeds founded a second cluster");
@@ -340,6 +379,22 @@ async fn a_cluster_with_two_seeds_grows_and_restarts_with_the_same_command_lines
     kore.nodes.restart(0).unwrap();
     kore.nodes.wait_ready().unwrap();
     assert!(kore.run("cluster status --wait 60s").text().contains("4 nodes"));
+}
+
+/// Their machines have rebooted, and the three other members are frozen.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 180")]
+async fn two_emptied_seeds_of_five_nodes_found_no_second_cluster() {
+    let mut kore = Kore::start(2).await;
+    let mut others = [(); 3].map(|()| join(&kore.nodes));
+    others.iter_mut().for_each(|it| it.freeze(0));
+    let rebooted = TempDir::new_in("/dev/shm").unwrap();
+    kore.nodes.options_mut().flags.push(format!("--runtime-dir={}", rebooted.path().display()));
+    restart_empty(&mut kore.nodes, 0..2);
+    let began = std::time::Instant::now();
+    let has_founded = || has_joined(&kore.nodes, 0);
+    until("it has had time", async || has_founded() || began.elapsed() > TEST_TIMEOUT / 2).await;
+    assert!(!has_founded(), "known issue 180: two seeds founded a second cluster");
 }
 
 /// Its only other seed is down, so it can learn of the cluster from no seed.
