@@ -29,14 +29,19 @@ async fn assert_untouched(kore: &Kore) {
 }
 
 async fn refusal(kore: &Kore, batch: impl Into<pb::Batch>) -> Invalid {
-    refusal_at(kore, 0, batch).await
+    refusal_at(kore, 0, false, batch).await
 }
 
-pub async fn refusal_at(kore: &Kore, node: usize, batch: impl Into<pb::Batch>) -> Invalid {
+pub async fn refusal_at(
+    kore: &Kore,
+    node: usize,
+    direct: bool,
+    batch: impl Into<pb::Batch>,
+) -> Invalid {
     let options = Some(
         kore_wire::CallOptions {
             timeout: TEST_TIMEOUT,
-            direct: false,
+            direct,
             coordinator: None,
             unconfirmed: false,
             date: None,

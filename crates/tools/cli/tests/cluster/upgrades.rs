@@ -65,8 +65,9 @@ fn escrow() -> Batch {
 async fn expect_nothing_new_is_allowed(kore: &Kore, backups: &Path) {
     // Each node is asked by plain gRPC. The library gives up on a copy if the leader changes before
     // the refusal comes, as it may just after a restart, and must then call the outcome unknown.
-    for node in 0..3 {
-        let why = refusal_at(kore, node, escrow()).await;
+    // Its own requests are direct, which takes another path to the refusal.
+    for (node, direct) in (0..3).flat_map(|node| [(node, true), (node, false)]) {
+        let why = refusal_at(kore, node, direct, escrow()).await;
         assert!(why.to_string().contains("an escrow add needs cluster version 2"), "{why}");
     }
     let backup = kore.run(&format!("backup create {}", backups.display()));
