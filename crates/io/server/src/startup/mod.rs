@@ -4,6 +4,7 @@
 //! clients. This layer builds the parts of all the others, and gives each what it needs.
 
 pub mod bootstrap;
+mod compaction_marks;
 pub mod flags;
 pub mod former_cluster;
 pub mod founding;
@@ -278,6 +279,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     runtimes.clients.spawn(fanout.notifier.clone().run(node.load.clone()));
     runtimes.clients.spawn(fanout.notifier.clone().sweep_tail_caches(node.load.clone()));
     runtimes.clients.spawn(planner::run(node.clone()));
+    runtimes.clients.spawn(compaction_marks::run(node.clone()));
     runtimes.clients.spawn(outage_log::run(node.clone(), api.clone()));
     runtimes.clients.spawn(packet_loss::run(node.clone()));
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));

@@ -13,7 +13,7 @@
 //! None of this is on disk. A restart only delays a purge. See
 //! `journal/bug-005-tombstones-out-of-step.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kore_model::{
     Compaction, CompactionProgress, NodeId, Offset, PartitionId, Retention, StreamId, Timestamp,
@@ -92,6 +92,13 @@ impl EventStore {
             theirs.wanted.map(|_| log.map_or(nothing, |log| log.progress(epoch)))
         };
         progress.into_iter().filter_map(hear).collect()
+    }
+
+    /// The streams of which some stored log has had a tombstone purged.
+    pub fn purged_streams(&self) -> BTreeSet<StreamId> {
+        let logs = self.all_logs().into_iter();
+        let purged = logs.filter(|log| log.segment_list.lock().purged_to() > Offset(0));
+        purged.map(|log| log.id.stream).collect()
     }
 
     /// Whether the log has yet to hear how far its peers have purged. Until it has, any read

@@ -4,6 +4,7 @@ use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -435,44 +436,94 @@ async fn a_new_replica_serves_no_key_whose_tombstone_was_purged_before_compactio
     replace_a_replica_after_a_purge(false).await;
 }
 
+#[tokio::test]
+async fn a_new_replica_serves_no_purged_key_though_compaction_was_turned_off_at_version_2() {
+    let flags = vec!["--max-cluster-version=2".into()];
+    let mut kore = Kore::start_with(Options { flags, ..Kore::options(3) }).await;
+    kore.client.create_stream("latest", Some(1), Retention::FOR_EVER).await.unwrap();
+    purge_a_tombstone(&kore).await;
+    kore.run("stream alter latest --compact=false --retention forever").text();
+    until("a replica has marked the stream", async || {
+        let catalog = &kore.client.latest_map().await.unwrap().catalog;
+        catalog.was_ever_compacted(&catalog.streams["latest"])
+    })
+    .await;
+    kore.nodes.wipe(2).unwrap();
+    expect_no_deleted_key_after_a_start(&mut kore, false).await;
+}
+
+/// Its replica takes no part until its map is as new as its peers'.
+#[tokio::test]
+async fn an_old_disk_whose_map_predates_compaction_serves_no_purged_key() {
+    let mut kore = Kore::start(3).await;
+    kore.client.create_stream("latest", Some(1), Retention::FOR_EVER).await.unwrap();
+    kore.settle().await;
+    kore.nodes.kill(2);
+    let old = kore.nodes.dir().join("old");
+    finish(Command::new("cp").arg("-a").arg(kore.nodes.data_dir(2)).arg(&old)).text();
+    kore.nodes.restart(2).unwrap();
+    kore.settle().await;
+    purge_a_tombstone(&kore).await;
+    kore.nodes.wipe(2).unwrap();
+    fs::rename(old, kore.nodes.data_dir(2)).unwrap();
+    expect_no_deleted_key_after_a_start(&mut kore, true).await;
+}
+
 async fn replace_a_replica_after_a_purge(stays_compacted: bool) {
     let mut kore = Kore::start(3).await;
+    kore.client.create_stream("latest", Some(1), Retention::FOR_EVER).await.unwrap();
+    purge_a_tombstone(&kore).await;
+    if !stays_compacted {
+        kore.run("stream alter latest --compact=false --retention forever").text();
+        // The map remembers it even if Kafka's settings are replaced.
+        let change = StreamChange { configs: Some(Default::default()), ..StreamChange::default() };
+        kore.client.alter_stream("latest", change).await.unwrap();
+        let catalog = &kore.client.latest_map().await.unwrap().catalog;
+        assert!(catalog.was_ever_compacted(&catalog.streams["latest"]));
+    }
+    kore.nodes.wipe(2).unwrap();
+    // Without compaction it never becomes clean, and must ask a peer for those events.
+    expect_no_deleted_key_after_a_start(&mut kore, stays_compacted).await;
+}
+
+async fn offsets_of_latest(kore: &Kore, node: usize, direct: bool) -> Option<Vec<u64>> {
+    let fetch = Fetch { direct, ..Fetch::new("latest", FIRST, Start::Offset(Offset(0))) };
+    let page = ask(kore, node, fetch).await.ok()?;
+    Some(page.records().map(|it| it.unwrap().offset.0).collect())
+}
+
+async fn purge_a_tombstone(kore: &Kore) {
     let compacted = |max_lag| {
         let (tombstone_age, min_lag) = (Duration::from_millis(1), Duration::ZERO);
         let compaction = Some(Compaction { tombstone_age, min_lag, max_lag });
         let retention = Some(Retention { compaction, ..Retention::FOR_EVER });
         StreamChange { retention, ..StreamChange::default() }
     };
-    kore.client.create_stream("latest", Some(1), Retention::FOR_EVER).await.unwrap();
     let put = |key: &'static str| Event::new(key, "value");
     for event in [put("a"), put("b"), Event { value: None, ..put("a") }, put("c")] {
         committed(kore.client.commit_outcome(Batch::new().append("latest", event)).await);
     }
     kore.client.alter_stream("latest", compacted(Duration::from_millis(1))).await.unwrap();
-    let offsets = async |kore: &Kore, node, direct| {
-        let fetch = Fetch { direct, ..Fetch::new("latest", FIRST, Start::Offset(Offset(0))) };
-        let page = ask(kore, node, fetch).await.ok()?;
-        Some(Vec::from_iter(page.records().map(|it| it.unwrap().offset.0)))
-    };
     for node in 0..3 {
-        until("it has purged", async || offsets(&kore, node, true).await == Some(vec![1, 3])).await;
+        let has_purged = async || offsets_of_latest(kore, node, true).await == Some(vec![1, 3]);
+        until("it has purged", has_purged).await;
     }
-
-    // The new replica gets every event from the Raft log, and has no pass due by itself.
+    // A new replica gets every event from the Raft log, and has no pass due by itself.
     kore.client.alter_stream("latest", compacted(Duration::from_secs(86_400))).await.unwrap();
-    if !stays_compacted {
-        kore.run("stream alter latest --compact=false --retention forever").text();
-        // The map remembers it even if Kafka's settings are replaced.
-        let change = StreamChange { configs: Some(Default::default()), ..StreamChange::default() };
-        kore.client.alter_stream("latest", change).await.unwrap();
-    }
-    kore.nodes.wipe(2).unwrap();
+}
+
+async fn expect_no_deleted_key_after_a_start(kore: &mut Kore, direct: bool) {
     kore.nodes.restart(2).unwrap();
-    kore.settle().await;
+    if direct {
+        let address = kore.nodes.address(2);
+        until("it answers", async || kore.client.node_status(address).await.is_ok()).await;
+    } else {
+        // Until then it would only forward the fetch.
+        kore.settle().await;
+    }
     let mut served = None;
     until("it serves", async || {
-        // Without compaction it never becomes clean, and must ask a peer for those events.
-        served = offsets(&kore, 2, stays_compacted).await;
+        served = offsets_of_latest(kore, 2, direct).await;
         served.is_some()
     })
     .await;
