@@ -147,13 +147,13 @@ impl<S: Source> Session<'_, S> {
             }
         };
         let paused = self.source.now() - began;
-        let (map, starts) = (self.latest_map().await?, BTreeMap::new());
+        let (map, starts) = (Arc::clone(&before), BTreeMap::new());
         let mut cut = Cut { id, taken, ends, map, state_bytes: 0, starts, time: None };
-        let checked = if has_dropped_any(&before, &cut.map) {
-            Err("a table or stream was dropped at the same time".into())
-        } else {
-            self.await_commit(&mut cut).await?
-        };
+        let mut checked = self.await_commit(&mut cut).await?;
+        cut.map = self.latest_map().await?;
+        if has_changed_any(&before, &cut.map) {
+            checked = Err("a table or stream was dropped or altered at the same time".into());
+        }
         match checked {
             Ok(state_bytes) => cut.state_bytes = state_bytes,
             Err(why) => return self.release(id, self.partitions()).await.and(Ok(Err(why))),
@@ -245,9 +245,10 @@ impl<S: Source> Session<'_, S> {
 }
 
 /// The map is not part of the cut. But if nothing was dropped between a map from before the cut and
-/// one from after, the later map has every table and stream that the cut has.
-fn has_dropped_any(before: &ClusterMap, after: &ClusterMap) -> bool {
+/// one from after, the later map has every table and stream that the cut has. And if nothing was altered
+/// until the replicas had said where their streams start, none had deleted by a retention from after the cut.
+fn has_changed_any(before: &ClusterMap, after: &ClusterMap) -> bool {
     let (before, after) = (&before.catalog, &after.catalog);
     before.tables.iter().any(|(name, id)| after.tables.get(name) != Some(id))
-        || before.streams.iter().any(|(name, it)| after.stream(name).map(|it| it.id) != Ok(it.id))
+        || before.streams.iter().any(|(name, it)| after.streams.get(name) != Some(it))
 }

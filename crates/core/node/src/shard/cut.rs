@@ -4,8 +4,8 @@
 //! - A leader appends a Cut only directly after the entry that it reported in the first round. That
 //!   alone makes the cut consistent. The pause only makes it likely that the log has not grown.
 //! - Every replica that applies the Cut keeps the state, so a backup outlives the loss of a node.
-//! - One that replays the Cut after a restart keeps nothing. Its log start offsets may be from after the
-//!   cut, and the backup would take them for those at the cut.
+//! - One that replays the Cut after a restart, or gets it on probation, keeps nothing. Its log start
+//!   offsets may be from after the cut, and the backup would take them for those at the cut.
 //! - The state is the checkpoint file as it then was, and the changes that the file lacked. So no
 //!   table is copied in memory, and the shard does nothing while the file is read.
 

@@ -37,7 +37,8 @@ pub(super) struct PartitionReplica {
     /// An entry at which the leader's state was smaller than one that we have no room to save.
     pub smaller_state: Option<LogId>,
     pub rebuild: RebuildRecord,
-    /// The end of the log that an earlier process left. Nothing is kept for a Cut up to there.
+    /// The end of the log when probation ended. An earlier process may have applied any entry up to
+    /// there, so nothing is kept for a Cut among them.
     recovered_to: LogIndex,
     /// The first step of [`Self::start_over`] has begun.
     pub is_writing_empty_checkpoint: bool,
@@ -292,6 +293,9 @@ impl PartitionReplica {
             self.applier.name_epoch(|| self.raft.first_term_of_epoch(state), cx.effects);
             if cx.state.map.cluster_version >= ClusterVersion::SAVED_TERMS {
                 self.applier.record_history(&mut self.raft);
+            }
+            if !self.raft.is_proven() {
+                self.recovered_to = self.raft.log_end().index;
             }
             let Some(ready) = self.raft.advance(cx) else { return };
             let now = cx.now.instant;

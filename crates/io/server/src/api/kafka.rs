@@ -243,7 +243,7 @@ impl BrokerBackend for KafkaBackend {
         if let Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. })) = page
             && let Some(mut hole) = events.leading_hole(partition.stream, partition.raft_partition)
         {
-            events.skip_dropped(&mut hole, first);
+            self.0.fanout.skip_dropped(&cursor, &mut hole, first).await?;
         }
         page
     }

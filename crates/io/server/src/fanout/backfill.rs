@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kore_model::{Invalid, NotAttempted};
+use kore_model::{Invalid, NotAttempted, Offset};
 use kore_storage::Hole;
 use kore_wire::{Page, Start};
 use tokio::task::spawn_blocking;
@@ -62,13 +62,32 @@ impl Fanout {
                     sleep_until(began + pause).await;
                 }
                 Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. })) => {
-                    self.node.events.skip_dropped(&mut hole, first);
+                    self.skip_dropped(&cursor, &mut hole, first).await.ok()?;
                 }
                 Err(_) => {}
             }
             (hole.offsets.start > start).then_some(())?;
         }
         Some(())
+    }
+
+    /// Gives up the part of `hole` before `first`, which the peers have deleted. The replica catches up
+    /// first. If they deleted it after a Cut that we had yet to apply, we would otherwise tell the
+    /// backup that it was gone at the cut.
+    pub async fn skip_dropped(
+        &self,
+        cursor: &ReadCursor,
+        hole: &mut Hole,
+        first: Offset,
+    ) -> Result<(), NotAttempted> {
+        let events = &self.node.events;
+        let history = events.first_term(hole.partition);
+        self.catch_up(cursor).await?;
+        if events.first_term(hole.partition) != history {
+            return Err(NotAttempted::Unavailable { partition: Some(hole.partition) });
+        }
+        events.skip_dropped(hole, first);
+        Ok(())
     }
 
     /// Runs `work`, which may block on the disk, outside the async threads.

@@ -1,13 +1,16 @@
 //! Backups that meet a fault at one exact step. They run in the test, which sees each request.
 
 use std::cell::Cell;
+use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use kore_backup::protocol::{NodeRequest, NodeResponse, decode, encode};
 use kore_backup::{Error, Options, Progress, Repository, Source, SourceError};
 use kore_client::Client;
-use kore_control::ClusterMap;
-use kore_model::{Batch, CutRequest, Instant, NodeId, Offset, Timestamp, start_offsets};
+use kore_control::{ClusterMap, StreamChange};
+use kore_local::Options as Nodes;
+use kore_model::{Batch, CutRequest, Instant, NodeId, Offset, Retention, Timestamp, start_offsets};
 use kore_objects::IfMissing;
 use tokio::sync::Mutex;
 
@@ -23,7 +26,7 @@ struct FaultySource<F> {
     skipped: Cell<Duration>,
 }
 
-impl<F: AsyncFn(&NodeRequest) -> bool> Source for FaultySource<F> {
+impl<F: AsyncFn(NodeId, &NodeRequest) -> bool> Source for FaultySource<F> {
     async fn ask(
         &self,
         map: &ClusterMap,
@@ -31,7 +34,7 @@ impl<F: AsyncFn(&NodeRequest) -> bool> Source for FaultySource<F> {
         request: NodeRequest,
         timeout: Duration,
     ) -> Result<NodeResponse, SourceError> {
-        if !(self.admit)(&request).await {
+        if !(self.admit)(node, &request).await {
             self.skipped.set(self.skipped.get() + timeout);
             return Err(SourceError::Unreachable);
         }
@@ -60,7 +63,10 @@ impl<F: AsyncFn(&NodeRequest) -> bool> Source for FaultySource<F> {
 }
 
 /// Takes a backup, and returns the number of its events.
-async fn back_up(client: Client, admit: impl AsyncFn(&NodeRequest) -> bool) -> Result<u64, Error> {
+async fn back_up(
+    client: Client,
+    admit: impl AsyncFn(NodeId, &NodeRequest) -> bool,
+) -> Result<u64, Error> {
     let (map, began, skipped) = (client.map(), std::time::Instant::now(), Cell::default());
     let source = FaultySource { client, admit, began, skipped };
     let directory = tempfile::tempdir().unwrap();
@@ -69,7 +75,7 @@ async fn back_up(client: Client, admit: impl AsyncFn(&NodeRequest) -> bool) -> R
     let options = Options { concurrency: 1, ..Options::new("backup") };
     let manifest = kore_backup::create(&source, map, &repository, &options).await?;
     let mut events = 0;
-    for partition in (0..Kore::PARTITIONS).map(kore_model::PartitionId) {
+    for partition in (0..manifest.settings.partitions).map(kore_model::PartitionId) {
         events += kore_backup::verify(&repository, &manifest, partition).await?.events;
     }
     Ok(events)
@@ -91,7 +97,7 @@ async fn a_lost_read_does_not_cost_a_backup_its_cut() {
     let kore = Kore::start(1).await;
     append(&kore, 10).await;
     let is_lost = Cell::new(false);
-    let lose_every_other_read = async |request: &NodeRequest| {
+    let lose_every_other_read = async |_, request: &NodeRequest| {
         let is_read = matches!(request, NodeRequest::ReadFile(_))
             || has_step(request, |it| matches!(it, CutRequest::ReadDelta { .. }));
         !is_read || is_lost.replace(!is_lost.get())
@@ -107,7 +113,7 @@ async fn a_replica_that_replays_a_cut_does_not_pass_a_later_deletion_for_an_earl
     let (stream, key) = (client.map().catalog.streams[STREAM].id, kore.key_on(0, "").bytes);
     let delete = start_offsets::delete_before(stream, key, Offset(10));
     let (kore, last_cut) = (Mutex::new(kore), Cell::new(None));
-    let delete_and_restart_after_the_cut = async |request: &NodeRequest| {
+    let delete_and_restart_after_the_cut = async |_, request: &NodeRequest| {
         let NodeRequest::Steps(steps) = request else { return true };
         let CutRequest::Describe { id, .. } = steps[0].1 else { return true };
         let kore = &mut *kore.lock().await;
@@ -124,4 +130,121 @@ async fn a_replica_that_replays_a_cut_does_not_pass_a_later_deletion_for_an_earl
     };
     let events = back_up(client, delete_and_restart_after_the_cut).await.unwrap();
     assert!(events == 10 || last_cut != first_cut, "the cut had 10 events, and {events} are left");
+}
+
+/// Takes a backup that hears only the last of three nodes about its first cut. `before_cut` and
+/// `after_cut` run around that cut. The backup must have `events`, take another cut or fail.
+async fn back_up_from_the_last_node(
+    kore: Kore,
+    events: u64,
+    before_cut: impl Fn(&mut Kore),
+    after_cut: impl AsyncFn(&mut Kore),
+) {
+    let (client, kore) = (kore.client.clone(), Mutex::new(kore));
+    let (has_cut, has_given_up) = (Cell::new(false), Cell::new(false));
+    let admit = async |node, request: &NodeRequest| {
+        let kore = &mut *kore.lock().await;
+        let step = if let NodeRequest::Steps(steps) = request { Some(steps[0].1) } else { None };
+        match step {
+            Some(CutRequest::Cut { .. }) if !has_cut.get() => before_cut(kore),
+            Some(CutRequest::Describe { .. }) if !has_cut.replace(true) => after_cut(kore).await,
+            Some(CutRequest::Resume | CutRequest::Checkpoint(_) | CutRequest::Pause(_)) => {
+                has_given_up.set(has_cut.get());
+            }
+            _ => {}
+        }
+        !has_cut.get() || has_given_up.get() || node > NodeId(2)
+    };
+    match back_up(client, admit).await {
+        Ok(left) => assert!(
+            left == events || has_given_up.get(),
+            "the cut had {events} events, and {left} are left"
+        ),
+        Err(error) => assert!(matches!(error, Error::Stalled(_)), "{error}"),
+    }
+}
+
+async fn delete_before(kore: &Kore, offset: u64) {
+    let (stream, key) = (kore.client.map().catalog.streams[STREAM].id, kore.key_on(0, "").bytes);
+    let delete = start_offsets::delete_before(stream, key, Offset(offset));
+    committed(kore.client.commit_outcome(delete).await);
+}
+
+async fn keep_bytes(kore: &Kore, bytes: u64) {
+    let retention = Some(Retention { bytes: Some(bytes), ..Retention::default() });
+    let change = StreamChange { retention, ..StreamChange::default() };
+    kore.client.alter_stream(STREAM, change).await.unwrap();
+}
+
+/// Waits until the last node has applied all that has been committed on partition 0.
+async fn until_caught_up(kore: &Kore) {
+    let end = kore.replica(0, 0).await.applied_index.max(kore.replica(1, 0).await.applied_index);
+    until("it has caught up", async || kore.replica(2, 0).await.applied_index >= end).await;
+}
+
+/// Starts three nodes with 400 large events. The last one's syncs are as slow as `delay` says.
+async fn start_with_a_slow_disk(delay: &Path) -> Kore {
+    let flags = vec!["--log-size=1MiB".into(), "--catch-up-rate=4MiB".into()];
+    let own_flags = vec![vec![], vec![], vec![format!("--fsync-delay-file={}", delay.display())]];
+    let kore =
+        Kore::start_with(Nodes { flags, own_flags, partitions: 1, ..Kore::options(3) }).await;
+    // A limit in bytes makes the segments small. This one deletes nothing.
+    keep_bytes(&kore, 24 << 20).await;
+    for _ in 0..400 {
+        let event = kore.event_on(0, "x".repeat(50_000));
+        committed(kore.client.commit_outcome(Batch::new().append(STREAM, event)).await);
+    }
+    kore
+}
+
+#[tokio::test]
+async fn a_replica_that_is_slow_to_apply_a_cut_does_not_learn_of_a_later_deletion_first() {
+    let delay = tempfile::NamedTempFile::new().unwrap();
+    let mut kore = start_with_a_slow_disk(delay.path()).await;
+    // The new replica fills its hole with a page every two seconds, even while its log is stalled.
+    kore.nodes.wipe(2).unwrap();
+    kore.nodes.restart(2).unwrap();
+    kore.settle_leaders().await;
+    until("it has a hole", async || kore.replica(2, 0).await.missing_events > 0).await;
+    let stall = |_: &mut Kore| fs::write(&delay, "6s").unwrap();
+    back_up_from_the_last_node(kore, 400, stall, async |kore| {
+        delete_before(kore, 400).await;
+        fs::write(&delay, "").unwrap();
+        until_caught_up(kore).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_replica_that_is_slow_to_apply_a_cut_does_not_pass_a_later_retention_for_an_earlier() {
+    let delay = tempfile::NamedTempFile::new().unwrap();
+    let kore = start_with_a_slow_disk(delay.path()).await;
+    until_caught_up(&kore).await;
+    let stall = |_: &mut Kore| fs::write(&delay, "6s").unwrap();
+    back_up_from_the_last_node(kore, 400, stall, async |kore| {
+        keep_bytes(kore, 1).await;
+        fs::write(&delay, "").unwrap();
+        until_caught_up(kore).await;
+    })
+    .await;
+}
+
+/// A leader applies entries before its own sync. So a power cut may leave it a log that ends before the
+/// Cut, and a start offset from after it.
+#[tokio::test]
+async fn a_replica_that_has_lost_a_cut_does_not_pass_a_later_deletion_for_an_earlier_one() {
+    let mut kore = Kore::start_with(Nodes { partitions: 1, ..Kore::options(3) }).await;
+    kore.settle().await;
+    append(&kore, 10).await;
+    let kill = |kore: &mut Kore| kore.nodes.kill(2);
+    back_up_from_the_last_node(kore, 10, kill, async |kore| {
+        delete_before(kore, 10).await;
+        let stream = kore.client.map().catalog.streams[STREAM].id.0;
+        let floor = format!("events/{stream}-0.999999.10.floor");
+        fs::write(kore.nodes.data_dir(2).join(floor), "").unwrap();
+        kore.nodes.restart(2).unwrap();
+        kore.settle().await;
+        until_caught_up(kore).await;
+    })
+    .await;
 }
