@@ -23,4 +23,7 @@ stream purges nothing more, but keeps the exchange and the check. Checking every
 ## The cost
 
 Such a stream keeps the costs of bugs 260 and 264. A replica that is not clean cannot compact, so it asks a peer for those events until they expire.
-A stream whose compaction was turned off before cluster version 3 has no mark, and gets one if it is turned on and off again.
+
+**Review.** A stream whose compaction was turned off before cluster version 3 had no mark: that is [bug 268](bug-268-compaction-off-before-the-upgrade.md). An old disk whose
+map predates the compaction serves no reader by that map, because probation counts no response from a newer one. The test is
+`history::an_old_disk_whose_map_predates_compaction_serves_no_purged_key`.
