@@ -51,6 +51,8 @@ pub(crate) enum Item<'a> {
     EpochStarts(Vec<EpochStart>),
     FormerHistory(#[serde(with = "serde_bytes")] &'a [u8]),
     Reservations(Reservations),
+    /// An operator has given up the chosen IDs that had more than this left.
+    IdsGivenUp(Duration),
 }
 
 /// The last item of a checkpoint: its log position, and the state that is too small to track as
@@ -193,6 +195,9 @@ impl Partition {
         if !self.reservations.0.is_empty() {
             slice.push(&Item::Reservations(self.reservations.clone()));
         }
+        if let Some(over) = self.request_ids.given_up_over {
+            slice.push(&Item::IdsGivenUp(over));
+        }
         let timeline = self.timeline.map(Item::Timeline);
         for item in intents.chain(locks).chain(records).chain(timeline).chain([end]) {
             slice.push(&item);
@@ -239,6 +244,7 @@ impl CheckpointLoader {
                 Item::FormerHistory(history) => self.partition.set_former_history(history.into()),
                 Item::Reservations(all) => self.reservations = all,
                 Item::Timeline(timeline) => self.partition.timeline = Some(timeline),
+                Item::IdsGivenUp(over) => self.partition.request_ids.given_up_over = Some(over),
                 Item::End(end) => self.load_end(end),
             }
         }

@@ -54,6 +54,8 @@ pub(crate) struct RequestIds {
     dirty: BTreeSet<BucketKey>,
     /// The buckets that a checkpoint has, and that have since expired.
     tombstones: Vec<BucketKey>,
+    /// The least `kept_longer_than` of the orders to give up IDs.
+    pub given_up_over: Option<Duration>,
 }
 
 type Digest = [u8; 16];
@@ -131,6 +133,7 @@ impl Hash for RequestIds {
     /// Hashes only the logical state, and not the indexes or what is dirty.
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.buckets.sorted().for_each(|(key, it)| (key, it.until, &it.outcomes).hash(state));
+        self.given_up_over.hash(state);
     }
 }
 
@@ -146,6 +149,7 @@ impl RequestIds {
             bytes: 0,
             dirty: BTreeSet::new(),
             tombstones: Vec::new(),
+            given_up_over: None,
         }
     }
 
@@ -231,9 +235,24 @@ impl RequestIds {
         self.rewrite_chosen(Timestamp(0), |key, until, _| (moved(key), until.moved(millis)));
     }
 
-    /// Carries out an operator's order. An ID is still kept for as long as the call that stored it
-    /// may be resending its batch, since that caller could do nothing about it.
+    /// How old a dated copy may be. An earlier call may have stored its ID, long before its date.
+    ///
+    /// If an operator may have given the ID up, the copy must be from its call's first minute. Later
+    /// ones have a date that trails the present by a minute. See `journal/bug-257-long-call-after-forgetting.md`.
+    pub fn copy_age_max(&self, keep: Duration) -> Duration {
+        let may_be_given_up =
+            self.given_up_over.is_some_and(|over| keep + limits::DATE_TOLERANCE > over);
+        let most = if may_be_given_up { limits::COPY_DELAY / 4 } else { limits::COPY_DELAY };
+        keep.clamp(limits::DATE_TOLERANCE, most)
+    }
+
+    /// Carries out an operator's order. An ID is still kept for as long as a copy from the call that
+    /// stored it may run, since that caller could do nothing about it.
     pub fn forget(&mut self, order: ForgetOrder, now: Timestamp) {
+        if order.what == Forget::Ids {
+            let over = order.kept_longer_than;
+            self.given_up_over = Some(self.given_up_over.unwrap_or(over).min(over));
+        }
         let after = BucketKey::after(now + order.kept_longer_than).0;
         self.rewrite_chosen(after, |key, until, stored| match order.what {
             Forget::Values => {

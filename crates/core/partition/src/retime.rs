@@ -210,9 +210,7 @@ impl Partition {
         let IdLifetime::Dated { keep, date } = id.lifetime else { return false };
         let epoch = self.time_basis().unwrap_or_default().epoch;
         let TimeBounds { earliest, latest } = self.time_bounds;
-        // An earlier call may have stored the ID, long before this date.
-        let age_max = keep.clamp(limits::DATE_TOLERANCE, limits::COPY_DELAY);
-        date + age_max < CopyDate::new(epoch, earliest)
+        date + self.request_ids.copy_age_max(keep) < CopyDate::new(epoch, earliest)
             || date > CopyDate::new(epoch, latest) + limits::DATE_TOLERANCE
     }
 

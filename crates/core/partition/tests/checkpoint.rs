@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::forgetting::{FORGETTING_ID, Forget, ForgetOrder};
-use kore_model::{Catalog, Mutation, PartitionId, TableId, Term, Timestamp};
+use kore_model::{Catalog, CopyDate, Mutation, PartitionId, TableId, Term, Timestamp};
 use kore_partition::{
     ApplyPosition, Attempt, BatchPart, CheckpointLoader, Decide, EntryBuilder, IdLifetime,
     LocalRead, PartResults, Participants, Partition, PartitionCommand, Priority, RequestIdPart,
@@ -160,6 +160,10 @@ proptest! {
         let (mut blocks, mut ids, mut now) = (Vec::new(), Vec::new(), Timestamp(1 << 40));
         for (sequence, (kind, number)) in (0u64..).zip(steps) {
             let (digest, lifetime) = match kind {
+                2 if sequence % 2 == 0 => {
+                    let date = CopyDate::new(0, now.moved(-60_000));
+                    (u128::MAX / 2 + u128::from(sequence), IdLifetime::Dated { keep: minutes(1 + number), date })
+                }
                 0..3 => (u128::MAX - u128::from(sequence % 20), IdLifetime::Chosen { keep: minutes(1 + number) }),
                 _ => (sequence.into(), IdLifetime::Generated { created: now }),
             };

@@ -217,6 +217,28 @@ fn an_id_whose_call_may_go_on_is_not_given_up_after_a_leap_of_time() -> Judgemen
     Ok(())
 }
 
+/// The call never heard of its commit. Its later copies trail the present, so they are never 2 minutes old.
+#[test]
+fn a_long_calls_copy_is_not_applied_after_its_id_was_given_up() -> Judgement {
+    let mut world = cluster()?;
+    let payment = payment().with_id(RequestId::chosen("pay/7".into(), 3600 * SECOND));
+    let (first, operation) = (date_of(&world), commit(&mut world, payment)?);
+    forget(&mut world, Forget::Ids, 1800 * SECOND)?;
+    world.run_for(limits::COPY_DELAY + limits::TIMEOUT + 10 * SECOND)?;
+    let date = first.for_later_copy(date_of(&world), 3600 * SECOND);
+    is_refused(&mut world, operation, 0, date)?;
+    assert_eq!(balance(&mut world)?, "1");
+
+    // The order has not concerned IDs that are kept for less.
+    let other = Batch::new().add(key(), Add::unbounded(10));
+    let other = other.with_id(RequestId::chosen("pay/8".into(), 600 * SECOND));
+    let operation = world.history.begin(Request::Batch(other));
+    world.send_dated_copy(world.cluster.leaders(PartitionId(0).into())[0], operation, date);
+    world.run_for(SECOND)?;
+    assert_eq!(balance(&mut world)?, "11");
+    Ok(())
+}
+
 fn run(world: &mut World, name: &'static str, keep: Duration, batch: Batch) -> Judgement<Response> {
     world.call(Request::Batch(batch.with_id(RequestId::chosen(name.into(), keep))), CALL_TIMEOUT)
 }
