@@ -318,6 +318,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-274-blamed-for-another-processor](bug-274-blamed-for-another-processor.md) | A healthy event became a dead letter when another processor crashed its process. | An event that has crashed has the process to itself. | Fixed. |
 | [bug-275-outage-counted-as-a-crash](bug-275-outage-counted-as-a-crash.md) | Outages, rebalances and orderly stops were counted as crashes. | Say that a call has returned until the coordinator hears it. | Fixed. |
 | [bug-276-resumed-http-tail](bug-276-resumed-http-tail.md) | An HTTP tail that was resumed missed the events of added partitions. | `*` in its list adds all other partitions. | Fixed. |
+| [bug-277-handlers-wait-for-each-other](bug-277-handlers-wait-for-each-other.md) | After a kill, a handler that hung or waited for another stopped all the processors of its process. | No wait for a turn takes over a minute. | Fixed. |
+| [bug-278-frequent-kills](bug-278-frequent-kills.md) | Frequent kills made dead letters of healthy events. | A process must live for 10 seconds before an event's last attempt. | Fixed. |
 | [bug-250-freed-memory-kept](bug-250-freed-memory-kept.md) | An idle node stayed near its memory limit after the memory had been freed. | Near the limit, the gauge has the allocator return free memory. | Fixed. |
 | [bug-251-empty-protocols](bug-251-empty-protocols.md) | A Kafka member with many empty protocols took eight times what it counted for. | Each protocol counts for its own size. | Fixed. |
 | [bug-252-abort-without-room](bug-252-abort-without-room.md) | A batch that had to abort was refused as contended, if some participants had no room for its reads. | Any vote against ends it, and the ID is prepared alone. | Fixed. |
@@ -325,6 +327,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-254-forgetting-after-a-leap](bug-254-forgetting-after-a-leap.md) | After a leap of time, `forget ids` gave up IDs whose calls could still be resending. | The leap moves the time at which they were stored. | Fixed. |
 | [bug-255-freed-reads-in-libraries](bug-255-freed-reads-in-libraries.md) | After `forget values`, Go and Java reported a committed batch's outcome as unknown. | They accept a replay with no reads. | Fixed. |
 | [bug-256-crashed-calls-undercounted](bug-256-crashed-calls-undercounted.md) | The calls that a group remembers as crashed took six times what they counted for. | Each counts for its own size. | Fixed. |
+| [bug-257-long-call-after-forgetting](bug-257-long-call-after-forgetting.md) | After `forget ids`, a long call's own resend could be applied twice. | Such a partition runs no copy that is over 30 seconds old. | Fixed. |
 | [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gave out table numbers again. | A control group of old copies skips numbers. | Fixed. |
 | [bug-210-diverged-replica-drops-shared-events](bug-210-diverged-replica-drops-shared-events.md) | A replica that had diverged destroyed the last copy of old events. | It keeps the events from before the gap. | Fixed. |
 | [bug-211-lost-history-recovered-later](bug-211-lost-history-recovered-later.md) | A lost history that is recovered later had rows under a new table's number. | A partition records its history's reservations, and drops what a lost one made. | Fixed. |

@@ -13,5 +13,5 @@ handler is counted against an event at most once, and the limit is at least 3. A
 
 **Test.** The conformance cases `neighbours` and `dying_process`, in `bystanders.rs`.
 
-**Cost.** After a crash, the other processors of a process wait for one call, and that call waits for theirs. So a handler must not wait without a limit for another
-processor of its process. An application that survives a panic waits 10 seconds before each further attempt at that event.
+**Cost.** After a crash, the other processors of a process wait for one call, and that call waits for theirs. Since [bug 277](bug-277-handlers-wait-for-each-other.md), neither
+waits for over a minute. An application that survives a panic waits 10 seconds before each further attempt at that event.

@@ -5,9 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/kore/sdk/go/korepb"
 )
+
+// lastAttemptDelay is how long a process must stay alive before an event's last attempt. One that is being
+// killed again and again then dies in this wait, and not in the handler.
+const lastAttemptDelay = 10 * time.Second
 
 // crashError is the failure of events that the handler was not given, because of earlier crashes.
 type crashError struct{ count int }
@@ -30,12 +35,17 @@ func (p *processor) handle(ctx context.Context, records []Record) (batch *Batch,
 	}
 	count := int(crashes.GetCount())
 	// One unrelated kill must not make a dead letter, and a coordinator keeps only so many.
-	if count >= min(max(p.policy.Attempts, 3), 100) || crashes.GetIsSuspect() && len(records) > 1 {
+	limit := min(max(p.policy.Attempts, 3), 100)
+	if count >= limit || crashes.GetIsSuspect() && len(records) > 1 {
 		p.caller = ""
 		return nil, true, crashError{count}
 	}
-	cancelled := turns.run(ctx, count > 0, func() {
-		if count > 0 {
+	if count+1 == limit {
+		sleep(ctx, lastAttemptDelay)
+	}
+	cancelled := turns.run(ctx, count > 0, func(hasTurn bool) {
+		// Without this, a further crash does not count.
+		if count > 0 && hasTurn {
 			_, err = p.announce(ctx, records, true)
 		}
 		if err == nil {

@@ -10,6 +10,8 @@ const (
 	// dyingTime is how long a process may take to end after a handler's panic.
 	dyingTime       = 10 * time.Second
 	turnCheckPeriod = 10 * time.Millisecond
+	// turnWaitMax ends the wait for a handler that hangs, or that is waiting for this one.
+	turnWaitMax = time.Minute
 )
 
 // turns gives an event that has crashed a handler the process to itself, so that the crash of another
@@ -51,23 +53,26 @@ func (t *handlerTurns) take(ctx context.Context, isExclusive bool) error {
 	return ctx.Err()
 }
 
-// run calls the function in a turn.
-func (t *handlerTurns) run(ctx context.Context, isExclusive bool, call func()) error {
-	if err := t.take(ctx, isExclusive); err != nil {
-		return err
+// run calls the function in a turn, or without one if none comes in time.
+func (t *handlerTurns) run(ctx context.Context, isExclusive bool, call func(hasTurn bool)) error {
+	limited, cancel := context.WithTimeout(ctx, turnWaitMax)
+	hasTurn := t.take(limited, isExclusive) == nil
+	cancel()
+	if !hasTurn && ctx.Err() != nil {
+		return ctx.Err()
 	}
 	hasReturned := false
 	defer func() {
 		if !hasReturned {
 			t.dyingUntil.Store(int64(monotonic() + dyingTime))
 		}
-		if isExclusive {
+		if hasTurn && isExclusive {
 			<-t.gate
-		} else {
+		} else if hasTurn {
 			t.shared.Add(-1)
 		}
 	}()
-	call()
+	call(hasTurn)
 	hasReturned = true
 	return nil
 }

@@ -96,10 +96,10 @@ class Driver:
             for record in records:
                 if record.value == b"crash":
                     sys.exit(1)
-                if record.value == b"slow":
+                if record.value in (b"slow", b"hang"):
                     with suppress(kore.KoreError):
                         await result(self.client.commit(kore.Batch().add(kore.Key(it["table"], "calls"), 1)))
-                    await self.mode.sleep(2)
+                    await self.mode.sleep(3600 if record.value == b"hang" else 2)
                 batch.add(kore.Key(it["table"], record.value or b""), 1)
             return batch
 

@@ -159,6 +159,9 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 	return nil, errors.ErrUnsupported
 }
 
+// pauses has the values of events at which the handler waits.
+var pauses = map[string]time.Duration{"slow": 2 * time.Second, "hang": time.Hour}
+
 func (d *driver) process(ctx context.Context, r request) error {
 	defer func() {
 		if recover() != nil && !r.Survives {
@@ -183,9 +186,9 @@ func (d *driver) process(ctx context.Context, r request) error {
 			if string(record.Value) == "crash" {
 				panic("a crash")
 			}
-			if string(record.Value) == "slow" {
+			if pause, ok := pauses[string(record.Value)]; ok {
 				d.client.Commit(ctx, kore.NewBatch().Add(kore.Key{Table: r.Table, Name: "calls"}, 1))
-				time.Sleep(2 * time.Second)
+				time.Sleep(pause)
 			}
 			batch.Add(kore.Key{Table: r.Table, Name: string(record.Value)}, 1)
 		}

@@ -17,6 +17,10 @@ from ._turns import TURNS
 from ._values import Record
 from .v1.group_pb2 import Crashes, GroupRequest, HandlerCall
 
+# How long a process must stay alive before an event's last attempt. One that is being killed again and
+# again then dies in this wait, and not in the handler.
+_LAST_ATTEMPT_DELAY_SECONDS = 10
+
 
 class Crashed(Exception):
     """The failure of events that the handler was not given, because of earlier crashes."""
@@ -51,8 +55,11 @@ class Announcer:
             if crashes.count >= self._crashes_max or crashes.is_suspect and len(records) > 1:
                 self._caller = None
                 raise Crashed(crashes.count)
-            await TURNS.take(self, is_exclusive=crashes.count > 0)
-            if crashes.count:
+            if crashes.count + 1 == self._crashes_max:
+                await asyncio.sleep(_LAST_ATTEMPT_DELAY_SECONDS)
+            has_turn = await TURNS.take(self, is_exclusive=crashes.count > 0)
+            # Without this, a further crash does not count.
+            if crashes.count and has_turn:
                 await self._announce(records, is_exclusive=True)
             yield crashes.is_suspect
         except BaseException as error:

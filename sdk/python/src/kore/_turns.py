@@ -12,6 +12,8 @@ from time import monotonic
 # How long a process may take to end after a handler's `SystemExit`.
 _DYING_SECONDS = 10
 _CHECK_PERIOD = 0.01
+# Ends the wait for a handler that hangs, or that is waiting for this one.
+_WAIT_MAX_SECONDS = 60
 
 
 class _Turns:
@@ -22,10 +24,18 @@ class _Turns:
         self._exclusive: object | None = None
         self._dying_until = monotonic()
 
-    async def take(self, who: object, is_exclusive: bool) -> None:
-        """An exclusive turn waits until no other handler is running, and none has just crashed."""
-        while not self._try_take(who, is_exclusive):  # noqa: ASYNC110
+    async def take(self, who: object, is_exclusive: bool) -> bool:
+        """Returns whether the turn came in time.
+
+        An exclusive one waits until no other handler is running, and none has just crashed.
+        """
+        deadline = monotonic() + _WAIT_MAX_SECONDS
+        while not self._try_take(who, is_exclusive):
+            if monotonic() > deadline:
+                self.release(who)
+                return False
             await asyncio.sleep(_CHECK_PERIOD)
+        return True
 
     def release(self, who: object) -> None:
         """Ends a turn, or the wait for one."""

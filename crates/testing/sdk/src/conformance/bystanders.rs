@@ -1,5 +1,6 @@
 //! A healthy event whose handler is slow must not be blamed for what happens meanwhile. Each case
-//! strikes three times, which would make it a dead letter.
+//! strikes three times, which would make it a dead letter. Nor may the rules that protect it let one
+//! handler stop another for ever.
 
 use std::path::Path;
 use std::time::Duration;
@@ -25,6 +26,10 @@ const DYING: Duration = Duration::from_secs(2);
 const SHORT_SESSION_MS: u64 = 4000;
 /// It outlasts that session, and the slow handler together with a call's timeout.
 const CUT: Duration = Duration::from_secs(8);
+/// How long a process lives when kills come often.
+const SHORT_LIFE: Duration = Duration::from_secs(3);
+/// How long a handler may have to wait for the others of its process.
+const TURN_WAIT: Duration = Duration::from_secs(60);
 
 /// Each library has a node of its own, behind a relay that can be cut.
 pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
@@ -47,16 +52,25 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
                 .connect(&access.servers)
                 .await?;
             let it = Processors { library, access, admin };
-            let results = [
-                ("the crashes of another processor", it.neighbours().await),
-                ("the end of a process that had crashed before", it.dying_process().await),
-                ("orderly stops", it.stops().await),
-                ("an outage", it.outages(is_cut).await),
-            ];
-            let describe = |(what, result): (_, Result<()>)| {
-                Some(format!("{} blames an event for {what}: {:#}", library.name, result.err()?))
+            let strikes = async {
+                [
+                    ("the crashes of another processor", it.neighbours().await),
+                    ("the end of a process that had crashed before", it.dying_process().await),
+                    ("orderly stops", it.stops().await),
+                    ("frequent kills", it.kills().await),
+                ]
             };
-            let failures = Vec::from_iter(results.into_iter().filter_map(describe));
+            let (strikes, beside_suspect, suspect_beside) =
+                tokio::join!(strikes, it.beside_a_hung_suspect(), it.suspect_beside_a_hang());
+            let results = strikes.into_iter().chain([
+                ("a handler that hangs after a kill", beside_suspect),
+                ("a handler that hangs while another was killed", suspect_beside),
+                ("an outage", it.outages(is_cut).await),
+            ]);
+            let describe = |(what, result): (_, Result<()>)| {
+                Some(format!("{} harms an event for {what}: {:#}", library.name, result.err()?))
+            };
+            let failures = Vec::from_iter(results.filter_map(describe));
             ensure!(failures.is_empty(), "{}", failures.join("\n"));
             Ok(cluster.check()?)
         });
@@ -112,6 +126,54 @@ impl Processors<'_> {
             driver.ok::<Done>(Op::Process(ProcessorJob { stops: true, ..job.clone() })).await?;
         }
         self.finish(&job).await
+    }
+
+    /// No process lives for long enough to get through the event.
+    async fn kills(&self) -> Result<()> {
+        let job = self.with_event("kills", "slow").await?;
+        for _ in 1..STRIKES {
+            self.kill_in_handler(&job).await?;
+        }
+        let life = timeout(SHORT_LIFE, self.kill_in_handler(&job));
+        life.await.unwrap_or(Ok(()))?;
+        self.finish(&job).await
+    }
+
+    /// The hung handler has the process to itself. It may be waiting for the other.
+    async fn beside_a_hung_suspect(&self) -> Result<()> {
+        let hung = self.with_event("hung-suspect", "hang").await?;
+        self.kill_in_handler(&hung).await?;
+        self.finish_beside(&hung, &self.with_event("beside-suspect", "slow").await?).await
+    }
+
+    /// The event can never have the process to itself.
+    async fn suspect_beside_a_hang(&self) -> Result<()> {
+        let job = self.with_event("suspect", "slow").await?;
+        self.kill_in_handler(&job).await?;
+        self.finish_beside(&self.with_event("hung", "hang").await?, &job).await
+    }
+
+    async fn kill_in_handler(&self, job: &ProcessorJob) -> Result<()> {
+        let calls = counter(self.admin, &job.table, "calls").await?;
+        let call = async { self.await_call(job, calls).await.map(drop) };
+        self.run(job, call).await?.context("it crashed")
+    }
+
+    async fn finish_beside(&self, hung: &ProcessorJob, job: &ProcessorJob) -> Result<()> {
+        let calls = counter(self.admin, &hung.table, "calls").await?;
+        let driver = Driver::start(self.library, self.access).await?;
+        let second = async {
+            self.await_call(hung, calls).await?;
+            tokio::select! {
+                done = async { sleep(TURN_WAIT).await; self.catch_up(job).await } => done,
+                reply = driver.ask::<Done>(Op::Process(job.clone())) => bail!("it ended: {reply:?}"),
+            }
+        };
+        tokio::select! {
+            done = second => done?,
+            reply = driver.ask::<Done>(Op::Process(hung.clone())) => bail!("it ended: {reply:?}"),
+        }
+        self.check(job, &["slow"], &[]).await
     }
 
     /// The handler returns while the coordinator cannot be told so, and its member is removed.

@@ -26,9 +26,9 @@ pub async fn run(client: Client, job: ProcessorJob) -> Result<(), Error> {
         if values.clone().any(|value| value == "crash") {
             std::panic::resume_unwind(Box::new("a crash"));
         }
-        if values.clone().any(|value| value == "slow") {
+        if let Some(value) = values.clone().find(|value| value == "slow" || value == "hang") {
             _ = client.commit(count(Batch::new(), "calls".into())).await;
-            tokio::time::sleep(Duration::from_secs(2)).await;
+            tokio::time::sleep(Duration::from_secs(if value == "hang" { 3600 } else { 2 })).await;
         }
         Ok(values.fold(Batch::new(), count))
     };

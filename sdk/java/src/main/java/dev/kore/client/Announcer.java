@@ -30,6 +30,12 @@ final class Announcer {
    */
   record Handled(Batch batch, boolean isSuspect) {}
 
+  /**
+   * How long a process must stay alive before an event's last attempt. One that is being killed
+   * again and again then dies in this wait, and not in the handler.
+   */
+  private static final long LAST_ATTEMPT_DELAY_MS = 10_000;
+
   private final GroupConsumer consumer;
   private final Handler handler;
   private final int crashesMax;
@@ -57,8 +63,12 @@ final class Announcer {
         caller = null;
         throw new CrashedException(crashes.getCount());
       }
+      if (crashes.getCount() + 1 == crashesMax) {
+        Thread.sleep(LAST_ATTEMPT_DELAY_MS);
+      }
       turn = Turns.take(crashes.getCount() > 0);
-      if (crashes.getCount() > 0) {
+      // Without this, a further crash does not count.
+      if (crashes.getCount() > 0 && turn != null) {
         announce(records, true);
       }
       return new Handled(handler.handle(records), crashes.getIsSuspect());

@@ -167,9 +167,10 @@ public final class Driver {
             if (it.event().text().equals("crash")) {
               throw new StackOverflowError();
             }
-            if (it.event().text().equals("slow")) {
+            boolean hangs = it.event().text().equals("hang");
+            if (hangs || it.event().text().equals("slow")) {
               client.commitAsync(new Batch().add(Key.of(table, "calls"), 1));
-              Thread.sleep(2000);
+              Thread.sleep(hangs ? 3_600_000 : 2000);
             }
             batch.add(Key.of(table, it.event().text()), 1);
           }
