@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_control::{Permission, Right};
-use kore_model::{NotAttempted, PartitionId};
+use kore_model::{NotAttempted, PartitionId, Term};
 use kore_wire::{Fetch, Page, Start};
 use tokio::time::{Instant, timeout_at};
 
@@ -47,9 +47,9 @@ impl Fanout {
                 Err(NotAttempted::NotLeader { partition, leader: None })
             }
             None => self.catch_up(&cursor).await.map(drop),
-            Some(_) if cursor.at == Start::End => {
+            Some(term) if cursor.at == Start::End => {
                 let Range { start, end } =
-                    self.offsets_as_leader(&cursor).await.ok_or(unavailable)?;
+                    self.offsets_as_leader(Term(term), &cursor).await.ok_or(unavailable)?;
                 let (partition, batches) = (cursor.partition, Bytes::new());
                 return Ok(Page { partition, first: start, next: start, end, batches });
             }

@@ -6,6 +6,8 @@
 //!
 //! - The question has the stream's ID, so it fails if the node's map gives the name to a stream
 //!   that has been dropped.
+//! - The question has the term that the replica knows, so it fails if the same leader has since begun
+//!   another epoch.
 //! - The answer also says which events have been deleted on request, and the replica waits until it
 //!   has deleted them too.
 //! - Every new reader needs a fresh answer. One that goes on from its last page does not, because
@@ -42,8 +44,9 @@ impl Fanout {
     /// call, and none that had been deleted on request. Returns the offset after those.
     pub async fn catch_up(&self, cursor: &ReadCursor) -> Result<Offset, NotAttempted> {
         let catch_up = async {
-            let (leader, epoch) = self.leader_and_epoch(cursor)?;
-            let Range { start, end } = self.ask_leader(leader, cursor).await?;
+            let (leader, term) = self.leader_and_term(cursor)?;
+            let Range { start, end } = self.ask_leader(leader, term, cursor).await?;
+            let epoch = epoch_of_term(term);
             self.remember_end(cursor, epoch, end);
             let retained =
                 || self.node.events.retained_offsets(cursor.stream, cursor.raft_partition);
@@ -58,7 +61,7 @@ impl Fanout {
 
     /// Whether the replica knows a leader, and has caught up before in that leader's epoch.
     pub fn has_caught_up(&self, cursor: &ReadCursor) -> bool {
-        let Some((_, epoch)) = self.leader_and_epoch(cursor) else { return false };
+        let Some(epoch) = self.epoch(cursor) else { return false };
         let told = self.leader_ends.0.read().get(&(cursor.stream, cursor.raft_partition)).copied();
         told.is_some_and(|(then, end)| then == epoch && self.has_reached(cursor, epoch, end))
             && !self.is_leaving(cursor.raft_partition)
@@ -72,35 +75,49 @@ impl Fanout {
             && node.view.leader(group) != Some(node.id)
     }
 
-    /// If this node leads the partition, reads linearizably how far its events have been deleted on
-    /// request, and where they end.
-    pub async fn offsets_as_leader(&self, cursor: &ReadCursor) -> Option<Range<Offset>> {
+    /// If this node leads the partition in the epoch of `term`, reads linearizably how far its events
+    /// have been deleted on request, and where they end.
+    pub async fn offsets_as_leader(
+        &self,
+        term: Term,
+        cursor: &ReadCursor,
+    ) -> Option<Range<Offset>> {
         let (partition, deadline) = (cursor.raft_partition, clock::instant() + CATCH_UP_TIMEOUT);
         let run = |job| self.node.run(job, RequestCost::of(0), deadline);
         let start = run(Job::start_offset(partition, cursor.stream));
         let end = run(Job::published_end(partition, cursor.name.clone(), cursor.stream));
         match tokio::join!(start, end) {
+            _ if self.epoch(cursor) != Some(epoch_of_term(term)) => None,
             (Response::Offset(start), Response::Offset(end)) => Some(start.min(end)..end),
             _ => None,
         }
     }
 
-    async fn ask_leader(&self, leader: NodeId, cursor: &ReadCursor) -> Option<Range<Offset>> {
+    async fn ask_leader(
+        &self,
+        leader: NodeId,
+        term: Term,
+        cursor: &ReadCursor,
+    ) -> Option<Range<Offset>> {
         if leader == self.node.id {
-            return self.offsets_as_leader(cursor).await;
+            return self.offsets_as_leader(term, cursor).await;
         }
         let fetch = Fetch {
             stream_id: Some(cursor.stream),
-            epoch: Some(0),
+            epoch: Some(term.0),
             ..Fetch::new(cursor.name.clone(), cursor.partition, Start::End)
         };
         let page = self.forwarder.client().fetch_from(leader, fetch).await?.ok()?;
         Some(page.first..page.end)
     }
 
-    fn leader_and_epoch(&self, cursor: &ReadCursor) -> Option<(NodeId, u64)> {
+    fn leader_and_term(&self, cursor: &ReadCursor) -> Option<(NodeId, Term)> {
         let leadership = self.node.view.leadership(cursor.raft_partition.into())?;
-        Some((leadership.leader?, epoch_of_term(leadership.term)))
+        Some((leadership.leader?, leadership.term))
+    }
+
+    fn epoch(&self, cursor: &ReadCursor) -> Option<u64> {
+        self.leader_and_term(cursor).map(|(_, term)| epoch_of_term(term))
     }
 
     fn has_reached(&self, cursor: &ReadCursor, epoch: u64, end: Offset) -> bool {

@@ -10,6 +10,7 @@ use kore_model::{
 use kore_wire::{Push, TailRequest, TailRole, pb};
 
 use crate::kafka::wire::{self, Wire};
+use crate::support::command::finish;
 use crate::support::{Kore, STREAM, soon, until};
 
 /// Node 0 leads it.
@@ -202,4 +203,48 @@ async fn readers_get_old_and_new_events_while_a_partition_moves_to_other_nodes()
     assert_eq!(lines.next().await.unwrap()["value"], "new");
     let old = Fetch::new(STREAM, FIRST, Start::Offset(Offset(300)));
     assert_eq!(kore.client.fetch(old).await.unwrap().first, Offset(300));
+}
+
+/// The follower thaws with events that a recovery has lost, and still believes in its leader.
+#[tokio::test]
+async fn a_leader_in_a_later_epoch_confirms_nothing_for_a_follower_of_an_earlier_one() {
+    let mut kore = start().await;
+    kore.nodes.kill(0);
+    let old = kore.nodes.dir().join("old");
+    finish(std::process::Command::new("cp").arg("-a").arg(kore.nodes.data_dir(0)).arg(&old)).text();
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    let end = kore.end(0).await;
+    append(&kore, "lost").await;
+    until("it has it", async || ask(&kore, Start::End).await.is_ok_and(|it| it.end > end)).await;
+    let node = kore.plain(STALE).await;
+    freeze(&mut kore, STALE).await;
+    (0..2).for_each(|node| kore.nodes.wipe(node).unwrap());
+    std::fs::rename(old, kore.nodes.data_dir(0)).unwrap();
+    kore.nodes.restart(0).unwrap();
+    let line = "cluster recover 2,3 --yes --timeout 5s";
+    until("it has recovered", async || kore.run(line).code == 0).await;
+    append(&kore, "new").await;
+
+    // This is the follower's question. The race below does not always get as far as that.
+    let question = Fetch { direct: true, epoch: Some(1), ..Fetch::new(STREAM, FIRST, Start::End) };
+    let response = kore.plain(0).await.fetch(pb::FetchRequest::from(question)).await.unwrap();
+    let answer: Result<Page, NotAttempted> = response.into_inner().try_into().unwrap();
+    assert!(answer.as_ref().is_err_and(NotAttempted::is_retryable), "{answer:?}");
+
+    let fetch = Fetch { direct: true, ..Fetch::new(STREAM, FIRST, Start::Offset(end)) };
+    let ask = async || node.clone().fetch(pb::FetchRequest::from(fetch.clone())).await;
+    let thaw = async {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        kore.nodes.thaw(STALE);
+    };
+    let (responses, ()) = tokio::join!(futures::future::join_all((0..32).map(|_| ask())), thaw);
+    for response in responses.into_iter().flatten() {
+        let page: Result<Page, NotAttempted> = response.into_inner().try_into().unwrap();
+        for record in page.iter().flat_map(Page::records) {
+            assert_eq!(record.unwrap().event.value.unwrap(), "new");
+        }
+    }
+    // It ends by itself once it hears that it has been removed.
+    kore.nodes.kill(STALE);
 }
