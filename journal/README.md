@@ -362,3 +362,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-248-too-large-to-hold-twice](bug-248-too-large-to-hold-twice.md) | A follower cannot replace a state that its machine cannot hold twice. | None yet. | Open. |
 | [bug-249-restart-past-the-memory-limit](bug-249-restart-past-the-memory-limit.md) | A node that restarted past its memory limit never took part again. | It takes a few small entries. | Fixed. |
 | [bug-285-needed-unnoticed](bug-285-needed-unnoticed.md) | A leader did not notice that it needed its follower at the disk limit. | It goes by the answers to its heartbeats. | Fixed. |
+| [bug-286-trickle-holds-writes](bug-286-trickle-holds-writes.md) | A transfer that slowed to a trickle held up a partition's writes. | It must keep half of its last rate. | Fixed. |
+| [bug-287-waits-for-memory-unsaid](bug-287-waits-for-memory-unsaid.md) | The status did not say that a follower waited for memory. | It says so. | Fixed. |

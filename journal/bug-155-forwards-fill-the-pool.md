@@ -14,3 +14,5 @@ that overdue forwards hold over three times what is free, their deadlines are mo
 `requests_for_many_dead_partitions_give_way_to_a_sound_one` on real processes.
 
 **Cost.** A node forwards at most 48 MiB at once. When its pool is short, a request for a partition that has been silent for half a second fails before its deadline.
+
+**Review.** `sim/tests/ended_forwards.rs` ends calls at random moments while nodes fail. None that was answered as not attempted has committed.

@@ -36,3 +36,4 @@ the events be gone from its disk, and that it catch up once that has made room.
 **Cost.** While another replica is down, a node can pass `--disk-limit` by all that it had missed. Raft's general messages have two more bytes, and there is one new message.
 
 **Review.** `sim/tests/full_followers.rs` fills and empties nodes of unequal sizes under faults, with gauges that follow what they hold. It found no lost row or event, but it found [bug 285](bug-285-needed-unnoticed.md). A script found [bug 246](bug-246-needed-but-held.md).
+`a_follower_that_acts_on_summaries_forgets_nothing_whenever_it_crashes` crashes the follower on its way, and then fails the others.

@@ -12,6 +12,7 @@ The partition's new data is then refused, so the file stops growing, and the tra
 
 - The receiver asks only if its last pass with that sender had fetched more than was committed meanwhile.
 - It asks only after its first chunk, and no longer once the sender has [fallen silent](bug-244-slow-senders.md). The request lapses after five seconds.
+- It asks only while it [keeps up its pace](bug-286-trickle-holds-writes.md).
 - A sender that reaches its limit, or has no room left for the rewrite, rewrites the file all the same.
 
 A sender could keep its old file for the peer beside the new one. But that takes a whole state's room at once, which is more than the file grows by. A transfer that could go on in another file needs another format.

@@ -70,6 +70,8 @@ pub struct LocalReplicaStatus {
     pub restoring: bool,
     /// The replica has restarted, and may not stand for election until it has caught up.
     pub on_probation: bool,
+    /// The replica is behind, and its node has no memory for what it would have to load.
+    pub lacks_memory: bool,
     /// The replica leads, and takes requests.
     pub serving: bool,
     /// If it leads: the voters that have not answered it for a second.

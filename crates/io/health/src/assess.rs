@@ -187,6 +187,8 @@ fn replica_cause(map: &ClusterMap, node: NodeId, replica: &ReplicaStatus) -> Opt
     } else if !replica.waiting_for.is_empty() {
         let address = map.members.get(&node).map(|it| it.address.clone()).unwrap_or_default();
         Some(ProblemCause::Waiting { node, address, waiting_for: replica.waiting_for.clone() })
+    } else if replica.lacks_memory {
+        Some(ProblemCause::NoMemoryToCatchUp { node })
     } else if replica.restoring {
         Some(ProblemCause::Restoring { node })
     } else if replica.on_probation {

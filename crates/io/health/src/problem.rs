@@ -84,6 +84,10 @@ pub enum ProblemCause {
     UnderReplicated,
     /// The groups must leave a node that is dead or draining, and no other has room for them.
     NoRoomToMove,
+    /// The node's replicas are behind, and it has no memory for what they would have to load.
+    NoMemoryToCatchUp {
+        node: NodeId,
+    },
     NearLimit {
         node: NodeId,
         resource: Resource,
@@ -241,6 +245,11 @@ impl Display for Problem {
             ProblemCause::NoRoomToMove => {
                 write!(f, "No node has room for another replica of {groups}.\n  ")?;
                 write!(f, "The repair or the drain waits. Delete data, add nodes, or raise limits.")
+            }
+            ProblemCause::NoMemoryToCatchUp { node } => {
+                writeln!(f, "Node {node} has no memory to catch up in {groups}.")?;
+                writeln!(f, "  It must load a partition's new state beside its old one.")?;
+                write!(f, "  Delete data, give it more memory, or replace it with an empty node.")
             }
             ProblemCause::NoRedundancy => {
                 write!(f, "Fewer than three replicas in {groups}.\n  ")?;

@@ -112,6 +112,8 @@ pub struct ReplicaStatus {
     pub restoring: bool,
     /// The replica has restarted, and may not campaign until it has caught up.
     pub on_probation: bool,
+    /// The replica is behind, and its node has no memory for what it would have to load.
+    pub lacks_memory: bool,
     /// The replica is the leader, and accepts requests.
     pub serving: bool,
     /// On a leader: the voters that have not responded for a second.
@@ -483,6 +485,7 @@ impl From<ReplicaStatus> for pb::ReplicaStatus {
             intents: replica.intents,
             restoring: replica.restoring,
             on_probation: replica.on_probation,
+            lacks_memory: replica.lacks_memory,
             serving: replica.serving,
             silent_voters: node_numbers(&replica.silent_voters),
             lagging_voters: node_numbers(&replica.lagging_voters),
@@ -514,6 +517,7 @@ impl From<pb::ReplicaStatus> for ReplicaStatus {
             intents: replica.intents,
             restoring: replica.restoring,
             on_probation: replica.on_probation,
+            lacks_memory: replica.lacks_memory,
             serving: replica.serving,
             silent_voters: nodes(replica.silent_voters),
             lagging_voters: nodes(replica.lagging_voters),

@@ -133,6 +133,8 @@ fn what_a_node_says_of_its_disk_or_its_replicas_shows() -> Judgement {
     };
     assert_eq!(shown(|it| it.disk_is_full = true), ProblemCause::DiskFull { node });
     assert_eq!(shown(|it| it.replicas[0].on_probation = true), ProblemCause::CatchingUp { node });
+    let lacks_memory = ProblemCause::NoMemoryToCatchUp { node };
+    assert_eq!(shown(|it| it.replicas[0].lacks_memory = true), lacks_memory);
     assert_eq!(shown(|it| it.replicas[0].serving = false), ProblemCause::NoLeader);
     assert_eq!(shown(|it| it.replicas[0].voters.push(NodeId(9))), ProblemCause::UnderReplicated);
     shown(|it| it.node = NodeId(2));
@@ -221,6 +223,7 @@ fn status(world: &mut World, host: HostId) -> NodeStatus {
         waiting_for: it.waiting_for,
         restoring: it.restoring,
         on_probation: it.on_probation,
+        lacks_memory: it.lacks_memory,
         serving: it.serving,
         silent_voters: it.silent_voters,
         lagging_voters: it.lagging_voters,

@@ -43,7 +43,7 @@ pub(super) struct RestoringPeer {
 /// `applied`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SnapshotMeta {
-    pub(super) applied: LogId,
+    pub applied: LogId,
     pub(super) term_history: TermHistory,
     pub(super) membership: Membership,
     /// The control group's whole state, which is small. A partition leaves this empty.

@@ -75,10 +75,14 @@ impl PartitionReplica {
     /// Whether we may install a snapshot of this size. It must fit within the memory limit or free a
     /// tenth of our state, and at the disk limit it must free disk.
     pub fn has_room_for_state(&self, bytes: usize, cx: &Context) -> bool {
+        self.has_memory_for_state(bytes, cx)
+            && (!self.raft.is_held_by_disk_limit(cx) || self.exceeds_by_a_tenth(bytes, cx))
+    }
+
+    pub fn has_memory_for_state(&self, bytes: usize, cx: &Context) -> bool {
         let ours = self.applier.partition.bytes();
         let smaller = cx.state.memory.within_machine(ours - ours / 10);
         bytes < self.raft.memory_room(ours, cx).max(smaller)
-            && (!self.raft.is_held_by_disk_limit(cx) || self.exceeds_by_a_tenth(bytes, cx))
     }
 
     fn exceeds_by_a_tenth(&self, bytes: usize, cx: &Context) -> bool {

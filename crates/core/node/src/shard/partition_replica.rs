@@ -36,6 +36,8 @@ pub(super) struct PartitionReplica {
     pub transfer: Option<Box<SnapshotTransfer>>,
     /// An entry at which the leader's state was smaller than one that we have no room to save.
     pub smaller_state: Option<LogId>,
+    /// The last snapshot that we were offered and had no memory for.
+    oversized_snapshot: Option<LogIndex>,
     pub rebuild: RebuildRecord,
     /// The end of the log when probation ended. An earlier process may have applied any entry up to
     /// there, so nothing is kept for a Cut among them.
@@ -82,6 +84,7 @@ impl PartitionReplica {
             checkpoints: CheckpointScheduler::new(checkpoint.map(|(_, bytes)| bytes), cx),
             transfer: None,
             smaller_state: None,
+            oversized_snapshot: None,
             rebuild: RebuildRecord::default(),
             is_writing_empty_checkpoint: false,
             leader_state: None,
@@ -116,6 +119,10 @@ impl PartitionReplica {
         }
         if let replica::Message::Summary(summary) = &message {
             return self.receive_summary(from, summary, cx);
+        }
+        if let Some((snapshot, bytes)) = message.snapshot().zip(message.snapshot_bytes()) {
+            let fits = self.has_memory_for_state(bytes, cx);
+            self.oversized_snapshot = (!fits).then(|| snapshot.applied.index());
         }
         let must_wait = match message.snapshot() {
             _ if message.snapshot_bytes().is_some_and(|it| !self.has_room_for_state(it, cx)) => {
@@ -335,6 +342,8 @@ impl PartitionReplica {
         if self.is_state_behind_log() {
             status.recovery.last_entry = (partition.term(), partition.index());
         }
+        status.lacks_memory |= self.oversized_snapshot.is_some_and(|it| it > status.last_index)
+            || self.transfer.as_ref().is_some_and(|transfer| transfer.lacks_memory());
         LocalReplicaStatus {
             bytes: stats.bytes as u64,
             keys: stats.keys as u64,

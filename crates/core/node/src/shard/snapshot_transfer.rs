@@ -10,10 +10,11 @@
 //!   always fetch twice what is committed meanwhile, and only the rest counts against the node's rate.
 //! - A sender that sends nothing is replaced, whatever it answers.
 //! - A sender that is near its disk limit may replace its file. If we come back to it after trying the
-//!   others, we ask it to keep the file. See `journal/bug-243-senders-in-turn.md`.
+//!   others, we ask it to keep the file. See `journal/bug-243-senders-in-turn.md`. That holds up writes,
+//!   so we ask only while we keep half of our last pass's rate. See `journal/bug-286-trickle-holds-writes.md`.
 //! - A state that does not fit in memory is not begun, and one that turns out not to is given up.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -49,6 +50,8 @@ const STUCK_AFTER_TRIES: usize = 2;
 /// How long a transfer that has run out of memory keeps what it has loaded. It is drawn at random, so
 /// that the first to give up makes room for the others.
 const MEMORY_WAIT: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(5);
+/// How far a pass may fall behind half of the last one's rate, and still have its file kept.
+const KEEP_SLACK: Duration = Duration::from_secs(5);
 
 /// A receiver's request for a chunk, or one of the sender's answers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,8 +101,12 @@ pub(super) struct SnapshotTransfer {
     sender_timeout: Duration,
     /// The senders that were replaced for their silence, since the timeout last doubled.
     silent: Vec<NodeId>,
-    /// The senders that have replaced their files while we were outrunning the writes.
-    replaced_by: BTreeSet<NodeId>,
+    /// The senders that have replaced their files while we were outrunning the writes, with the bytes
+    /// a second that we then fetched. Each counts for our next pass with that sender alone.
+    replaced_by: BTreeMap<NodeId, f64>,
+    /// When this sender's first chunk came, and the bytes fetched from it.
+    first_chunk_at: Instant,
+    fetched: usize,
     /// The bytes fetched from this sender, less those committed meanwhile.
     gained: isize,
     cursor: Option<TransferCursor>,
@@ -164,7 +171,9 @@ impl SnapshotTransfer {
             sender: None,
             sender_timeout: SENDER_TIMEOUT,
             silent: Vec::new(),
-            replaced_by: BTreeSet::new(),
+            replaced_by: BTreeMap::new(),
+            first_chunk_at: now,
+            fetched: 0,
             gained: 0,
             cursor: None,
             last_progress: now,
@@ -215,6 +224,12 @@ impl SnapshotTransfer {
         {
             self.try_another(cx);
         }
+        // Writes that are refused earn nothing, so the throttle would slow this pass down.
+        if self.time_at_last_rate().is_some_and(|time| now - self.first_chunk_at > time)
+            && self.must_keep(now)
+        {
+            self.earned = self.earned.max(self.chunk_slices * cx.state.config.slice_bytes);
+        }
         if (now < throttle.clear_at && self.earned == 0) || !cx.state.memory.may_spend(room) {
             // We are the ones holding back, so the sender's silence does not count against it.
             (self.last_progress, self.last_heard) = (now, now);
@@ -225,7 +240,6 @@ impl SnapshotTransfer {
             rare!("a transfer's sender fell silent");
             self.silent.retain(|&node| Some(node) != self.sender);
             self.silent.extend(self.sender);
-            self.replaced_by.retain(|&node| Some(node) != self.sender);
             self.try_another(cx);
         }
         if self.sender.is_none() {
@@ -235,11 +249,21 @@ impl SnapshotTransfer {
         }
         if let Some(sender) = self.sender.filter(|_| now >= self.next_request_at) {
             self.next_request_at = now + RESEND_TIMEOUT;
-            let (from, slices) = (self.cursor, self.chunk_slices);
-            let must_keep = from.is_some() && self.replaced_by.contains(&sender);
+            let (from, slices, must_keep) = (self.cursor, self.chunk_slices, self.must_keep(now));
             let fetch = TransferMessage::Fetch { min_entry, from, slices, room, must_keep };
             cx.send(sender, self.id.into(), PeerMessage::Transfer(fetch));
         }
+    }
+
+    /// Whether to ask the sender to keep its file, though that may hold up writes.
+    fn must_keep(&self, now: Instant) -> bool {
+        self.time_at_last_rate().is_some_and(|it| now - self.first_chunk_at < 2 * it + KEEP_SLACK)
+    }
+
+    /// How long this pass would have taken so far, at the rate of the one whose file was replaced.
+    fn time_at_last_rate(&self) -> Option<Duration> {
+        let rate = self.cursor.and(self.replaced_by.get(&self.sender?))?;
+        Some(Duration::from_secs_f64(self.fetched as f64 / rate))
     }
 
     /// Handles the sender's answer. Returns the partition once the loaded state has reached
@@ -264,10 +288,14 @@ impl SnapshotTransfer {
                 if now - self.last_progress > RESEND_TIMEOUT {
                     self.chunk_slices = self.chunk_slices.div_ceil(2);
                 }
+                if from.is_none() {
+                    self.first_chunk_at = now;
+                }
                 (self.last_progress, self.last_heard) = (now, now);
                 (self.cursor, self.next_request_at, self.is_too_large) = (Some(next), now, false);
                 for block in blocks {
                     cx.state.memory.spend(block.len());
+                    self.fetched += block.len();
                     self.gained += block.len() as isize;
                     throttle.charge(block.len().saturating_sub(self.earned), cx);
                     self.earned = self.earned.saturating_sub(block.len());
@@ -291,8 +319,10 @@ impl SnapshotTransfer {
             TransferMessage::FileReplaced(cursor) if Some(cursor) == self.cursor => {
                 rare!("a transfer had to start again");
                 // No writes are held up for a link that could not carry them afterwards.
-                self.replaced_by.extend((self.gained > 0).then_some(sender));
+                let seconds = (now - self.first_chunk_at).max(POLL_PERIOD).as_secs_f64();
+                let rate = (self.gained > 0).then_some(self.fetched as f64 / seconds);
                 self.try_another(cx);
+                self.replaced_by.extend(rate.map(|rate| (sender, rate)));
             }
             // A follower is often one heartbeat behind, so it gets a moment to catch up.
             TransferMessage::Behind
@@ -321,7 +351,39 @@ impl SnapshotTransfer {
     pub fn try_another(&mut self, cx: &mut Context) {
         cx.state.transfer_stats.restarted += u64::from(self.cursor.is_some());
         let (sender_timeout, silent) = (self.sender_timeout, std::mem::take(&mut self.silent));
+        self.replaced_by.retain(|&node, _| Some(node) != self.sender);
         let (tries, replaced_by) = (self.tries + 1, std::mem::take(&mut self.replaced_by));
         *self = Self { tries, sender_timeout, silent, replaced_by, ..Self::new(self.id, cx) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::WorkerId;
+    use crate::fixture::{NOW, worker_state};
+
+    /// The pass has fetched a second's worth at its last rate, and the throttle allows nothing.
+    #[test]
+    fn a_pass_that_holds_up_writes_may_keep_its_last_rate_whatever_the_throttle() {
+        for (millis, asks) in [(900, false), (1100, true), (8000, false)] {
+            let state = &mut worker_state(WorkerId(1));
+            let cursor = TransferCursor {
+                incarnation: state.config.incarnation,
+                cursor: CheckpointCursor { file: 0, offset: 0 },
+            };
+            let cx = &mut Context { now: NOW, state, effects: &mut Vec::new() };
+            let mut transfer = SnapshotTransfer {
+                sender: Some(NodeId(2)),
+                replaced_by: [(NodeId(2), 1000.0)].into(),
+                fetched: 1000,
+                cursor: Some(cursor),
+                ..SnapshotTransfer::new(PartitionId(0), cx)
+            };
+            cx.now.instant = NOW.instant + Duration::from_millis(millis);
+            let throttle = TransferThrottle { clear_at: NOW.instant + Duration::from_secs(60) };
+            transfer.request_next_chunk(LogId::default(), None, usize::MAX, &throttle, cx);
+            assert_eq!(!cx.effects.is_empty(), asks, "after {millis} ms");
+        }
     }
 }

@@ -73,6 +73,7 @@ fn replica_status(
         intents: replica.intents,
         restoring: replica.restoring,
         on_probation: replica.on_probation,
+        lacks_memory: replica.lacks_memory,
         serving: replica.serving,
         silent_voters: replica.silent_voters,
         lagging_voters: replica.lagging_voters,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_client::policy::{ClientTask, Dispatcher, Effect, Input};
-use kore_control::{ClusterMap, MetadataProposal};
+use kore_control::{ClusterMap, GroupId, MetadataProposal};
 use kore_model::{CopyDate, Instant, NodeId, PartitionId, Response};
 use kore_node::{Incarnation, Job};
 use kore_wire::CallOptions;
@@ -127,6 +127,12 @@ impl Clients {
 impl World {
     pub fn open_calls(&self) -> usize {
         self.clients.calls.len()
+    }
+
+    /// Ends the client's calls to this group now, as a node does to its forwards when its pool is short.
+    pub fn expire_calls(&mut self, client: usize, group: GroupId) {
+        let input = Input::Expire(Arc::new([group].into()));
+        self.clients.schedule.at(self.now(), Due::Submit(client, input.into()));
     }
 
     /// Has every client ask this host for the map, as the library asks its seeds once no node that

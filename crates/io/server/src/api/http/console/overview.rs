@@ -171,8 +171,9 @@ impl<'a> SampleIndex<'a> {
             }
         }
         for problem in &health.problems {
-            if let ProblemCause::Waiting { node, .. } | ProblemCause::CatchingUp { node } =
-                problem.cause
+            if let ProblemCause::Waiting { node, .. }
+            | ProblemCause::CatchingUp { node }
+            | ProblemCause::NoMemoryToCatchUp { node } = problem.cause
             {
                 behind.entry(node).or_default().extend(&problem.groups.partitions);
             }
