@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use kore_client::{ClientBuilder, Grpc};
-use kore_model::{Event, Request, Response, UnknownOutcome};
+use kore_model::{Event, NodeId, Request, Response, UnknownOutcome};
 use kore_wire::status::from_result;
 use kore_wire::{Call, CallOptions, CallResponse, NodeStatus, pb};
 use parking_lot::Mutex;
@@ -24,6 +24,10 @@ pub struct Node {
     pub address: String,
     settings: ClientBuilder,
     grpc: Mutex<Grpc>,
+    /// The node's address in the map.
+    advertised: String,
+    /// The member that was last found to have that address.
+    member: Mutex<Option<NodeId>>,
 }
 
 impl Node {
@@ -32,7 +36,14 @@ impl Node {
             address: address.into(),
             settings: settings.clone(),
             grpc: Mutex::new(connect(address, settings)?),
+            advertised: address.into(),
+            member: Mutex::default(),
         })
+    }
+
+    /// For a clone, which the map knows by its original's address.
+    pub fn advertised_as(self, address: &str) -> Self {
+        Self { advertised: address.into(), ..self }
     }
 
     /// Later calls go on a new connection.
@@ -91,9 +102,27 @@ impl Node {
         Ok(timeout(CALL_TIMEOUT, self.grpc().tail(request)).await??.into_inner())
     }
 
+    /// Fails, and connects again, if the connection leads to another node.
     pub async fn status(&self) -> Result<NodeStatus> {
         let status = timeout(CALL_TIMEOUT, self.grpc().node_status(pb::Unit {})).await??;
-        Ok(status.into_inner().into())
+        let status = NodeStatus::from(status.into_inner());
+        if *self.member.lock() != Some(status.node) {
+            let address = self.address_of(status.node).await?;
+            if address != self.advertised {
+                self.reconnect()?;
+                bail!("node {} of {address} answers at {}", status.node, self.address);
+            }
+            *self.member.lock() = Some(status.node);
+        }
+        Ok(status)
+    }
+
+    async fn address_of(&self, node: NodeId) -> Result<String> {
+        let request = pb::DescribeRequest { known_version: 0 };
+        let description = timeout(CALL_TIMEOUT, self.grpc().describe(request)).await??;
+        let members = description.into_inner().map.context("the node has no map")?.members;
+        let member = members.into_iter().find(|it| it.node == node.0);
+        Ok(member.context("the node is not in its own map")?.address)
     }
 }
 

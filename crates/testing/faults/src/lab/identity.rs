@@ -58,8 +58,9 @@ impl Lab {
     }
 
     /// Waits until the clone knows a leader for each of its replicas.
-    pub async fn expect_clone_at_work(&self, clone: &Cluster) -> Result<()> {
+    pub async fn expect_clone_at_work(&self, clone: &Cluster, original: usize) -> Result<()> {
         let clone = Node::new(clone.address(0), &self.load.clients.libraries[0].to_builder())?;
+        let clone = clone.advertised_as(self.cluster.address(original));
         wait::until("the clone takes part", || async {
             let replicas = clone.status().await?.replicas;
             let idle = replicas.iter().find(|it| it.leader.is_none() || !it.waiting_for.is_empty());

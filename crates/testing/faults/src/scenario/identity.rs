@@ -42,7 +42,7 @@ pub async fn clone_node(lab: &mut Lab, [a, b]: [usize; 2]) -> Result<()> {
     peers.clone().try_for_each(|peer| lab.misdirect(Some(peer), a, clone_host))?;
     let clone = lab.start_clone(a)?;
     let played = async {
-        lab.expect_clone_at_work(&clone).await?;
+        lab.expect_clone_at_work(&clone, a).await?;
         lab.correct_routes(Some(b))?;
         lab.split_off([a, b])?;
         sleep(SPLIT).await;
