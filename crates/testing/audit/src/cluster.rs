@@ -15,8 +15,10 @@ pub const NODES: usize = 5;
 /// The spare host, on which a clone of a node runs.
 pub const SPARE: usize = NODES;
 
-const FLAGS: &str =
-    "--partitions=12 --log-size=16MiB --fast-gets=on --no-pinning --kafka-listen=off";
+pub const PORT: u16 = 7420;
+pub const KAFKA_PORT: u16 = 9092;
+
+const FLAGS: &str = "--partitions=12 --log-size=16MiB --fast-gets=on --no-pinning";
 
 pub struct Cluster {
     pub kore: PathBuf,
@@ -55,7 +57,7 @@ impl Cluster {
         for host in 0..=SPARE {
             let (first, second) = (ip(host, false), ip(host, true));
             shell(&format!(
-                "ip netns add host{host}
+                "mkdir /run/host{host}; ip netns add host{host}
                  ip link add name link{host} type veth peer name eth0 netns host{host}
                  ip link set link{host} master hub up
                  ip -n host{host} address add {first}/16 dev eth0
@@ -87,13 +89,13 @@ impl Cluster {
     }
 
     pub fn address(&self, host: usize) -> String {
-        format!("{}:7420", ip(host, self.hosts[host].uses_second_address))
+        format!("{}:{PORT}", ip(host, self.hosts[host].uses_second_address))
     }
 
     /// Every address at which a node or a clone may come to listen.
-    pub fn all_addresses() -> Vec<String> {
+    pub fn all_addresses(port: u16) -> Vec<String> {
         let hosts = (0..=SPARE).flat_map(|host| [ip(host, false), ip(host, true)]);
-        hosts.map(|ip| format!("{ip}:7420")).collect()
+        hosts.map(|ip| format!("{ip}:{port}")).collect()
     }
 
     pub fn seeds(&self) -> Vec<String> {
@@ -118,6 +120,7 @@ impl Cluster {
         command.args(["netns", "exec", &format!("host{host}")]).arg(&self.kore).arg("serve");
         command.args(["--listen", &self.address(host), "--seeds", &self.seeds().join(",")]);
         command.arg("--data-dir").arg(self.disk(host)).args(FLAGS.split(' '));
+        command.arg(format!("--runtime-dir=/run/host{host}"));
         // The library has no hot partition coordinate for another, so not all may be hot.
         command.args((host < 2).then_some("--hot-partition-rate=1"));
         command.arg(format!("--shards={}", rand::random_range(1..=3)));
@@ -159,6 +162,11 @@ impl Cluster {
         }
     }
 
+    /// Empties what a stopped node's machine has in memory.
+    pub fn reboot(&self, host: usize) -> Result<()> {
+        shell(&format!("rm -rf /run/host{host}; mkdir /run/host{host}")).map(drop)
+    }
+
     pub async fn stop(&mut self, host: usize) -> Result<()> {
         self.signal(host, "TERM")?;
         for _ in 0..600 {
@@ -172,14 +180,31 @@ impl Cluster {
 
     /// Has `to` drop what comes from `from`. Clients still reach both.
     pub fn block(&self, from: usize, to: usize) -> Result<()> {
-        self.filter(to, &format!("ip saddr {{ {}, {} }} drop", ip(from, false), ip(from, true)))
+        self.filter_from(from, to, "drop")
+    }
+
+    /// Has a node and its peers refuse each other, as a firewall or a stopped proxy does.
+    pub fn refuse(&self, host: usize) -> Result<()> {
+        for peer in (0..=SPARE).filter(|it| *it != host) {
+            self.filter_from(host, peer, "tcp flags & rst == 0 reject with tcp reset")?;
+            self.filter_from(peer, host, "tcp flags & rst == 0 reject with tcp reset")?;
+        }
+        Ok(())
+    }
+
+    fn filter_from(&self, from: usize, to: usize, rule: &str) -> Result<()> {
+        self.filter(to, &format!("ip saddr {{ {}, {} }} {rule}", ip(from, false), ip(from, true)))
+    }
+
+    pub fn cut(&self, one: usize, other: usize) -> Result<()> {
+        self.block(one, other)?;
+        self.block(other, one)
     }
 
     pub fn isolate(&self, side: &[usize]) -> Result<()> {
         for &inside in side {
             for outside in (0..=SPARE).filter(|it| !side.contains(it)) {
-                self.block(inside, outside)?;
-                self.block(outside, inside)?;
+                self.cut(inside, outside)?;
             }
         }
         Ok(())

@@ -1,19 +1,22 @@
 //! The faults. Each stays within what `docs/guarantees.md` assumes: at most one node has forgotten
 //! anything at a time. After each, the cluster must become healthy with no operator.
 
+use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
-use kore_client::{Client, NodeState};
+use kore_client::{Client, NodeState, Retention, StreamChange};
 use rand::seq::SliceRandom;
 use rand::{Rng, rngs::StdRng};
+use tokio::task::JoinSet;
 
 use crate::cluster::{Cluster, NODES, SPARE};
 use crate::history::{Outage, SECOND, now};
 use crate::load::Load;
 use crate::readback::replicas;
 use crate::recorder::STREAM;
+use crate::side::GROWING;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
@@ -37,6 +40,12 @@ pub enum Fault {
     OldDiskTrap,
     /// The same with a disk from a clean stop, on which peers rely more.
     CleanDiskTrap,
+    /// The same, and the process after that stop has passed over a replica whose volume was late.
+    LateVolumeTrap,
+    /// The old-disk trap, but the replica that is behind is refused, as if its peers were dead.
+    RefusedPortsTrap,
+    /// The old-disk trap, but disks are always trusted, and the node loses its log and no more.
+    DeletedLogTrap,
     EmptyDisk,
     Clone,
     /// Starts a clone while the original is cut off with another node, and still serves clients.
@@ -47,14 +56,29 @@ pub enum Fault {
     DiskStorm,
     /// Drains a node and takes it back, so that replicas move, while others are killed and paused.
     Drain,
+    /// Raises a stream's retention while a replica is cut off, and then restarts its replicas in turn.
+    RaiseRetention,
+    /// Adds partitions to a stream that is being tailed, while a node is cut off.
+    AddPartitions,
+    /// Sends one partition more events at once than fit in a message, and then empties a replica.
+    LargeBatches,
 }
 
 impl Fault {
     pub fn swaps_a_disk(self) -> bool {
         use Fault::*;
+        self.is_a_trap()
+            || matches!(
+                self,
+                OldDisk | EmptyDisk | Clone | CloneAcrossCut | DiskStorm | LargeBatches
+            )
+    }
+
+    fn is_a_trap(self) -> bool {
+        use Fault::*;
         matches!(
             self,
-            OldDisk | OldDiskTrap | CleanDiskTrap | EmptyDisk | Clone | CloneAcrossCut | DiskStorm
+            OldDiskTrap | CleanDiskTrap | LateVolumeTrap | RefusedPortsTrap | DeletedLogTrap
         )
     }
 }
@@ -74,8 +98,10 @@ impl Stage<'_> {
             humantime::format_rfc3339_millis(std::time::SystemTime::now())
         );
         self.load.recorder.0.lock().faults.push((now(), format!("{fault:?}")));
-        self.inject(fault, &hosts).await?;
+        // A node that is cut off serves no replay, so heal even if the fault fails.
+        let injected = self.inject(fault, &hosts).await;
         self.cluster.heal()?;
+        injected?;
         (0..NODES).try_for_each(|host| self.cluster.start(host))?;
         await_health(self.admin).await?;
         self.wait(300..1200).await;
@@ -89,14 +115,14 @@ impl Stage<'_> {
     /// the hot one.
     fn victims(&mut self) -> Result<Vec<usize>> {
         let partition = self.random.random_range(0..2 * self.load.partitions);
-        let mut hosts = self.holders(partition.saturating_sub(self.load.partitions))?;
+        let mut hosts = self.holders(STREAM, partition.saturating_sub(self.load.partitions))?;
         hosts.shuffle(&mut self.random);
         hosts.extend(Vec::from_iter((0..NODES).filter(|it| !hosts.contains(it))));
         Ok(hosts)
     }
 
-    fn holders(&self, partition: u32) -> Result<Vec<usize>> {
-        let (map, nodes) = (self.admin.map(), replicas(self.admin, STREAM, partition)?);
+    fn holders(&self, stream: &str, partition: u32) -> Result<Vec<usize>> {
+        let (map, nodes) = (self.admin.map(), replicas(self.admin, stream, partition)?);
         let node = |host| map.node_at(&self.cluster.address(host));
         Ok((0..NODES).filter(|it| node(*it).is_some_and(|it| nodes.contains(&it))).collect())
     }
@@ -150,7 +176,14 @@ impl Stage<'_> {
                 self.cluster.kill(&[a]);
                 self.cluster.replace_disk(a, Some(&old))?;
             }
-            Fault::OldDiskTrap | Fault::CleanDiskTrap => self.trap(fault, [a, b, c]).await?,
+            Fault::OldDiskTrap
+            | Fault::CleanDiskTrap
+            | Fault::LateVolumeTrap
+            | Fault::RefusedPortsTrap => self.trap(fault, [a, b, c]).await?,
+            Fault::DeletedLogTrap => self.trap_with_trusted_disks([a, b, c]).await?,
+            Fault::RaiseRetention => self.raise_retention().await?,
+            Fault::AddPartitions => self.add_partitions(a).await?,
+            Fault::LargeBatches => self.send_large_batches().await?,
             Fault::Drain => self.drain(hosts).await?,
             Fault::Storm => self.storm(hosts, None).await?,
             Fault::DiskStorm => self.storm(hosts, Some(a)).await?,
@@ -184,7 +217,7 @@ impl Stage<'_> {
     async fn outage(&mut self, dead: &[usize]) -> Result<()> {
         let mut partitions = Vec::new();
         for partition in 0..self.load.partitions {
-            if self.holders(partition)?.iter().filter(|it| dead.contains(it)).count() >= 2 {
+            if self.holders(STREAM, partition)?.iter().filter(|it| dead.contains(it)).count() >= 2 {
                 partitions.push(partition);
             }
         }
@@ -211,6 +244,77 @@ impl Stage<'_> {
             self.wait(1000..2000).await;
         }
         Ok(())
+    }
+
+    /// Returns the stream's name, and the hosts that hold its first partition.
+    async fn create_stream(
+        &mut self,
+        purpose: &str,
+        partitions: u32,
+        retention: Retention,
+    ) -> Result<(String, Vec<usize>)> {
+        let stream = format!("audit-{purpose}-{}", self.load.side.number());
+        self.load.side.create(&stream, partitions, retention).await?;
+        self.admin.with_timeout(Duration::from_secs(30)).latest_map().await?;
+        let mut holders = self.holders(&stream, 0)?;
+        holders.shuffle(&mut self.random);
+        Ok((stream, holders))
+    }
+
+    async fn raise_retention(&mut self) -> Result<()> {
+        let short = Retention { age: Duration::from_secs(10), ..Retention::default() };
+        let (stream, holders) = self.create_stream("raised", 1, short).await?;
+        let (side, began) = (self.load.side.patient(), tokio::time::Instant::now());
+        side.append(&stream, &[(0, 1000); 100]).await;
+        self.wait(500..1000).await;
+        self.cluster.isolate(&holders[..1])?;
+        let change = StreamChange { retention: Some(Retention::default()), ..Default::default() };
+        side.client.alter_stream(stream.as_str(), change).await?;
+        // On a busy machine the events may have expired first. Cluster time may be a second off.
+        if began.elapsed() + Duration::from_secs(1) > short.age {
+            side.forget(&stream);
+        }
+        tokio::time::sleep_until(began + short.age + Duration::from_secs(5)).await;
+        self.cluster.heal()?;
+        for host in holders {
+            await_health(self.admin).await?;
+            self.cluster.stop(host).await?;
+            self.cluster.start(host)?;
+        }
+        Ok(())
+    }
+
+    /// A stream can have no more partitions than the cluster.
+    async fn add_partitions(&mut self, cut_off: usize) -> Result<()> {
+        let patient = self.load.side.patient().client;
+        self.cluster.isolate(&[cut_off])?;
+        for _ in 0..2 {
+            let had = patient.stream(&GROWING.into()).await?.partitions;
+            let partitions = Some(self.load.partitions.min(had + 1));
+            patient
+                .alter_stream(GROWING, StreamChange { partitions, ..Default::default() })
+                .await?;
+            self.wait(500..1500).await;
+        }
+        Ok(())
+    }
+
+    /// The batches have other homes, so the partition can resolve many of them in one entry.
+    async fn send_large_batches(&mut self) -> Result<()> {
+        let partitions = self.load.partitions;
+        let (stream, holders) =
+            self.create_stream("large", partitions, Retention::default()).await?;
+        let mut sends = JoinSet::new();
+        for home in 1..partitions {
+            let (side, stream, large) = (self.load.side.patient(), stream.clone(), (0, 1_000_000));
+            sends.spawn(
+                async move { side.append(&stream, &[(home, 1), large, large, large]).await },
+            );
+        }
+        sends.join_all().await;
+        await_health(self.admin).await?;
+        self.cluster.kill(&holders[..1]);
+        self.cluster.replace_disk(holders[0], None)
     }
 
     async fn drain(&mut self, hosts: &[usize]) -> Result<()> {
@@ -301,24 +405,89 @@ impl Stage<'_> {
     /// majority that lacks them, and must not serve.
     async fn trap(&mut self, fault: Fault, [forgetful, behind, current]: [usize; 3]) -> Result<()> {
         let old = self.cluster.dir.join("old-disk");
-        if fault == Fault::CleanDiskTrap {
-            self.cluster.isolate(&[behind])?;
-            self.wait(1000..1500).await;
-            self.cluster.stop(forgetful).await?;
-            self.cluster.snapshot(forgetful, &old)?;
-            self.cluster.start(forgetful)?;
-            self.wait(4000..5000).await;
-        } else {
-            self.cluster.snapshot(forgetful, &old)?;
-            self.cluster.isolate(&[behind])?;
-            self.wait(2000..3000).await;
+        match fault {
+            Fault::CleanDiskTrap => {
+                self.cluster.isolate(&[behind])?;
+                self.wait(1000..1500).await;
+                self.cluster.stop(forgetful).await?;
+                self.cluster.snapshot(forgetful, &old)?;
+                self.cluster.start(forgetful)?;
+                self.wait(4000..5000).await;
+            }
+            Fault::LateVolumeTrap => {
+                self.cluster.isolate(&[current])?;
+                self.wait(1000..1500).await;
+                self.cluster.stop(forgetful).await?;
+                self.cluster.snapshot(forgetful, &old)?;
+                self.cluster.heal()?;
+                self.wait(3000..4000).await;
+                self.start_beside_a_late_volume(forgetful, behind).await?;
+                self.cluster.isolate(&[behind])?;
+                self.wait(4000..5000).await;
+            }
+            Fault::RefusedPortsTrap => {
+                self.cluster.refuse(behind)?;
+                self.wait(200..500).await;
+                self.cluster.snapshot(forgetful, &old)?;
+                self.wait(2000..3000).await;
+            }
+            _ => {
+                self.cluster.snapshot(forgetful, &old)?;
+                self.cluster.isolate(&[behind])?;
+                self.wait(2000..3000).await;
+            }
         }
         self.cluster.kill(&[forgetful, current]);
-        self.cluster.replace_disk(forgetful, Some(&old))?;
+        match fault {
+            Fault::DeletedLogTrap => fs::remove_dir_all(self.cluster.disk(forgetful).join("wal"))?,
+            _ => self.cluster.replace_disk(forgetful, Some(&old))?,
+        }
+        // Half of the time, nothing but the disk is left to say how far the node had come.
+        if self.random.random_bool(0.5) {
+            self.cluster.reboot(forgetful)?;
+        }
         self.cluster.heal()?;
+        if matches!(fault, Fault::LateVolumeTrap | Fault::RefusedPortsTrap) {
+            // The other nodes have heard more of `forgetful`, and would say so.
+            self.cluster.isolate(&[forgetful, behind])?;
+        }
         self.cluster.start(forgetful)?;
         self.wait(4000..5000).await;
         Ok(())
+    }
+
+    /// `late` runs on an empty directory while `host` starts. It then gets its volume and catches
+    /// up, without having met that process.
+    async fn start_beside_a_late_volume(&mut self, host: usize, late: usize) -> Result<()> {
+        let (disk, volume) = (self.cluster.disk(late), self.cluster.dir.join("late-volume"));
+        self.cluster.stop(late).await?;
+        fs::rename(&disk, &volume)?;
+        fs::create_dir(&disk)?;
+        for other in (0..NODES).filter(|it| ![host, late].contains(it)) {
+            self.cluster.cut(late, other)?;
+        }
+        self.cluster.start(late)?;
+        self.cluster.start(host)?;
+        self.wait(4000..5000).await;
+        self.cluster.kill(&[late]);
+        self.cluster.replace_disk(late, Some(&volume))?;
+        self.cluster.signal(host, "STOP")?;
+        self.cluster.heal()?;
+        self.cluster.cut(host, late)?;
+        self.cluster.start(late)?;
+        self.wait(5000..6000).await;
+        self.cluster.signal(host, "CONT")
+    }
+
+    /// Taking the trust back needs every node.
+    async fn trap_with_trusted_disks(&mut self, hosts: [usize; 3]) -> Result<()> {
+        let patient = self.admin.with_timeout(Duration::from_secs(30));
+        patient.always_trust_disks(true).await?;
+        self.wait(1000..1500).await;
+        self.trap(Fault::DeletedLogTrap, hosts).await?;
+        self.cluster.start(hosts[2])?;
+        await_health(self.admin).await?;
+        Ok(patient.always_trust_disks(false).await?)
     }
 }
 

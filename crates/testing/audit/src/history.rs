@@ -45,6 +45,40 @@ pub struct History {
     /// The same for the table's change stream.
     pub changes: Vec<Vec<Vec<RowChange>>>,
     pub table: BTreeMap<Cell, Seen>,
+    pub side_streams: BTreeMap<String, SideStream>,
+}
+
+/// A stream beside the main one. See [`crate::side`].
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub struct SideStream {
+    pub receipts: Vec<Receipt>,
+    /// What its tail delivered from each partition, if it has a tail.
+    pub deliveries: Option<Vec<(u32, SideEvent)>>,
+    pub ends: Vec<ReplicaEnd>,
+    /// For each stream partition, each replica's final replay.
+    pub replays: Vec<Vec<Vec<SideEvent>>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SideEvent {
+    pub offset: u64,
+    pub number: u64,
+}
+
+/// An event that was acknowledged. Kafka's answer to a retry may have no offset.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub partition: u32,
+    pub offset: Option<u64>,
+    pub number: u64,
+}
+
+/// The end that one replica gave, and an offset that was acknowledged before it was asked.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReplicaEnd {
+    pub partition: u32,
+    pub acknowledged: u64,
+    pub end: u64,
 }
 
 /// A key of the table. Its kind says how the workload uses it.

@@ -19,8 +19,10 @@ use crate::history::{
     ACCOUNTS, Answer, Cell, Delivery, Edit, EndOffset, OPENING_BALANCE, Op, SECOND, TIMEOUT, Verb,
     now,
 };
+use crate::kafka::{Producer, TOPIC};
 use crate::raw::RawClient;
 use crate::recorder::{CHANGES, Recorder, STREAM, TABLE, key, published};
+use crate::side::{GROWING, Side};
 
 const REGISTERS: u64 = 300;
 const HOT_REGISTERS: u64 = 8;
@@ -31,6 +33,7 @@ const CLIENTS: usize = 4;
 pub struct Load {
     pub recorder: Arc<Recorder>,
     pub partitions: u32,
+    pub side: Side,
     clients: Vec<Client>,
     raw: Option<RawClient>,
     /// A sample of earlier batches, to be sent again much later.
@@ -61,7 +64,9 @@ pub async fn start(
     let partitions = admin.stream(&STREAM.into()).await?.partitions;
     let (recorder, earlier, is_over): (Arc<Recorder>, _, _) = Default::default();
     let raw = (!raw_addresses.is_empty()).then(|| RawClient::new(raw_addresses, recorder.clone()));
-    let load = Arc::new(Load { recorder, partitions, clients, raw, earlier, is_over });
+    let side = Side::new(clients[0].clone(), recorder.clone());
+    side.create(GROWING, 1, Retention::default()).await?;
+    let load = Arc::new(Load { recorder, partitions, side, clients, raw, earlier, is_over });
 
     let writes = (0..ACCOUNTS).map(|n| (Cell::Account(n), Edit::Add(OPENING_BALANCE))).collect();
     let (number, batch) = load.recorder.declare(Op { writes, events: vec![0], ..Op::default() });
@@ -77,6 +82,11 @@ pub async fn start(
     }
     running.repeat(async |load| load.send_an_earlier_batch().await);
     running.repeat(async |load| load.ask_every_node());
+    running.repeat(async |load| load.side.append_to_growing().await);
+    for _ in 0..4 {
+        running.repeat(async |load| load.side.ask_a_replica_for_the_end().await);
+    }
+    running.tails.spawn(running.load.side.clone().tail_growing());
     for reader in 0..2 {
         running.tails.spawn(running.load.clone().tail(reader));
     }
@@ -103,6 +113,17 @@ impl Running {
             let intruder = intruder.clone();
             async move { load.intrude(&intruder).await }
         });
+    }
+
+    pub async fn add_kafka_producer(&mut self, brokers: Vec<String>) -> Result<()> {
+        self.load.side.create(TOPIC, 1, Retention::default()).await?;
+        let producer = Producer::new(self.load.side.clone(), brokers);
+        let producer = Arc::new(tokio::sync::Mutex::new(producer));
+        self.repeat(move |_| {
+            let producer = producer.clone();
+            async move { producer.lock().await.step().await }
+        });
+        Ok(())
     }
 
     /// Stops the workers, and waits for the last timers to fire and the tails to reach the end.

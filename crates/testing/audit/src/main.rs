@@ -6,12 +6,14 @@ mod check;
 mod cluster;
 mod faults;
 mod history;
+mod kafka;
 mod load;
 mod plant;
 mod raw;
 mod readback;
 mod recorder;
 mod report;
+mod side;
 
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -26,7 +28,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, SPARE, shell};
+use crate::cluster::{Cluster, KAFKA_PORT, PORT, SPARE, shell};
 use crate::faults::{Fault, Stage, await_health};
 use crate::load::Running;
 
@@ -166,13 +168,15 @@ impl Run {
                 cluster.kore, seeds[0]
             ))?;
         }
-        // The raw client has no TLS.
-        let raw = if cluster.is_secured { Vec::new() } else { Cluster::all_addresses() };
+        // Neither the raw client nor the Kafka producer has TLS.
+        let raw = if cluster.is_secured { Vec::new() } else { Cluster::all_addresses(PORT) };
         let mut running =
             load::start(&log_in("gateway")?, &seeds, &raw, self.common.writers).await?;
         if cluster.is_secured {
             let intruder = log_in("intruder")?.connect(&seeds).await?;
             running.intrude(intruder.with_timeout(Duration::from_secs(2)));
+        } else {
+            running.add_kafka_producer(Cluster::all_addresses(KAFKA_PORT)).await?;
         }
         admin.describe().await?;
         Ok((admin, running))

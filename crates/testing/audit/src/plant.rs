@@ -7,6 +7,7 @@ use crate::history::{
     ACCOUNTS, Answer, Call, Cell, Edit, Effect, History, Op, Outage, Published, RowChange, SECOND,
     Seen, Verb,
 };
+use crate::side::GROWING;
 
 type Plant = fn(&mut History) -> Option<()>;
 
@@ -123,6 +124,22 @@ const PLANTS: &[(&str, Broken, Plant)] = &[
     }),
     ("a timer that fired early", Broken::Timer, |it| {
         edit(it, |it| it.effect == Effect::Expired, |it| it.time_ms -= 60_000)
+    }),
+    ("a receipt for an event that a side stream lacks", Broken::Lost, |it| {
+        it.side_streams.get_mut(GROWING)?.receipts.last_mut().map(|it| it.number = u64::MAX)
+    }),
+    ("an event twice in a side stream", Broken::AppliedTwice, |it| {
+        let replay = &mut it.side_streams.get_mut(GROWING)?.replays[0][0];
+        replay.get_mut(1)?.number = replay.first()?.number;
+        Some(())
+    }),
+    ("a tail that misses an added partition", Broken::Gap, |it| {
+        let stream = it.side_streams.get_mut(GROWING)?;
+        let newest = stream.replays.len() as u32 - 1;
+        stream.deliveries.as_mut().map(|all| all.retain(|it| it.0 != newest))
+    }),
+    ("a replica that gives an old end", Broken::StaleEndOffset, |it| {
+        it.side_streams.get_mut(GROWING)?.ends.last_mut().map(|it| it.end = it.acknowledged)
     }),
 ];
 

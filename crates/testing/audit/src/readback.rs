@@ -1,4 +1,4 @@
-//! Reads what the cluster holds at the end: the table, and both streams from every replica.
+//! Reads what the cluster holds at the end: the table, and every stream from every replica.
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use kore_model::Scan;
 use crate::history::{Effect, History, RowChange, SECOND, now};
 use crate::load::Load;
 use crate::recorder::{CHANGES, STREAM, TABLE, cell, published, seen, value};
+use crate::side::side_event;
 
 pub async fn read_back(load: &Load) -> Result<History> {
     let mut history = std::mem::take(&mut *load.recorder.0.lock());
@@ -20,6 +21,11 @@ pub async fn read_back(load: &Load) -> Result<History> {
         let events = replay(&client, STREAM, partition, |it| Some(published(it))).await?;
         history.replays.push(events);
         history.changes.push(replay(&client, CHANGES, partition, row_change).await?);
+    }
+    for (name, stream) in &mut history.side_streams {
+        for partition in 0..client.stream(&name.as_str().into()).await?.partitions {
+            stream.replays.push(replay(&client, name, partition, side_event).await?);
+        }
     }
     let rows: Vec<_> = client.scan(Scan::new(TABLE)).try_collect().await?;
     for row in rows {

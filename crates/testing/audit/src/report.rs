@@ -32,6 +32,10 @@ pub fn report(history: &History) -> Result<()> {
         history.changes.iter().map(|it| it[0].len()).sum::<usize>(),
         history.intrusions,
     );
+    for (name, it) in &history.side_streams {
+        let (events, partitions, ends) = (it.receipts.len(), it.replays.len(), it.ends.len());
+        println!("{name}: {events} events in {partitions} partitions, {ends} ends from replicas");
+    }
     let findings = check(history);
     for (broken, (count, cases)) in &findings.0 {
         println!("{broken:?}, {count} times:\n  {}", cases.join("\n  "));

@@ -7,6 +7,7 @@
 mod counters;
 mod outcomes;
 mod serial_order;
+mod side_streams;
 mod streams;
 mod tables;
 
@@ -60,6 +61,7 @@ pub fn check(history: &History) -> Findings {
     let chains = tables::check(history, &truth, &mut findings);
     counters::check(history, &truth, &chains, &mut findings);
     serial_order::check(history, &truth, &chains, &mut findings);
+    side_streams::check(history, &mut findings);
     for breach in &history.breaches {
         findings.add(Broken::Breach, format!("{breach} worked without the right to it"));
     }
