@@ -1,10 +1,10 @@
 # A check of every promise
 
-**An independent checker held the fixes against the 107 promises that the brief and the documents made at `b0ff177b`. Then, 66
-were broken. Now 70 held, 24 were broken by open bugs, 3 were narrowed by a fix, and 10 were not checked.**
+**Independent checkers held the fixes against the 107 promises that the brief and the documents made at `b0ff177b`. Then, 66
+were broken. Now 84 held, 17 are broken by [known issues](../README.md#known-issues), and 6 were narrowed by a fix.**
 
-The checker wrote none of Kore, and shares no code with its tests. It is not in this repository. "Held" means only that nothing was found.
-One run found a violation, which was very likely a loss that it had caused on purpose. It is explained [below](#the-runs).
+The checkers wrote none of Kore, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
+The last check found two new bugs, 300 and [301](bug-301-status-without-the-right.md).
 
 ## How it checks
 
@@ -15,7 +15,10 @@ against the final replay from every replica. No rule was tolerated, and none was
 
 **Cases.** 109 scripts each repeat the case that first showed a bug, on real processes. The table names them by the bug's number.
 
-The machine was overloaded throughout, so the runs committed 100 to 700 batches a second, and not all played every episode. Their waits are
+**The script.** It makes 77 checks of nine promises that the runs leave out, on three real nodes, secured and not. It kills nodes during exports,
+imports and replays, and holds some 700 exit codes against the table. All passed at `d947dfaa`. Two had failed at `85c4f230`, because the script gave wrong flags.
+
+The machine was overloaded throughout, so the runs committed 100 to 700 batches a second. Their waits are
 long, so they say nothing of how fast Kore recovers. They use no secured cluster, and none of Kore's libraries.
 
 ## The runs
@@ -47,68 +50,75 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `fcdac623` | 2734 | 3 | 300 s | 43 | 160 | 733,174 | 159,940 | passed |
 | `fcdac623` | 2735 | 4 | 300 s | 42 | 167 | 1,060,174 | 212,281 | passed |
 | `fcdac623` | 2736 | 5 | 300 s, 5 replicas | 41 | 197 | 929,426 | 163,400 | passed |
-| `fcdac623` | 2737 | 3 | `trust-disk` on an old disk, then 90 s | 13 | 48 | 323,471 | 56,896 | **failed**: 1 violation |
+| `fcdac623` | 2737 | 3 | `trust-disk` on an old disk, then 90 s | 13 | 48 | 323,471 | 56,896 | **failed**: a lost table |
 | `fcdac623` | 2738 | 4 | `recover`, then 90 s | 15 | 51 | 350,430 | 63,375 | passed |
 | `ce4878b7` | 2739 | 5 | `trust-disk` on an old disk, then 90 s | 14 | 72 | 439,047 | 70,038 | passed |
 | `ce4878b7` | 2740 | 3 | 120 s | 18 | 65 | 393,502 | 83,945 | passed |
+| `844fe5eb` | 2741, 2742 | | 240 s each | | | | | passed |
+| `844fe5eb` | 2743 | | `trust-disk` on an old disk | | | | | **failed**: a lost table |
+| `00db6aa8` | 3701 | 4 | 360 s | 50 | 202 | 844,482 | 153,574 | passed |
+| `00db6aa8` | 3702 | 5 | `trust-disk` on an old disk, then 360 s | 50 | 253 | 1,027,388 | 160,625 | passed |
+| `00db6aa8` | 3703 | 3 | 360 s | 44 | 156 | 933,133 | 198,086 | passed |
+| `00db6aa8` | 3704 | 4 | `recover`, then 360 s | 51 | 213 | 958,627 | 165,880 | passed |
+| `85c4f230` | 3711 | 5 | 360 s | 45 | 194 | 831,533 | 143,171 | passed |
+| `85c4f230` | 3712 | 3 | 360 s | 48 | 170 | 769,616 | 169,595 | passed |
+| `85c4f230` | 3713 | 4 | `trust-disk` on an old disk, then 360 s | 44 | 195 | 834,590 | 152,508 | passed |
+| `85c4f230` | 3714 | 5 | `recover`, then 360 s | 45 | 195 | 868,971 | 142,996 | passed |
+| `85c4f230` | 3715 | 3 | 360 s | 49 | 171 | 800,867 | 165,041 | **failed**: bug 300 |
+| `85c4f230` | 3716 | 4 | 360 s, 32 partitions | 47 | 189 | 828,479 | 156,498 | passed |
+| `85c4f230` | 3717 | 5 | 360 s | 47 | 234 | 827,136 | 141,917 | passed |
+| `85c4f230` | 3720 | 5 | 360 s, 5 replicas, 32 partitions | 39 | 186 | 733,847 | 125,823 | passed |
 
-The first run with plants failed, because the checker missed two. Neither was a violation in so short a history: no record had been
-deleted, and the backup's cut came later than the time to which the plant moved its start. A longer run then caught all 66.
+The two plants that run 2709 missed were no violations in so short a history.
 
-**Run 2737 failed, and was not repeated.** Just after `trust-disk` on an old disk, a client's drop of a table whose creation had been
-acknowledged was told that the table is unknown. The checker counts that against promises 15 and 77. It is very likely the loss that such a
-run causes on purpose, and that the [guarantees](../docs/guarantees.md) describe: the absent replica later logged that it had committed
-entries of the control group that were lost, and the load drops a table within seconds of making it. That is an inference. The checker
-keeps no history from before the loss, so a drop that was applied twice is not ruled out. The new history after it was faultless.
+**Run 3715 found bug 300.** After a spell of packet loss, one follower refused every fetch of two partitions for a minute, until the check gave up.
+The status was healthy, and nothing was lost or wrong. A client kept a failed connection for good, and since bug 3's fix a follower needs that one before it serves a reader.
+
+**Runs 2737 and 2743 met a loss that they cause on purpose.** Just after `trust-disk` on an old disk, a drop was told that its table was unknown.
+Twelve short runs, 3801 to 3806 at `00db6aa8` and 3811 to 3816 at `85c4f230`, used a copy of the check that has many more names and notes when each was made.
+Nine of them failed in that way. All 71 such drops were of names that were made while the surviving replica was away, which the
+[guarantees](../docs/guarantees.md#trusting-a-disk-that-did-forget) say can be lost. All 123 drops of earlier names succeeded, though they ended after the loss.
+Eight creations were also refused, each after a drop in those same seconds, and a few gets missed a table. So the rule is wrong for that mode.
+The first two runs kept no such notes, and are explained only by their likeness to these.
 
 ## The cases
 
-At `1dfd4346`, 100 of the 109 passed unchanged, 3 showed their bug, and 6 could not tell.
+At `85c4f230`, 100 of the 109 passed unchanged, 2 showed their bug, and 7 could not tell. Each changed copy below passes. All but 52's still show their bug at `b0ff177b`.
 
-| bug | what happened | judgement |
-|--:|---|---|
-| 30, 31 | Both still showed. | Not fixed at that commit. |
-| 22 | It passed, but only because the machine kept its flush record. With the record deleted, as by a reboot, all 100 acknowledged keys were lost. | Not fixed at that commit. |
-| 52 | It still showed. It passes with the runbook's new step. | The runbook changed, and the code did not. |
-| 20, 37 | Three scripts could not tell, because a lone seed now takes no second node. They pass if it is restarted with `--join-only`. | Fixed. The emptied seed gets its first command line again, and so the script of 20 still fails at `b0ff177b`. |
-| 5 | Two could not tell, because they wait for a purge while a replica is away. They pass if they go on without it. | Fixed. The changed scripts still fail at `b0ff177b`. |
-| 2 | One could not tell, because it opened a segment that had just been renamed. | Fixed. It passes if it lists the segments again. |
+| bug | what happened | what the copy does | judgement |
+|--:|---|---|---|
+| 31 | It still showed. The status no longer points to `recover`. | There is none. | Open. |
+| 52 | It still showed, as DeleteRecords is refused on a compacted stream. | It follows the runbook's new step, which `b0ff177b` lacks. | Fixed by `kore stream trim`. Kafka refuses that request too. |
+| 20, 37 | Three could not tell, because a lone seed takes no second node. | It restarts the seed with `--join-only` first. The emptied seed gets its first command line again. | Fixed. That refusal is needed, or one lost disk would found a second cluster. |
+| 5 | Two could not tell, because they wait for a purge while a replica is away. | It goes on without the purge. | Fixed. That purge was the bug. |
+| 22 | It could not tell, because `trust-disk --always off` fails while a node is away. | It starts that node until the command succeeds. | Fixed. That success was the bug. |
+| 62 | It could not tell, because two nodes that stop cleanly and reboot wait for a dead third. | It runs `trust-disk`. | Fixed. The wait is the cost of bug 130's fix. |
 
-The cases of 3, 15, 18 and 19 also pass with the flush records deleted before every start.
-
-More fixes followed, so a second checker, who also wrote none of Kore, made the runs from 2731 on, and repeated these cases at `fcdac623`.
-The copy for 22 also passed at `ce4878b7`, which changed that command once more.
-
-| bug | what happened | judgement |
-|--:|---|---|
-| 15, 28, 29, 30, 56, 59, 65 | Each passed unchanged. So did a second case of 65, which depends on timing and did not always show the bug before. | Fixed. |
-| 22 | It could not tell, nor could its copy that deletes the flush records. Both expect `trust-disk --always off` to succeed while a node is away, and it now fails. A copy that starts that node until the command succeeds, and deletes the records, lost none of 100 keys. | Fixed, at the cost of that wait. |
-| 31 | It still showed, and the status still points to `recover`. | Open. |
+An earlier run of the cases, at `00db6aa8`, lacked Kafka's clients, so it says less. At `1dfd4346`, those of 22 and 30 still showed their bugs, which were then fixed.
 
 ## The promises
 
-"Broken" gives the bugs that were open at `ce4878b7`, whether a case or the bug's own test shows them. The
-[known issues](../README.md#known-issues) say which are open today. "Narrowed" gives the bug whose fix made the documents promise less.
-Bug 105 is open too, but it is in the simulator's checks, and breaks no promise of the cluster's.
+"Broken" gives the open bugs, whether a case or the bug's own test shows them. "Narrowed" gives the bug whose fix made the documents promise less.
+Files are in `cli/tests/cluster`.
 
 | | promise | verdict | checked by |
 |--:|---|---|---|
-| 1 | An acknowledged write is never lost while a majority survives. | **broken**: 23, 132 | runs; cases 1, 5, 15, 18, 71 |
+| 1 | An acknowledged write is never lost while a majority survives. | **broken**: 23 | runs; cases 1, 5, 15, 18, 71 |
 | 2 | A reader sees all of a batch or none. | held | runs |
 | 3 | Offsets only increase, with no gaps, and replays are identical. | held | runs |
 | 4 | Reads and compare-and-set are linearizable for each key. | **broken**: 23 | runs; cases 18, 42 |
-| 5 | No writes without a majority, and a retried ID applies once. | **broken**: 153, 162 | runs; cases 54, 58 |
-| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 161, 162 | runs; cases 1, 59 |
-| 7 | An old or empty disk catches up before it votes or answers. | **broken**: 23, 132, 180 | runs; cases 3, 15, 18, 19 |
-| 8 | What was confirmed as saved is never lost. | **broken**: 23, 132, 180 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
+| 5 | No writes without a majority, and a retried ID applies once. | **broken**: 162 | runs; cases 54, 58 |
+| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 237 | runs; cases 1, 59 |
+| 7 | An old or empty disk catches up before it votes or answers. | **broken**: 23, 180 | runs; cases 3, 15, 18, 19 |
+| 8 | What was confirmed as saved is never lost. | **broken**: 23, 180 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
 | 9 | Acknowledged writes survive a power cut of all nodes. | held | runs |
 | 10 | Whatever was read or delivered is durable. | held | runs |
-| 11 | A replica that has forgotten cannot undo history. | **broken**: 23, 132 | runs; cases 15, 18, 19, 22 |
-| 12 | Damage is never served, and nothing is invented. | **broken**: 110 | runs; case 7 |
+| 11 | A replica that has forgotten cannot undo history. | **broken**: 23 | runs; cases 15, 18, 19, 22 |
+| 12 | Damage is never served, and nothing is invented. | held | runs; case 7 |
 | 13 | Damage on a minority is repaired with no operator. | held | runs; cases 5, 10, 14 |
 | 14 | Replicas that are damaged in different places repair each other. | held | runs (events only) |
-| 15 | After `trust-disk` or `recover`, replicas agree and later writes are kept. | **broken**: 132, 143 | runs (both disasters); cases 37, 38, 40, 42, 47, 75 |
-| 16 | `trust-disk` on sound disks loses nothing, and `recover` the least possible. | **broken**: 144 | runs (`trust-disk` only); cases 39, 41, 46, 48, 53 |
+| 15 | After `trust-disk` or `recover`, replicas agree and later writes are kept. | held | runs (both disasters); cases 37, 38, 40, 42, 47, 75 |
+| 16 | `trust-disk` on sound disks loses nothing, and `recover` the least possible. | held | runs (`trust-disk` only); cases 39, 41, 46, 48, 53 |
 | 17 | No status without its event, and no event without its status. | held | runs |
 | 18 | Nothing of an aborted batch is ever visible. | held | runs |
 | 19 | A failed condition voids the whole batch. | held | runs |
@@ -132,13 +142,13 @@ Bug 105 is open too, but it is in the simulator's checks, and breaks no promise 
 | 37 | A key's versions only rise. | held | runs; case 42 |
 | 38 | A counter is the sum of its adds, and keeps its bounds. | held | runs |
 | 39 | A key lives for at least its TTL. | **broken**: 162 | runs; cases 58, 59 |
-| 40 | A key goes soon after its TTL. | **broken**: 161, 162 | runs (batches only, with 1.1 s of slack); cases 57, 62, 68 |
+| 40 | A key goes soon after its TTL. | **broken**: 162, 237 | runs (batches only, with 1.1 s of slack); cases 57, 62, 68 |
 | 41 | Wrong wall clocks expire nothing and stop no write. | held | runs; cases 6, 60 |
 | 42 | After all machines reboot, keys and IDs last no less than they should. | **narrowed**: 61 | runs (short stops, right clocks); cases 58, 60 |
 | 43 | A partition with no majority commits nothing. | held | runs |
 | 44 | A call returns by its deadline. | held | runs |
-| 45 | A request ID applies at most once, by any route. | **broken**: 153, 162 | runs; cases 54, 58 |
-| 46 | Every retry gets the first final outcome. | held | runs |
+| 45 | A request ID applies at most once, by any route. | **broken**: 162 | runs; cases 54, 58 |
+| 46 | Every retry gets the first final outcome. | **narrowed**: 154 | runs |
 | 47 | "Aborted" is final, and "not attempted" is certain. | held | runs |
 | 48 | An ID is remembered for its window or its time to keep. | **broken**: 162 | runs |
 | 49 | One ID cannot serve two batches. | held | runs |
@@ -146,16 +156,16 @@ Bug 105 is open too, but it is in the simulator's checks, and breaks no promise 
 | 51 | Over gRPC, only a committed batch has the status OK. | held | runs |
 | 52 | A change stream has each change once, in order. | held | runs; case 56 |
 | 53 | A change stream's end covers every acknowledged batch. | held | runs |
-| 54 | A timer fires once and not early, or is cancelled. | **broken**: 161, 162 | runs; cases 57, 68 |
+| 54 | A timer fires once and not early, or is cancelled. | **broken**: 162, 237 | runs; cases 57, 68 |
 | 55 | A scan gives each lasting key exactly once. | held | runs |
-| 56 | An export is complete, and an import can be run again. | not checked |  |
+| 56 | An export is complete, and an import can be run again. | held | the script; `scans.rs` |
 | 57 | A committed offset survives, and no member moves it back. | held | runs; case 79 |
 | 58 | A group's members miss no event. | held | runs; case 73 |
 | 59 | A partition has one owner in a generation. | held | runs; case 78 |
 | 60 | An offset commits with the rest of its batch. | held | runs |
-| 61 | Each event has its effects or its dead letter, once. | not checked |  |
+| 61 | Each event has its effects or its dead letter, once. | held | the script (replay only); `dead_letters.rs`, which kills nodes and members |
 | 62 | A group's lag comes to zero, and dead members are replaced. | held | runs (lag only); case 80 |
-| 63 | A group with members cannot be reset or deleted. | not checked |  |
+| 63 | A group with members cannot be reset or deleted. | held | the script, with both kinds of member |
 | 64 | What a Kafka producer has had acknowledged is committed. | held | runs; case 71 |
 | 65 | An idempotent producer's records are appended once, in order. | held | runs; case 75 |
 | 66 | Kafka's and native consumers see the same events. | held | runs (franz-go, no null or empty fields) |
@@ -166,58 +176,55 @@ Bug 105 is open too, but it is in the simulator's checks, and breaks no promise 
 | 71 | Kafka's clients work with their default settings. | held in those cases | cases 76, 77 |
 | 72 | HTTP's status tells the truth, and an `Idempotency-Key` applies once. | held | runs (status and retries); case 91 |
 | 73 | An HTTP page or tail has no gaps. | held | runs; case 9 |
-| 74 | The command's exit codes tell the truth. | not checked |  |
-| 75 | The four libraries keep every required rule. | not checked |  |
+| 74 | The command's exit codes tell the truth. | held | the script |
+| 75 | The four libraries keep every required rule. | held in those tests | only the repository's [conformance suite](../sdk/README.md#the-conformance-suite) |
 | 76 | Nothing reads or writes a name after its drop. | held | runs; case 3 |
-| 77 | An acknowledged change to the map stays, and applies once. | held, except in run 2737 | runs (not that maps are equal); case 74 |
+| 77 | An acknowledged change to the map stays, and applies once. | held | runs (not that maps are equal); case 74 |
 | 78 | A crashed coordinator or client leaves nothing stuck. | held | runs |
-| 79 | A follower catches up in one pass under load. | **broken**: 173 | runs (at a few hundred batches a second); cases 2, 81, 85, 86 |
+| 79 | A follower catches up in one pass under load. | **broken**: 248 | runs (at a few hundred batches a second); cases 2, 81, 85, 86 |
 | 80 | Failover under a hot key is quick, and does not feed on retries. | held | runs (not its speed) |
-| 81 | A partition with a healthy majority serves, whatever else is down. | **broken**: 155 | runs; cases 83, 87, 88 |
+| 81 | A partition with a healthy majority serves, whatever else is down. | **narrowed**: 93 | runs; cases 83, 87, 88 |
 | 82 | When an accident ends, so does the outage. | **broken**: 31 | runs; cases 26, 30, 32, 35 |
 | 83 | A node that restarts while another is down serves again. | **narrowed**: 15, 18, 130 | runs; cases 28, 29 |
 | 84 | Late volumes retire no needed member, and real disks are taken back. | **broken**: 31 | runs; cases 20, 30, 31 |
 | 85 | Of two live copies of a node, only one takes part. | held | runs (clones only) |
-| 86 | A full disk stops no node and no majority with room. | **broken**: 173 | runs; cases 82, 83 |
+| 86 | A full disk stops no node and no majority with room. | held | runs; cases 82, 83 |
 | 87 | Overload is refused, and no batch starves. | held | runs (a flood); case 65 |
-| 88 | No client takes a node past its memory limit. | **broken**: 154, 174, 182, 184 | runs (no hostile client); cases 92, 96, 97 |
+| 88 | No client takes a node past its memory limit. | held in those cases | runs (no hostile client); cases 92, 96, 97 |
 | 89 | No input, fault or disk makes a node panic. | held | runs (faults only, no hostile input); cases 10, 40, 91, 98 |
-| 90 | A slow node gives up its leaders. | not checked |  |
-| 91 | Nodes can be added, drained and removed under load. | held | runs; cases 9, 49, 84 |
+| 90 | A slow node gives up its leaders. | held | the script (slow syncs only); `a_node_with_a_slow_disk_is_named_and_leads_nothing_until_it_is_well` |
+| 91 | Nodes can be added, drained and removed under load. | **narrowed**: 20 | runs; cases 9, 49, 84 |
 | 92 | A dead node's replicas are rebuilt, and a removed node cannot return. | held | runs (removal only); case 36 |
 | 93 | On SIGTERM a node transfers its leaders and exits with 0. | held | runs (exit code only) |
-| 94 | The status tells the truth, and gives no harmful advice. | **broken**: 31 | runs; cases 30, 45, 70, 90 |
-| 95 | A rolling upgrade or a rollback loses nothing. | **narrowed**: protocol 5 |  |
-| 96 | Kore works at Tollgate's size. | **broken**: see the README |  |
+| 94 | The status tells the truth, and gives no harmful advice. | **broken**: 301 | runs; cases 30, 45, 70, 90; the script |
+| 95 | A rolling upgrade or a rollback loses nothing. | **narrowed**: protocol 5 | only `upgrades.rs` |
+| 96 | Kore works at Tollgate's size. | **broken**: see the README | not run again |
 | 97 | A backup is the cluster at one instant. | held | runs; case 4 |
 | 98 | A restore keeps the promises, and gives out no version again. | held | runs; cases 6, 13, 42 |
 | 99 | A bad backup is refused, and the cluster serves during a backup. | held | runs (not damaged backups); case 4 |
-| 100 | A secured node needs TLS and a token on every port. | not checked |  |
-| 101 | Nobody gets more than their rights. | not checked |  |
-| 102 | Request IDs and producer IDs are private to their user. | not checked |  |
+| 100 | A secured node needs TLS and a token on every port. | held | the script; `security/nodes.rs` |
+| 101 | Nobody gets more than their rights. | held | the script; `security/requests.rs`; the audit's intruder |
+| 102 | Request IDs and producer IDs are private to their user. | held | the script (not producer IDs); `kafka/security.rs` |
 | 103 | A revoked right or token stops working. | held in those cases | case 93 |
 | 104 | Quotas hold across a node's ports. | held in those cases | cases 99, 102 |
-| 105 | The audit log is complete, and certificates reload. | **broken**: 183 |  |
-| 106 | No web page can use the HTTP API from another origin. | not checked |  |
+| 105 | The audit log is complete, and certificates reload. | held in those tests | only `security/requests.rs` and `a_reload_takes_a_sound_set_and_keeps_the_old_one_otherwise` |
+| 106 | No web page can use the HTTP API from another origin. | held | the script (not the console); `it_shows_hostile_keys_events_and_names_as_plain_text` |
 | 107 | The documents' commands run as shown, and the tests pass. | held in those cases | case 20 |
 
 ## What was narrowed
 
 - **42.** After all machines were off for over 30 s, an operator must accept the clocks, and keys that may have expired wait. If all
   machines are suspended together, that time counts towards no lifetime.
-- **81,** which is also broken. A secured cluster whose control group has no quorum soon serves only root. A partition with no majority holds up batches
+- **46.** To free a full node, an operator can give up chosen IDs, or the reads in their outcomes.
+- **81.** A secured cluster whose control group has no quorum soon serves only root. A partition with no majority holds up batches
   on the keys of a committed batch that has an event there.
 - **83.** A restart beside a dead node waits if the machine has lost its flush record, if the remaining peer has restarted and got
   ahead, or if the group's members have changed. A clean stop no longer spares it the first of these waits.
-- **95.** The upgrade from `b0ff177b` cannot be rolling. The upgrade itself was not checked.
+- **91.** A lone seed takes no second node until it is restarted with `--join-only`.
+- **95.** The upgrade from `b0ff177b` cannot be rolling.
 
-## What the repository's own audit lacks
+## The repository's own audit
 
-[The audit](audit-of-promises.md) does not yet have most of the faults behind the fixed bugs: late volumes, a restored disk together with a
-reboot, blocked ports, full disks, wrong clocks, `trust-disk` and `recover`. Nor does it send Kafka's or HTTP's requests, change
-retention, compact a stream, drop a name or take a backup.
-
-## The last runs
-
-At `844fe5eb`, seeds 2741 and 2742 passed, with 240 s each. Seed 2743, with `trust-disk` on an old disk, **failed** as 2737 did: a drop just after the trust was told that its table
-was unknown. That table was probably made in the writes that the run loses on purpose, but this is not proved.
+[The audit](audit-of-promises.md#the-requests-and-faults-behind-later-bugs) now has the requests and faults behind eight of the fixed bugs, and lists what it still lacks.
+It passed six runs at `85c4f230` and later, one of them secured and one with power cuts. Two more failed by faults of its own: its files were on two file systems,
+and it gave a stream more partitions than the cluster had.

@@ -415,6 +415,17 @@ async fn a_request_id_is_private_to_its_user_by_every_route_and_token() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue 301")]
+async fn the_status_tells_a_user_without_the_right_of_no_outage() {
+    let kore = Kore::secured(1).await;
+    let token = kore.run("user create app --grant read:table:orders").text().to_owned();
+    let status = finish(kore.command("cluster status").env("KORE_TOKEN", &token));
+    let said = status.stdout + &status.stderr;
+    assert!(said.contains("`read:cluster`"), "{said}");
+    assert!(!said.contains("No majority"), "known issue 301: {said}");
+}
+
+#[tokio::test]
 async fn the_commands_make_users_and_the_audit_log_tells_of_it_with_no_secret() {
     let kore = Kore::secured(1).await;
     let token =
