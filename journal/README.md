@@ -274,6 +274,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-268-compaction-off-before-the-upgrade](bug-268-compaction-off-before-the-upgrade.md) | A stream whose compaction was turned off before the upgrade had no mark. | A node that stores a purge adds the mark. | Fixed. |
 | [bug-269-cut-lost-from-the-log](bug-269-cut-lost-from-the-log.md) | A backup lacked events after a power cut took its Cut from a log. | Keep nothing for a Cut from before probation ended. | Fixed. |
 | [bug-310-leader-of-a-later-epoch](bug-310-leader-of-a-later-epoch.md) | A thawed follower served events that a recovery had lost. | The leader answers only for its own epoch. | Fixed. |
+| [bug-300-failed-connection-kept](bug-300-failed-connection-kept.md) | One refused connection kept a follower from serving readers. | Open the connection again. | Fixed. |
 | [bug-120-late-retry-offset](bug-120-late-retry-offset.md) | A late Kafka retry got a negative offset. | The partition keeps the last five offsets. | Fixed. |
 | [bug-130-copy-from-before-trust](bug-130-copy-from-before-trust.md) | A copy from a clean stop could undo what a later process wrote. | The record of a clean stop no longer shows that a disk is complete. | Fixed. |
 | [bug-131-old-id-with-few-clocks](bug-131-old-id-with-few-clocks.md) | An old ID was run after a reboot, while most clocks were unheard. | If no majority of the wall clocks is heard, those that are heard bound a stop of up to 30 s for request IDs. | Fixed. |

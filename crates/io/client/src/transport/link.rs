@@ -2,8 +2,8 @@
 //! and metadata refreshes. Other requests are rare, and use gRPC on a second connection that is
 //! opened when needed.
 //!
-//! A link never reconnects. Once it has reported a failure it must be dropped, and its later
-//! reports ignored.
+//! A link's pipeline never reconnects. Once the link has reported a failure it must be dropped, and
+//! its later reports ignored. The second connection may fail alone, and is then opened again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use futures::{FutureExt, StreamExt};
 use kore_model::{Instant, NotAttempted, PartitionId, Request, Response};
 use kore_wire::framed::MAGIC;
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::send_queue::{QueuedMessage, SendQueue};
@@ -46,14 +47,34 @@ pub enum LinkReport {
 #[derive(Debug)]
 pub struct Link {
     is_tls: bool,
-    grpc: Grpc,
+    grpc: Arc<LazyGrpc>,
     send_queue: Arc<SendQueue>,
     changes: mpsc::Sender<(u64, AlterCluster)>,
     _task: AbortOnDrop,
 }
 
-/// The gRPC connection, which is opened when it is first awaited.
+/// One attempt to open the gRPC connection, which begins when it is first awaited.
 type Grpc = Shared<BoxFuture<'static, Option<GrpcClient>>>;
+
+/// The gRPC connection. Once open, it reconnects by itself.
+#[derive(Debug)]
+struct LazyGrpc {
+    target: ConnectTarget,
+    attempt: Mutex<Option<Grpc>>,
+}
+
+impl LazyGrpc {
+    /// Returns the last attempt, or a new one if that has failed.
+    fn get(&self) -> Grpc {
+        let mut attempt = self.attempt.lock();
+        attempt.take_if(|it| matches!(it.peek(), Some(None)));
+        let open = || {
+            let target = self.target.clone();
+            async move { GrpcClient::open(&target).await.ok() }.boxed().shared()
+        };
+        attempt.get_or_insert_with(open).clone()
+    }
+}
 
 impl Link {
     pub fn open(
@@ -62,7 +83,7 @@ impl Link {
     ) -> Self {
         let (changes, queued_changes) = mpsc::channel(QUEUED_CHANGES_MAX);
         let (pipeline, is_tls) = (target.clone(), target.credentials.connector.is_tls());
-        let grpc = async move { GrpcClient::open(&target).await.ok() }.boxed().shared();
+        let grpc = Arc::new(LazyGrpc { target, attempt: Mutex::default() });
         let send_queue = Arc::new(SendQueue::default());
         let (grpc_for_changes, queue_to_drain) = (grpc.clone(), send_queue.clone());
         let task = AbortOnDrop::spawn(async move {
@@ -94,7 +115,7 @@ impl Link {
 
     /// Returns the connection for requests that bypass the dispatcher.
     pub fn grpc(&self) -> Grpc {
-        self.grpc.clone()
+        self.grpc.get()
     }
 
     /// Sends a call. Like the methods below, it returns a report at once if the queue is full.
@@ -134,12 +155,12 @@ fn busy(correlation_id: u64) -> LinkReport {
 
 /// Sends metadata changes over gRPC. It ends when one gets no response.
 async fn send_changes(
-    grpc: Grpc,
+    grpc: Arc<LazyGrpc>,
     mut changes: mpsc::Receiver<(u64, AlterCluster)>,
     report: &impl Fn(LinkReport),
 ) -> Option<()> {
     let send = |(correlation_id, request)| {
-        let grpc = grpc.clone();
+        let grpc = grpc.get();
         async move {
             Some(LinkReport::Responded {
                 correlation_id,
@@ -153,5 +174,24 @@ async fn send_changes(
             change = changes.recv() => open.push(send(change?)),
             Some(response) = open.next() => report(response?),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpSocket;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_grpc_connection_that_was_refused_is_opened_again() {
+        // The port is ours, but refuses connections until the socket listens.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = socket.local_addr().unwrap().to_string();
+        let link = Link::open(ConnectTarget::any(&address, Arc::default()), |_| {});
+        assert!(link.grpc().await.is_none());
+        let _listener = socket.listen(8).unwrap();
+        assert!(link.grpc().await.is_some());
     }
 }
