@@ -35,7 +35,7 @@ pub struct TimeBasis {
 /// doubt say how long that was, so it ends no lifetime. See `journal/bug-230-two-stops-in-doubt.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LateRows {
-    /// Their versions are in this range. A later version has [`LATE_BIT`] if its row has kept such a
+    /// Their versions are in this range. A later version has `LATE_BIT` if its row has kept such a
     /// lifetime.
     pub after: ApplyPosition,
     pub through: ApplyPosition,
