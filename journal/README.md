@@ -330,13 +330,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-255-freed-reads-in-libraries](bug-255-freed-reads-in-libraries.md) | After `forget values`, Go and Java reported a committed batch's outcome as unknown. | They accept a replay with no reads. | Fixed. |
 | [bug-256-crashed-calls-undercounted](bug-256-crashed-calls-undercounted.md) | The calls that a group remembers as crashed took six times what they counted for. | Each counts for its own size. | Fixed. |
 | [bug-257-long-call-after-forgetting](bug-257-long-call-after-forgetting.md) | After `forget ids`, a long call's own resend could be applied twice. | Such a partition runs no copy that is over 30 seconds old. | Fixed. |
-| [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gave out table numbers again. | A control group of old copies skips numbers. | Fixed. |
+| [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gave out table numbers again. | It waits for an operator, and then begins an epoch. | Fixed. |
 | [bug-210-diverged-replica-drops-shared-events](bug-210-diverged-replica-drops-shared-events.md) | A replica that had diverged destroyed the last copy of old events. | It keeps the events from before the gap. | Fixed. |
 | [bug-211-lost-history-recovered-later](bug-211-lost-history-recovered-later.md) | A lost history that is recovered later had rows under a new table's number. | A partition records its history's reservations, and drops what a lost one made. | Fixed. |
 | [bug-212-leader-with-a-lost-map](bug-212-leader-with-a-lost-map.md) | A leader with a lost map dropped a new table. | It serves and drops nothing by a map of another history. | Fixed. |
 | [bug-213-restart-before-the-first-flush](bug-213-restart-before-the-first-flush.md) | A founder that restarted before its first flush counted as having forgotten. | A sound log with no mark has discarded nothing. | Fixed. |
-| [bug-214-old-voters-outrank-a-newer-map](bug-214-old-voters-outrank-a-newer-map.md) | Old copies of the control voters dropped tables that other nodes had. | They wait for a newer map, and go on from it. | Fixed. |
-| [bug-215-old-lone-replica-goes-on](bug-215-old-lone-replica-goes-on.md) | An old copy of a lone replica went on alone, though its group had grown. | A group of old copies waits five seconds for a newer map. | Fixed. |
+| [bug-214-old-voters-outrank-a-newer-map](bug-214-old-voters-outrank-a-newer-map.md) | Old copies of the control voters dropped tables that other nodes had. | Their leader goes on from a newer map. | Fixed. |
+| [bug-215-old-lone-replica-goes-on](bug-215-old-lone-replica-goes-on.md) | An old copy of a lone replica went on alone, though its group had grown. | A group of known old copies waits for a newer map or an operator. | Fixed. |
 | [bug-221-backup-of-a-lost-history](bug-221-backup-of-a-lost-history.md) | A backup could copy the events of an epoch that began twice from the wrong history. | It names the epoch by its first term. | Fixed. |
 | [bug-222-two-nodes-never-healthy](bug-222-two-nodes-never-healthy.md) | A recovered cluster of two was never healthy again. | A lost member and its successor count as one node. | Fixed. |
 | [bug-223-old-id-after-a-long-stop](bug-223-old-id-after-a-long-stop.md) | An old ID was run after a long stop, while most clocks were unheard. | The clocks that are heard bound a stop of any length. | Fixed. |

@@ -136,11 +136,6 @@ pub enum MetadataChange {
         poll: Collection,
         highest: u32,
     },
-    /// Skips the numbers of tables and streams that may have been lost, at this time on the wall
-    /// clock. Only the leader of a control group that has gone back to old disks proposes it.
-    SkipNumbers {
-        seconds: u64,
-    },
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -243,7 +238,6 @@ impl ClusterMap {
             MetadataChange::AlterUser { name, change } => self.users.alter(name, change)?,
             MetadataChange::FreeName { of } => _ = self.dropping.remove(&of),
             MetadataChange::ReserveNumbers { poll, highest } => self.reserve_numbers(poll, highest),
-            MetadataChange::SkipNumbers { seconds } => self.skip_numbers(seconds),
             MetadataChange::RecordLiveness(changes) => {
                 for (node, since) in changes {
                     self.members.entry(node).and_modify(|member| member.silent_since = since);

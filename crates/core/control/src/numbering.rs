@@ -49,16 +49,6 @@ impl ClusterMap {
         }
     }
 
-    /// Skips numbers with no poll, unless one is under way. Each round would raise the version of a
-    /// map that may be far from the newest.
-    pub(crate) fn skip_numbers(&mut self, seconds: u64) {
-        let number = self.number_after_skip(seconds);
-        match self.is_reserving_numbers() {
-            true => self.begin_round(POLL, number),
-            false => self.last_name_id = number.min(NUMBER_MAX),
-        }
-    }
-
     fn number_after_skip(&self, seconds: u64) -> u32 {
         self.last_name_id + NAMES_MAX as u32 + (seconds % SKIP_PERIOD) as u32
     }

@@ -245,7 +245,6 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             | MetadataChange::Restore(_)
             | MetadataChange::Supersede(_)
             | MetadataChange::ReserveNumbers { .. }
-            | MetadataChange::SkipNumbers { .. }
             | MetadataChange::SetAddress { .. }
             | MetadataChange::RecordLiveness(_)
             | MetadataChange::StartMoves(_)

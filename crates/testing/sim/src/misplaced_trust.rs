@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use kore_control::NodeState;
 use tracing::info;
 
 use crate::later_writes::{LaterWrites, slow_some_disks};
@@ -30,10 +29,6 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
     let (forgetful, lagging) = (trusted[0], &trusted[1..]);
     info!("{forgetful} is to forget what it commits in {group}, and be trusted");
     world.accept_loss();
-    // The only node of a cluster goes on from an old disk by itself, before anybody can trust it. It
-    // cannot skip versions, because the cluster may have grown since. This one may be about to shrink.
-    let staying = map.nodes().filter(|(_, member)| member.state == NodeState::Active);
-    world.cluster.may_reuse_map_versions |= staying.count() == 1 || map.nodes().count() == 1;
 
     traffic.run_for(rng.millis(10..500), world)?;
     let copy = world.cluster.copy_disk(forgetful);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, PlacementChange};
 use kore_model::{Batch, Event, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_sim::lost_majority::recover;
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
@@ -104,28 +105,37 @@ fn a_lone_node_whose_log_is_cut_back_goes_on_from_its_saved_map() -> Judgement {
     })
 }
 
-/// With three nodes, every disk goes back.
+/// With three nodes, every disk goes back. The operator then trusts them, or recovers the cluster.
 #[test]
-fn a_cluster_that_knows_all_its_disks_to_be_old_gives_out_no_number_again() -> Judgement {
+fn a_cluster_that_knows_all_its_disks_to_be_old_waits_and_gives_out_no_number_again() -> Judgement {
     let create = |world: &mut World, name: &str| {
         let change = MetadataChange::CreateTable { name: name.into() };
         world.alter_cluster(change, CALL_TIMEOUT)?;
         world.run_for(SECOND)?;
         Judgement::Ok(world.cluster[A].process().unwrap().map.catalog.tables[name])
     };
-    for nodes in [1, 3] {
+    for (nodes, is_trusted) in [(1, true), (1, false), (3, true), (3, false)] {
         let mut world = World::new(Shape::plain(nodes, 1), 0)?;
+        commit(&mut world, "pending")?;
         world.run_for(SECOND)?;
         let copies: Vec<_> =
             world.cluster.hosts().map(|host| (host, world.cluster.copy_disk(host))).collect();
         let lost = create(&mut world, "lost")?;
+        commit(&mut world, "paid")?;
 
         world.accept_loss();
-        world.cluster.may_reuse_map_versions = true;
         world.cluster.hosts().for_each(|host| world.cluster.kill(host));
         copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
         world.cluster.hosts().for_each(|host| world.cluster.start(host));
-        world.run_for(3 * SECOND)?;
+        world.run_for(30 * SECOND)?;
+        assert_no_stale_answer(&mut world)?;
+        assert!(world.cluster.status(A).iter().all(|it| it.recovery.has_lost_majority));
+
+        match is_trusted {
+            true => world.cluster.hosts().for_each(|host| world.cluster.trust_disk(host)),
+            false => _ = recover(&mut world, &Default::default())?,
+        }
+        world.converge()?;
         let new = create(&mut world, "new")?;
         assert!(new > lost, "{new:?} follows {lost:?}");
     }
@@ -149,20 +159,25 @@ fn an_old_copy_of_a_lone_replica_catches_up_with_the_group_that_it_has_become() 
     world.cluster.network.cut(A, B);
     world.cluster.put_back(A, &copy);
     world.cluster.start(A);
-    world.run_for(SECOND)?;
+    world.run_for(60 * SECOND)?;
+    assert_no_stale_answer(&mut world)?;
     world.cluster.network.heal();
     world.run_for(10 * SECOND)?;
     let Response::Row(row) = world.call(Request::Get(order()), CALL_TIMEOUT)? else {
         panic!("the order cannot be read");
     };
     assert_eq!(row.map(|it| it.value), Some("paid".into()));
+    // The control group has no other voter.
+    recover(&mut world, &Default::default())?;
+    assert_no_stale_answer(&mut world)?;
     world.converge()
 }
 
 /// Only the control group's voters go back. The other nodes have the newer map, and the partition.
+/// The voters wait for the operator, unless a reboot has hidden from them that they are old.
 #[test]
 fn old_copies_of_all_the_control_voters_drop_no_table_that_other_nodes_have() -> Judgement {
-    for tables in [1, 3] {
+    for (tables, is_rebooted) in [(1, false), (3, false), (1, true), (3, true)] {
         let mut world = World::new(Shape { initial_nodes: 3, ..Shape::plain(6, 1) }, 0)?;
         let change = PlacementChange { group: P0, after: 0, to: [4, 5, 6].map(NodeId).into() };
         world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT)?;
@@ -182,11 +197,15 @@ fn old_copies_of_all_the_control_voters_drop_no_table_that_other_nodes_have() ->
         assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
 
         world.accept_loss();
-        world.cluster.may_reuse_map_versions = true;
+        copies.iter().filter(|_| is_rebooted).for_each(|(host, _)| world.cluster.cut_power(*host));
         copies.iter().for_each(|(host, _)| world.cluster.kill(*host));
         copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
         copies.iter().for_each(|(host, _)| world.cluster.start(*host));
         world.run_for(10 * SECOND)?;
+        if !is_rebooted {
+            recover(&mut world, &Default::default())?;
+            world.converge()?;
+        }
         for nth in 0..5 {
             let response = create(&mut world, format!("later{nth}"))?;
             assert!(matches!(response, Response::Changed { .. }), "{response:?}");

@@ -124,8 +124,6 @@ pub(crate) struct RaftGroup {
     state_membership: Option<Membership>,
     state_history: TermHistory,
     epoch_starts: Vec<EpochStart>,
-    /// Whether every voter was known to be an old copy when our probation ended.
-    pub has_gone_back: bool,
     /// Set once our committed entries are found to differ from a leader's log.
     diverged: Option<EpochGap>,
     /// See [`Self::apply_only_synced`].
@@ -226,7 +224,6 @@ impl RaftGroup {
             state_membership: None,
             state_history: TermHistory::default(),
             epoch_starts: Vec::new(),
-            has_gone_back: false,
             diverged: None,
             applies_only_synced: false,
             checkpoint_index: checkpoint_index.0,

@@ -31,7 +31,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_control::{GroupId, Placement};
-use kore_model::{Instant, NodeId, Term};
+use kore_model::{NodeId, Term};
 use kore_partition::rare;
 use raft::INVALID_ID;
 use serde::{Deserialize, Serialize};
@@ -40,7 +40,6 @@ use super::recovery_round::{RecoveryResponse, RecoveryRound, RoundId};
 use super::{LogId, LogStorage, Membership, Message, RaftGroup, raft_internals};
 use crate::DiskState;
 use crate::context::{Context, Interval};
-use crate::system::MAP_WAIT;
 
 const REQUEST_PERIOD: Duration = Duration::from_millis(100);
 /// How often the floor is measured again, because it may be an entry that never commits and is
@@ -57,7 +56,6 @@ pub(crate) struct RecoveryRequest {
 /// The state of a replica that is on probation.
 #[derive(Debug)]
 pub(super) struct Probation {
-    began: Instant,
     pub recovery: RecoveryRound,
     /// The end of the log that the replica was opened with.
     pub found: LogId,
@@ -93,7 +91,6 @@ impl Probation {
             && placement.moves > 1
             && !unknown_majority(membership, placement, |_| true).is_empty();
         Self {
-            began: cx.now.instant,
             recovery: RecoveryRound::new(cx.state.config.incarnation),
             found: log.log_id_at(log.last()).expect("a log has its last entry"),
             floor: None,
@@ -205,7 +202,6 @@ impl RaftGroup {
             last_log_id: self.last_log_id(),
             map_version: cx.state.map.version,
             incomplete: self.is_incomplete(cx),
-            is_old_copy: is_old_copy(cx),
             applied: self.committed_log_id(self.applied_index()),
             membership: self.membership().clone().into(),
             membership_since: self.raft.store().membership_since,
@@ -278,7 +274,6 @@ impl RaftGroup {
             self.begin_epoch(cx);
         }
         if is_trusted || has_reached_floor {
-            self.has_gone_back = self.is_group_restored(&probation, cx);
             self.election.campaign_if_preferred(self.raft.term);
             self.salvage = Default::default();
         } else {
@@ -305,14 +300,7 @@ impl RaftGroup {
         };
         recovery.has_found_latest_leader(cx.id())
             || ((has_heard_all() || self.is_excused(probation, cx))
-                && self.majority_with_data_loss(probation, cx).is_empty()
-                && !self.awaits_newer_map(probation, cx))
-    }
-
-    /// Whether every voter that we know of is an old copy, and other nodes may yet send a map that
-    /// shows how the group went on.
-    fn awaits_newer_map(&self, probation: &Probation, cx: &Context) -> bool {
-        cx.now.instant - probation.began < MAP_WAIT && self.is_group_restored(probation, cx)
+                && self.majority_with_data_loss(probation, cx).is_empty())
     }
 
     /// The end of the longest log that was reported. A learner or a former voter cannot be elected,
@@ -403,7 +391,8 @@ impl RaftGroup {
     }
 
     /// The voters that are known to have lost some of their log, if they are a majority. Otherwise
-    /// it is empty.
+    /// it is empty. Old copies count even if all the voters are such: the group may have gone on
+    /// with other voters, of which none of them knows.
     fn majority_with_data_loss(&self, probation: &Probation, cx: &Context) -> Vec<NodeId> {
         let has_lost = |node: &NodeId| match probation.recovery.responses.get(node) {
             Some(response) => response.incomplete,
@@ -411,9 +400,6 @@ impl RaftGroup {
             None => cx.is_gone(*node),
         };
         let membership = self.newest_membership(probation);
-        if self.is_group_restored(probation, cx) {
-            return Vec::new();
-        }
         let lost = membership.majority_where(has_lost);
         let Some(placement) = cx.state.map.placement(self.group).filter(|_| lost.is_empty()) else {
             return lost;
@@ -422,18 +408,6 @@ impl RaftGroup {
         // may be from before they joined.
         let is_late = |node: &NodeId| cx.state.empty_disk_peers.contains(node);
         if probation.is_newcomer { unknown_majority(membership, placement, is_late) } else { lost }
-    }
-
-    /// Whether every voter is known to be an old copy, so that the whole group has been restored from
-    /// snapshots. It then needs no operator. It must not begin an epoch: the group may have gone on
-    /// with other voters, who would give up their history for ours.
-    fn is_group_restored(&self, probation: &Probation, cx: &Context) -> bool {
-        let responses = &probation.recovery.responses;
-        let is_restored = |node| {
-            responses.get(&node).map_or(node == cx.id() && is_old_copy(cx), |it| it.is_old_copy)
-        };
-        self.newest_membership(probation).all_voters().all(is_restored)
-            && !self.is_blank_founder(cx)
     }
 
     /// Whether our log is known to lack what it once held, if others take us for a voter. An empty
@@ -481,10 +455,6 @@ fn unknown_majority(
 /// Whether the node's disk is known to lack something that it once held.
 pub(super) fn has_lost_data(cx: &Context) -> bool {
     cx.state.config.disk == DiskState::Damaged || cx.state.is_disk_old()
-}
-
-fn is_old_copy(cx: &Context) -> bool {
-    cx.state.config.disk == DiskState::Intact && cx.state.is_disk_old()
 }
 
 /// The peers that must respond. Once a move has finished, the replicas that it removes are left

@@ -37,8 +37,6 @@ pub(crate) struct RecoveryResponse {
     pub(super) map_version: u64,
     /// Whether the sender's log is known to lack what it once held, should the sender be a voter.
     pub(super) incomplete: bool,
-    /// Whether the sender started from an undamaged disk that is known to be an old copy.
-    pub(super) is_old_copy: bool,
     /// The last entry that the sender has applied, and its membership at that entry.
     pub(super) applied: LogId,
     pub(super) membership: Box<Membership>,
@@ -136,7 +134,6 @@ mod tests {
             last_log_id: LogId::default(),
             map_version: 0,
             incomplete: false,
-            is_old_copy: false,
             applied: LogId::default(),
             membership: Membership::of(&VOTERS).into(),
             membership_since: LogId::default(),

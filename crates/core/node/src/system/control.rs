@@ -148,7 +148,6 @@ impl ControlReplica {
         cx: &mut Context,
     ) {
         self.restore_newer_map(cx);
-        self.skip_lost_numbers(cx);
         match &mut self.replica {
             Some(replica) if replica.can_propose() && self.waiting.len() < WAITING_MAX => {
                 propose(replica, &proposal, cx);
@@ -234,7 +233,6 @@ impl ControlReplica {
             self.update_snapshot_state();
         }
         self.restore_newer_map(cx);
-        self.skip_lost_numbers(cx);
         self.replica.iter_mut().for_each(|replica| replica.advance_rebuild(cx));
         while let Some(ready) = self.replica.as_mut().and_then(|replica| replica.advance(cx)) {
             if let Some((_, state)) = &ready.snapshot {
@@ -333,20 +331,6 @@ impl ControlReplica {
         if restoring.1 > self.map.version && restoring > self.restored {
             self.restored = restoring;
             let change = MetadataChange::Restore(ClusterMap::clone(&cx.state.map).into());
-            propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
-        }
-    }
-
-    /// Proposes to skip the numbers of the tables that were lost, if the group has gone back to old
-    /// disks. The map's version does not jump, because other nodes may have a truly newer map.
-    fn skip_lost_numbers(&mut self, cx: &mut Context) {
-        let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
-        // The first change of an epoch makes it jump, so that must not be this one.
-        if epoch(replica.term()) <= epoch(Term(self.map.version))
-            && std::mem::take(&mut replica.has_gone_back)
-            && self.map.cluster_version >= ClusterVersion::SAFE_RECOVERY
-        {
-            let change = MetadataChange::SkipNumbers { seconds: cx.now.wall.0 / 1000 };
             propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
         }
     }

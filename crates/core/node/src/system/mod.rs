@@ -62,9 +62,9 @@ use crate::{
 };
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
-/// A node that has just started does not rebuild the control group for this long, or go on with a
-/// group of old copies. Members that its map does not name may be about to send it a newer one.
-pub(crate) const MAP_WAIT: Duration = Duration::from_secs(5);
+/// A node that has just started does not rebuild the control group for this long. Members that its
+/// map does not name may be about to send it a newer one.
+const MAP_WAIT: Duration = Duration::from_secs(5);
 
 /// The worker that runs the control group, node heartbeats and cluster time. A node has one.
 pub(crate) struct SystemWorker {

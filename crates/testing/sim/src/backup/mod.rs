@@ -115,6 +115,8 @@ pub fn back_up_across_a_rollback(seed: u64) -> Judgement {
     let base = backups.take_one(&mut world)?;
     backups.complete.push(base);
     world.accept_loss();
+    // A machine that stayed up would know that its disk is old.
+    world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
     copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
     (0..3).try_for_each(|_| world.recover())?;
     let (_, manifest) = backups.take_one(&mut world)?;
