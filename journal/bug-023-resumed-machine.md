@@ -49,6 +49,8 @@ On real processes, `a_node_that_has_forgotten_a_heartbeat_starts_again_and_waits
 **Cost.** About 80 bytes and one write to memory for each stamp, a packet a second each way on an idle connection, and 300 KB.
 A virtual machine that is paused with its clock for over 3 s, and loses its connections, restarts its node. So does any resume where
 they are counted. The node then waits as after a reboot: if another replica is down, for that one or for `trust-disk`.
+Two nodes cannot tell whose clock is wrong. So a machine whose raw monotonic clock gains that much while it is cut off restarts the peers
+that it then meets. Neither NTP nor setting the date moves that clock.
 
 **Review.** The first fix echoed only heartbeats, by their time. It missed a restart after the resume, a peer that had heard other
 messages, a cut of over an hour, and an idle connection. It also called every resume impossible to tell that no peer had heard, though
