@@ -18,7 +18,7 @@ The next request after a failed attempt makes a new one.
 
 ## The test
 
-`a_grpc_connection_that_was_refused_is_opened_again`, in `kore-client`.
+`a_grpc_connection_that_was_refused_is_opened_again`, in `kore-client`, and `a_fetch_works_again_after_one_refused_connection`, on a real node.
 
 ## The cost
 

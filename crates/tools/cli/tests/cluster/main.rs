@@ -43,6 +43,7 @@ mod outages;
 mod outcomes;
 mod random;
 mod recovery;
+mod refused_connections;
 mod request_ids;
 mod restarts;
 mod scans;
