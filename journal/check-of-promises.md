@@ -4,7 +4,7 @@
 were broken. Now 84 held, 17 are broken by [known issues](../README.md#known-issues), and 6 were narrowed by a fix.**
 
 The checkers wrote none of Kore, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
-The last check found two new bugs, 300 and [301](bug-301-status-without-the-right.md).
+The last check found two new bugs: [300](bug-300-failed-connection-kept.md), which is fixed, and [301](bug-301-status-without-the-right.md).
 
 ## How it checks
 
@@ -68,18 +68,26 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `85c4f230` | 3716 | 4 | 360 s, 32 partitions | 47 | 189 | 828,479 | 156,498 | passed |
 | `85c4f230` | 3717 | 5 | 360 s | 47 | 234 | 827,136 | 141,917 | passed |
 | `85c4f230` | 3720 | 5 | 360 s, 5 replicas, 32 partitions | 39 | 186 | 733,847 | 125,823 | passed |
+| `d947dfaa` | 3721 | 3 | `trust-disk` on an old disk, then 360 s | 43 | 155 | 860,927 | 171,628 | **failed**: a lost drop |
+| `d947dfaa` | 3722 | 4 | `recover`, then 360 s | 49 | 197 | 869,302 | 146,913 | passed |
+| `d947dfaa` | 3723 | 5 | 360 s | 44 | 224 | 1,069,839 | 193,426 | passed |
+| `d947dfaa` | 3724 | 3 | 360 s | 49 | 171 | 724,120 | 146,525 | passed |
+| `d947dfaa` | 3725 | 4 | 360 s | 51 | 203 | 879,648 | 167,322 | passed |
+| `d947dfaa` | 3732 | 5 | 360 s, 5 replicas, 32 partitions | 37 | 186 | 673,821 | 106,337 | passed |
+| `576ff014` | 3727 | 3 | 60 s of packet loss and blocked ports, on a debug build | 13 | 22 | 134,209 | 26,402 | passed |
 
 The two plants that run 2709 missed were no violations in so short a history.
 
 **Run 3715 found bug 300.** After a spell of packet loss, one follower refused every fetch of two partitions for a minute, until the check gave up.
 The status was healthy, and nothing was lost or wrong. A client kept a failed connection for good, and since bug 3's fix a follower needs that one before it serves a reader.
+A script then showed it every time, and passes at `576ff014`, which has the fix. No full run has been made since that commit.
 
-**Runs 2737 and 2743 met a loss that they cause on purpose.** Just after `trust-disk` on an old disk, a drop was told that its table was unknown.
+**Runs 2737, 2743 and 3721 met a loss that they cause on purpose.** Just after `trust-disk` on an old disk, a drop was told that its table was unknown, or a creation that it existed.
 Twelve short runs, 3801 to 3806 at `00db6aa8` and 3811 to 3816 at `85c4f230`, used a copy of the check that has many more names and notes when each was made.
-Nine of them failed in that way. All 71 such drops were of names that were made while the surviving replica was away, which the
+Nine of them failed in those ways. All 71 such drops were of names that were made while the surviving replica was away, which the
 [guarantees](../docs/guarantees.md#trusting-a-disk-that-did-forget) say can be lost. All 123 drops of earlier names succeeded, though they ended after the loss.
 Eight creations were also refused, each after a drop in those same seconds, and a few gets missed a table. So the rule is wrong for that mode.
-The first two runs kept no such notes, and are explained only by their likeness to these.
+The three long runs kept no such notes, and are explained only by their likeness to these.
 
 ## The cases
 
