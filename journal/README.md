@@ -356,7 +356,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-234-one-paused-follower](bug-234-one-paused-follower.md) | One paused follower prolonged lifetimes, if the leader failed. | The age of the log's last command bounds a correction. | Fixed. |
 | [bug-235-pause-forgotten](bug-235-pause-forgotten.md) | A follower that restarted forgot its pause, so lifetimes ended early. | It saves the pause with its time. | Fixed. |
 | [bug-236-pause-in-doubt](bug-236-pause-in-doubt.md) | One paused machine ended a doubt, or prolonged the lifetimes that began in it. | A woken node hears its neighbours again, and a leader asks its followers. | Fixed. |
-| [bug-237-pause-that-nobody-can-place](bug-237-pause-that-nobody-can-place.md) | Keys that were put just before a pause outlive their TTLs, if no follower can vouch for them. | None yet. They could wait. | Open. |
+| [bug-237-pause-that-nobody-can-place](bug-237-pause-that-nobody-can-place.md) | Keys that were put just before a pause outlived their TTLs, if no follower could vouch for them. | They wait for the length of the pause. | Fixed. |
+| [bug-238-read-across-a-retime](bug-238-read-across-a-retime.md) | A read that waited while the clocks were accepted showed an expired key. | Its time moves with the rows. | Fixed. |
+| [bug-239-scans-that-wait](bug-239-scans-that-wait.md) | Scans that waited for one key held up all others. | They back off, and get half of the places. | Fixed. |
+| [bug-320-accepted-during-a-pause](bug-320-accepted-during-a-pause.md) | Accepting the clocks while a leader was paused prolonged every lifetime. | Its followers say how far the time leapt. | Open. |
+| [bug-321-log-age-by-a-stale-time](bug-321-log-age-by-a-stale-time.md) | A leader that was paused as a doubt ended shortened lifetimes. | The log's age counts only as far as its time has caught up. | Fixed. |
 | [bug-245-past-the-memory-limit](bug-245-past-the-memory-limit.md) | A follower that was past its memory limit never learned of deletes. | It may load as much as it will free. | Fixed. |
 | [bug-246-needed-but-held](bug-246-needed-but-held.md) | With one link cut, a follower at its disk limit did not help deletes to commit. | It reports the partition as full. | Fixed. |
 | [bug-247-deletes-refused-as-busy](bug-247-deletes-refused-as-busy.md) | Near a memory limit, deletes that freed memory were refused as busy. | What they free counts. | Fixed. |

@@ -35,7 +35,7 @@ The same holds for a put that is acknowledged just as the majority wakes, if tho
 just before a power cut, with no pause. The key must expire by its logged time in that run, and so it does in both, which in the first is early. It is enough that
 the leader loses power, if the next quorum has no other node that was paused.
 
-For the same reason a majority cannot tell the puts of its last moments before the pause from those of its first moments after. It moves both, and all its chosen IDs, so those last longer by the pause: see [bug 237](bug-237-pause-that-nobody-can-place.md).
+For the same reason a majority cannot tell the puts of its last moments before the pause from those of its first moments after. It moves both, and all its chosen IDs, and those keys wait for the length of the pause: see [bug 237](bug-237-pause-that-nobody-can-place.md).
 
 **Review.** Both arguments hold. A third limit that was listed here could be fixed: see [bug 235](bug-235-pause-forgotten.md). The fix itself caused
 bugs [233](bug-233-clock-that-keeps-jumping.md) and [234](bug-234-one-paused-follower.md).

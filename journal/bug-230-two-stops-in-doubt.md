@@ -24,3 +24,6 @@ An add keeps its row in the set by a bit of its version, as in [bug 161](bug-161
 
 **Cost.** Those keys wait even after the clocks are accepted, and the status does not say so. Their timers are late by the second stop, which no code can avoid. Until they are gone, their partition
 reads each row that a batch depends on twice, and a new leader reads every row that has a TTL. A Retime has a new field, under cluster version 3.
+
+**Review.** A key waits for no longer than the gap, or than its TTL, and a put or a delete ends the wait. But a read that waited could [show the key](bug-238-read-across-a-retime.md), and scans that waited
+[held up others](bug-239-scans-that-wait.md).

@@ -46,7 +46,7 @@ impl ReadTime {
 
     /// No row that expires later than this is overdue.
     pub(crate) fn latest(&self) -> Timestamp {
-        self.basis.latest(self.now, true, true)
+        self.basis.latest(self.now, true, self.basis.late.total())
     }
 }
 

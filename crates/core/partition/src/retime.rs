@@ -4,7 +4,7 @@
 //!   [`Retime`], which moves the ends of the lifetimes that the leap would cut short or prolong.
 //! - After a stop of unknown length, the log's time leaves the stop out. So a lifetime that begins
 //!   then is exact. What may have ended during the stop is neither used nor deleted.
-//! - Nor is what may have ended during a second stop, even once the sum of the two is known.
+//! - Nor is what may have ended during a second stop or a pause: see [`LateRanges`].
 //! - An ID that was too old stays too old, and event times never fall, even if the time is set back.
 //!
 //! See `journal/bug-058-leaps-of-cluster-time.md`.
@@ -15,7 +15,9 @@ use kore_model::{CopyDate, Timestamp, Version, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::table::{RowRef, Table};
-use crate::{ApplyPosition, IdLifetime, KeyRef, Partition, RequestIdPart, TimeBounds};
+use crate::{
+    ApplyPosition, IdLifetime, KeyRef, LateRanges, LateRows, Partition, RequestIdPart, TimeBounds,
+};
 
 /// What the times in a log go by. A new leader compares it with its own node's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,22 +30,8 @@ pub struct TimeBasis {
     /// a stop, this much of the leap was not the stop.
     pub walls_ahead: Duration,
     pub doubt: Option<TimeDoubt>,
-    pub late: Option<LateRows>,
+    pub late: LateRanges,
 }
-
-/// The rows that were put during a stop in doubt, and have not aged by a later gap. Only the clocks in
-/// doubt say how long that was, so it ends no lifetime. See `journal/bug-230-two-stops-in-doubt.md`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LateRows {
-    /// Their versions are in this range. A later version has `LATE_BIT` if its row has kept such a
-    /// lifetime.
-    pub after: ApplyPosition,
-    pub through: ApplyPosition,
-    /// The length of the gap, by most wall clocks.
-    pub by_ms: i64,
-}
-
-const LATE_BIT: u64 = 2;
 
 /// A stop of all machines that the log's time leaves out, because its length is not known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -92,39 +80,37 @@ impl TimeDoubt {
     }
 }
 
-impl LateRows {
-    fn has(&self, Version(version): Version) -> bool {
-        version > self.after.0 && (version <= self.through.0 || version & LATE_BIT != 0)
-    }
-}
-
 impl TimeBasis {
     /// Whether every row's lifetime is known.
     pub(crate) fn is_exact(&self) -> bool {
-        self.doubt.is_none() && self.late.is_none()
+        self.doubt.is_none() && self.late.total().is_none()
     }
 
     /// Whether a row has expired by `now`, or may have during a stop.
     pub(crate) fn may_have_expired(&self, row: RowRef, now: Timestamp) -> bool {
-        let (is_older, is_late) = self.class_of(row.version);
-        row.expires.is_some_and(|expires| expires <= self.latest(now, is_older, is_late))
+        let ((is_older, _), late) = (self.class_of(row.version), self.late.of(row.version));
+        row.expires.is_some_and(|expires| expires <= self.latest(now, is_older, late))
     }
 
     /// The latest that `now` may be for a lifetime of this class.
-    pub(crate) fn latest(&self, now: Timestamp, is_older: bool, is_late: bool) -> Timestamp {
+    pub(crate) fn latest(
+        &self,
+        now: Timestamp,
+        is_older: bool,
+        late: Option<Duration>,
+    ) -> Timestamp {
         let stop = self.doubt.map(|doubt| doubt.stop).unwrap_or_default();
-        let late_ms = self.late.filter(|_| is_late).map_or(0, |late| late.by_ms);
-        match (is_older, is_late) {
-            (true, _) => now.moved(late_ms.max(0)) + stop.max,
-            (false, true) => now.max(now.moved(late_ms) + stop.max.saturating_sub(stop.min)),
-            (false, false) => now,
+        match (is_older, late) {
+            (true, _) => now + late.unwrap_or_default() + stop.max,
+            (false, Some(late)) => now + late + stop.max.saturating_sub(stop.min),
+            (false, None) => now,
         }
     }
 
     /// Whether the lifetime of the row with this version began before the stop, and whether it is late.
     fn class_of(&self, version: Version) -> (bool, bool) {
         let is_older = self.doubt.is_some_and(|doubt| doubt.is_older(version));
-        (is_older, self.late.is_some_and(|late| late.has(version)))
+        (is_older, self.late.of(version).is_some())
     }
 }
 
@@ -163,10 +149,13 @@ impl Partition {
         self.timeline.map_or(self.time(), |timeline| timeline.set_back_from.max(self.time()))
     }
 
-    /// Whether any of these rows is left. It reads every row that has a TTL.
-    pub fn has_late_rows(&self, late: LateRows) -> bool {
-        let is_late = |row: RowRef| late.has(row.version);
-        self.tables.values().any(|rows| rows.has_expired(Timestamp(u64::MAX), is_late))
+    /// Those of the ranges that have a row left. It reads every row that has a TTL.
+    pub fn late_rows_left(&self, ranges: impl IntoIterator<Item = LateRows>) -> LateRanges {
+        let has_rows = |late: &LateRows| {
+            let is_late = |row: RowRef| late.has(row.version);
+            self.tables.values().any(|rows| rows.has_expired(Timestamp(u64::MAX), is_late))
+        };
+        ranges.into_iter().filter(has_rows).collect()
     }
 
     /// The version for a put or a delete.

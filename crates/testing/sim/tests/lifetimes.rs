@@ -40,8 +40,6 @@ fn run(seed: u64) -> Judgement {
                 world.cluster.pause(one);
                 if fault == 0 && other != one {
                     world.cluster.kill(other);
-                    // See `journal/bug-237-pause-that-nobody-can-place.md`.
-                    latest.iter_mut().for_each(|lease| lease.to += span);
                 }
                 world.run_for(span)?;
                 world.cluster.resume_machine(one, span);

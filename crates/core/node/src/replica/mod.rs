@@ -321,8 +321,9 @@ impl RaftGroup {
             Message::ReadIndex(request) => self.answer_read_index(from, request, cx),
             Message::ReadIndexAck(request, time, (log_id, age)) => {
                 if log_id == self.last_log_id() {
-                    self.time_reports.note_log_age(age, cx.now.instant);
+                    self.time_reports.note_log_age(age, time, cx.now.instant);
                 }
+                self.time_reports.note_epoch_leap(time);
                 self.note_read_index_ack(from, request, time, cx)
             }
         }

@@ -1,11 +1,12 @@
 //! What the answers to a leader's ReadIndex rounds have shown of its followers' clocks.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_model::{Instant, NodeId, Term, Timestamp};
 
-use crate::system::{FollowerTime, LEAP_MIN_MS, NodeClocks, Pause};
+use crate::system::{ClockReading, EpochLeap, FollowerTime, LEAP_MIN_MS, NodeClocks, Pause};
 
 /// The followers that have checked this replica's time, and the leaders that came before it.
 #[derive(Debug)]
@@ -19,6 +20,10 @@ pub(crate) struct TimeReports {
     led_before: Option<Instant>,
     /// At this instant, every command in our log was at least this old.
     log_age: (Instant, Duration),
+    /// The clock epoch and the time of the follower that said so.
+    aged_at: Option<(u64, ClockReading)>,
+    /// The least that any follower has measured of the latest leap between clock epochs.
+    pub epoch_leap: Option<EpochLeap>,
 }
 
 /// The last answer of a follower that counted towards a quorum.
@@ -32,23 +37,46 @@ struct Report {
 impl TimeReports {
     pub(super) fn new(now: Instant) -> Self {
         let (followers, log_age) = (BTreeMap::new(), (now, Duration::ZERO));
-        Self { followers, overruled: None, led: None, led_before: None, log_age }
+        Self {
+            followers,
+            overruled: None,
+            led: None,
+            led_before: None,
+            log_age,
+            aged_at: None,
+            epoch_leap: None,
+        }
     }
 
     /// Our log has got a command, or a snapshot.
     pub(super) fn note_command(&mut self, now: Instant) {
-        self.log_age = (now, Duration::ZERO);
+        (self.log_age, self.aged_at) = ((now, Duration::ZERO), None);
     }
 
     /// A follower has had the same commands as we have for this long.
-    pub(super) fn note_log_age(&mut self, age: Duration, now: Instant) {
-        self.log_age = (now, age.max(self.log_age(now)));
+    pub(super) fn note_log_age(&mut self, age: Duration, time: Option<FollowerTime>, now: Instant) {
+        if age >= self.log_age(now) {
+            self.log_age = (now, age);
+            self.aged_at = time.map(|time| (time.epoch, ClockReading::new(time.reached, now)));
+        }
+    }
+
+    /// The log's age by our own time, which may still lack a part of a pause that a follower has counted.
+    pub fn log_age_by(&self, clocks: &NodeClocks, now: Instant) -> Duration {
+        let theirs = self.aged_at.filter(|(epoch, _)| *epoch == clocks.epoch);
+        let behind = theirs.map(|(_, time)| time - clocks.cluster.earliest);
+        self.log_age(now).saturating_sub(behind.unwrap_or_default())
     }
 
     /// How long ago the log's last command was made, at least. No clock of a leader counts for it,
     /// and a pause of a follower only makes it less.
     pub fn log_age(&self, now: Instant) -> Duration {
         self.log_age.1.saturating_add(now - self.log_age.0)
+    }
+
+    pub(super) fn note_epoch_leap(&mut self, time: Option<FollowerTime>) {
+        let leaps = time.and_then(|it| it.epoch_leap).into_iter().chain(self.epoch_leap);
+        self.epoch_leap = leaps.min_by_key(|it| (Reverse(it.epochs), it.by_ms));
     }
 
     pub(super) fn note_answer(

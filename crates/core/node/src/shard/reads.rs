@@ -16,6 +16,7 @@ use kore_model::{Instant, Invalid, LogIndex, NotAttempted, Response, UnknownOutc
 use kore_partition::{ApplyPosition, Duplicate, LocalRead, Partition, ReadTime, rare};
 
 use super::leader_state::BUSY;
+use super::scans::{PendingScan, SCANS_MAX};
 use crate::Caller;
 use crate::context::Context;
 use crate::job::ReadQuery;
@@ -24,8 +25,6 @@ use crate::replica::RaftGroup;
 /// The most reads that may wait. That is far more than one round gathers, unless the quorum is lost
 /// or a key stays locked.
 const READS_MAX: usize = 16_384;
-/// The most scans that may wait. Each costs far more than a get, even while it waits.
-const SCANS_MAX: usize = 32;
 
 /// A read that has yet to be answered.
 #[derive(Debug)]
@@ -56,7 +55,7 @@ pub(super) struct ReadQueue {
     waiting: Vec<(ApplyPosition, PendingRead)>,
     /// Scans take this last step in place of `waiting`. See [`super::scans`]. Each ignores
     /// expiries after its time too, or a steady flow of them could starve it.
-    pub scans: Vec<(ApplyPosition, ReadTime, PendingRead)>,
+    pub scans: Vec<PendingScan>,
 }
 
 impl ReadQueue {
@@ -127,6 +126,7 @@ impl ReadQueue {
         time: ReadTime,
         cx: &mut Context,
     ) -> Vec<(Caller, BatchPlan, Instant)> {
+        self.scans.iter_mut().for_each(|scan| scan.follow_retime(partition, time));
         while self.confirmed.front().is_some_and(|(index, _)| *index <= raft.applied_index()) {
             let (_, reads) = self.confirmed.pop_front().expect("it is there");
             for read in reads {
@@ -134,7 +134,7 @@ impl ReadQueue {
                     ReadQuery::Scan(..) if self.scans.len() == SCANS_MAX => {
                         cx.refuse(read.caller, BUSY)
                     }
-                    ReadQuery::Scan(..) => self.scans.push((partition.position(), time, read)),
+                    ReadQuery::Scan(..) => self.scans.push(PendingScan::new(read, partition, time)),
                     _ => self.waiting.push((partition.position(), read)),
                 }
             }
@@ -211,7 +211,7 @@ impl ReadQueue {
         self.current_round.retain(&mut keep);
         self.confirmed.iter_mut().for_each(|(_, reads)| reads.retain(&mut keep));
         self.waiting.retain(|(_, read)| keep(read));
-        self.scans.retain(|(.., read)| keep(read));
+        self.scans.retain(|scan| keep(&scan.read));
     }
 }
 

@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_model::{Instant, Invalid, NotAttempted, Resource, Response, TableId};
-use kore_partition::{ApplyPosition, LocalRead, Partition, ReadTime};
+use kore_partition::{ApplyPosition, LocalRead, Partition, ReadTime, TimeBasis};
 
+use super::leader_state::BUSY;
 use super::reads::PendingRead;
 use crate::context::Context;
 use crate::job::ReadQuery;
@@ -20,6 +21,24 @@ const BUDGET_PERIOD: Duration = Duration::from_millis(5);
 const PAGE_STEPS: usize = 16;
 /// A table's ordered index is freed once it has not been scanned for this long.
 const INDEX_LIFETIME: Duration = Duration::from_secs(10);
+/// The most scans that may wait. Each costs far more than a get, even while it waits.
+pub(super) const SCANS_MAX: usize = 32;
+/// A page that has met an expired row is read again after a quarter of its wait so far, or after this.
+const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);
+
+/// A scan that has been confirmed.
+#[derive(Debug)]
+pub(super) struct PendingScan {
+    pub read: PendingRead,
+    began: ApplyPosition,
+    /// The time by which it judges TTLs. It stands still, or a busy table would never be read.
+    time: ReadTime,
+    /// The log's basis when we took that time.
+    basis: Option<TimeBasis>,
+    /// When it first met an expired row. That may stay for long, if its end is in doubt.
+    blocked: Option<Instant>,
+    retry_at: Instant,
+}
 
 /// The steps that a shard's scans have taken lately.
 #[derive(Debug, Default)]
@@ -32,6 +51,20 @@ pub(crate) struct ScanBudget {
 #[derive(Debug, Default)]
 pub(super) struct Scanner {
     last_scans: BTreeMap<TableId, Instant>,
+}
+
+impl PendingScan {
+    pub fn new(read: PendingRead, partition: &Partition, time: ReadTime) -> Self {
+        let (began, basis) = (partition.position(), partition.time_basis());
+        Self { read, began, time, basis, blocked: None, retry_at: Instant::default() }
+    }
+
+    /// Takes the present time if the log has a new basis, because the rows may have moved.
+    pub fn follow_retime(&mut self, partition: &Partition, time: ReadTime) {
+        if self.basis != partition.time_basis() {
+            (self.time, self.basis) = (time, partition.time_basis());
+        }
+    }
 }
 
 impl ScanBudget {
@@ -47,13 +80,16 @@ impl Scanner {
     /// Answers the scans that can be answered, and leaves the rest.
     pub fn serve(
         &mut self,
-        scans: &mut Vec<(ApplyPosition, ReadTime, PendingRead)>,
+        scans: &mut Vec<PendingScan>,
         partition: &mut Partition,
         cx: &mut Context,
     ) {
-        scans.retain(|(began, time, PendingRead { caller, query, .. })| {
+        let now = cx.now.instant;
+        let mut blocked_count = scans.iter().filter(|it| it.blocked.is_some()).count();
+        scans.retain_mut(|PendingScan { read, began, time, blocked, retry_at, .. }| {
+            let PendingRead { caller, query, .. } = read;
             let ReadQuery::Scan(table, scan) = query else { unreachable!("these are all scans") };
-            if !cx.state.scan_budget.has_room(cx.now.instant) {
+            if now < *retry_at || !cx.state.scan_budget.has_room(now) {
                 return true;
             }
             if cx.is_short_of(cx.id(), Resource::Memory) && !scan.counts_whole_table() {
@@ -64,9 +100,20 @@ impl Scanner {
             match partition.scan(*table, scan, *began, *time) {
                 LocalRead::Found((page, steps)) => {
                     cx.state.scan_budget.spent += PAGE_STEPS + steps;
-                    self.last_scans.insert(*table, cx.now.instant);
-                    let Some(page) = page else { return true };
-                    cx.reply(*caller, Response::Scanned(page.into()));
+                    self.last_scans.insert(*table, now);
+                    match page {
+                        Some(page) => cx.reply(*caller, Response::Scanned(page.into())),
+                        // Leave room for the scans of other rows.
+                        None if blocked.is_none() && blocked_count >= SCANS_MAX / 2 => {
+                            cx.refuse(*caller, BUSY)
+                        }
+                        None => {
+                            blocked_count += usize::from(blocked.is_none());
+                            let waited = now - *blocked.get_or_insert(now);
+                            *retry_at = now + RETRY_DELAY_MAX.min(waited / 4);
+                            return true;
+                        }
+                    }
                 }
                 LocalRead::Dropped => {
                     cx.refuse(*caller, Invalid::UnknownTable(scan.table.clone()).into());

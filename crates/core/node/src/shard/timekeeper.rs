@@ -2,10 +2,12 @@
 //!
 //! Cluster time leaps for three reasons, and each moves other lifetimes:
 //!
-//! - An operator accepts the wall clocks. No time has passed, so every lifetime moves.
+//! - An operator accepts the wall clocks. No time has passed, so every lifetime moves. The leader
+//!   asks its followers how far, because a pause of its own machine would add to the leap.
 //! - The length of a stop becomes known. Only the lifetimes that began after the stop move.
 //! - Our machine was paused, and a peer has told us. The lifetimes that began since the time was
-//!   last confirmed move, unless the followers that checked them ran through the pause.
+//!   last confirmed move, unless the followers that checked them ran through the pause. Some of
+//!   them may have begun before it, so their rows are [`LateRows`].
 //!
 //! A leader may lose its place before it learns of its pause. So the next one logs nothing until a
 //! quorum has told it of their pauses, and moves the lifetimes that began in one.
@@ -22,12 +24,13 @@ use std::time::Duration;
 use kore_control::ClusterVersion;
 use kore_model::{Instant, Timestamp};
 use kore_partition::{
-    ApplyPosition, LateRows, Partition, ReadTime, Retime, TimeBasis, TimeBounds, TimeDoubt, rare,
+    ApplyPosition, LateRanges, LateRows, Partition, ReadTime, Retime, TimeBasis, TimeBounds,
+    TimeDoubt, rare,
 };
 
 use crate::context::Context;
 use crate::replica::TimeReports;
-use crate::system::{CONFIRMATION_TIME, ClockReading, LEAP_MIN_MS, NodeClocks, Pause};
+use crate::system::{CONFIRMATION_TIME, ClockReading, EpochLeap, LEAP_MIN_MS, NodeClocks, Pause};
 
 /// While a stop is in doubt, the log gets the time this often. If a whole quorum restarts, the next
 /// leader takes all the time since the last entry for a leap.
@@ -54,8 +57,11 @@ pub(super) struct Timekeeper {
     inherited: Option<Span>,
     /// Whether we have yet to ask a quorum about those lifetimes.
     must_ask: bool,
-    /// Whether a quorum has bounded the leap that is due, in a log whose time is in doubt.
+    /// Whether a quorum has bounded the leap that is due, in a log whose time is in doubt or of an
+    /// earlier epoch.
     is_leap_bounded: bool,
+    /// What our followers have measured of the leap to a new epoch.
+    epoch_leap: Option<EpochLeap>,
     /// What the answers of a quorum have shown to be due.
     correction: Option<Correction>,
 }
@@ -86,10 +92,9 @@ impl Timekeeper {
         let position = unconfirmed.unwrap_or(start.position);
         let first = Span { position, time: clocks.confirmed_time, ..start };
         let inherited = partition.lifetimes_since(Timestamp(0)).map(|_| start);
-        let basis = partition.time_basis().map(|basis| TimeBasis {
-            late: basis.late.filter(|&late| partition.has_late_rows(late)),
-            ..basis
-        });
+        let basis = partition
+            .time_basis()
+            .map(|basis| TimeBasis { late: partition.late_rows_left(basis.late.iter()), ..basis });
         Self {
             basis,
             clock: None,
@@ -98,6 +103,7 @@ impl Timekeeper {
             inherited,
             must_ask: inherited.is_some(),
             is_leap_bounded: false,
+            epoch_leap: None,
             correction: None,
         }
     }
@@ -110,11 +116,13 @@ impl Timekeeper {
             let has_leapt = |clock| clocks.cluster.earliest.ahead_of(clock) > LEAP_MIN_MS;
             return !self.is_leap_bounded && self.clock.is_none_or(has_leapt);
         }
+        if self.epoch() != clocks.epoch {
+            return !self.is_leap_bounded && self.may_retime(cx);
+        }
         (self.must_ask || self.paused_ms(cx) > LEAP_MIN_MS)
             && self.correction.is_none()
             && self.may_retime(cx)
             && clocks.stop.is_none()
-            && self.epoch() == clocks.epoch
     }
 
     /// Decides which lifetimes must move, from the answers to a round that began after `asked`.
@@ -126,13 +134,17 @@ impl Timekeeper {
         cx: &Context,
     ) {
         let (clocks, [first, _]) = (clocks(cx), self.unchecked);
-        let (now, log_age) = (cx.now.instant, reports.log_age(cx.now.instant));
+        let now = cx.now.instant;
+        self.epoch_leap = reports.epoch_leap;
+        self.is_leap_bounded = self.is_log_in_doubt() || self.epoch() != clocks.epoch;
         if self.is_log_in_doubt() {
-            self.clock = self.clock.max(Some(ClockReading::new(partition.time() + log_age, now)));
-            self.is_leap_bounded = true;
+            let time = partition.time() + reports.log_age_by(clocks, now);
+            self.clock = self.clock.max(Some(ClockReading::new(time, now)));
+        }
+        if self.is_leap_bounded {
             return;
         }
-        let made_by = clocks.reached.at(now).moved(-millis(log_age));
+        let made_by = clocks.reached.at(now).moved(-millis(reports.log_age(now)));
         let mut corrections = Vec::new();
         if take(&mut self.must_ask) {
             let led = reports.leader_before(partition.term()).map(|at| clocks.reached.at(at));
@@ -157,7 +169,8 @@ impl Timekeeper {
     }
 
     pub fn would_move_far(&self, partition: &Partition, cx: &Context) -> bool {
-        self.due_retime(partition, cx).is_some_and(|retime| retime.newer_ms > GAP_MIN_MS)
+        self.due_retime(partition, cx)
+            .is_some_and(|it| it.newer_ms > it.older_ms.min(0) + GAP_MIN_MS)
     }
 
     /// The time for an entry. [`Self::next_retime`] must have just returned `None`.
@@ -172,8 +185,12 @@ impl Timekeeper {
     }
 
     pub fn read_time(&self, partition: &Partition, cx: &Context) -> ReadTime {
-        let now = clocks(cx).cluster.earliest.at(cx.now.instant);
+        let mut now = clocks(cx).cluster.earliest.at(cx.now.instant);
         let basis = self.may_retime(cx).then(|| self.current_basis(partition, cx));
+        // Our time may have been set back, so any row may have expired until the rows have moved too.
+        if basis.is_some_and(|it| it.epoch != partition.time_basis().unwrap_or_default().epoch) {
+            now = Timestamp(u64::MAX);
+        }
         ReadTime { now, basis: basis.unwrap_or_default() }
     }
 
@@ -182,6 +199,7 @@ impl Timekeeper {
     pub fn next_retime(&mut self, partition: &Partition, cx: &Context) -> Option<Retime> {
         let (clocks, now) = (clocks(cx), cx.now.instant);
         let retime = self.due_retime(partition, cx).filter(|_| self.may_retime(cx));
+        let retime = retime.map(|retime| self.with_late_rows(retime, partition, cx));
         self.is_leap_bounded = false;
         let has_moved = retime.is_some_and(|it| (it.older_ms, it.newer_ms) != (0, 0));
         // While a stop is in doubt, small steps must add up to a leap.
@@ -216,7 +234,7 @@ impl Timekeeper {
             Some(doubt) if leap > LEAP_MIN_MS || basis.doubt.is_none() => {
                 (doubt.since, 0, leap.max(0))
             }
-            None if is_accepted => (first.position, leap, leap),
+            None if is_accepted => (first.position, self.without_pause(leap, cx), leap),
             _ => self.correction.map_or((first.position, 0, 0), |it| (it.since, 0, it.by_ms)),
         };
         let is_due = match (old.doubt, basis.doubt) {
@@ -238,6 +256,33 @@ impl Timekeeper {
             older_ms,
             newer_ms,
         })
+    }
+
+    /// The rows that move for a pause may have been put before it.
+    fn with_late_rows(&self, mut retime: Retime, partition: &Partition, cx: &Context) -> Retime {
+        let by_ms = if !self.is_log_in_doubt() {
+            retime.newer_ms - retime.older_ms
+        } else if self.epoch() != retime.basis.epoch && self.logged.is_some() {
+            retime.newer_ms - self.without_pause(retime.newer_ms, cx)
+        } else {
+            // The basis has those rows already.
+            0
+        };
+        if by_ms > GAP_MIN_MS {
+            let moved = LateRows { after: retime.since, through: partition.position(), by_ms };
+            retime.basis.late = partition.late_rows_left(retime.basis.late.iter().chain([moved]));
+        }
+        retime
+    }
+
+    /// If our time has leapt further than the clocks were accepted by, the rest was a pause, or had no leader.
+    fn without_pause(&self, leap: i64, cx: &Context) -> i64 {
+        let skipped = clocks(cx).skipped.total.checked_sub(self.basis.unwrap_or_default().skipped);
+        let leaps = self.epoch_leap.into_iter().chain(clocks(cx).epoch_leap);
+        let measured =
+            leaps.filter(|it| it.epochs == (self.epoch(), clocks(cx).epoch)).map(|it| it.by_ms);
+        let accepted = skipped.map(millis).into_iter().chain(measured).min();
+        accepted.filter(|&it| leap.saturating_sub(it) > GAP_MIN_MS).unwrap_or(leap)
     }
 
     /// How many milliseconds our unconfirmed entries may be behind.
@@ -280,23 +325,23 @@ impl Timekeeper {
 
     /// The rows that have not aged by all the time that the wall clocks show. Before our term, that may
     /// be a second stop, or a restart of a whole quorum that we take for a leap. In it, only a pause.
-    fn late_rows(&self, doubt: TimeDoubt, partition: &Partition, cx: &Context) -> Option<LateRows> {
-        let (stop, old) = (clocks(cx).stop, self.basis.and_then(|basis| basis.late));
+    fn late_rows(&self, doubt: TimeDoubt, partition: &Partition, cx: &Context) -> LateRanges {
+        let (stop, all) = (clocks(cx).stop, self.basis.unwrap_or_default().late);
+        let is_of_doubt = |it: &LateRows| it.through > doubt.since;
+        let old = all.iter().find(is_of_doubt);
         let leap = Some(self.leap(partition, cx)).filter(|&it| it > LEAP_MIN_MS || stop.is_none());
         let shown = leap.unwrap_or(0).saturating_add(stop.map_or(0, |stop| millis(stop.min)));
         let gap_ms = shown.saturating_sub(millis(doubt.stop.min));
         let by_ms = old.map_or(0, |old| old.by_ms).saturating_add(gap_ms);
         let may_have_gap = self.logged.is_none() || leap.and(stop).is_some();
-        if may_have_gap && gap_ms > GAP_MIN_MS {
-            let after = old.map_or(doubt.since, |old| old.after);
-            return Some(LateRows {
-                after,
-                through: partition.position(),
-                by_ms: by_ms.max(gap_ms),
-            });
-        }
-        // The clocks may be put right before this doubt ends.
-        old.map(|old| if old.through > doubt.since { LateRows { by_ms, ..old } } else { old })
+        let new = if may_have_gap && gap_ms > GAP_MIN_MS {
+            let (after, through) = (doubt.since, partition.position());
+            Some(LateRows { after, through, by_ms: by_ms.max(gap_ms) })
+        } else {
+            // The clocks may be put right before this doubt ends.
+            old.map(|old| LateRows { by_ms, ..old })
+        };
+        all.iter().filter(|it| !is_of_doubt(it)).chain(new).collect()
     }
 
     fn is_log_in_doubt(&self) -> bool {

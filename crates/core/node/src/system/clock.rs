@@ -56,9 +56,19 @@ pub(crate) struct NodeClocks {
     /// The last pause that this node has found, and the time since which it would have found any.
     pub last_pause: Option<Pause>,
     pub watched_since: Timestamp,
+    /// The leap to this clock epoch, if this process knew an earlier one.
+    pub epoch_leap: Option<EpochLeap>,
     /// Our own wall clock, and when that last jumped forward.
     pub own_wall: ClockReading,
     pub jumped: Instant,
+}
+
+/// How far a node's time has leapt between two clock epochs, at most. A pause or a stop only adds to it.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub(crate) struct EpochLeap {
+    /// The old epoch and the new.
+    pub epochs: (u64, u64),
+    pub by_ms: i64,
 }
 
 impl NodeClocks {
@@ -106,6 +116,7 @@ impl NodeClocks {
             confirmed: now.instant,
             confirmed_time: now.wall,
             last_pause: None,
+            epoch_leap: None,
             watched_since: now.wall,
             own_wall: clock.earliest,
             jumped: Instant(0),

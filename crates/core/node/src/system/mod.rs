@@ -31,7 +31,7 @@ use kore_control::{ClusterMap, ClusterVersion, GroupId};
 use kore_model::{Instant, NodeId};
 use kore_partition::rare;
 
-pub(crate) use self::clock::{ClockReading, LEAP_MIN_MS, NodeClocks};
+pub(crate) use self::clock::{ClockReading, EpochLeap, LEAP_MIN_MS, NodeClocks};
 use self::cluster_time::ClusterTime;
 pub(crate) use self::cluster_time::SavedTime;
 use self::control::ControlReplica;
