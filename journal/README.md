@@ -352,6 +352,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-244-slow-senders](bug-244-slow-senders.md) | Many transfers from slow disks began again for ever. | A late chunk doubles the timeout. | Fixed. |
 | [bug-230-two-stops-in-doubt](bug-230-two-stops-in-doubt.md) | A key that was put during a stop in doubt outlived its TTL by an outage or a second stop. | It ages by the outage, and waits for the length of the second stop. | Fixed. |
 | [bug-231-copy-of-a-later-call](bug-231-copy-of-a-later-call.md) | A delayed copy of an application's retry was applied again. | No dated copy runs after 2 minutes. | Fixed. |
+| [bug-290-no-date-yet](bug-290-no-date-yet.md) | Batches with chosen IDs failed at once if their client had no date. | A refused date does not use the retry budget. | Fixed. |
 | [bug-233-clock-that-keeps-jumping](bug-233-clock-that-keeps-jumping.md) | A leader whose wall clock kept jumping served no read. | A round waits for one exchange of heartbeats at most. | Fixed. |
 | [bug-234-one-paused-follower](bug-234-one-paused-follower.md) | One paused follower prolonged lifetimes, if the leader failed. | The age of the log's last command bounds a correction. | Fixed. |
 | [bug-235-pause-forgotten](bug-235-pause-forgotten.md) | A follower that restarted forgot its pause, so lifetimes ended early. | It saves the pause with its time. | Fixed. |
@@ -369,4 +370,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-285-needed-unnoticed](bug-285-needed-unnoticed.md) | A leader did not notice that it needed its follower at the disk limit. | It goes by the answers to its heartbeats. | Fixed. |
 | [bug-286-trickle-holds-writes](bug-286-trickle-holds-writes.md) | A transfer that slowed to a trickle held up a partition's writes. | It must keep half of its last rate. | Fixed. |
 | [bug-287-waits-for-memory-unsaid](bug-287-waits-for-memory-unsaid.md) | The status did not say that a follower waited for memory. | It says so. | Fixed. |
-| [bug-301-status-without-the-right](bug-301-status-without-the-right.md) | The status called a sound cluster down if its user lacked the right. | None yet. | Open. |
+| [bug-301-status-without-the-right](bug-301-status-without-the-right.md) | The status called a sound cluster down if its user lacked the right. | Fail with the refusal. | Fixed. |

@@ -163,6 +163,8 @@ func (c *call) send(p *pipeline, g group, now time.Duration, options callOptions
 	return <-a.done, nil
 }
 
+const dateRefused = "the copy's date was refused"
+
 // interpret returns why the response leaves the outcome unknown, or why the copy was not attempted.
 // It returns neither for any other response, which is final.
 func (c *call) interpret(response *korepb.CallResponse, from uint32, sentTo group, options callOptions) (Reason, *NotAttemptedError) {
@@ -171,7 +173,7 @@ func (c *call) interpret(response *korepb.CallResponse, from uint32, sentTo grou
 		if options.dateMs != 0 && unknownReason(unknown.Unknown) == TooOld {
 			// Only this copy was refused, for its date. The next may have a better one.
 			c.client.router.refreshFor(sentTo)
-			return "", &NotAttemptedError{Reason: Unavailable, Detail: "the copy's date was refused"}
+			return "", &NotAttemptedError{Reason: Unavailable, Detail: dateRefused}
 		}
 		return unknownReason(unknown.Unknown), nil
 	}
@@ -227,7 +229,9 @@ func (c *call) prepareRetry(lost Reason, refusal *NotAttemptedError) error {
 	if !isFree || c.copies > immediateRetries {
 		pause += backoff(c.copies - 1)
 	}
-	if monotonic()+pause >= c.retryCutoff || c.cause() != nil || !(c.hasLostLeader || c.client.budget.spend()) {
+	// A refused date is no sign of overload, and all of the client's calls share the date.
+	isExempt := c.hasLostLeader || refusal != nil && refusal.Detail == dateRefused
+	if monotonic()+pause >= c.retryCutoff || c.cause() != nil || !(isExempt || c.client.budget.spend()) {
 		return c.giveUp()
 	}
 	c.wait(nil, pause)

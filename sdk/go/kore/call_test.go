@@ -27,6 +27,7 @@ var (
 		Writes: []*korepb.WriteResult{{Kind: &korepb.WriteResult_Version{Version: 1}}},
 	}}}}
 	timedOut    = step{response: &korepb.CallResponse{Response: &korepb.CallResponse_Unknown{Unknown: korepb.UnknownOutcome_UNKNOWN_OUTCOME_TIMED_OUT}}}
+	tooOld      = step{response: &korepb.CallResponse{Response: &korepb.CallResponse_Unknown{Unknown: korepb.UnknownOutcome_UNKNOWN_OUTCOME_TOO_OLD}}}
 	ofNewerKind = step{response: &korepb.CallResponse{}}
 	busy        = refuse(&korepb.NotAttempted{Reason: &korepb.NotAttempted_Busy_{Busy: &korepb.NotAttempted_Busy{}}})
 	malformed   = refuse(&korepb.NotAttempted{Reason: &korepb.NotAttempted_Invalid{Invalid: &korepb.Invalid{Reason: &korepb.Invalid_Malformed{}}}})
@@ -196,6 +197,20 @@ func TestTheBudgetBoundsRetriesToABusyNode(t *testing.T) {
 	running.Wait()
 	if copies := len(node.received()); refused.Load() != calls || copies > calls+calls/callsPerRetry+retryBurst {
 		t.Errorf("%d calls were busy, after %d copies", refused.Load(), copies)
+	}
+}
+
+func TestARefusedDateDoesNotUseTheBudget(t *testing.T) {
+	client, _ := connectScripted(t, time.Minute, committed, tooOld, tooOld, committed)
+	// This connects first, because a call that has waited for a leader is exempt.
+	if err := put(t.Context(), client); err != nil {
+		t.Fatal(err)
+	}
+	for client.budget.spend() {
+	}
+	batch := NewBatch().Put(Key{Table: "t", Name: "k"}, nil).WithID(ChosenID("pay", time.Hour))
+	if _, err := client.Commit(t.Context(), batch); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -88,6 +88,17 @@ def test_the_budget_ends_retries() -> None:
     asyncio.run(run())
 
 
+def test_a_refused_date_does_not_use_the_budget() -> None:
+    async def run() -> None:
+        too_old = CallResponse(unknown="UNKNOWN_OUTCOME_TOO_OLD")
+        async with scripted([COMMITTED] + [too_old] * 100 + [COMMITTED] * 100) as (client, _):
+            # This connects first, because a call that has waited for a leader is exempt.
+            await client.commit(BATCH)
+            await asyncio.gather(*(client.commit(BATCH, id=kore.ChosenId(f"pay-{n}", 3600)) for n in range(100)))
+
+    asyncio.run(run())
+
+
 def test_a_fast_clock_is_corrected() -> None:
     async def run() -> None:
         refusal, hour = CallResponse(not_attempted={"invalid": {"id_from_future": {}}}), 3_600_000

@@ -30,6 +30,7 @@ _IMMEDIATE_RETRIES = 2
 # How late a copy may arrive, in seconds. It is TCP's maximum segment lifetime.
 _COPY_DELAY = 120
 _MISSING_NAMES = (Reason.UNKNOWN_TABLE, Reason.UNKNOWN_STREAM)
+_DATE_REFUSED = "the copy's date was refused"
 
 
 def later_date_ms(first: int, now: int, keep: float) -> int:
@@ -170,7 +171,7 @@ class _Call:
             if self.is_dated and reason is Reason.TOO_OLD:
                 # Only this copy was refused, for its date. The next may have a better one.
                 self.router.request(sender)
-                return NotAttemptedError(Reason.UNAVAILABLE, "the copy's date was refused", retryable=True)
+                return NotAttemptedError(Reason.UNAVAILABLE, _DATE_REFUSED, retryable=True)
             return reason
         elif kind == "group" and response.group.HasField("error"):
             case = response.group.error.WhichOneof("reason")
@@ -207,12 +208,14 @@ class _Call:
             self.last_refusal, pause = failure, failure.retry_after
         # Following a leader change adds no load to an overloaded node, and nor does a stale map.
         is_stale_map = isinstance(failure, NotAttemptedError) and not failure.retryable
+        # A refused date is no sign of overload, and all of the client's calls share the date.
+        is_misdated = isinstance(failure, NotAttemptedError) and failure.detail == _DATE_REFUSED
         self.has_lost_leader |= is_free
         if not is_free or self.copies > _IMMEDIATE_RETRIES:
             pause += backoff(self.copies - 1)
         if monotonic() + pause >= self.retry_cutoff:
             raise self._give_up()
-        if not (self.has_lost_leader or is_stale_map or self.caller.budget.spend()):
+        if not (self.has_lost_leader or is_stale_map or is_misdated or self.caller.budget.spend()):
             raise self._give_up()
         if pause:
             await asyncio.sleep(pause)

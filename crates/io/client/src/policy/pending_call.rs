@@ -236,13 +236,15 @@ impl PendingCall {
         rng: &mut impl Rng,
     ) -> Option<Response> {
         self.confirmation = None;
-        let response = match response {
-            // Only this copy was refused, for its date. The next may have a better one.
-            Response::Unknown(UnknownOutcome::TooOld) if self.time_to_keep().is_some() => {
-                let partition = self.sent_to().and_then(GroupId::partition);
-                Response::NotAttempted(NotAttempted::Unavailable { partition })
-            }
-            other => other,
+        // Only this copy was refused, for its date. The next may have a better one. That is no sign
+        // of overload, and all of a client's calls share the date, so the retry budget is not used.
+        let is_misdated =
+            response == Response::Unknown(UnknownOutcome::TooOld) && self.time_to_keep().is_some();
+        let response = if is_misdated {
+            let partition = self.sent_to().and_then(GroupId::partition);
+            Response::NotAttempted(NotAttempted::Unavailable { partition })
+        } else {
+            response
         };
         // Following a leader change adds no load to an overloaded node, so it does not use the
         // retry budget.
@@ -280,7 +282,8 @@ impl PendingCall {
         let is_immediate = is_free && self.attempts <= IMMEDIATE_RETRIES;
         let at = if is_immediate { now } else { now + at_least + backoff(self.attempts - 1, rng) };
         let at = at.max(self.staggered_until.unwrap_or(at));
-        let is_affordable = at < self.retry_cutoff && (self.has_lost_leader || budget.spend());
+        let is_affordable =
+            at < self.retry_cutoff && (self.has_lost_leader || is_misdated || budget.spend());
         let failure = (!is_affordable).then(|| self.failure(self.sent_to()));
         self.stage = CallStage::Ready(at);
         failure

@@ -137,3 +137,25 @@ fn a_copy_gets_a_new_date_only_until_one_may_have_run() {
     assert_eq!(dates[2..], [dates[1]; 2]);
     assert_eq!(story.response(call), Some(unknown(UnknownOutcome::Interrupted)));
 }
+
+#[test]
+fn calls_that_wait_for_a_date_do_not_use_the_retry_budget() {
+    let mut story = Story::new();
+    let keep = Duration::from_secs(3600);
+    let calls = Vec::from_iter((0..200).map(|_| pay_with_chosen_id(&mut story, keep)));
+    // The node does not know the date either, until the second round.
+    for (round, time) in [None, Some(Timestamp(70_000))].into_iter().enumerate() {
+        story.time = time;
+        for copy in 200 * round..200 * (round + 1) {
+            story.answer_copy(copy, unknown(UnknownOutcome::TooOld));
+        }
+        assert_eq!(story.sent.len(), 200 * (round + 1), "each retry has a backoff");
+        story.wait_ms(100);
+        assert!(story.finished.is_empty(), "{} calls have failed", story.finished.len());
+    }
+    (400..599).for_each(|copy| story.answer_copy(copy, committed()));
+    story.answer(busy(0));
+    story.wait_ms(100);
+    story.answer(committed());
+    assert!(calls.into_iter().all(|call| story.response(call) == Some(committed())));
+}

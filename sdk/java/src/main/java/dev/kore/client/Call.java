@@ -249,7 +249,10 @@ abstract class Call<T> {
     if (isDated() && response.getUnknown() == UnknownOutcome.UNKNOWN_OUTCOME_TOO_OLD) {
       // Only this copy was refused, for its date. The next may have a better one.
       router.requestRefreshFrom(sentTo);
-      onRefusal(NotAttemptedException.passing(Reason.UNAVAILABLE, "the copy's date was refused"));
+      lastRefusal =
+          NotAttemptedException.passing(Reason.UNAVAILABLE, "the copy's date was refused");
+      // That is no sign of overload, and all of the client's calls share the date.
+      retryAfter(Time.backoff(copies - 1), true);
     } else if (response.hasUnknown()) {
       onLost(reasonOf(response.getUnknown()));
     } else if (response.hasNotAttempted()) {
@@ -333,9 +336,13 @@ abstract class Call<T> {
     if (!isFree || copies > IMMEDIATE_RETRIES) {
       pause += Time.backoff(copies - 1);
     }
+    retryAfter(pause, hasLostLeader);
+  }
+
+  private void retryAfter(long pause, boolean isExemptFromBudget) {
     if (Time.now() + pause >= retryCutoff
         || router.isClosed
-        || !(hasLostLeader || router.budget.spend())) {
+        || !(isExemptFromBudget || router.budget.spend())) {
       giveUp();
     } else {
       router.after(pause, this::attempt);

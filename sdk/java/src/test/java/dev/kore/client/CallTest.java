@@ -195,6 +195,17 @@ class CallTest {
   }
 
   @Test
+  void anEmptyBudgetDoesNotStopTheRetryOfRefusedDates() {
+    var tooOld = CallResponse.newBuilder().setUnknown(UnknownOutcome.UNKNOWN_OUTCOME_TOO_OLD);
+    respondWith(COMMITTED, tooOld, tooOld, COMMITTED);
+    client.commit(batch);
+    assertEquals(
+        50, Stream.generate(client.router.budget::spend).takeWhile(isPaid -> isPaid).count());
+    client.commit(batch.withId(RequestId.chosen("pay", Duration.ofHours(1))));
+    assertEquals(4, calls.size());
+  }
+
+  @Test
   void closingEndsACallInFlightAsUnknown() throws InterruptedException {
     var future = client.commitAsync(batch);
     calls.take();
