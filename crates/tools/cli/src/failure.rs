@@ -43,6 +43,12 @@ pub struct Failure {
     follows_result: bool,
 }
 
+/// Whether a node has answered that the user lacks a right.
+pub fn is_denied(error: &kore_client::Error) -> bool {
+    use kore_client::Error;
+    matches!(error, Error::NotAttempted(NotAttempted::Invalid(Invalid::PermissionDenied { .. })))
+}
+
 impl Failure {
     pub fn new(outcome: Kind, error: impl Display) -> Self {
         Self {

@@ -14,7 +14,7 @@ use tokio::signal::ctrl_c;
 use super::abort;
 use super::receipt::Committed;
 use crate::connection::Connection;
-use crate::failure::{CHECK_NODES, Failure, Kind};
+use crate::failure::{CHECK_NODES, Failure, Kind, is_denied};
 use crate::output::{Output, note};
 
 /// How long an error message may be held up to learn which replicas are there.
@@ -138,6 +138,6 @@ async fn reachable_replicas(client: &Client, partition: PartitionId) -> String {
     let replicas = map.placement(partition.into()).into_iter().flat_map(|placed| &placed.replicas);
     let members = replicas.filter_map(|node| map.members.get(node));
     let answers = join_all(members.map(|member| client.node_status(&member.address))).await;
-    let reachable = answers.iter().flatten().count();
+    let reachable = answers.iter().filter(|it| it.as_ref().err().is_none_or(is_denied)).count();
     format!("partition {partition} has {reachable} of {} replicas reachable", answers.len())
 }

@@ -26,7 +26,7 @@ struct Accepted {
 }
 
 pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<(), Failure> {
-    let status = client.status().await;
+    let status = super::status(client).await?;
     let furthest = reports(&status).max_by_key(|(_, clocks)| clocks.median_ahead_ms.unsigned_abs());
     let Some((node, ClockStatus { median_ahead_ms, .. })) = furthest else {
         return Err(Failure::new(

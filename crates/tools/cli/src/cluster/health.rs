@@ -33,9 +33,12 @@ pub async fn show(
     let began = Instant::now();
     let health = loop {
         let is_last = began.elapsed() >= wait;
-        match connection.open().await {
-            Ok(client) => {
-                let status = client.status().await;
+        let asked = async {
+            let client = connection.open().await?;
+            super::status(&client).await.map(|status| (client, status))
+        };
+        match asked.await {
+            Ok((client, status)) => {
                 let mut health = Health::of(&status, all);
                 if health.healthy || is_last {
                     let is_lacking = |it: &&Problem| it.cause == ProblemCause::IncompleteHistory;

@@ -13,11 +13,12 @@ mod version;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use kore_client::{Client, ClusterStatus};
 use kore_control::NodeState;
 
 use self::members::Target;
 use crate::connection::Connection;
-use crate::failure::Failure;
+use crate::failure::{Failure, is_denied};
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
@@ -140,5 +141,14 @@ impl Verb {
             }
             Self::TrustDisk(trust) => trust.run(connection, output).await,
         }
+    }
+}
+
+/// Fails if a node denies the user its status, because that node would be taken for one that is down.
+async fn status(client: &Client) -> Result<ClusterStatus, Failure> {
+    let status = client.status().await;
+    match status.members.iter().filter_map(|it| it.status.as_ref().err()).find(|it| is_denied(it)) {
+        Some(denial) => Err(denial.clone().into()),
+        None => Ok(status),
     }
 }

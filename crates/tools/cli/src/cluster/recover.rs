@@ -59,7 +59,7 @@ struct Recovery<'a> {
 
 impl Recover {
     pub async fn run(self, client: &Client, output: Output) -> Result<(), Failure> {
-        let status = client.status().await;
+        let status = super::status(client).await?;
         let named = self.lost.iter().map(|name| find_lost(&status, name));
         let mut lost = named.collect::<Result<BTreeSet<_>, _>>()?;
         if lost.is_empty() && !self.yes {

@@ -80,7 +80,7 @@ impl Trust {
             }
             Scope { .. } => {
                 let client = connection.open().await?;
-                let status = client.status().await;
+                let status = super::status(&client).await?;
                 let waiting = waiting_nodes(&status);
                 if !waiting.is_empty() {
                     ask("trusting these disks", WARNING)?;

@@ -57,7 +57,8 @@ pub async fn upgrade(
             confirm(&format!("raising the cluster version to {target}"), WARNING, "upgrade")?;
         }
         // The map takes seconds to show that a node is silent.
-        if let Some(absent) = client.status().await.members.iter().find(|it| it.status.is_err()) {
+        let status = super::status(client).await?;
+        if let Some(absent) = status.members.iter().find(|it| it.status.is_err()) {
             let why = format!("node {} does not answer", absent.node);
             return Err(Failure::new(Kind::NotAttempted, why)
                 .advise("Nothing was changed. Start the node, or remove it."));

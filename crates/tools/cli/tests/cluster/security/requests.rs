@@ -415,14 +415,18 @@ async fn a_request_id_is_private_to_its_user_by_every_route_and_token() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 301")]
 async fn the_status_tells_a_user_without_the_right_of_no_outage() {
     let kore = Kore::secured(1).await;
     let token = kore.run("user create app --grant read:table:orders").text().to_owned();
     let status = finish(kore.command("cluster status").env("KORE_TOKEN", &token));
     let said = status.stdout + &status.stderr;
     assert!(said.contains("`read:cluster`"), "{said}");
-    assert!(!said.contains("No majority"), "known issue 301: {said}");
+    assert!(!said.contains("No majority"), "{said}");
+    for verb in ["status", "recover --dry-run", "trust-disk --all --yes", "accept-clocks --yes"] {
+        let refused = finish(kore.command(&format!("cluster {verb}")).env("KORE_TOKEN", &token));
+        assert_eq!(refused.stdout, "", "{verb}");
+        assert!(refused.stderr.contains("`read:cluster`"), "{verb}: {}", refused.stderr);
+    }
 }
 
 #[tokio::test]
