@@ -281,11 +281,16 @@ async fn a_new_cluster_is_not_founded_on_the_files_of_an_old_one() {
         fs::remove_file(dir.join(copy)).unwrap();
     }
 
-    kore.nodes.restart(0).unwrap();
-    let error = block_in_place(|| kore.nodes.wait_ready()).unwrap_err().to_string();
-    assert!(error.contains("no identity file") && error.contains("Do not delete"), "{error}");
-    assert_eq!(events(), before);
-    kore.nodes.kill(0);
+    // The second time, nothing is left to show that there was a log.
+    for _ in 0..2 {
+        kore.nodes.restart(0).unwrap();
+        let error = block_in_place(|| kore.nodes.wait_ready()).unwrap_err().to_string();
+        assert!(error.contains("no identity file") && error.contains("Do not delete"), "{error}");
+        assert_eq!(events(), before);
+        assert!(!dir.join("identity").exists(), "it has taken a new identity");
+        kore.nodes.kill(0);
+        _ = (fs::remove_dir_all(dir.join("wal")), fs::remove_file(dir.join("synced")));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
