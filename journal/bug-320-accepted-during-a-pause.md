@@ -14,6 +14,8 @@ bounds it too, though not below zero. Only the lifetimes that were not yet confi
 knows the leap, so what is left to try is a sum of the leaps back. It would have to be in every heartbeat, saved time and backup, beside the sum of the leaps forward.
 
 **Tests.** `accepting_the_clocks_while_a_leader_is_paused_prolongs_no_lifetime`, `nor_does_it_show_an_expired_key_that_was_put_in_doubt` and
-`setting_the_time_back_while_a_partition_has_no_leader_shows_no_expired_key`, in `sim/tests/clocks.rs`. `nor_if_no_replica_has_measured_the_leap` is expected to fail.
+`setting_the_time_back_while_a_partition_has_no_leader_shows_no_expired_key`, in `sim/tests/clocks.rs`. `nor_if_no_replica_has_measured_the_leap` and `nor_if_the_clocks_are_accepted_twice` are expected to fail.
+
+**Review.** A node keeps only its last leap. So a replica that ran throughout cannot help either, if the clocks are accepted twice before its partition has a leader. The same sum would mend that.
 
 **Cost.** After `accept-clocks`, a partition logs nothing for a round trip, or for 100 to 200 ms if the time moves by over a second. An answer to a ReadIndex is a few bytes longer.
