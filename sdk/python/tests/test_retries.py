@@ -24,9 +24,12 @@ BATCH = kore.Batch().put(kore.Key("t", "k"), "v")
 
 @asynccontextmanager
 async def scripted(
-    script: Iterable[CallResponse | None], behind_ms: int = 0
+    script: Iterable[CallResponse | None], behind_ms: int = 0, dates: list[int] | None = None
 ) -> AsyncIterator[tuple[kore.AsyncClient, list[Batch]]]:
-    """Yields a client, and the batches that the node has got. None closes the connection."""
+    """Yields a client, and the batches that the node has got. None closes the connection.
+
+    `dates` gets their dates. The node then tells the date too, once it has got a batch.
+    """
     responses = iter(script)
     batches: list[Batch] = []
 
@@ -36,8 +39,11 @@ async def scripted(
             while True:
                 call = Call.FromString(await reader.readexactly(int.from_bytes(await reader.readexactly(4))))
                 now_ms = int(time.time() * 1000) - behind_ms
-                response: CallResponse | None = CallResponse(description={"map": map, "time_ms": now_ms, **view})
+                times = {"time_ms": now_ms, "date_ms": now_ms if dates else None}
+                response: CallResponse | None = CallResponse(description={"map": map, **times, **view})
                 if call.HasField("batch"):
+                    if dates is not None:
+                        dates.append(call.options.date_ms)
                     batches.append(call.batch)
                     response = next(responses)
                 if response is None:
@@ -95,6 +101,18 @@ def test_a_refused_date_does_not_use_the_budget() -> None:
             # This connects first, because a call that has waited for a leader is exempt.
             await client.commit(BATCH)
             await asyncio.gather(*(client.commit(BATCH, id=kore.ChosenId(f"pay-{n}", 3600)) for n in range(100)))
+
+    asyncio.run(run())
+
+
+@pytest.mark.xfail(reason="known issue 322", raises=AssertionError, strict=True)
+def test_a_call_takes_a_date_though_its_undated_copy_was_lost() -> None:
+    async def run() -> None:
+        too_old = CallResponse(unknown="UNKNOWN_OUTCOME_TOO_OLD")
+        dates: list[int] = []
+        async with scripted([None] + [too_old] * 8 + [COMMITTED], dates=dates) as (client, _):
+            await client.commit(BATCH, id=kore.ChosenId("pay", 3600))
+        assert dates[-1] == pytest.approx(time.time() * 1000, abs=120_000)
 
     asyncio.run(run())
 

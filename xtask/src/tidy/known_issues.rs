@@ -6,13 +6,18 @@ use std::collections::BTreeSet;
 use super::Tree;
 
 const MARK: &str = "#[should_panic(expected = \"known issue ";
+const PYTHON_MARK: &str = "@pytest.mark.xfail(reason=\"known issue ";
 
 pub fn violations(tree: &Tree) -> Vec<String> {
     let readme = tree.text("README.md").unwrap_or_default();
     let section = readme.split("\n## ").find(|it| it.starts_with("Known issues"));
     let listed = numbers_after("| ", section.unwrap_or_default());
-    let sources = tree.files().filter(|(path, _)| path.ends_with(".rs"));
-    let marked: BTreeSet<u32> = sources.flat_map(|(_, text)| numbers_after(MARK, text)).collect();
+    let marked_in = |extension: &'static str, mark: &'static str| {
+        let sources = tree.files().filter(move |(path, _)| path.ends_with(extension));
+        sources.flat_map(move |(_, text)| numbers_after(mark, text))
+    };
+    let marked: BTreeSet<u32> =
+        marked_in(".rs", MARK).chain(marked_in(".py", PYTHON_MARK)).collect();
 
     let untested = listed.difference(&marked);
     let untested =
