@@ -290,7 +290,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-154-chosen-ids-cannot-be-deleted](bug-154-chosen-ids-cannot-be-deleted.md) | Outcomes under chosen IDs could hold a cluster at its memory limit. | `kore cluster forget`. | Fixed. |
 | [bug-155-forwards-fill-the-pool](bug-155-forwards-fill-the-pool.md) | Forwards to many dead partitions crowd out others until their deadlines. | They leave a quarter of the pool, and are ended early if it runs short. | Fixed. |
 | [bug-153-copy-delayed-past-its-id](bug-153-copy-delayed-past-its-id.md) | A copy that is delayed past its chosen ID's time was applied again. | Each copy has a date, and an old one is not run. | Fixed. |
-| [bug-154-chosen-ids-cannot-be-deleted](bug-154-chosen-ids-cannot-be-deleted.md) | Outcomes under chosen IDs can hold a cluster at its memory limit. | It needs a command and a new format. | Open. |
 | [bug-160-woken-leader](bug-160-woken-leader.md) | A leader that woke from a pause used its old time for about 0.3 s. | A follower checks the time before it is used. | Fixed. |
 | [bug-161-lifetimes-that-grow](bug-161-lifetimes-that-grow.md) | A pause or a stop prolonged lifetimes that began before it. | Followers vouch for a leader's time, a counter's version says how old its lifetime is, and a restore keeps the doubt. | Fixed. |
 | [bug-162-paused-majority](bug-162-paused-majority.md) | A majority that is paused together confirms its own old time. | The next leader moves its lifetimes. It can still show an expired key as it wakes. | Open. |

@@ -44,6 +44,29 @@ fn rows(table: &Table) -> Rows {
     keys.map(|key| (key.to_vec(), table.read(key).unwrap())).collect()
 }
 
+fn save(table: &mut Table, loaded: &mut Table) {
+    table.save(|change| {
+        match change {
+            TableDelta::Expired(last) => loaded.load_expired(last),
+            TableDelta::Tombstone(key) => loaded.load_tombstone(key),
+            TableDelta::Row(row) => loaded.load(row),
+        }
+        true
+    });
+}
+
+#[test]
+fn a_checkpoint_keeps_a_locked_row_though_a_later_one_has_expired() {
+    let (mut table, mut loaded) = (Table::default(), Table::default());
+    for (n, key) in (1..).zip([b"locked", b"unused"]) {
+        table.put(RowRef { key, version: Version(n), expires: Some(Timestamp(n)), value: b"" });
+    }
+    save(&mut table, &mut loaded);
+    assert_eq!(table.expire(Timestamp(3), 2, |row| row.key != b"locked", |_| {}), 1);
+    save(&mut table, &mut loaded);
+    assert!(rows(&loaded).into_keys().eq([b"locked"]));
+}
+
 proptest! {
     #[test]
     fn a_table_and_its_checkpoint_have_the_rows_of_a_map(steps in steps()) {
