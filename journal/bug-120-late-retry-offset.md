@@ -17,6 +17,4 @@ allow for the negative offset.
 
 **Cost.** A second row of up to 110 bytes for each producer and partition, written with each record batch.
 
-**Review.** A record batch that was stored before cluster version 3 has no such row, and its late retry still gets a negative offset, which no record has.
-Events do not name their producer, so a search by contents could give another producer's offset. An error would have the application send stored records
-again: even `DUPLICATE_SEQUENCE_NUMBER` [fails KafkaJS](kafka-producers.md). Those rows expire a day after their last write.
+**Review.** A record batch that was stored before cluster version 3 has no such row. That is [bug 311](bug-311-offset-never-kept.md), which is open.

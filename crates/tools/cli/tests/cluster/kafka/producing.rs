@@ -196,6 +196,22 @@ async fn a_late_retry_is_a_duplicate_and_an_old_epoch_is_fenced() {
     assert_eq!(kore.values(0).await, numbers(21));
 }
 
+/// The retries go on for far longer than the request ID lasts.
+#[tokio::test]
+#[should_panic(expected = "known issue 311")]
+async fn a_late_retry_of_a_record_batch_from_before_version_3_gets_its_offset() {
+    let (id_window, flags) = (Some(Duration::from_secs(2)), vec!["--max-cluster-version=2".into()]);
+    let kore = Kore::start_with(Options { id_window, flags, ..Kore::options(1) }).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    for _ in 0..600 {
+        let offset = insist(&mut wire, ten(0)).await.unwrap();
+        assert_eq!(kore.values(0).await, numbers(10));
+        assert!(offset >= 0, "known issue 311: the retry got offset {offset}");
+        assert_eq!(offset, 0);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
 /// A client that gives up on a record batch, which has committed, may use its numbers again.
 #[tokio::test]
 async fn other_records_inside_a_committed_record_batch_are_no_duplicate() {
