@@ -277,6 +277,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-300-failed-connection-kept](bug-300-failed-connection-kept.md) | One refused connection kept a follower from serving readers. | Open the connection again. | Fixed. |
 | [bug-120-late-retry-offset](bug-120-late-retry-offset.md) | A late Kafka retry got a negative offset. | The partition keeps the last five offsets. | Fixed. |
 | [bug-311-offset-never-kept](bug-311-offset-never-kept.md) | A late Kafka retry of a record batch from before cluster version 3 gets a negative offset. | None: the offset was never kept. | Open. |
+| [bug-312-backfill-across-a-recovery](bug-312-backfill-across-a-recovery.md) | A peer's late answer could fill a hole with events that a recovery had lost. | A hole counts only in the epoch in which it was found. | Fixed. |
 | [bug-130-copy-from-before-trust](bug-130-copy-from-before-trust.md) | A copy from a clean stop could undo what a later process wrote. | The record of a clean stop no longer shows that a disk is complete. | Fixed. |
 | [bug-131-old-id-with-few-clocks](bug-131-old-id-with-few-clocks.md) | An old ID was run after a reboot, while most clocks were unheard. | If no majority of the wall clocks is heard, those that are heard bound a stop of up to 30 s for request IDs. | Fixed. |
 | [bug-132-original-after-its-clone](bug-132-original-after-its-clone.md) | An original undid what its clone wrote. | A copy voids the original's flush record, or holds back until the peers have met it or the original is said to be gone. | Fixed. |

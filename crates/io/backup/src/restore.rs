@@ -80,9 +80,9 @@ impl<'a> Restore<'a> {
             for ((partition, backup), _) in held.filter(|(_, it)| it.is_held_by(disks.node)) {
                 for copy in &backup.streams {
                     events.extend_to(copy.stream, partition, copy.end);
-                    let offsets = Offset(0)..copy.end;
+                    let (offsets, epoch) = (Offset(0)..copy.end, events.first_term(partition));
                     events.skip_dropped(
-                        &mut Hole { stream: copy.stream, partition, offsets },
+                        &mut Hole { stream: copy.stream, partition, offsets, epoch },
                         copy.start,
                     );
                 }
@@ -120,7 +120,8 @@ impl<'a> Restore<'a> {
         drop(state);
         load_events(self.repository, self.manifest, partition, |stream, offsets, contents| {
             for (.., events) in self.holders(partition) {
-                let mut hole = Hole { stream, partition, offsets: offsets.clone() };
+                let epoch = events.first_term(partition);
+                let mut hole = Hole { stream, partition, offsets: offsets.clone(), epoch };
                 events.fill(&mut hole, contents.clone())?;
                 assert!(hole.offsets.is_empty(), "the record batches have been verified");
             }

@@ -81,9 +81,8 @@ impl Fanout {
         first: Offset,
     ) -> Result<(), NotAttempted> {
         let events = &self.node.events;
-        let history = events.first_term(hole.partition);
         self.catch_up(cursor).await?;
-        if events.first_term(hole.partition) != history {
+        if !events.is_current(hole) {
             return Err(NotAttempted::Unavailable { partition: Some(hole.partition) });
         }
         events.skip_dropped(hole, first);

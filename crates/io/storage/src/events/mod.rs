@@ -99,6 +99,9 @@ pub struct Hole {
     pub stream: StreamId,
     pub partition: PartitionId,
     pub offsets: Range<Offset>,
+    /// The [epoch](EventStore::first_term) in which it was found. In any other, what a peer has said
+    /// of it may be of a history that was lost.
+    pub epoch: u64,
 }
 
 /// The events of all the stream partitions on one node. Threads share it in an [`Arc`]. A stream
@@ -307,7 +310,8 @@ impl EventStore {
     pub fn holes(&self) -> Vec<Hole> {
         let holes_of = |log: Arc<PartitionLog>| {
             let PartitionLogId { stream, partition } = log.id;
-            log.holes().into_iter().map(move |offsets| Hole { stream, partition, offsets })
+            let epoch = self.first_term(partition);
+            log.holes().into_iter().map(move |offsets| Hole { stream, partition, offsets, epoch })
         };
         self.all_logs().into_iter().flat_map(holes_of).collect()
     }
@@ -322,9 +326,14 @@ impl EventStore {
     /// The hole at the log start offset, if there is one. Other replicas' retention may have
     /// deleted some or all of it.
     pub fn leading_hole(&self, stream: StreamId, partition: PartitionId) -> Option<Hole> {
-        let log = self.find(stream, partition)?;
+        let (epoch, log) = (self.first_term(partition), self.find(stream, partition)?);
         let offsets = log.holes().into_iter().next().filter(|it| it.start <= log.start_offset())?;
-        Some(Hole { stream, partition, offsets })
+        Some(Hole { stream, partition, offsets, epoch })
+    }
+
+    /// Whether the store is still in the epoch in which the hole was found.
+    pub fn is_current(&self, hole: &Hole) -> bool {
+        hole.epoch == self.first_term(hole.partition)
     }
 
     /// The epoch of the partition's history that the stored events belong to, as last set. It is
@@ -357,9 +366,11 @@ impl EventStore {
     }
 
     /// Backfills the start of a hole with record batches from a peer, as far as their checksums and
-    /// offsets are valid. Shrinks `hole` to what is still missing.
+    /// offsets are valid. Shrinks `hole` to what is still missing. Ignores a hole of another epoch.
     pub fn fill(&self, hole: &mut Hole, record_batches: Bytes) -> Result<()> {
-        if let Some(log) = self.find(hole.stream, hole.partition) {
+        if let Some(log) = self.find(hole.stream, hole.partition)
+            && self.is_current(hole)
+        {
             hole.offsets.start = log.fill(hole.offsets.clone(), record_batches)?;
         }
         Ok(())
@@ -372,8 +383,11 @@ impl EventStore {
     }
 
     /// Drops the part of `hole` before `first`, because the peers' retention has deleted those
-    /// events and no replica has them.
+    /// events and no replica has them. Ignores a hole of another epoch.
     pub fn skip_dropped(&self, hole: &mut Hole, first: Offset) {
+        if !self.is_current(hole) {
+            return;
+        }
         hole.offsets.start = first.clamp(hole.offsets.start, hole.offsets.end);
         if let Some(log) = self.find(hole.stream, hole.partition) {
             log.advance_start_offset(hole.offsets.start);

@@ -531,3 +531,23 @@ fn a_new_replica_calls_nothing_dropped_until_a_peer_or_its_own_retention_does() 
     newcomer.apply_retention(400, retention).unwrap();
     assert_eq!((newcomer.first_kept(), newcomer.missing()), (300, 0));
 }
+
+/// A peer is asked before a recovery, and its answer comes after it.
+#[test]
+fn an_answer_from_an_earlier_epoch_neither_fills_a_hole_nor_drops_it() {
+    let (peer, replica) = (Replica::with(20), Replica::with(10));
+    replica.store.extend_to(STREAM, FIRST, Offset(20));
+    let mut hole = replica.store.holes().remove(0);
+    let lost = peer.store.read(STREAM, FIRST, hole.offsets.start, 700).unwrap().unwrap();
+
+    replica.store.keep_shared(FIRST, &[(STREAM, Offset(10))].into()).unwrap();
+    replica.store.set_epoch(FIRST, 7);
+    replica.store.extend_to(STREAM, FIRST, Offset(20));
+    replica.store.fill(&mut hole, lost.record_batches.concat().into()).unwrap();
+    assert_eq!(replica.find(10), Some(ReadMiss::Missing));
+    replica.store.skip_dropped(&mut hole, Offset(20));
+    assert_eq!(replica.first_kept(), 0);
+
+    replica.backfill(&peer, 20).unwrap();
+    assert!(replica.has(0..20));
+}
