@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId};
 use kore_model::{NodeId, Offset, PartitionId, Timestamp};
-use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, Hole, Wal, WalConfig};
+use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, Wal, WalConfig};
 
 use crate::load::{load_events, load_state};
 use crate::{Error, Manifest, Repository, Verified};
@@ -80,11 +80,8 @@ impl<'a> Restore<'a> {
             for ((partition, backup), _) in held.filter(|(_, it)| it.is_held_by(disks.node)) {
                 for copy in &backup.streams {
                     events.extend_to(copy.stream, partition, copy.end);
-                    let (offsets, epoch) = (Offset(0)..copy.end, events.first_term(partition));
-                    events.skip_dropped(
-                        &mut Hole { stream: copy.stream, partition, offsets, epoch },
-                        copy.start,
-                    );
+                    let mut hole = events.hole(copy.stream, partition, Offset(0)..copy.end);
+                    events.skip_dropped(&mut hole, copy.start);
                 }
             }
             // This deletes nothing. It saves each log start offset, and sets the size of segments.
@@ -120,8 +117,7 @@ impl<'a> Restore<'a> {
         drop(state);
         load_events(self.repository, self.manifest, partition, |stream, offsets, contents| {
             for (.., events) in self.holders(partition) {
-                let epoch = events.first_term(partition);
-                let mut hole = Hole { stream, partition, offsets: offsets.clone(), epoch };
+                let mut hole = events.hole(stream, partition, offsets.clone());
                 events.fill(&mut hole, contents.clone())?;
                 assert!(hole.offsets.is_empty(), "the record batches have been verified");
             }

@@ -237,16 +237,13 @@ impl BrokerBackend for KafkaBackend {
         if let Some(page) = cursor.next_page(&self.0.fanout, max_bytes).await? {
             return Ok(page);
         }
-        let (stream, raft_partition) = (partition.stream, partition.raft_partition);
-        let events = &self.0.node.events;
-        let epoch = events.first_term(raft_partition);
+        // The peers' word holds only for a hole that was found before they were asked.
+        let hole = self.0.node.events.leading_hole(partition.stream, partition.raft_partition);
         let page = self.0.fanout.remote_read(&cursor, max_bytes).await;
         // Clients rely on the log start offset in every response, so advance it at once.
         if let Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. })) = page
-            && let Some(mut hole) = events.leading_hole(stream, raft_partition)
+            && let Some(mut hole) = hole
         {
-            // The peers' word holds only in the epoch in which they were asked.
-            hole.epoch = epoch;
             self.0.fanout.skip_dropped(&cursor, &mut hole, first).await?;
         }
         page

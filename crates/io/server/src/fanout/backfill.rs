@@ -80,12 +80,10 @@ impl Fanout {
         hole: &mut Hole,
         first: Offset,
     ) -> Result<(), NotAttempted> {
-        let events = &self.node.events;
         self.catch_up(cursor).await?;
-        if !events.is_current(hole) {
+        if !self.node.events.skip_dropped(hole, first) {
             return Err(NotAttempted::Unavailable { partition: Some(hole.partition) });
         }
-        events.skip_dropped(hole, first);
         Ok(())
     }
 

@@ -15,8 +15,7 @@ const BYTES_MAX: usize = 64 << 20;
 /// Smaller pages are not cached, which keeps the linear search short. Such a page is the last of
 /// its segment, or belongs to a quiet partition.
 const PAGE_BYTES_MIN: usize = 128 << 10;
-/// Pages expire, because an operator can make a partition discard its last events, and nothing
-/// invalidates the cache when that happens.
+/// Pages expire, because compaction and retention do not invalidate the cache.
 const LIFETIME: Duration = Duration::from_secs(2);
 
 /// The pages most recently read from disk, bounded in total size and in age.
@@ -25,9 +24,20 @@ pub struct ColdCache {
     /// Each page with the time at which it was cached, oldest first.
     pages: VecDeque<(Instant, StreamId, Page)>,
     bytes: usize,
+    /// The event store's count of truncations before the pages were read.
+    truncations: u64,
 }
 
 impl ColdCache {
+    /// Returns the cache for a reader that has seen this count of truncations. A new count empties it.
+    /// There is none for an old count, because that reader's page may be of a history that was lost.
+    pub fn at(&mut self, truncations: u64) -> Option<&mut Self> {
+        if truncations > self.truncations {
+            *self = Self { truncations, ..Self::default() };
+        }
+        (truncations == self.truncations).then_some(self)
+    }
+
     /// Returns a page that holds the event at `offset`, if one is cached and has not expired.
     pub fn find(
         &self,

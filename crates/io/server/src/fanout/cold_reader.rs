@@ -45,18 +45,25 @@ impl ColdReader {
     }
 
     /// Returns a page that holds the event at `offset`: from the cache, or else by calling `read`.
+    /// `truncations` is the event store's count of them.
     pub async fn page(
         &self,
         (stream, partition): (StreamId, StreamPartition),
         offset: Offset,
+        truncations: u64,
         read: impl FnOnce() -> EventLookup<Page> + Send + 'static,
     ) -> EventLookup<Page> {
-        let cached = || self.cache.lock().find(stream, partition, offset, Instant::now());
+        let cached =
+            || self.cache.lock().at(truncations)?.find(stream, partition, offset, Instant::now());
         if let Some(page) = cached() {
             return Ok(page);
         }
         let (permit, cache) = (self.acquire().await, self.cache.clone());
-        let put_in_cache = move |page: &Page| cache.lock().put(stream, page, Instant::now());
+        let put_in_cache = move |page: &Page| {
+            if let Some(cache) = cache.lock().at(truncations) {
+                cache.put(stream, page, Instant::now());
+            }
+        };
         match cached() {
             Some(page) => Ok(page),
             None => run(permit, || read().inspect(put_in_cache)).await,
@@ -85,4 +92,25 @@ async fn run<T: Send + 'static>(
         drop(permit);
     });
     result.await.expect("a panic ends the process")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_page_from_before_a_truncation_is_not_served_after_it() {
+        let (reader, partition) = (ColdReader::new(), StreamPartition(0));
+        let read = async |truncations, next| {
+            let (first, next, batches) = (Offset(0), Offset(next), vec![0; 1 << 20].into());
+            let stored = Page { partition, first, next, end: next, batches };
+            let page = reader.page((StreamId(1), partition), first, truncations, || Ok(stored));
+            page.await.unwrap().next.0
+        };
+        assert_eq!(read(0, 20).await, 20);
+        assert_eq!(read(1, 10).await, 10);
+        // This read began before the truncation, and ends after it.
+        read(0, 20).await;
+        assert_eq!(read(1, 10).await, 10);
+    }
 }

@@ -59,7 +59,7 @@ impl ReadCursor {
         if self.may_miss_deletion(node, first) {
             return None;
         }
-        tail_cache.page(first, |first| {
+        tail_cache.page(first, node.events.truncations(), |first| {
             let found = node.events.read_from_memory(
                 self.stream,
                 self.raft_partition,
@@ -146,7 +146,8 @@ impl ReadCursor {
             let found = or_missing(shared.events.read(stream, raft_partition, first, max_bytes));
             found.map(|fetched| to_page(partition, first, fetched))
         };
-        let page = fanout.cold_reader.page((stream, partition), first, read).await?;
+        let truncations = node.events.truncations();
+        let page = fanout.cold_reader.page((stream, partition), first, truncations, read).await?;
         Ok(Page {
             end: node.events.end(stream, raft_partition),
             ..page.rest_from(first).within(max_bytes)

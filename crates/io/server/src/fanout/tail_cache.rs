@@ -7,9 +7,10 @@
 //! - The pages are consecutive.
 //! - Unless the cache is stale, a wake-up is still to come for every event after its last page.
 //! - A page is dropped at the second sweep after it was cached, so a stalled reader pins none.
+//! - A truncation drops all pages, because they may be of a history that was lost.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use kore_model::Offset;
 use kore_wire::Page;
@@ -20,6 +21,8 @@ use parking_lot::Mutex;
 pub struct TailCache {
     /// Whether the event store may have events beyond the last page.
     is_stale: AtomicBool,
+    /// The event store's count of truncations before the pages were read. It changes under their lock.
+    truncations: AtomicU64,
     /// Each page, with whether it has survived a sweep.
     pages: Mutex<VecDeque<(Page, bool)>>,
 }
@@ -27,9 +30,17 @@ pub struct TailCache {
 impl TailCache {
     /// Returns the page that begins at `first`, which is empty if there are no new events, or
     /// `None` if the reader is too far behind. `read` gives a page from the event store, if that
-    /// has it in memory.
-    pub fn page(&self, first: Offset, read: impl Fn(Offset) -> Option<Page>) -> Option<Page> {
+    /// has it in memory, and `truncations` is the store's count of them.
+    pub fn page(
+        &self,
+        first: Offset,
+        truncations: u64,
+        read: impl Fn(Offset) -> Option<Page>,
+    ) -> Option<Page> {
         let mut pages = self.pages.lock();
+        if self.truncations.swap(truncations, Ordering::Relaxed) != truncations {
+            pages.clear();
+        }
         if pages.front().is_some_and(|(oldest, _)| first < oldest.first) {
             return None;
         }
@@ -90,6 +101,7 @@ mod tests {
     struct Fixture {
         tail_cache: TailCache,
         end: u64,
+        truncations: u64,
         reads: Cell<u32>,
     }
 
@@ -100,7 +112,9 @@ mod tests {
         }
 
         fn page(&self, first: u64) -> Option<Range<u64>> {
-            let page = self.tail_cache.page(Offset(first), |first| Some(self.read(first)))?;
+            let page = self
+                .tail_cache
+                .page(Offset(first), self.truncations, |first| Some(self.read(first)))?;
             let offsets = kore_records::decode(page.batches).map(|record| record.unwrap().offset.0);
             assert!(offsets.eq(page.first.0..page.next.0), "it has exactly its own events");
             Some(page.first.0..page.next.0)
@@ -115,6 +129,16 @@ mod tests {
             let (partition, next, end) = (StreamPartition(0), Offset(next), Offset(self.end));
             Page { partition, first, next, end, batches: batches.into() }
         }
+    }
+
+    #[test]
+    fn a_page_from_before_a_truncation_is_not_served_after_it() {
+        let mut fixture = Fixture::default();
+        fixture.append(8);
+        assert_eq!(fixture.page(0), Some(0..8));
+        (fixture.end, fixture.truncations) = (3, 1);
+        fixture.append(2);
+        assert_eq!(fixture.page(3), Some(3..5));
     }
 
     #[test]

@@ -22,6 +22,8 @@ pub struct EventDirectory {
     pub damage: Mutex<Vec<Error>>,
     /// The salt of new segments.
     pub salt: Mutex<Salt>,
+    /// See [`super::EventStore::truncations`].
+    pub truncations: AtomicU64,
     next_serial: AtomicU64,
     /// One of the files that it was opened with, for each of their tags.
     tagged: BTreeMap<u64, EventFileName>,
@@ -50,6 +52,7 @@ impl EventDirectory {
                 config,
                 damage: Mutex::default(),
                 salt: Salt::new(rand::random()).into(),
+                truncations: 0.into(),
                 next_serial,
                 tagged: names
                     .iter()

@@ -4,7 +4,6 @@
 //!   deleted events into a hole.
 //! - A quarantined segment is deleted only after its replacement is synced.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -13,6 +12,7 @@ use bytes::Bytes;
 use kore_model::{Offset, Retention, Timestamp};
 use kore_records::RecordBatch;
 
+use super::Hole;
 use super::consistency::has_stale;
 use super::file_name::EventFileName;
 use super::hold::overlaps_any;
@@ -55,7 +55,8 @@ impl PartitionLog {
     /// Backfills a hole with the valid record batches at the start of `bytes`, up to any that is
     /// stale. Returns the offset after them. A record batch may reach beyond the hole, if the peer
     /// has compacted it or the log starts within it, and is then clipped.
-    pub fn fill(&self, hole: Range<Offset>, mut bytes: Bytes) -> Result<Offset> {
+    pub fn fill(&self, found: &Hole, mut bytes: Bytes) -> Result<Offset> {
+        let hole = &found.offsets;
         let (mut sets, mut next) = (Vec::new(), hole.start);
         let purged_to = self.segment_list.lock().purged_to();
         while next < hole.end
@@ -74,6 +75,9 @@ impl PartitionLog {
             sets.push(RecordSet { offsets, bytes: whole });
         }
         let write_lock = self.write_lock.lock();
+        if self.lock_hole(found).is_none() {
+            return Ok(hole.start);
+        }
         self.unsynced_backfill.fetch_add(next.0 - hole.start.0, SeqCst);
         let batches: Vec<_> = sets.iter().flat_map(RecordSet::batches).collect();
         self.write(&batches, *write_lock)?;

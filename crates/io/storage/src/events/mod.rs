@@ -102,6 +102,9 @@ pub struct Hole {
     /// The [epoch](EventStore::first_term) in which it was found. In any other, what a peer has said
     /// of it may be of a history that was lost.
     pub epoch: u64,
+    /// The [count of truncations](EventStore::truncations) when it was found. A later one of its log
+    /// may have given its offsets to other events, whether or not the epoch has changed yet.
+    truncations: u64,
 }
 
 /// The events of all the stream partitions on one node. Threads share it in an [`Arc`]. A stream
@@ -308,12 +311,25 @@ impl EventStore {
 impl EventStore {
     /// The holes of all partition logs.
     pub fn holes(&self) -> Vec<Hole> {
+        let truncations = self.truncations();
         let holes_of = |log: Arc<PartitionLog>| {
             let PartitionLogId { stream, partition } = log.id;
-            let epoch = self.first_term(partition);
-            log.holes().into_iter().map(move |offsets| Hole { stream, partition, offsets, epoch })
+            let found = self.hole(stream, partition, Range::default());
+            log.holes().into_iter().map(move |offsets| Hole { offsets, truncations, ..found })
         };
         self.all_logs().into_iter().flat_map(holes_of).collect()
+    }
+
+    /// A hole at offsets that the caller knows the log to lack.
+    pub fn hole(&self, stream: StreamId, partition: PartitionId, offsets: Range<Offset>) -> Hole {
+        let (epoch, truncations) = (self.first_term(partition), self.truncations());
+        Hole { stream, partition, offsets, epoch, truncations }
+    }
+
+    /// How often any log has been truncated or removed. Its offsets may then go to other events, so a
+    /// copy of events is good only while this is what it was before they were read.
+    pub fn truncations(&self) -> u64 {
+        self.directory.truncations.load(SeqCst)
     }
 
     /// For each stream on the partition, the parts of its holes that are not in what is left of a
@@ -326,14 +342,16 @@ impl EventStore {
     /// The hole at the log start offset, if there is one. Other replicas' retention may have
     /// deleted some or all of it.
     pub fn leading_hole(&self, stream: StreamId, partition: PartitionId) -> Option<Hole> {
-        let (epoch, log) = (self.first_term(partition), self.find(stream, partition)?);
+        let found = self.hole(stream, partition, Range::default());
+        let log = self.find(stream, partition)?;
         let offsets = log.holes().into_iter().next().filter(|it| it.start <= log.start_offset())?;
-        Some(Hole { stream, partition, offsets, epoch })
+        Some(Hole { offsets, ..found })
     }
 
-    /// Whether the store is still in the epoch in which the hole was found.
-    pub fn is_current(&self, hole: &Hole) -> bool {
-        hole.epoch == self.first_term(hole.partition)
+    /// The hole's log, if the store is still in the epoch in which the hole was found.
+    fn log_of(&self, hole: &Hole) -> Option<Arc<PartitionLog>> {
+        let is_current = hole.epoch == self.first_term(hole.partition);
+        self.find(hole.stream, hole.partition).filter(|_| is_current)
     }
 
     /// The epoch of the partition's history that the stored events belong to, as last set. It is
@@ -366,12 +384,11 @@ impl EventStore {
     }
 
     /// Backfills the start of a hole with record batches from a peer, as far as their checksums and
-    /// offsets are valid. Shrinks `hole` to what is still missing. Ignores a hole of another epoch.
+    /// offsets are valid. Shrinks `hole` to what is still missing. Ignores a hole from before a
+    /// truncation, or of another epoch.
     pub fn fill(&self, hole: &mut Hole, record_batches: Bytes) -> Result<()> {
-        if let Some(log) = self.find(hole.stream, hole.partition)
-            && self.is_current(hole)
-        {
-            hole.offsets.start = log.fill(hole.offsets.clone(), record_batches)?;
+        if let Some(log) = self.log_of(hole) {
+            hole.offsets.start = log.fill(hole, record_batches)?;
         }
         Ok(())
     }
@@ -383,15 +400,13 @@ impl EventStore {
     }
 
     /// Drops the part of `hole` before `first`, because the peers' retention has deleted those
-    /// events and no replica has them. Ignores a hole of another epoch.
-    pub fn skip_dropped(&self, hole: &mut Hole, first: Offset) {
-        if !self.is_current(hole) {
-            return;
-        }
+    /// events and no replica has them. Returns false for a hole that [`Self::fill`] would ignore.
+    pub fn skip_dropped(&self, hole: &mut Hole, first: Offset) -> bool {
+        let Some(log) = self.log_of(hole) else { return false };
+        let Some(_guard) = log.lock_hole(hole) else { return false };
         hole.offsets.start = first.clamp(hole.offsets.start, hole.offsets.end);
-        if let Some(log) = self.find(hole.stream, hole.partition) {
-            log.advance_start_offset(hole.offsets.start);
-        }
+        log.advance_start_offset(hole.offsets.start);
+        true
     }
 
     /// Reads and verifies every segment, so that damage becomes a hole while other replicas can
@@ -458,7 +473,10 @@ impl EventStore {
         let is_removed = |id: &PartitionLogId| should_remove(id.stream, id.partition);
         let ids: Vec<_> = self.logs.read().keys().copied().filter(is_removed).collect();
         for id in ids {
-            let log = self.logs.write().remove(&id);
+            let mut logs = self.logs.write();
+            let log = logs.remove(&id);
+            self.directory.truncations.fetch_add(1, SeqCst);
+            drop(logs);
             self.removed.lock().extend(log);
         }
     }
@@ -476,9 +494,9 @@ impl EventStore {
             let end = ends.get(&stream).copied().unwrap_or_default();
             if end >= log.end() {
                 continue;
-            } else if end > log.start_offset() {
-                log.truncate(end)?;
-            } else {
+            }
+            let truncate = || (end > log.start_offset()).then(|| log.truncate(end)).transpose();
+            if log.truncating(truncate)?.is_none() {
                 // No event survives, and the old start offset would hide the new events.
                 self.remove(|id, other| (id, other) == (stream, partition));
                 let empty = self.find_or_create(stream, partition);
@@ -499,7 +517,7 @@ impl EventStore {
     ) -> Result<()> {
         for log in self.all_logs().into_iter().filter(|log| log.id.partition == partition) {
             let end = ends.get(&log.id.stream).filter(|end| end.0 > 0);
-            if !end.map_or(Ok(false), |&end| log.keep_before(end))? {
+            if !end.map_or(Ok(false), |&end| log.truncating(|| log.keep_before(end)))? {
                 self.remove(|id, other| (id, other) == (log.id.stream, partition));
             }
         }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use kore_model::{Event, Offset, Retention, Timestamp};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::consistency::has_stale;
 use super::directory::EventDirectory;
@@ -21,7 +21,7 @@ use super::record_set::part_of_oversized;
 use super::segment::EventSegment;
 use super::segment_list::{SegmentList, subtract};
 use super::tail::{MemoryTail, TailMemory};
-use super::{EventLookup, FetchedEvents, ReadMiss};
+use super::{EventLookup, FetchedEvents, Hole, ReadMiss};
 use crate::{Error, Result};
 
 /// The stored events of one stream partition, like the log of one Kafka partition. Its maintenance
@@ -36,6 +36,9 @@ pub struct PartitionLog {
     /// This lock is held to append to segments or to change the segment list. It guards the
     /// retention, which sets the size of segments, and holds `None` once the log is deleted.
     pub write_lock: Mutex<Option<Retention>>,
+    /// The store's count of truncations when this log was opened or last truncated. It is the greatest
+    /// number during a truncation. A hole that was found at a lower count is void.
+    pub truncated_at: Mutex<u64>,
     pub segment_list: Mutex<SegmentList>,
     pub tail: Mutex<MemoryTail>,
     /// The log start offset. Earlier events have been dropped. It only rises, within one history.
@@ -84,6 +87,7 @@ impl PartitionLog {
             directory: directory.clone(),
             file_lock: start_offset_file.into(),
             write_lock: Some(Retention::default()).into(),
+            truncated_at: directory.truncations.load(SeqCst).into(),
             tail: MemoryTail::new(segment_list.end().max(start_offset), usage.clone()).into(),
             segment_list: segment_list.into(),
             start_offset: start_offset.0.into(),
@@ -105,6 +109,22 @@ impl PartitionLog {
 
     pub fn advance_start_offset(&self, to: Offset) {
         self.start_offset.fetch_max(to.min(self.end()).0, SeqCst);
+    }
+
+    /// Runs a truncation, which voids the holes that were found before its end. A backfill that is
+    /// already writing finishes first.
+    pub fn truncating<T>(&self, truncate: impl FnOnce() -> T) -> T {
+        let write_lock = self.write_lock.lock();
+        *self.truncated_at.lock() = u64::MAX;
+        drop(write_lock);
+        let result = truncate();
+        *self.truncated_at.lock() = self.directory.truncations.fetch_add(1, SeqCst) + 1;
+        result
+    }
+
+    /// Unless the hole is void, returns a guard that keeps any truncation from beginning.
+    pub fn lock_hole(&self, hole: &Hole) -> Option<MutexGuard<'_, u64>> {
+        Some(self.truncated_at.lock()).filter(|at| **at <= hole.truncations)
     }
 
     /// Drops the events from `end` on, those in memory too, and forgets what has been deleted before
@@ -138,7 +158,9 @@ impl PartitionLog {
             };
             let end = Offset(first.0 + events.len() as u64);
             match stored_time {
-                Some(last_commit_time) if time > last_commit_time => self.truncate(first)?,
+                Some(last_commit_time) if time > last_commit_time => {
+                    self.truncating(|| self.truncate(first))?
+                }
                 Some(_) => return Ok(()),
                 None if end <= self.start_offset() || first < purged_to => return Ok(()),
                 None => {}

@@ -61,7 +61,7 @@ impl Replica {
                 Ok(fetched) => {
                     self.store.fill(&mut hole, fetched.record_batches.concat().into())?
                 }
-                Err(ReadMiss::Dropped { first }) => self.store.skip_dropped(&mut hole, first),
+                Err(ReadMiss::Dropped { first }) => _ = self.store.skip_dropped(&mut hole, first),
                 Err(ReadMiss::Missing) => break,
             }
         }
@@ -550,4 +550,34 @@ fn an_answer_from_an_earlier_epoch_neither_fills_a_hole_nor_drops_it() {
 
     replica.backfill(&peer, 20).unwrap();
     assert!(replica.has(0..20));
+}
+
+/// The backfill's thread has checked the epoch, or the shard has yet to change it.
+#[test]
+fn an_answer_from_before_a_truncation_neither_fills_a_hole_nor_drops_it() {
+    let shared = |end| [(STREAM, Offset(end))].into();
+    type Truncation<'a> = &'a dyn Fn(&EventStore) -> Result<()>;
+    let truncations: [Truncation; 3] = [
+        &|store| store.truncate(FIRST, &shared(10)),
+        &|store| store.keep_shared(FIRST, &shared(10)),
+        &|store| store.truncate(FIRST, &shared(0)),
+    ];
+    for truncate in truncations {
+        let (peer, replica) = (Replica::with(20), Replica::with(10));
+        replica.store.extend_to(STREAM, FIRST, Offset(20));
+        let mut hole = replica.store.holes().remove(0);
+        let lost = peer.store.read(STREAM, FIRST, hole.offsets.start, 700).unwrap().unwrap();
+
+        let before = replica.store.truncations();
+        truncate(&replica.store).unwrap();
+        replica.store.fill(&mut hole, lost.record_batches.concat().into()).unwrap();
+        replica.store.extend_to(STREAM, FIRST, Offset(20));
+        assert_eq!(replica.find(10), Some(ReadMiss::Missing));
+        replica.store.skip_dropped(&mut hole, Offset(20));
+        assert_eq!(replica.first_kept(), 0);
+        assert!(replica.store.truncations() > before);
+
+        replica.backfill(&peer, 20).unwrap();
+        assert!(replica.has(0..20));
+    }
 }

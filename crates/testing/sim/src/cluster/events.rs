@@ -90,7 +90,7 @@ impl Cluster {
                     let starts =
                         peers.map(|it| self.first_stored(it, (hole.stream, hole.partition)));
                     match starts.min().filter(|&first| first > hole.offsets.start) {
-                        Some(first) => ours.skip_dropped(&mut hole, first),
+                        Some(first) => _ = ours.skip_dropped(&mut hole, first),
                         None => break,
                     }
                     continue;
