@@ -12,6 +12,7 @@ mod compression;
 mod produced_batch;
 mod producer_id;
 mod resumption;
+mod search;
 mod sequence;
 
 use std::collections::HashMap;

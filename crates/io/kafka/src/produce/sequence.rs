@@ -260,8 +260,8 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     /// Commits `batch` if `sequence` is next, and recognizes a retry. Returns what the next record
-    /// batch needs to know, and this one's offset unless it committed long ago, and before cluster
-    /// version 3.
+    /// batch needs to know, and this one's offset unless it committed before cluster version 3 and
+    /// [cannot be found](super::search).
     pub(super) async fn commit_in_sequence(
         &self,
         attempt: &mut AppendAttempt<'_>,
@@ -290,7 +290,10 @@ impl<H: BrokerBackend> Broker<H> {
             };
             state = Some(Box::pin(self.resume(&key, gap, timeout)).await?);
         }
-        let digest = digest(batch.events.iter().map(|append| &append.event));
+        let events = batch.events.iter().map(|append| &append.event);
+        let duplicates = events.clone().filter(|_| check == SequenceCheck::Duplicate);
+        let duplicates: Vec<_> = duplicates.map(|event| digest([event].into_iter())).collect();
+        let digest = digest(events);
         let mut after = ProducerState::after(state, sequence, digest);
         if map.cluster_version < ClusterVersion::RECENT_RECORD_BATCHES {
             after.recent = Default::default();
@@ -345,15 +348,39 @@ impl<H: BrokerBackend> Broker<H> {
                 if !is_last && !state.is_some_and(|it| it.is_recent(sequence, digest)) {
                     return Err(not_a_retry());
                 }
-                let key = Key { bytes: producer_offsets::key(&key.bytes).into(), ..key.clone() };
-                let offsets = Box::pin(self.get(key, timeout)).await?;
-                offsets.and_then(|row| producer_offsets::find(&row, &after.encode()))
+                Box::pin(self.late_offset(attempt, &key, after, &duplicates)).await?
             }
             response => Some(first_offset(response)?),
         };
         // After a duplicate, the row may be further on, so the next record batch has to read it.
         let is_duplicate = check == SequenceCheck::Duplicate;
         Ok((if is_duplicate { PriorSequence::Unknown } else { committed() }, first))
+    }
+
+    /// The offset of a duplicate whose request ID has expired. It left the producer's row as `after`,
+    /// and `events` has the digest of each of its events.
+    async fn late_offset(
+        &self,
+        &AppendAttempt { topic_partition, timeout, .. }: &AppendAttempt<'_>,
+        key: &Key,
+        after: ProducerState,
+        events: &[u64],
+    ) -> Result<Option<Offset>, KafkaError> {
+        let offsets = Key { bytes: producer_offsets::key(&key.bytes).into(), ..key.clone() };
+        let offsets = self.get(offsets, timeout).await?;
+        if let Some(kept) = offsets.and_then(|row| producer_offsets::find(&row, &after.encode())) {
+            return Ok(Some(kept));
+        }
+        let row = match self.backend.call(Request::Get(key.clone()), timeout).await {
+            Response::Row(row) => row,
+            other => return Err(KafkaError::from_response(other)),
+        };
+        let head = ProducerState { recent: Default::default(), ..after }.encode();
+        let Some(expires) = row.filter(|row| row.value == head).and_then(|row| row.expires) else {
+            return Ok(None);
+        };
+        let committed = expires.moved(-(PRODUCER_LIFETIME.as_millis() as i64));
+        Ok(self.find_stored(topic_partition, committed, events).await?)
     }
 
     pub(super) async fn get(
@@ -421,7 +448,7 @@ fn request_id(
 }
 
 /// Hashes everything in the events except their timestamps.
-fn digest<'a>(events: impl Iterator<Item = &'a Event>) -> u64 {
+pub fn digest<'a>(events: impl Iterator<Item = &'a Event>) -> u64 {
     let mut hasher = Xxh3Default::new();
     let mut add = |field: Option<&[u8]>| {
         hasher.update(&field.map_or(u32::MAX, |bytes| bytes.len() as u32).to_le_bytes());

@@ -196,16 +196,38 @@ async fn a_late_retry_is_a_duplicate_and_an_old_epoch_is_fenced() {
     assert_eq!(kore.values(0).await, numbers(21));
 }
 
-/// The retries go on for far longer than the request ID lasts.
-#[tokio::test]
-#[should_panic(expected = "known issue 311")]
-async fn a_late_retry_of_a_record_batch_from_before_version_3_gets_its_offset() {
+async fn at_version_2() -> (Kore, Wire) {
     let (id_window, flags) = (Some(Duration::from_secs(2)), vec!["--max-cluster-version=2".into()]);
     let kore = Kore::start_with(Options { id_window, flags, ..Kore::options(1) }).await;
-    let mut wire = Wire::to(&kore, 0).await;
+    let wire = Wire::to(&kore, 0).await;
+    (kore, wire)
+}
+
+/// Three producers send the same records. The retries go on for far longer than the request IDs last.
+#[tokio::test]
+async fn a_late_retry_of_a_record_batch_from_before_version_3_gets_its_offset() {
+    let (kore, mut wire) = at_version_2().await;
+    for _ in 0..30 {
+        for n in 0..3 {
+            let records = stamped(PRODUCER + n, 0, 0, &events(0..10));
+            assert_eq!(insist(&mut wire, records).await, Ok(10 * n));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+    assert_eq!(kore.values(0).await, [10; 3].map(numbers).concat());
+}
+
+/// Another producer's copy of the records is all that is left.
+#[tokio::test]
+#[should_panic(expected = "known issue 311")]
+async fn so_does_one_whose_records_have_been_deleted() {
+    let (_kore, mut wire) = at_version_2().await;
+    assert_eq!(insist(&mut wire, ten(0)).await, Ok(0));
+    assert_eq!(insist(&mut wire, stamped(PRODUCER + 1, 0, 0, &events(0..10))).await, Ok(10));
+    let deleted = wire.call(2, &super::admin::delete_before(10)).await;
+    assert_eq!(deleted.topics[0].partitions[0].low_watermark, 10);
     for _ in 0..600 {
         let offset = insist(&mut wire, ten(0)).await.unwrap();
-        assert_eq!(kore.values(0).await, numbers(10));
         assert!(offset >= 0, "known issue 311: the retry got offset {offset}");
         assert_eq!(offset, 0);
         tokio::time::sleep(Duration::from_millis(100)).await;
