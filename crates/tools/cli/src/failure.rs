@@ -43,10 +43,13 @@ pub struct Failure {
     follows_result: bool,
 }
 
-/// Whether a node has answered that the user lacks a right.
+/// Whether a node has answered that the user lacks a right, or is over its quota.
 pub fn is_denied(error: &kore_client::Error) -> bool {
-    use kore_client::Error;
-    matches!(error, Error::NotAttempted(NotAttempted::Invalid(Invalid::PermissionDenied { .. })))
+    let kore_client::Error::NotAttempted(why) = error else { return false };
+    matches!(
+        why,
+        NotAttempted::Invalid(Invalid::PermissionDenied { .. }) | NotAttempted::Busy { .. }
+    )
 }
 
 impl Failure {

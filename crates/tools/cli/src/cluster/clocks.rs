@@ -52,7 +52,8 @@ pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<()
         _ => unknown(error.to_string()),
     })?;
     let deadline = Instant::now() + ACCEPT_TIMEOUT;
-    while reports(&client.status().await).any(|(_, it)| it.state != ClockState::Following) {
+    let all_follow = |status| reports(&status).all(|(_, it)| it.state == ClockState::Following);
+    while !super::status(client).await.is_ok_and(all_follow) {
         if Instant::now() > deadline {
             let why = "some nodes still do not follow the wall clocks, of which most must agree";
             return Err(unknown(why.into()));

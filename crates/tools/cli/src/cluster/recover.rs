@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use kore_client::{Client, ClusterStatus, Error};
 use kore_control::{GroupId, RecoveryBlocked, RecoveryPlan, RecoveryStep};
-use kore_model::{NodeId, PartitionId, UnsettledBatch, UnsettledPart};
+use kore_model::{NodeId, NotAttempted, PartitionId, UnsettledBatch, UnsettledPart};
 use tokio::time::sleep;
 
 use super::members::find;
@@ -63,7 +63,7 @@ impl Recover {
         let named = self.lost.iter().map(|name| find_lost(&status, name));
         let mut lost = named.collect::<Result<BTreeSet<_>, _>>()?;
         if lost.is_empty() && !self.yes {
-            lost.extend(status.members.iter().filter(|it| it.status.is_err()).map(|it| it.node));
+            lost = silent_nodes(client, &status).await;
         }
         let plan = plan(&status, &lost).map_err(|why| {
             Failure::new(Kind::NotAttempted, why)
@@ -172,6 +172,17 @@ impl Recovery<'_> {
 }
 
 /// An earlier run may have fenced the node, and a new one may have joined at its address since.
+/// The nodes that do not answer a second, longer call either. One that has restarted takes longer to
+/// refuse a user than the status waits, and it may have the only copy of some writes.
+async fn silent_nodes(client: &Client, status: &ClusterStatus) -> BTreeSet<NodeId> {
+    let ask = async |node| match client.member_status(&status.map, node).await {
+        Ok(_) | Err(Error::NotAttempted(NotAttempted::Unavailable { .. })) => None,
+        Err(_) => Some(node),
+    };
+    let absent = status.members.iter().filter(|it| it.status.is_err());
+    join_all(absent.map(|it| ask(it.node))).await.into_iter().flatten().collect()
+}
+
 fn find_lost(status: &ClusterStatus, name: &str) -> Result<NodeId, Failure> {
     let (map, mut members) = (&status.map, status.members.iter());
     let is_silent = members.any(|it| it.address == name && it.status.is_err());

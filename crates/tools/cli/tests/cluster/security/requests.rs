@@ -430,6 +430,50 @@ async fn the_status_tells_a_user_without_the_right_of_no_outage() {
 }
 
 #[tokio::test]
+async fn the_status_tells_a_user_who_is_over_its_quota_of_no_outage() {
+    let kore = Kore::secured(1).await;
+    let line =
+        "user create app --grant admin:cluster --grant write:table:orders --bytes-per-second 1";
+    let token = kore.run(line).text().to_owned();
+    let as_app = |line: &str| finish(kore.command(line).env("KORE_TOKEN", &token));
+    as_app(&format!("table put orders k {}", "v".repeat(100))).text();
+    for verb in ["status", "recover --dry-run", "trust-disk --all --yes", "accept-clocks --yes"] {
+        let refused = as_app(&format!("cluster {verb}"));
+        assert_eq!(refused.stdout, "", "{verb}");
+        refused.failed(4, &["busy"]);
+    }
+}
+
+/// The node is on an old disk, and admits no user until it hears from a leader.
+#[tokio::test]
+async fn a_recovery_takes_no_node_for_lost_that_has_yet_to_admit_its_user() {
+    let mut kore = Kore::secured(3).await;
+    let token = kore.run("user create ops --grant admin:cluster").text().to_owned();
+    kore.settle().await;
+    kore.nodes.kill(1);
+    let old = kore.nodes.dir().join("old");
+    finish(std::process::Command::new("cp").arg("-a").arg(kore.nodes.data_dir(1)).arg(&old)).text();
+    kore.nodes.restart(1).unwrap();
+    kore.settle().await;
+    (1..3).for_each(|node| kore.nodes.wipe(node).unwrap());
+    let first = kore.nodes.address(0).to_string();
+    until("nobody leads", async || {
+        let status = kore.client.node_status(&first).await;
+        status.is_ok_and(|it| it.replicas.iter().all(|it| !it.serving))
+    })
+    .await;
+    std::fs::rename(old, kore.nodes.data_dir(1)).unwrap();
+    kore.nodes.restart(1).unwrap();
+    let address = kore.nodes.address(1).to_string();
+    until("it admits root", async || kore.client.node_status(&address).await.is_ok()).await;
+
+    let plan = finish(kore.command("cluster recover --dry-run").env("KORE_TOKEN", &token));
+    // After 15 seconds without a quorum, the first node refuses the user too.
+    let is_right = plan.stdout.contains("never let back in: node 3.\n") || plan.stdout.is_empty();
+    assert!(is_right, "{plan:?}");
+}
+
+#[tokio::test]
 async fn the_commands_make_users_and_the_audit_log_tells_of_it_with_no_secret() {
     let kore = Kore::secured(1).await;
     let token =
