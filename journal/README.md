@@ -276,8 +276,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-310-leader-of-a-later-epoch](bug-310-leader-of-a-later-epoch.md) | A thawed follower served events that a recovery had lost. | The leader answers only for its own epoch. | Fixed. |
 | [bug-300-failed-connection-kept](bug-300-failed-connection-kept.md) | One refused connection kept a follower from serving readers. | Open the connection again. | Fixed. |
 | [bug-120-late-retry-offset](bug-120-late-retry-offset.md) | A late Kafka retry got a negative offset. | The partition keeps the last five offsets. | Fixed. |
-| [bug-311-offset-never-kept](bug-311-offset-never-kept.md) | A late Kafka retry of a record batch from before cluster version 3 gets a negative offset. | None: the offset was never kept. | Open. |
+| [bug-311-offset-never-kept](bug-311-offset-never-kept.md) | A late Kafka retry of a record batch from before cluster version 3 got a negative offset. | Search the events of its commit time. | Open where they no longer show it. |
 | [bug-312-backfill-across-a-recovery](bug-312-backfill-across-a-recovery.md) | A peer's late answer could fill a hole with events that a recovery had lost. | A hole counts only in the epoch in which it was found. | Fixed. |
+| [bug-313-backfill-across-a-truncation](bug-313-backfill-across-a-truncation.md) | A backfill could store lost events just after their offsets were truncated. | A truncation voids its log's holes. | Fixed. |
+| [bug-314-cached-pages-of-a-lost-history](bug-314-cached-pages-of-a-lost-history.md) | Cached pages outlived a truncation. | It empties the caches. | Fixed. |
 | [bug-130-copy-from-before-trust](bug-130-copy-from-before-trust.md) | A copy from a clean stop could undo what a later process wrote. | The record of a clean stop no longer shows that a disk is complete. | Fixed. |
 | [bug-131-old-id-with-few-clocks](bug-131-old-id-with-few-clocks.md) | An old ID was run after a reboot, while most clocks were unheard. | If no majority of the wall clocks is heard, those that are heard bound a stop of up to 30 s for request IDs. | Fixed. |
 | [bug-132-original-after-its-clone](bug-132-original-after-its-clone.md) | An original undid what its clone wrote. | A copy voids the original's flush record, or holds back until the peers have met it or the original is said to be gone. | Fixed. |
@@ -374,3 +376,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-286-trickle-holds-writes](bug-286-trickle-holds-writes.md) | A transfer that slowed to a trickle held up a partition's writes. | It must keep half of its last rate. | Fixed. |
 | [bug-287-waits-for-memory-unsaid](bug-287-waits-for-memory-unsaid.md) | The status did not say that a follower waited for memory. | It says so. | Fixed. |
 | [bug-301-status-without-the-right](bug-301-status-without-the-right.md) | The status called a sound cluster down if its user lacked the right. | Fail with the refusal. | Fixed. |
+| [bug-315-status-over-quota](bug-315-status-over-quota.md) | The status called a sound cluster down if its user was over a quota. | Fail with the refusal. | Fixed. |
+| [bug-316-slow-refusal-taken-for-lost](bug-316-slow-refusal-taken-for-lost.md) | A recovery offered to remove a survivor that had yet to admit its user. | Ask a silent node again, for longer. | Fixed. |

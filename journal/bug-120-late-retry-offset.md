@@ -17,4 +17,4 @@ allow for the negative offset.
 
 **Cost.** A second row of up to 110 bytes for each producer and partition, written with each record batch.
 
-**Review.** A record batch that was stored before cluster version 3 has no such row. That is [bug 311](bug-311-offset-never-kept.md), which is open.
+**Review.** A record batch that was stored before cluster version 3 has no such row. That is [bug 311](bug-311-offset-never-kept.md).

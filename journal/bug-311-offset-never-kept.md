@@ -1,25 +1,41 @@
-# A late retry of a record batch from before cluster version 3 gets a negative offset
+# A late retry of a record batch from before cluster version 3 got a negative offset
 
-**This bug is open. The retry succeeds and its records are stored once, but the offset in the answer is one that no record has.**
+**The node now finds such a record batch among the stored events. The bug stays open where they no longer show its offset.**
 
 ## How it showed
 
 A review of [bug 120](bug-120-late-retry-offset.md) found it. A Kafka producer's last record batch on a partition is stored before cluster version 3. The producer sends
-it again after its request ID is gone, as after a restore or an outage longer than `--id-window`.
+it again after its request ID is gone, as after a restore or an outage longer than `--id-window`. The retry succeeded and its records were stored once, but its offset was negative.
 
 ## The cause
 
 Before cluster version 3, only the outcome under the request ID has the offset. The producer's row shows that the record batch was stored, but not where.
+The row of offsets cannot be written at an earlier cluster version, because every replica must apply an entry alike.
 
-## Why it is open
+## The fix
 
-- Events do not name their producer, so a search by contents could give another producer's offset.
-- An error would have the application send stored records again. Even `DUPLICATE_SEQUENCE_NUMBER` [fails KafkaJS](kafka-producers.md).
-- The row of offsets cannot be written at an earlier cluster version, because every replica must apply an entry alike.
+The same batch put the producer's row, with a lifetime of a day. So the row's expiry gives the millisecond of the commit, and the node looks for the records among that millisecond's events.
 
-A negative offset is how Kafka's clients say that an offset is unknown. The old rows expire a day after their last write.
+## What is open
 
-## The test
+Events do not name their producer. So the search gives no answer in these cases, in which nothing that is stored has one:
 
-`a_late_retry_of_a_record_batch_from_before_version_3_gets_its_offset`, in `cli/tests/cluster/kafka/producing.rs`, is expected to fail. It waits for the
-request ID to expire at cluster version 2, and restores no backup.
+- Events of that millisecond may have been deleted, or the topic has ever been compacted.
+- The same records were committed twice in that millisecond.
+- A leap of cluster time has moved the row's expiry.
+
+The retry then succeeds with a negative offset. The old rows expire a day after their last write. These answers would be worse:
+
+| answer | |
+|---|---|
+| an error | The application would send stored records again. Even `DUPLICATE_SEQUENCE_NUMBER` [fails KafkaJS](kafka-producers.md). |
+| the offset -1 | librdkafka adds each record's index, and would report the second record at offset 0. |
+
+## The tests
+
+`a_late_retry_of_a_record_batch_from_before_version_3_gets_its_offset` passes, and `so_does_one_whose_records_have_been_deleted` is expected to fail. Both are in
+`cli/tests/cluster/kafka/producing.rs`. They wait for the request ID to expire at cluster version 2, and restore no backup.
+
+## The cost
+
+Such a retry reads some events.

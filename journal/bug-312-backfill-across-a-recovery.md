@@ -14,7 +14,7 @@ The peer checked the epoch of the question. The replica did not check its own ag
 ## The fix
 
 A hole has the epoch in which it was found, and the store ignores one of another epoch. The next scan finds the hole again.
-The store checks just before it writes, and not under one lock with the change of epoch.
+That left a window between a truncation and the change of epoch, which is [bug 313](bug-313-backfill-across-a-truncation.md).
 
 ## The test
 
