@@ -56,29 +56,20 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
     trust(world, trusted);
     traffic.run_for(rng.millis(50..4000), world)?;
     let mut later = LaterWrites::default();
-    if has_taken_effect(world, trusted) {
-        later.write(30, world)?;
-    }
+    later.write(30, world)?;
 
     // Those that kept the lost writes return, and are not left to catch up in peace.
     world.cluster.network.heal();
     away.iter().for_each(|&host| world.cluster.start(host));
     for _ in 0..rng.within(0..4) {
         traffic.run_for(rng.millis(50..1500), world)?;
-        if has_taken_effect(world, trusted) {
-            later.write(5, world)?;
-        }
+        later.write(5, world)?;
         let host = rng.pick(&hosts);
         world.cluster.cut_power(host);
         world.cluster.start(host);
     }
     world.converge()?;
     later.check(world, rng)
-}
-
-/// Until the trusted replicas take part, a write may still go to the history that is being lost.
-fn has_taken_effect(world: &mut World, hosts: &[HostId]) -> bool {
-    hosts.iter().all(|&host| world.cluster.status(host).iter().all(|it| !it.on_probation))
 }
 
 fn trust(world: &mut World, hosts: &[HostId]) {

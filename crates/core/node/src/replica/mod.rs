@@ -7,8 +7,8 @@
 //! - Leadership: `election`, `leader_transfer`, and `read_index` for linearizable reads.
 //! - Compaction: `truncation` lets old entries go, and `snapshot` serves followers that need them.
 //! - A follower at its disk or memory limit: `room`.
-//! - Disks that may have lost data: `probation`, `recovery_round`, `complete_disk` and
-//!   `divergence`.
+//! - Disks that may have lost data: `probation`, `recovery_round`, `complete_disk`,
+//!   `later_voters` and `divergence`.
 //! - A majority that is gone for good: `rebuild` and `salvage`.
 //!
 //! Terms and indexes are plain integers in here, as they are in the library. Everywhere else they
@@ -23,6 +23,7 @@ mod fast_path;
 mod followers;
 mod in_sync;
 mod invariants;
+mod later_voters;
 mod leader_transfer;
 mod log;
 mod membership;

@@ -23,11 +23,11 @@
 //!
 //! This is safe while only a minority has lost data. If a majority is known to have, the replica
 //! waits until an operator lets it go on in a new [epoch](super::divergence), or has the group
-//! [rebuilt](super::rebuild).
+//! [rebuilt](super::rebuild). Trust does not overrule [later voters](super::later_voters).
 //!
 //! See `journal/old-disks.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_control::{GroupId, Placement};
@@ -59,6 +59,8 @@ pub(super) struct Probation {
     pub recovery: RecoveryRound,
     /// The end of the log that the replica was opened with.
     pub found: LogId,
+    /// The index that it had applied then, and its voters at that index.
+    pub found_voters: (u64, BTreeSet<NodeId>),
     /// The entry that our log must reach. It is `None` in the first stage.
     pub floor: Option<LogId>,
     /// The round for which requests were last sent.
@@ -93,6 +95,7 @@ impl Probation {
         Self {
             recovery: RecoveryRound::new(cx.state.config.incarnation),
             found: log.log_id_at(log.last()).expect("a log has its last entry"),
+            found_voters: (log.applied, membership.voters.clone()),
             floor: None,
             requested: None,
             request_interval: Interval::default(),
@@ -141,6 +144,11 @@ impl RaftGroup {
         let mut unanswered = peers_to_ask(self.group, self.arrival, cx);
         unanswered.retain(|node| !probation.recovery.responses.contains_key(node));
         let reasons = [
+            if cx.state.is_disk_trusted {
+                self.unheard_later_voters(probation, cx)
+            } else {
+                vec![]
+            },
             unanswered,
             self.majority_with_data_loss(probation, cx),
             self.unplaced_members(probation, cx),
@@ -202,6 +210,7 @@ impl RaftGroup {
             last_log_id: self.last_log_id(),
             map_version: cx.state.map.version,
             incomplete: self.is_incomplete(cx),
+            has_lost_data: has_lost_data(cx) && !self.is_proven(),
             applied: self.committed_log_id(self.applied_index()),
             membership: self.membership().clone().into(),
             membership_since: self.raft.store().membership_since,
@@ -256,9 +265,17 @@ impl RaftGroup {
         // A newcomer has no log from which to learn the membership, so it knows that only if the
         // group has never moved.
         let has_moved = cx.state.map.placement(self.group).is_none_or(|it| it.moves > 0);
-        let is_trusted = cx.state.is_disk_trusted
+        let mut is_trusted = cx.state.is_disk_trusted
             && !(probation.is_newcomer && has_moved)
-            && self.last_log_id() >= least_floor;
+            && self.last_log_id() >= least_floor
+            && self.unheard_later_voters(&probation, cx).is_empty();
+        if is_trusted && let Some(floor) = self.log_of_later_voters(&probation) {
+            is_trusted = false;
+            if probation.floor.is_none() {
+                self.begin_epoch(cx);
+                probation.floor = Some(floor);
+            }
+        }
         let has_reached_floor = probation.floor.is_some_and(|floor| self.last_log_id() >= floor);
         let is_unchecked = match has_reached_floor {
             true => !probation.is_newcomer && self.is_lone_control_voter(cx),

@@ -37,6 +37,8 @@ pub(crate) struct RecoveryResponse {
     pub(super) map_version: u64,
     /// Whether the sender's log is known to lack what it once held, should the sender be a voter.
     pub(super) incomplete: bool,
+    /// Whether the sender's disk is known to be damaged or old, and its replica has yet to catch up.
+    pub(super) has_lost_data: bool,
     /// The last entry that the sender has applied, and its membership at that entry.
     pub(super) applied: LogId,
     pub(super) membership: Box<Membership>,
@@ -58,6 +60,8 @@ pub(super) struct RecoveryRound {
     pub round: RoundId,
     pub asked: Vec<NodeId>,
     pub responses: BTreeMap<NodeId, RecoveryResponse>,
+    /// The last response of each peer that is asked, in any round of this process.
+    pub latest: BTreeMap<NodeId, RecoveryResponse>,
     /// The incarnation from which each peer last responded.
     incarnations: BTreeMap<NodeId, Incarnation>,
 }
@@ -68,6 +72,7 @@ impl RecoveryRound {
             round: RoundId { incarnation, number: 0 },
             asked: Vec::new(),
             responses: BTreeMap::new(),
+            latest: BTreeMap::new(),
             incarnations: BTreeMap::new(),
         }
     }
@@ -82,6 +87,7 @@ impl RecoveryRound {
         let is_same =
             nodes.len() == self.asked.len() && nodes.iter().all(|it| self.asked.contains(it));
         if !is_same {
+            self.latest.retain(|node, _| nodes.contains(node));
             self.asked = nodes;
             self.begin_round();
         }
@@ -91,6 +97,9 @@ impl RecoveryRound {
     pub fn record(&mut self, from: NodeId, response: RecoveryResponse) {
         if self.incarnations.insert(from, response.incarnation) != Some(response.incarnation) {
             self.begin_round();
+        }
+        if response.round.incarnation == self.round.incarnation && self.asked.contains(&from) {
+            self.latest.insert(from, response.clone());
         }
         if response.round == self.round {
             self.responses.insert(from, response);
@@ -134,6 +143,7 @@ mod tests {
             last_log_id: LogId::default(),
             map_version: 0,
             incomplete: false,
+            has_lost_data: false,
             applied: LogId::default(),
             membership: Membership::of(&VOTERS).into(),
             membership_since: LogId::default(),

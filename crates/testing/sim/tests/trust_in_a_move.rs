@@ -1,0 +1,203 @@
+//! An operator trusts disks while the map shows a move, which their partition may already have made.
+
+use std::time::Duration;
+
+use kore_control::{GroupId, MetadataChange, PlacementChange};
+use kore_model::{Batch, Event, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_node::LocalReplicaStatus;
+use kore_sim::lost_majority::recover;
+use kore_sim::{
+    CALL_TIMEOUT, Delivery, DiskCopy, Endpoint, FOR_EVER, HostId, Judgement, Packet, STREAM, Shape,
+    TABLE, World,
+};
+
+const A: HostId = HostId(0);
+const B: HostId = HostId(1);
+const C: HostId = HostId(2);
+const D: HostId = HostId(3);
+const GROUP: GroupId = GroupId::Partition(PartitionId(0));
+const A_WHILE: Duration = Duration::from_secs(3);
+
+/// The new voters have taken over. The old disks of A and B are trusted, and the partition's messages
+/// between the two sides are late.
+#[test]
+fn old_disks_that_are_trusted_during_a_move_undo_no_later_write() -> Judgement {
+    let (mut world, copies) = world()?;
+    make_move(&mut world, [4, 5, 6])?;
+    hold(&mut world, |it| (it.from.0 > 3) != (it.to.0 > 3));
+    world.cluster.cut_power(C);
+    trust_copies(&mut world, &copies, [A, B])?;
+    let waiting_for = replica(&mut world, A).waiting_for;
+    [A, B].into_iter().for_each(|host| world.cluster.network.cut(Endpoint::Client(0), host));
+    write(&mut world, "paid")?;
+
+    heal_and_expect(&mut world, "paid")?;
+    assert_eq!(waiting_for, [4, 5, 6].map(NodeId));
+    Ok(())
+}
+
+/// A and B have heard the new voters, and lose touch with them just before they are trusted.
+#[test]
+fn trusted_disks_yield_to_later_voters_that_they_have_heard() -> Judgement {
+    let (mut world, copies) = world()?;
+    make_move(&mut world, [4, 5, 6])?;
+    world.cluster.cut_power(C);
+    start_copies(&mut world, &copies, [A, B])?;
+    hold(&mut world, |it| (it.from.0 > 3) != (it.to.0 > 3));
+    trust(&mut world, [A, B])?;
+    [A, B].into_iter().for_each(|host| world.cluster.network.cut(Endpoint::Client(0), host));
+    write(&mut world, "paid")?;
+    heal_and_expect(&mut world, "paid")
+}
+
+/// A and B replaced C with D, which has had no entry since. So neither D nor A's old disk can say that
+/// the move was made, and B is cut off from the trusted side.
+#[test]
+fn a_disk_that_is_known_to_be_old_cannot_show_that_a_move_was_not_made() -> Judgement {
+    let (mut world, copies) = world()?;
+    start_move(&mut world, [2, 1, 4], |_| false)?;
+    world.expect("D has caught up", |world| {
+        let applied = |world: &mut World, host| {
+            world
+                .cluster
+                .status(host)
+                .iter()
+                .find(|it| it.group == GROUP)
+                .map(|it| it.applied_index)
+        };
+        let Some(&leader) = world.cluster.leaders(GROUP).first() else { return false };
+        applied(world, D) == applied(world, leader)
+    })?;
+    hold(&mut world, |it| it.to == NodeId(4));
+    world.expect("B has made the move", |it| replica(it, B).voters.contains(&NodeId(4)))?;
+    assert!(!replica(&mut world, D).voters.contains(&NodeId(4)));
+    write(&mut world, "moved")?;
+
+    world.cluster.network.held.clear();
+    hold(&mut world, |it| it.from == NodeId(2) || it.to == NodeId(2));
+    trust_copies(&mut world, &copies, [A, C])?;
+    assert_eq!(replica(&mut world, A).waiting_for, [NodeId(2)]);
+    assert_eq!(world.cluster.leaders(GROUP), []);
+    heal_and_expect(&mut world, "moved")
+}
+
+/// The power fails just after a move has begun, and one old or new replica stays away.
+#[test]
+fn sound_disks_that_are_trusted_during_a_move_serve_without_any_one_node() -> Judgement {
+    for to in [[1, 2, 4], [4, 5, 6]] {
+        for away in [A, C, D] {
+            let mut world = cut_power_early_in_a_move(to)?;
+            let hosts = Vec::from_iter(world.cluster.hosts().filter(|&it| it != away));
+            hosts.iter().for_each(|&host| world.cluster.start(host));
+            world.run_for(A_WHILE)?;
+            trust(&mut world, hosts)?;
+            expect(&mut world, "first")?;
+            write(&mut world, "paid")?;
+            heal_and_expect(&mut world, "paid")?;
+        }
+    }
+    Ok(())
+}
+
+/// A and B cannot tell whether the new replicas have taken over, until those are declared lost.
+#[test]
+fn sound_disks_go_on_once_the_targets_of_their_move_are_declared_lost() -> Judgement {
+    let mut world = cut_power_early_in_a_move([4, 5, 6])?;
+    [A, B].into_iter().for_each(|host| world.cluster.start(host));
+    world.run_for(A_WHILE)?;
+    trust(&mut world, [A, B])?;
+    assert_eq!(replica(&mut world, A).waiting_for, [4, 5, 6].map(NodeId));
+
+    recover(&mut world, &[3, 4, 5, 6].map(NodeId).into())?;
+    expect(&mut world, "first")?;
+    write(&mut world, "paid")?;
+    heal_and_expect(&mut world, "paid")
+}
+
+/// Also returns the disks of A, B and C as they are at first.
+fn world() -> Judgement<(World, [DiskCopy; 3])> {
+    let mut world = World::new(Shape::plain(6, 1), 0)?;
+    write(&mut world, "first")?;
+    world.run_for(A_WHILE)?;
+    world.accept_loss();
+    let copies = [A, B, C].map(|host| world.cluster.copy_disk(host));
+    Ok((world, copies))
+}
+
+fn cut_power_early_in_a_move(to: [u32; 3]) -> Judgement<World> {
+    let (mut world, _) = world()?;
+    start_move(&mut world, to, |it| it.to.0 > 3)?;
+    world.run_for(A_WHILE)?;
+    world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+    world.cluster.network.heal();
+    Ok(world)
+}
+
+/// The simulator runs no planner here, so the map goes on showing the move.
+fn start_move(world: &mut World, to: [u32; 3], is_held: fn(&Packet) -> bool) -> Judgement {
+    hold(world, is_held);
+    let change = PlacementChange { group: GROUP, after: 0, to: to.map(NodeId).into() };
+    world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT).map(drop)
+}
+
+fn make_move(world: &mut World, to: [u32; 3]) -> Judgement {
+    start_move(world, to, |_| false)?;
+    world.run_for(2 * A_WHILE)?;
+    assert_eq!(replica(world, D).voters, to.map(NodeId));
+    write(world, "moved")
+}
+
+/// Holds those of the partition's messages.
+fn hold(world: &mut World, is_held: fn(&Packet) -> bool) {
+    world.cluster.network.intercept(move |packet| match packet.envelope.group() {
+        GROUP if is_held(packet) => Delivery::Hold,
+        _ => Delivery::Pass,
+    });
+}
+
+fn start_copies(world: &mut World, copies: &[DiskCopy], hosts: [HostId; 2]) -> Judgement {
+    hosts.into_iter().for_each(|host| world.cluster.put_back(host, &copies[host.0]));
+    hosts.into_iter().for_each(|host| world.cluster.start(host));
+    world.run_for(2 * A_WHILE)
+}
+
+fn trust_copies(world: &mut World, copies: &[DiskCopy], hosts: [HostId; 2]) -> Judgement {
+    start_copies(world, copies, hosts)?;
+    trust(world, hosts)
+}
+
+fn trust(world: &mut World, hosts: impl IntoIterator<Item = HostId>) -> Judgement {
+    hosts.into_iter().for_each(|host| world.cluster.trust_disk(host));
+    world.run_for(A_WHILE)
+}
+
+fn heal_and_expect(world: &mut World, value: &str) -> Judgement {
+    world.cluster.network.heal();
+    let held = std::mem::take(&mut world.cluster.network.held);
+    held.into_iter().for_each(|packet| world.cluster.deliver(packet));
+    world.cluster.hosts().for_each(|host| world.cluster.start(host));
+    world.run_for(3 * A_WHILE)?;
+    let moves = world.cluster.map().partitions[0].moves;
+    world.alter_cluster(MetadataChange::FinishMoves(vec![(GROUP, moves)]), CALL_TIMEOUT)?;
+    world.converge()?;
+    expect(world, value)
+}
+
+fn replica(world: &mut World, host: HostId) -> LocalReplicaStatus {
+    world.cluster.status(host).into_iter().find(|it| it.group == GROUP).expect("it is a holder")
+}
+
+fn write(world: &mut World, value: &'static str) -> Judgement {
+    let label = world.history.next_id().label(0);
+    let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+    let batch = batch.put(Key::new(TABLE, "order"), value).append(STREAM, Event::new("k", label));
+    let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
+    assert!(matches!(response, Response::Final(Ok(_))), "{value}: {response:?}");
+    Ok(())
+}
+
+fn expect(world: &mut World, value: &str) -> Judgement {
+    let response = world.call(Request::Get(Key::new(TABLE, "order")), CALL_TIMEOUT)?;
+    assert!(matches!(&response, Response::Row(Some(it)) if it.value == value), "{response:?}");
+    Ok(())
+}
