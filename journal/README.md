@@ -342,6 +342,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-215-old-lone-replica-goes-on](bug-215-old-lone-replica-goes-on.md) | An old copy of a lone replica went on alone, though its group had grown. | A group of known old copies waits for a newer map or an operator. | Fixed. |
 | [bug-216-trust-during-a-move-loses-later-writes](bug-216-trust-during-a-move-loses-later-writes.md) | Old disks that were trusted during a move undid later writes. | Trust waits for a majority of the new replicas, and yields to their log. | Fixed. |
 | [bug-217-time-in-doubt-runs-fast](bug-217-time-in-doubt-runs-fast.md) | Nodes in doubt pushed each other's time ahead. | They ignore a bound that rounding can explain. | Fixed. |
+| [bug-218-lost-log-returns-in-replay](bug-218-lost-log-returns-in-replay.md) | A group that was rebuilt from a lost log never served after a restart. | Replay forgets the lost log where the next begins. | Fixed. |
 | [bug-221-backup-of-a-lost-history](bug-221-backup-of-a-lost-history.md) | A backup could copy the events of an epoch that began twice from the wrong history. | It names the epoch by its first term. | Fixed. |
 | [bug-222-two-nodes-never-healthy](bug-222-two-nodes-never-healthy.md) | A recovered cluster of two was never healthy again. | A lost member and its successor count as one node. | Fixed. |
 | [bug-223-old-id-after-a-long-stop](bug-223-old-id-after-a-long-stop.md) | An old ID was run after a long stop, while most clocks were unheard. | The clocks that are heard bound a stop of any length. | Fixed. |

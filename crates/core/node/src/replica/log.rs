@@ -257,8 +257,11 @@ impl LogStorage {
         match record {
             WalRecord::Entry(entry) => {
                 if !(self.first_in_memory()..=self.last() + 1).contains(&entry.index) {
-                    // This entry does not connect to ours. It may be the end of an overwritten
-                    // suffix whose start has been trimmed.
+                    // This entry does not connect to ours. It may begin a new log, or be the end of an
+                    // overwritten suffix whose start has been trimmed.
+                    if entry.index == 1 {
+                        self.give_up();
+                    }
                     let before = LogId { term: 0, index: entry.index.saturating_sub(1) };
                     self.is_missing_base = before.index != self.replayed_base.index;
                     self.restart(if self.is_missing_base { before } else { self.replayed_base });
@@ -273,6 +276,9 @@ impl LogStorage {
             }
             WalRecord::TruncationPoint(truncation) => {
                 let TruncationPoint { base, discards_suffix, meta } = *truncation;
+                if discards_suffix && self.is_lost() {
+                    self.give_up();
+                }
                 if discards_suffix || base.index > self.last() {
                     self.restart(base);
                 }
@@ -301,16 +307,26 @@ impl LogStorage {
     /// Ends the replay. Damage to the WAL can remove the truncation point that earlier records
     /// depend on, and then only the term and the vote are kept. Returns whether that happened.
     pub(super) fn end_replay(&mut self) -> bool {
-        let is_lost =
-            self.is_missing_base || self.hard_state.commit.max(self.applied) > self.last();
+        let is_lost = self.is_lost();
         if is_lost {
             rare!("damage left a log without its truncation point");
-            let truncation = self.truncation.map(|(_, location)| (0, location));
-            *self = Self { hard_state: self.hard_state.clone(), truncation, ..Self::default() };
+            self.give_up();
         }
         self.was_lost = is_lost;
         self.hard_state.commit = self.applied;
         is_lost
+    }
+
+    fn is_lost(&self) -> bool {
+        self.is_missing_base || self.hard_state.commit.max(self.applied) > self.last()
+    }
+
+    /// Drops all but the term and the vote. No record says that a process has done so, so replay must
+    /// do it again where the next log begins. That may be of another history.
+    fn give_up(&mut self) {
+        let hard_state = HardState { commit: 0, ..self.hard_state.clone() };
+        let truncation = self.truncation.map(|(_, location)| (0, location));
+        *self = Self { hard_state, truncation, ..Self::default() };
     }
 
     /// During replay, moves the entries up to `index` into `committed`.
@@ -401,5 +417,27 @@ mod tests {
         }
         assert!(!log.end_replay());
         assert_eq!((log.log_id_at(189), log.last()), (Some(base), 190));
+    }
+
+    /// Damage took the old log's truncation point, so the last process gave it up. A recovery then
+    /// began a shorter one, which reached this replica from its first entry, or as a snapshot.
+    #[test]
+    fn a_log_that_was_given_up_leaves_nothing_in_the_one_that_follows_it() {
+        let first = LogId { term: kore_partition::first_term(7).0, index: 1 };
+        let entry = |LogId { term, index }| {
+            WalRecord::Entry(LogEntry { term, index, is_membership: false, payload: Bytes::new() })
+        };
+        let commit = |LogId { term, index }| WalRecord::HardState { term, vote: 0, commit: index };
+        let snapshot = TruncationPoint::of_new_log(first, &[], Bytes::new());
+        for start in [entry(first), WalRecord::TruncationPoint(snapshot.into())] {
+            let old = LogId { term: 2, index: 17 };
+            let (mut log, mut wal) = (LogStorage::default(), WorkerWal::default());
+            for record in [entry(old), commit(old), start, commit(first)] {
+                let at = wal.append(GroupId::Control, &record);
+                log.replay(record, at).unwrap();
+            }
+            assert!(!log.end_replay());
+            assert_eq!(Vec::from_iter(log.term_history.last_entries()), [first]);
+        }
     }
 }
