@@ -343,6 +343,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-216-trust-during-a-move-loses-later-writes](bug-216-trust-during-a-move-loses-later-writes.md) | Old disks that were trusted during a move undid later writes. | Trust waits for a majority of the new replicas, and yields to their log. | Fixed. |
 | [bug-217-time-in-doubt-runs-fast](bug-217-time-in-doubt-runs-fast.md) | Nodes in doubt pushed each other's time ahead. | They ignore a bound that rounding can explain. | Fixed. |
 | [bug-218-lost-log-returns-in-replay](bug-218-lost-log-returns-in-replay.md) | A group that was rebuilt from a lost log never served after a restart. | Replay forgets the lost log where the next begins. | Fixed. |
+| [bug-219-trusted-replica-waits-again](bug-219-trusted-replica-waits-again.md) | A trusted replica waited again after a restart, because another had yet to catch up. | A disk counts as old group by group. | Fixed. |
 | [bug-221-backup-of-a-lost-history](bug-221-backup-of-a-lost-history.md) | A backup could copy the events of an epoch that began twice from the wrong history. | It names the epoch by its first term. | Fixed. |
 | [bug-222-two-nodes-never-healthy](bug-222-two-nodes-never-healthy.md) | A recovered cluster of two was never healthy again. | A lost member and its successor count as one node. | Fixed. |
 | [bug-223-old-id-after-a-long-stop](bug-223-old-id-after-a-long-stop.md) | An old ID was run after a long stop, while most clocks were unheard. | The clocks that are heard bound a stop of any length. | Fixed. |

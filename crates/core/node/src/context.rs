@@ -142,10 +142,19 @@ impl WorkerState {
     /// Whether the disk is known to lack something that an earlier incarnation acted on: the machine
     /// has shown that, or a peer has accepted a later process than the disk knows of.
     pub fn is_disk_old(&self) -> bool {
+        self.disk.is_old || self.has_been_succeeded()
+    }
+
+    /// The same, unless an earlier incarnation has since ended the group's probation.
+    pub fn is_old_in(&self, group: GroupId) -> bool {
+        (self.disk.is_old && !self.disk.caught_up.contains(&group)) || self.has_been_succeeded()
+    }
+
+    fn has_been_succeeded(&self) -> bool {
         let is_unknown = |epoch: &Epoch| {
             Some(*epoch) > self.config.previous && Some(epoch.incarnation) != self.disk.writer
         };
-        self.disk.is_old || self.accepted_before.iter().any(is_unknown)
+        self.accepted_before.iter().any(is_unknown)
     }
 
     /// Whether a peer may have met a process of this node that came after our predecessor, though

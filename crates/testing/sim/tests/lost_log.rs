@@ -142,6 +142,47 @@ fn a_cluster_that_knows_all_its_disks_to_be_old_waits_and_gives_out_no_number_ag
     Ok(())
 }
 
+/// A has the partition's only replica, and is trusted. Its control replica cannot catch up, because
+/// that group is leaving it. The last restart follows the one before at once.
+#[test]
+fn a_replica_that_was_trusted_needs_no_operator_again_while_another_catches_up() -> Judgement {
+    let mut shape = Shape::plain(3, 1);
+    shape.settings.replicas = 1;
+    let mut world = World::new(shape, 0)?;
+    world.run_for(SECOND)?;
+    let copy = world.cluster.copy_disk(A);
+    commit(&mut world, "pending")?;
+    world.accept_loss();
+    let change =
+        PlacementChange { group: GroupId::Control, after: 0, to: [2, 3].map(NodeId).into() };
+    world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT)?;
+    world.run_for(5 * SECOND)?;
+    world.cluster.put_back(A, &copy);
+    world.cluster.start(A);
+    world.run_for(5 * SECOND)?;
+    world.cluster.trust_disk(A);
+    commit(&mut world, "paid")?;
+    world.run_for(SECOND)?;
+    assert!(world.cluster.status(A).iter().any(|it| it.on_probation));
+
+    for uptime in [Duration::from_millis(20), 5 * SECOND] {
+        world.cluster.cut_power(A);
+        world.cluster.start(A);
+        world.run_for(uptime)?;
+    }
+    assert_eq!(world.cluster.leaders(P0), [A]);
+    assert_no_stale_answer(&mut world)?;
+
+    // It does need one if its disk goes back again.
+    commit(&mut world, "pending")?;
+    let copy = world.cluster.copy_disk(A);
+    commit(&mut world, "paid")?;
+    world.cluster.put_back(A, &copy);
+    world.cluster.start(A);
+    world.run_for(5 * SECOND)?;
+    assert_no_stale_answer(&mut world)
+}
+
 /// A's disk goes back to when it had the only replica. B has since got one, with every write.
 #[test]
 fn an_old_copy_of_a_lone_replica_catches_up_with_the_group_that_it_has_become() -> Judgement {

@@ -28,7 +28,6 @@ use raft::{INVALID_ID, StateRole};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::probation::has_lost_data;
 use super::recovery_round::RecoveryResponse;
 use super::term_history::TermHistory;
 use super::{LogId, LogStorage, Message, RaftGroup, SnapshotMeta};
@@ -225,7 +224,7 @@ impl RaftGroup {
         cx: &Context,
     ) -> RecoveryResponse {
         let floor = self.raft.store().least_floor;
-        match self.last_log_id() < floor && !has_lost_data(cx) {
+        match self.last_log_id() < floor && !self.has_lost_data(cx) {
             true => RecoveryResponse { incomplete: false, last_log_id: floor, ..answer },
             false => answer,
         }

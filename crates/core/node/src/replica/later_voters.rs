@@ -12,7 +12,7 @@
 
 use kore_model::NodeId;
 
-use super::probation::{Probation, has_lost_data};
+use super::probation::Probation;
 use super::{LogId, RaftGroup};
 use crate::context::Context;
 
@@ -31,7 +31,7 @@ impl RaftGroup {
             !latest.contains_key(it) && (targets.contains(it) || !ours.has_voter(*it))
         });
         let may_have_forgotten = targets.iter().filter(|&&node| match node == cx.id() {
-            true => has_lost_data(cx),
+            true => self.has_lost_data(cx),
             false => cx.is_gone(node) || latest.get(&node).is_some_and(|it| it.has_lost_data),
         });
         let is_quorum = unheard.len() + may_have_forgotten.count() > targets.len() / 2;

@@ -210,7 +210,7 @@ impl RaftGroup {
             last_log_id: self.last_log_id(),
             map_version: cx.state.map.version,
             incomplete: self.is_incomplete(cx),
-            has_lost_data: has_lost_data(cx) && !self.is_proven(),
+            has_lost_data: self.has_lost_data(cx) && !self.is_proven(),
             applied: self.committed_log_id(self.applied_index()),
             membership: self.membership().clone().into(),
             membership_since: self.raft.store().membership_since,
@@ -413,7 +413,7 @@ impl RaftGroup {
     fn majority_with_data_loss(&self, probation: &Probation, cx: &Context) -> Vec<NodeId> {
         let has_lost = |node: &NodeId| match probation.recovery.responses.get(node) {
             Some(response) => response.incomplete,
-            None if *node == cx.id() => has_lost_data(cx) || self.is_blank_founder(cx),
+            None if *node == cx.id() => self.has_lost_data(cx) || self.is_blank_founder(cx),
             None => cx.is_gone(*node),
         };
         let membership = self.newest_membership(probation);
@@ -427,11 +427,16 @@ impl RaftGroup {
         if probation.is_newcomer { unknown_majority(membership, placement, is_late) } else { lost }
     }
 
+    /// Whether the node's disk is known to lack something that it once held of this group.
+    pub(super) fn has_lost_data(&self, cx: &Context) -> bool {
+        cx.state.config.disk == DiskState::Damaged || cx.state.is_old_in(self.group)
+    }
+
     /// Whether our log is known to lack what it once held, if others take us for a voter. An empty
     /// log shows that, because a new replica becomes a voter only once it has entries.
     pub(super) fn is_incomplete(&self, cx: &Context) -> bool {
         let is_blank = self.last_log_id() == LogId::default() && !self.is_voter(cx);
-        is_blank || (!self.is_proven() && (has_lost_data(cx) || self.is_blank_founder(cx)))
+        is_blank || (!self.is_proven() && (self.has_lost_data(cx) || self.is_blank_founder(cx)))
     }
 
     /// Whether we are a founder that may have left the group and returned, and has no log yet. Our
@@ -467,11 +472,6 @@ fn unknown_majority(
     let unknown = placement.leaving.iter().copied().filter(|&node| !membership.has_voter(node));
     let unknown: Vec<_> = unknown.filter(test).collect();
     if unknown.len() > placement.replicas.len() / 2 { unknown } else { Vec::new() }
-}
-
-/// Whether the node's disk is known to lack something that it once held.
-pub(super) fn has_lost_data(cx: &Context) -> bool {
-    cx.state.config.disk == DiskState::Damaged || cx.state.is_disk_old()
 }
 
 /// The peers that must respond. Once a move has finished, the replicas that it removes are left

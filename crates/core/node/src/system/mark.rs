@@ -32,6 +32,8 @@ pub(crate) struct MarkScope {
     pub inherited: Option<Incarnation>,
     /// Those of the incomplete groups of which the node may have discarded a log.
     pub returned: Vec<GroupId>,
+    /// Those of them in which an old disk had ended its probation before this incarnation began.
+    pub caught_up: Vec<GroupId>,
 }
 
 /// Unused. Earlier releases ended their WAL with it at a clean stop, and that must still be read.

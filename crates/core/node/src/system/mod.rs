@@ -584,12 +584,10 @@ impl SystemWorker {
         let incomplete = self.on_probation.keys().copied().filter(|it| !is_inherited(it)).collect();
         let returned = cx.state.returned.iter().copied();
         let returned = returned.filter(|it| self.on_probation.contains_key(it)).collect();
-        MarkScope {
-            returned,
-            incomplete,
-            is_old: cx.state.is_disk_old() && !self.was_proven,
-            inherited,
-        }
+        let caught_up = self.on_probation.keys().copied().filter(|it| !cx.state.is_old_in(*it));
+        let is_old = cx.state.is_disk_old() && !self.was_proven;
+        let caught_up = caught_up.filter(|_| is_old).collect();
+        MarkScope { caught_up, returned, incomplete, is_old, inherited }
     }
 
     /// Writes the next mark, which speaks for `map`, the last in the WAL. The heartbeats go out when

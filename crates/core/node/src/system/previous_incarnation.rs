@@ -45,6 +45,8 @@ pub(crate) struct DiskEvidence {
     pub returned: BTreeSet<GroupId>,
     /// Whether the disk is known to lack something that an earlier incarnation acted on.
     pub is_old: bool,
+    /// The groups in which an old disk has since ended a probation, and so no longer counts as old.
+    pub caught_up: BTreeSet<GroupId>,
 }
 
 impl PreviousIncarnation {
@@ -67,8 +69,8 @@ impl PreviousIncarnation {
         let is_proven = self.mark.as_ref().is_some_and(|(it, _)| it.proven);
         let scope = self.mark.and_then(|(_, scope)| scope);
         let held = || map.groups().filter(|(_, placement)| placement.is_held_by(config.id));
-        let MarkScope { incomplete, is_old: was_old, inherited, returned } =
-            scope.unwrap_or_else(|| {
+        let MarkScope { incomplete, is_old: was_old, inherited, returned, caught_up } = scope
+            .unwrap_or_else(|| {
                 let incomplete: Vec<_> =
                     held().map(|(group, _)| group).filter(|_| !is_proven).collect();
                 // A mark is written before anything else, so a sound WAL with none has discarded no log.
@@ -90,7 +92,10 @@ impl PreviousIncarnation {
         let has_missed_one = record.is_some_and(|record| {
             Some(record.epoch.incarnation) != writer && Some(record.epoch) > config.previous
         });
-        let is_old = was_old || has_missed_one || has_last_flush == Some(false);
+        let has_gone_back = has_missed_one || has_last_flush == Some(false);
+        let is_old = was_old || has_gone_back;
+        let proven = held().map(|(group, _)| group).filter(|it| !unproven.contains(it));
+        let caught_up = proven.chain(caught_up).filter(|_| was_old && !has_gone_back).collect();
 
         let is_sound = config.disk == DiskState::Intact && config.previous.is_some() && !is_old;
         let is_shown = is_sound && has_last_flush == Some(true);
@@ -102,7 +107,7 @@ impl PreviousIncarnation {
             rare!("a disk had its last flush");
         }
         let predecessor = inherited.or(writer);
-        DiskEvidence { writer, predecessor, complete, unproven, returned, is_old }
+        DiskEvidence { writer, predecessor, complete, unproven, returned, is_old, caught_up }
     }
 }
 
