@@ -540,9 +540,8 @@ fn an_answer_from_an_earlier_epoch_neither_fills_a_hole_nor_drops_it() {
     let mut hole = replica.store.holes().remove(0);
     let lost = peer.store.read(STREAM, FIRST, hole.offsets.start, 700).unwrap().unwrap();
 
-    replica.store.keep_shared(FIRST, &[(STREAM, Offset(10))].into()).unwrap();
+    // The log needs no truncation, which would void the hole by itself.
     replica.store.set_epoch(FIRST, 7);
-    replica.store.extend_to(STREAM, FIRST, Offset(20));
     replica.store.fill(&mut hole, lost.record_batches.concat().into()).unwrap();
     assert_eq!(replica.find(10), Some(ReadMiss::Missing));
     replica.store.skip_dropped(&mut hole, Offset(20));
