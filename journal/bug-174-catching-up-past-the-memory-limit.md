@@ -16,11 +16,11 @@ less memory than its peers could be killed each time that it returned. Nothing w
 - A state may pass the limit by the size of the one that it replaces, and a follower that [the quorum needs](bug-173-behind-at-the-disk-limit.md) may pass it too. Neither takes more than 98% of the
   machine's or the cgroup's memory.
 
-The old state stays in memory until the new one is loaded. Dropping it first would halve the peak, but `recover` builds on that state if the other replicas are lost meanwhile.
+The old state stays in memory until the new one is loaded, if the machine has room for both.
 
 **Test.** In `sim/tests/catch_up.rs`: `a_follower_that_is_short_of_memory_loads_no_larger_state`, `a_follower_at_its_memory_limit_takes_no_old_entries_but_a_smaller_state` and
 `a_follower_that_the_quorum_needs_passes_its_memory_limit_if_the_machine_has_room`. On real processes, `a_follower_catches_up_only_as_far_as_its_memory_limit`. The first once said only that the node
 was near its limit. Such a node must still catch up, so the test now says that no room is left.
 
-**Cost.** A node that has filled itself is near its limit, so its partitions refuse new data until it has room or is stopped. A partition whose old and new states do not fit in the machine together stays
-behind, where it used to kill the node: that is [bug 248](bug-248-too-large-to-hold-twice.md). Catching up is slower close to the limit.
+**Cost.** A node that has filled itself is near its limit, so its partitions refuse new data until it has room or is stopped. A partition whose old and new states do not fit in the machine together stayed
+behind, where it used to kill the node: that was [bug 248](bug-248-too-large-to-hold-twice.md). Catching up is slower close to the limit.

@@ -257,6 +257,16 @@ pub enum Effect {
     LargestPartition {
         bytes: u64,
     },
+    /// Count this much against the memory limit for this shard, in place of the last figure. It is not
+    /// in use, but a restart would load that much more from the checkpoints.
+    ReserveMemory {
+        bytes: u64,
+    },
+    /// Start the node again, as after a crash. This partition's checkpoint is damaged, and its state
+    /// is not in memory either.
+    Restart {
+        lost: PartitionId,
+    },
     /// Append these blocks to the partition's checkpoint file. If `fresh`, start a new file, which
     /// replaces the old one when its first checkpoint is complete.
     ///
@@ -272,8 +282,8 @@ pub enum Effect {
         blocks: Vec<Bytes>,
         end_offsets: Option<BTreeMap<StreamId, Offset>>,
     },
-    /// Read the partition's checkpoint file for the peer `to`, from the cursor or else from the
-    /// start. Read at least one block if there is one.
+    /// Read the partition's checkpoint file for the node `to`, which may be this one, from the cursor
+    /// or else from the start. Read at least one block if there is one.
     ReadCheckpoint {
         partition: PartitionId,
         to: NodeId,

@@ -19,7 +19,7 @@ impl MemoryRoom {
 }
 
 /// The last reading, and what this shard has loaded since.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct MemoryBudget {
     room: MemoryRoom,
     shards: usize,
@@ -40,6 +40,12 @@ impl MemoryBudget {
     /// As much of `bytes` as the machine has room for, whatever the limit.
     pub fn within_machine(&self, bytes: usize) -> usize {
         self.room(usize::MAX).min(bytes)
+    }
+
+    /// The budget if the machine had `bytes` more, and the limit were as it is.
+    pub fn with_more_in_machine(mut self, bytes: usize) -> Self {
+        self.room.in_machine = self.room.in_machine.saturating_add(bytes as u64);
+        self
     }
 
     /// Whether this shard has any of its share of `room` left.

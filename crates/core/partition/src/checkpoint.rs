@@ -165,6 +165,7 @@ impl Partition {
     }
 
     fn push_end(&self, slice: &mut CheckpointSlice) {
+        self.assert_is_loaded();
         let intents =
             self.intents.all.sorted().map(|(attempt, it)| Item::Intent(attempt, it.clone()));
         let locks = self.locks.entries().map(|(target, attempt, mode)| {

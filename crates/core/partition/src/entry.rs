@@ -44,6 +44,7 @@ impl EntryBuilder {
 impl Partition {
     /// Applies an entry with no commands, such as the one that a new leader appends.
     pub fn apply_empty(&mut self, term: Term) {
+        self.assert_is_loaded();
         if term > self.term {
             self.tears.on_new_term(self.position);
         }

@@ -38,6 +38,7 @@ mod sub_batch;
 mod table;
 mod tears;
 mod txn_record;
+mod unload;
 mod unordered;
 mod unsettled;
 

@@ -18,6 +18,7 @@ use crate::request_ids::RequestIds;
 use crate::retime::Timeline;
 use crate::table::{RowRef, Table};
 use crate::tears::TearDetector;
+use crate::unload::LoadedSize;
 use crate::{
     ApplyOutput, ApplyPosition, Attempt, Collection, Duplicate, EpochStart, KeyRef, RequestIdPart,
     TimeBounds, TxnRecord, Unordered, rare,
@@ -55,6 +56,8 @@ pub struct Partition {
     pub(crate) former_history: Vec<u8>,
     pub(crate) changes: PendingChanges,
     pub(crate) tears: TearDetector,
+    /// See [`Self::unload`].
+    pub(crate) unloaded: Option<LoadedSize>,
 }
 
 /// Counts of what a partition holds.
@@ -98,6 +101,7 @@ impl Partition {
             former_history: Vec::new(),
             changes: PendingChanges::default(),
             tears: TearDetector::default(),
+            unloaded: None,
         }
     }
 
@@ -203,6 +207,9 @@ impl Partition {
 
     /// The size of the rows and request IDs, which is about that of a full checkpoint.
     pub fn bytes(&self) -> usize {
+        if let Some(size) = self.unloaded {
+            return size.bytes;
+        }
         self.tables.values().map(Table::bytes).sum::<usize>() + self.request_ids.bytes()
     }
 
@@ -213,6 +220,9 @@ impl Partition {
 
     /// About how much memory the state takes.
     pub fn memory_bytes(&self) -> usize {
+        if let Some(size) = self.unloaded {
+            return size.memory_bytes;
+        }
         let items = self.tables.values().map(Table::len).sum::<usize>() + self.request_ids.len();
         kore_model::limits::memory_bytes(self.bytes() as u64, items as u64) as usize
     }

@@ -85,6 +85,11 @@ pub enum Error {
         "this machine may have been resumed from a snapshot of its memory; start the node again"
     )]
     Resumed,
+    #[error(
+        "the checkpoint of partition {0} is damaged, and its rows had left memory to make room for \
+         a snapshot, so the node must start again"
+    )]
+    StateLost(PartitionId),
     #[error(transparent)]
     Storage(#[from] kore_storage::Error),
     #[error("cannot replay the write-ahead log at position {position}: {cause}")]

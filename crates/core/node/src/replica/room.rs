@@ -21,6 +21,7 @@ use super::{LogId, Message, RaftGroup, node_id};
 use crate::WorkerId;
 use crate::context::Context;
 use crate::local_message::LocalMessage;
+use crate::memory::MemoryBudget;
 
 /// How long a partition stays in its node's pressure reports once its leader has ceased to need it.
 const NEEDED_TTL: Duration = Duration::from_millis(500);
@@ -94,7 +95,12 @@ impl RaftGroup {
 
     /// The bytes of memory that catching up may take, if it then frees `replaced`.
     pub fn memory_room(&self, replaced: usize, cx: &Context) -> usize {
-        cx.state.memory.room(if self.is_needed { usize::MAX } else { replaced })
+        self.room_in(&cx.state.memory, replaced)
+    }
+
+    /// The same for any budget.
+    pub fn room_in(&self, memory: &MemoryBudget, replaced: usize) -> usize {
+        memory.room(if self.is_needed { usize::MAX } else { replaced })
     }
 
     /// The control group is small, so its replica always catches up.

@@ -111,6 +111,11 @@ impl CheckpointScheduler {
         self.progress.is_some()
     }
 
+    /// Whether the file is whole, and nothing is being written.
+    pub fn is_at_rest(&self) -> bool {
+        !self.needs_new_file && !self.is_busy()
+    }
+
     pub fn file_bytes(&self) -> usize {
         self.file_bytes
     }
@@ -154,8 +159,10 @@ impl CheckpointScheduler {
     /// Asks for a rewrite if the file is larger than `room` and need not be, and returns whether one
     /// is coming. A peer loads each row in the file before it comes to the row's tombstone.
     pub fn shrinks_to(&mut self, room: usize, partition: &Partition, cx: &Context) -> bool {
-        self.is_too_large_for_peer =
-            self.file_bytes > room && self.is_wasteful(partition) && self.retry_at.is_none();
+        self.is_too_large_for_peer = self.file_bytes > room
+            && !partition.is_unloaded()
+            && self.is_wasteful(partition)
+            && self.retry_at.is_none();
         self.is_too_large_for_peer && !cx.state.is_disk_full
     }
 

@@ -11,6 +11,7 @@ use super::snapshot_transfer::{
 };
 use crate::context::Context;
 use crate::envelope::PeerMessage;
+use crate::memory::MemoryBudget;
 use crate::replica::{LogId, SnapshotMeta, StateSummary};
 use crate::{CheckpointCursor, Effect, SnapshotChunk};
 
@@ -54,17 +55,20 @@ impl PartitionReplica {
         if self.has_room_to_restore(cx) {
             self.smaller_state = None;
         }
-        if self.entry_to_fetch().is_some() {
+        if self.entry_to_fetch().is_some() && !self.must_reload() {
             self.start_transfer(permits, cx);
         } else {
             self.transfer = None;
         }
+        self.unload_or_reload(cx);
         if self.transfer.as_ref().is_some_and(|transfer| transfer.is_stuck()) {
             self.raft.rewrite_backlog(&self.applier.backlog, self.applier.backlog_bytes, cx);
         }
         let may_begin = permits.checkpoints > 0 && self.has_room_to_restore(cx);
         let partition = &mut self.applier.partition;
-        let is_due = may_begin && self.checkpoints.is_due(partition, &self.raft, cx);
+        let is_due = may_begin
+            && !partition.is_unloaded()
+            && self.checkpoints.is_due(partition, &self.raft, cx);
         self.raft.apply_only_synced(is_due || self.checkpoints.is_busy());
         if is_due && !self.raft.is_state_ahead_of_disk(partition.index()) {
             permits.checkpoints -= 1;
@@ -80,9 +84,24 @@ impl PartitionReplica {
     }
 
     pub fn has_memory_for_state(&self, bytes: usize, cx: &Context) -> bool {
-        let ours = self.applier.partition.bytes();
-        let smaller = cx.state.memory.within_machine(ours - ours / 10);
-        bytes < self.raft.memory_room(ours, cx).max(smaller)
+        let (ours, memory) = (self.applier.partition.bytes(), self.memory_once_unloaded(cx));
+        bytes < self.raft.room_in(&memory, ours).max(memory.within_machine(ours - ours / 10))
+    }
+
+    /// The budget that there would be without our rows in memory.
+    pub fn memory_once_unloaded(&self, cx: &Context) -> MemoryBudget {
+        let partition = &self.applier.partition;
+        let freed = if partition.is_unloaded() { 0 } else { partition.memory_bytes() };
+        cx.state.memory.with_more_in_machine(freed)
+    }
+
+    /// The bytes that the transfer may still load. However far the node is past its limit, it may load
+    /// as much as will then cease to count against that.
+    pub fn room_for_transfer(&self, memory: &MemoryBudget) -> usize {
+        let ours = self.applier.partition.memory_bytes();
+        let unused = ours.saturating_sub(self.transfer.as_ref().map_or(0, |it| it.loaded_bytes()));
+        let replaced = if self.applier.partition.is_unloaded() { unused } else { ours };
+        self.raft.room_in(memory, replaced).max(memory.within_machine(unused))
     }
 
     fn exceeds_by_a_tenth(&self, bytes: usize, cx: &Context) -> bool {
@@ -182,12 +201,8 @@ impl PartitionReplica {
 
     pub fn advance_transfer(&mut self, throttle: &TransferThrottle, cx: &mut Context) {
         let entry = self.transfer.as_ref().and_then(|_| self.entry_to_fetch());
+        let room = entry.map_or(0, |_| self.room_for_transfer(&cx.state.memory));
         if let Some((transfer, entry)) = self.transfer.as_mut().zip(entry) {
-            // However far the node is past its limit, it may load as much as it will then free.
-            let ours = self.applier.partition.memory_bytes();
-            let unused =
-                cx.state.memory.within_machine(ours.saturating_sub(transfer.loaded_bytes()));
-            let room = self.raft.memory_room(ours, cx).max(unused);
             transfer.request_next_chunk(entry, self.raft.leader(), room, throttle, cx);
         }
     }
@@ -210,9 +225,10 @@ impl PartitionReplica {
     }
 
     /// Schedules a new file in place of a damaged one. Memory still has everything that the file
-    /// had.
-    pub fn lose_checkpoint(&mut self) {
+    /// had, unless the state is unloaded.
+    pub fn lose_checkpoint(&mut self, cx: &mut Context) {
         rare!("a checkpoint was found damaged");
+        self.restart_if_unloaded(cx);
         self.checkpoints.invalidate_file();
         self.checkpoints.make_due();
         self.raft.set_checkpoint_index(LogIndex(0));
@@ -251,6 +267,7 @@ impl PartitionReplica {
                 self.applier.prepare_for(&partition, cx.effects);
                 self.applier.replace(partition, cx.effects);
                 self.checkpoints.invalidate_file();
+                self.own_file_read = None;
             }
             None => self.advance_transfer(throttle, cx),
         }

@@ -102,6 +102,7 @@ impl PartitionReplica {
     fn can_migrate(&self, cx: &Context) -> bool {
         self.raft.is_proven()
             && self.transfer.is_none()
+            && !self.applier.partition.is_unloaded()
             && !self.checkpoints.is_busy()
             && cx.state.wal.has_synced(self.id().into())
     }

@@ -14,7 +14,7 @@
 //!   commit.
 //!
 //! In the background, `checkpoints` writes checkpoints and exchanges them with peers as snapshots,
-//! and `migration` moves partitions between shards.
+//! `unloading` makes room in memory for such a snapshot, and `migration` moves partitions between shards.
 
 mod admission;
 mod applier;
@@ -38,6 +38,7 @@ mod shared_events;
 mod snapshot_transfer;
 mod stale_state;
 mod timekeeper;
+mod unloading;
 mod vote_window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -93,6 +94,8 @@ pub(crate) struct Shard {
     cache_share: Option<usize>,
     /// The size in the last [`Effect::LargestPartition`].
     largest_bytes: usize,
+    /// The size in the last [`Effect::ReserveMemory`].
+    reserved_memory: usize,
     /// The version of a map for which we have yet to tell the system worker that every replica has
     /// ended its probation.
     unreported_map_version: Option<u64>,
@@ -262,13 +265,16 @@ impl Shard {
             Input::CheckpointWritten { partition } => {
                 self.with_replica(partition.into(), |it| it.on_checkpoint_written(cx))
             }
+            Input::CheckpointRead { partition, to, from, chunk } if to == cx.id() => {
+                self.with_replica(partition.into(), |it| it.on_own_file_read(from, chunk, cx));
+            }
             Input::CheckpointRead { partition, to, from, chunk } => {
                 self.with_replica(partition.into(), |replica| {
                     replica.send_snapshot_chunk(to, from, chunk, cx)
                 });
             }
             Input::CheckpointLost { partition } => {
-                self.with_replica(partition.into(), PartitionReplica::lose_checkpoint);
+                self.with_replica(partition.into(), |it| it.lose_checkpoint(cx));
             }
             Input::Status { caller } => {
                 let present = self.replicas.iter().map(|replica| replica.status(cx));
@@ -517,6 +523,10 @@ impl Shard {
         }
         self.permits = permits;
         self.report_largest_partition(cx);
+        let bytes = self.replicas.iter().map(PartitionReplica::reserved_memory).sum();
+        if std::mem::replace(&mut self.reserved_memory, bytes) != bytes {
+            cx.effects.push(Effect::ReserveMemory { bytes: bytes as u64 });
+        }
         let is_fetching = self.replicas.iter().any(|replica| replica.is_fetching_snapshot());
         if std::mem::replace(&mut cx.state.is_fetching_snapshot, is_fetching) != is_fetching {
             cx.send_to_shards(&LocalMessage::Fetching(cx.state.worker, is_fetching));

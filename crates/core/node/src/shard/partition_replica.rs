@@ -17,6 +17,7 @@ use super::rebuild::RebuildRecord;
 use super::routes::LeaderRoutes;
 use super::scans::Scanner;
 use super::snapshot_transfer::SnapshotTransfer;
+use super::unloading::OwnFileRead;
 use crate::context::{Context, Interval};
 use crate::envelope::{PeerMessage, TxnMessage};
 use crate::job::JobBody;
@@ -34,6 +35,7 @@ pub(super) struct PartitionReplica {
     pub applier: Applier,
     pub checkpoints: CheckpointScheduler,
     pub transfer: Option<Box<SnapshotTransfer>>,
+    pub own_file_read: Option<Box<OwnFileRead>>,
     /// An entry at which the leader's state was smaller than one that we have no room to save.
     pub smaller_state: Option<LogId>,
     /// The last snapshot that we were offered and had no memory for.
@@ -83,6 +85,7 @@ impl PartitionReplica {
             applier,
             checkpoints: CheckpointScheduler::new(checkpoint.map(|(_, bytes)| bytes), cx),
             transfer: None,
+            own_file_read: None,
             smaller_state: None,
             oversized_snapshot: None,
             rebuild: RebuildRecord::default(),
@@ -380,6 +383,7 @@ impl PartitionReplica {
             return false;
         }
         (self.checkpoints, self.transfer) = (CheckpointScheduler::new(None, cx), None);
+        self.own_file_read = None;
         self.is_writing_empty_checkpoint = !self.is_writing_empty_checkpoint;
         if self.is_writing_empty_checkpoint {
             let empty = Partition::new(self.id(), cx.state.map.settings.id_window);

@@ -34,7 +34,7 @@ impl PartitionReplica {
             self.raft.advance_rebuild(cx);
         } else if self.raft.checkpoint_index() < self.applier.partition.index() {
             self.checkpoints.make_due();
-        } else if self.raft.is_at_rest() && !self.checkpoints.is_busy() {
+        } else if self.raft.is_at_rest() && !self.checkpoints.is_busy() && !self.must_reload() {
             self.transfer = None;
             self.applier.drop_backlog_through(LogIndex::MAX);
             self.raft.note_loaded_state(&self.applier.partition);

@@ -101,19 +101,21 @@ pub fn monitor_memory(
     transient: impl Fn() -> u64,
 ) {
     let (mut exempt, machine) = (0_u64, machine::memory_bytes().unwrap_or(0).max(limit));
+    let reserved = || node.reserved_memory.lock().values().sum::<u64>();
     // The allocator returns free memory only while it is busy, and a node near its limit may be idle.
     let mut next_purge = Instant::now();
     let purge = || {
-        if gauges.read().memory.is_near && Instant::now() >= next_purge {
+        if (gauges.read().memory.is_near || reserved() > 0) && Instant::now() >= next_purge {
             kore_heap::purge();
             next_purge = Instant::now() + PURGE_PAUSE;
         }
     };
     repeat_reading(purge, || {
-        let used = kore_heap::resident_bytes().unwrap_or(0);
+        let resident = kore_heap::resident_bytes().unwrap_or(0);
+        let used = resident + reserved();
         // The allocator takes some seconds to give back what is freed.
         exempt = transient().max(exempt - exempt.div_ceil(EXEMPTION_DECAY_READINGS));
-        let room = memory_room(used, exempt, limit, machine);
+        let room = memory_room(used, resident, exempt, limit, machine);
         node.inboxes.iter().skip(1).for_each(|shard| shard.post_routine(Input::MemoryRoom(room)));
         let mut readings = gauges.0.lock();
         let is_near = is_near(used, exempt, limit, readings.memory.is_near);
@@ -158,11 +160,11 @@ fn repeat_reading(mut prepare: impl FnMut(), mut read: impl FnMut()) {
     }
 }
 
-fn memory_room(used: u64, exempt: u64, limit: u64, machine: u64) -> MemoryRoom {
+fn memory_room(used: u64, resident: u64, exempt: u64, limit: u64, machine: u64) -> MemoryRoom {
     let ceiling = i64::try_from(limit / 100 * AT_LIMIT_ENTER).unwrap_or(i64::MAX);
     MemoryRoom {
         below_limit: ceiling - used.saturating_sub(exempt) as i64,
-        in_machine: (machine / 100 * MACHINE_FULL).saturating_sub(used),
+        in_machine: (machine / 100 * MACHINE_FULL).saturating_sub(resident),
     }
 }
 
@@ -179,5 +181,11 @@ mod tests {
     fn what_clients_hold_does_not_bring_a_node_near_its_limit() {
         assert!(is_near(880, 0, 1000, false));
         assert!(!is_near(880, 60, 1000, false));
+    }
+
+    #[test]
+    fn reserved_memory_counts_against_the_limit_but_is_free_in_the_machine() {
+        let room = memory_room(900, 300, 0, 1000, 1000);
+        assert_eq!(room, MemoryRoom { below_limit: 50, in_machine: 680 });
     }
 }

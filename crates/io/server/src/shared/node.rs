@@ -1,5 +1,6 @@
 //! The state that all threads of a running node share.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
@@ -9,6 +10,7 @@ use kore_model::{Instant, Invalid, NodeId, NotAttempted, PartitionId, Response, 
 use kore_node::{Input, Job, NodeConfig, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
 use kore_wire::ClusterDescription;
+use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tracing::warn;
 
@@ -46,6 +48,8 @@ pub struct Node {
     pub events: EventStore,
     pub checkpoints: Checkpoints,
     pub is_disk_full: AtomicBool,
+    /// Each shard's last [`kore_node::Effect::ReserveMemory`].
+    pub reserved_memory: Mutex<BTreeMap<WorkerId, u64>>,
     /// The node has been asked to stop, and is transferring its leaderships.
     pub is_stopping: AtomicBool,
     /// Notified once the workers have halted, and recorded that.
@@ -90,6 +94,7 @@ impl Node {
             events,
             checkpoints,
             is_disk_full: false.into(),
+            reserved_memory: Mutex::default(),
             is_stopping: false.into(),
             stopped: Notify::new(),
             proven: Notify::new(),

@@ -23,8 +23,8 @@ use crate::disk::flush_queue::FlushQueue;
 use crate::disk::maintenance::{TrimPoints, is_disk_full_or_halt};
 use crate::disk::wal_scrub;
 use crate::error::IdentityMismatch;
-use crate::os::clock;
 use crate::os::threads::Runtimes;
+use crate::os::{clock, restart};
 use crate::peer::Peers;
 use crate::shared::inbox::InboxMessage;
 use crate::shared::node::Node;
@@ -206,6 +206,17 @@ impl WorkerDriver {
             }
             Effect::LargestPartition { bytes } => {
                 self.disks.checkpointer.ledger.set_largest(self.id, bytes);
+            }
+            Effect::ReserveMemory { bytes } => {
+                node.reserved_memory.lock().insert(self.id, bytes);
+            }
+            Effect::Restart { lost } => {
+                let error = Error::StateLost(lost);
+                warn!("{error}");
+                if let Err(error) = restart::in_place() {
+                    warn!(%error, "cannot start again");
+                }
+                halt(error)
             }
             Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets } => {
                 self.disks

@@ -64,6 +64,7 @@ struct Thread {
     inbox: Vec<Input>,
     is_waking: bool,
     stalled_until: Time,
+    reserved_memory: u64,
 }
 
 impl Process {
@@ -164,6 +165,11 @@ impl Cluster {
             let shards = self.running(host).workers().skip(1);
             shards.for_each(|shard| self.post(host, shard, Input::MemoryRoom(room)));
         }
+    }
+
+    /// The memory that the process counts against its limit, though it is not in use.
+    pub fn reserved_memory(&self, host: HostId) -> u64 {
+        self[host].process().iter().flat_map(|it| &it.threads).map(|it| it.reserved_memory).sum()
     }
 
     /// The process comes near a limit, or clear of it. The next process starts clear.
@@ -304,6 +310,7 @@ impl Cluster {
                 inbox: vec![Input::Start],
                 is_waking: false,
                 stalled_until: Time::ZERO,
+                reserved_memory: 0,
             }
         });
         let stamps = self[host].stamps.remove(&disk).unwrap_or(StampMemory::new(incarnation));
@@ -439,6 +446,13 @@ impl Cluster {
                     self.queue(host, partition, Task::Reserve);
                 }
                 Effect::LargestPartition { .. } => {}
+                Effect::ReserveMemory { bytes } => {
+                    process.threads[worker.0].reserved_memory = bytes
+                }
+                Effect::Restart { .. } => {
+                    self.kill(host);
+                    return self.start(host);
+                }
                 Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets } => {
                     self.queue(host, partition, Task::Write { fresh, blocks, end_offsets });
                 }

@@ -25,7 +25,8 @@ struct Rebuild {
     /// `None` if nothing of the group is left.
     survivor: Option<NodeId>,
     last_index: LogIndex,
-    keys: u64,
+    /// `None` if the survivor is restoring, and has no rows in memory to count.
+    keys: Option<u64>,
     missing_events: u64,
     /// The survivor's own log is damaged, or was never complete.
     is_incomplete: bool,
@@ -61,7 +62,8 @@ impl PlanReport {
                 partition: group.partition(),
                 survivor: replica.map(|_| planned.survivor),
                 last_index: planned.last_entry.1,
-                keys: replica.map_or(0, |it| it.keys),
+                keys: replica
+                    .map_or(Some(0), |it| (it.keys > 0 || !it.restoring).then_some(it.keys)),
                 missing_events: replica.map_or(0, |it| it.missing_events),
                 is_incomplete: replica.is_some_and(|it| it.recovery.is_incomplete || it.restoring),
             }
@@ -86,7 +88,7 @@ impl Rebuild {
             self.partition.map_or("control".into(), |it| it.to_string()),
             or_dash(self.survivor),
             self.last_index.to_string(),
-            or_dash(self.partition.map(|_| self.keys)),
+            or_dash(self.partition.and(self.keys)),
             loss,
         ]
     }

@@ -1,0 +1,118 @@
+//! Unloads the old state of a restoring replica, if its machine cannot hold the new one beside it.
+//! See `journal/bug-248-too-large-to-hold-twice.md`.
+//!
+//! - Only memory changes. The checkpoint file stays until the new state has replaced it, so a crash
+//!   finds what it would have found anyway, and peers can still fetch the old state.
+//! - A state is unloaded only while it is behind the log. It can then apply no entry, nor lead.
+//! - Its file is read through first, because damage could no longer be repaired from memory.
+//! - A rebuild is the one way to go on from the old state, so it loads the file again.
+//! - If the file is lost all the same, the node restarts, and goes on from what its disk has.
+
+use bytes::Bytes;
+use kore_partition::{CheckpointLoader, rare};
+
+use super::partition_replica::PartitionReplica;
+use crate::context::Context;
+use crate::{CheckpointCursor, Effect, SnapshotChunk};
+
+/// A pass through our own checkpoint file. One read is under way, from `cursor`.
+pub(super) struct OwnFileRead {
+    cursor: Option<CheckpointCursor>,
+    /// `None` if the file is only being verified.
+    loader: Option<CheckpointLoader>,
+}
+
+impl PartitionReplica {
+    /// Begins or gives up a pass through the file. Call it every Raft tick.
+    pub fn unload_or_reload(&mut self, cx: &mut Context) {
+        let (must_reload, may_unload) = (self.must_reload(), self.may_unload());
+        self.own_file_read
+            .take_if(|it| !if it.loader.is_some() { must_reload } else { may_unload });
+        if self.own_file_read.is_none() && (must_reload || (may_unload && self.needs_unloading(cx)))
+        {
+            let window = cx.state.map.settings.id_window;
+            let loader = must_reload.then(|| CheckpointLoader::new(self.id(), window));
+            self.read_own_file(OwnFileRead { cursor: None, loader }, cx);
+        }
+    }
+
+    /// Takes what the driver has read from our file, and reads on.
+    pub fn on_own_file_read(
+        &mut self,
+        from: Option<CheckpointCursor>,
+        chunk: Option<SnapshotChunk>,
+        cx: &mut Context,
+    ) {
+        let Some(mut read) = self.own_file_read.take_if(|it| it.cursor == from) else { return };
+        let Some(SnapshotChunk { blocks, next }) = chunk else {
+            return self.restart_if_unloaded(cx);
+        };
+        if !blocks.is_empty() {
+            read.load(&blocks);
+            return self.read_own_file(OwnFileRead { cursor: Some(next), ..*read }, cx);
+        }
+        match read.loader {
+            Some(loader) if self.must_reload() => {
+                rare!("a survivor loaded its old state again");
+                self.applier.partition.reload(loader.finish().expect("a file ends a checkpoint"));
+            }
+            None if self.may_unload() => {
+                rare!("a restoring replica unloaded its old state");
+                self.applier.partition.unload();
+            }
+            _ => {}
+        }
+    }
+
+    /// Call it when the checkpoint file is lost. Memory must not claim a state that is nowhere.
+    pub fn restart_if_unloaded(&self, cx: &mut Context) {
+        if self.applier.partition.is_unloaded() {
+            rare!("the checkpoint of an unloaded state was lost");
+            cx.effects.push(Effect::Restart { lost: self.id() });
+        }
+    }
+
+    /// The memory that an unloaded state would take at a restart, less what its successor has taken.
+    pub fn reserved_memory(&self) -> usize {
+        let partition = &self.applier.partition;
+        let loaded = self.transfer.as_ref().map_or(0, |transfer| transfer.loaded_bytes());
+        if partition.is_unloaded() { partition.memory_bytes().saturating_sub(loaded) } else { 0 }
+    }
+
+    pub fn must_reload(&self) -> bool {
+        self.applier.partition.is_unloaded() && self.raft.is_rebuilding()
+    }
+
+    /// Whether nothing needs the state in memory, and the file has exactly that state.
+    fn may_unload(&self) -> bool {
+        let partition = &self.applier.partition;
+        !partition.is_unloaded()
+            && self.raft.is_restoring()
+            && self.is_state_behind_log()
+            && !(self.raft.is_rebuilding() || self.raft.has_diverged())
+            && self.raft.checkpoint_index() == partition.index()
+            && self.checkpoints.is_at_rest()
+    }
+
+    /// Whether the transfer lacks memory in the machine. Unloading makes no room below the limit.
+    fn needs_unloading(&self, cx: &Context) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.lacks_memory())
+            && self.room_for_transfer(&self.memory_once_unloaded(cx))
+                > self.room_for_transfer(&cx.state.memory)
+    }
+
+    fn read_own_file(&mut self, read: OwnFileRead, cx: &mut Context) {
+        let (partition, max_bytes) = (self.id(), cx.state.config.slice_bytes);
+        let (to, from) = (cx.id(), read.cursor);
+        cx.effects.push(Effect::ReadCheckpoint { partition, to, from, max_bytes });
+        self.own_file_read = Some(read.into());
+    }
+}
+
+impl OwnFileRead {
+    fn load(&mut self, blocks: &[Bytes]) {
+        if let Some(loader) = &mut self.loader {
+            blocks.iter().for_each(|it| loader.load(it).expect("we saved it, and checked it"));
+        }
+    }
+}
