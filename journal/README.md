@@ -182,7 +182,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-028-second-sigterm](bug-028-second-sigterm.md) | A second SIGTERM undid a clean stop. | A process that has met no peer leaves its disk as complete as it found it. | Fixed. |
 | [bug-029-stop-during-a-repair](bug-029-stop-during-a-repair.md) | A restart just as a repair began left a sound majority down. | A node's marks say which of its replicas are on probation, so that a new replica makes no other wait. | Fixed. |
 | [bug-030-replaced-disk-and-moved-peers](bug-030-replaced-disk-and-moved-peers.md) | A disk from before its replacement never rejoined. | Until a node has been ready, it asks its seeds whether it is retired. | Fixed. |
-| [bug-031-two-late-volumes](bug-031-two-late-volumes.md) | Two late volumes that are mounted together stop the cluster. | An empty node waits for a volume that `/etc/fstab` lists. Otherwise the status gives a way out that loses nothing. | Open. |
+| [bug-031-two-late-volumes](bug-031-two-late-volumes.md) | Two late volumes that are mounted together stop the cluster. | An empty node waits for a volume that `/etc/fstab` lists or its peers remember. Otherwise the status gives a way out that loses nothing. | Open. |
 | [bug-032-all-addresses-change](bug-032-all-addresses-change.md) | Nodes that all got new addresses never found each other. | Nodes pass on where they have found others. | Fixed. |
 | [bug-033-old-disk-exits](bug-033-old-disk-exits.md) | A node on an old disk exited if its clock was once ahead. | It starts again in place, with a higher epoch. | Fixed. |
 | [bug-034-floor-of-a-former-voter](bug-034-floor-of-a-former-voter.md) | After a power cut at the end of a move, nobody could be elected. | A replica that is not a voter of the newest membership adds to the floor only what it has applied. | Fixed. |

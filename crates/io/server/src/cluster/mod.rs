@@ -4,3 +4,4 @@ pub mod addresses;
 pub mod hot_partitions;
 pub mod node_info;
 pub mod view;
+pub mod volumes;

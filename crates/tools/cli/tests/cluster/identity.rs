@@ -1,10 +1,11 @@
 //! Volumes that are mounted late, files of another cluster, clones, and addresses that lead to the
 //! wrong node.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{env, fs};
 
 use kore_client::Client;
 use kore_control::ClusterMap;
@@ -206,7 +207,116 @@ async fn the_status_leads_out_of_two_volumes_that_hide_a_majority() {
     assert!(kore.value(&key("k")).await.is_some());
 }
 
-/// The two replacements were a majority, and the volumes hide their directories.
+/// Runs the test again in a mount namespace of its own. Returns false in that second run.
+fn has_run_with_own_mounts(test: &str) -> bool {
+    const INSIDE: &str = "KORE_HAS_OWN_MOUNTS";
+    if env::var_os(INSIDE).is_some() {
+        return false;
+    }
+    let unshare = || {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount"]).env(INSIDE, "yes");
+        command
+    };
+    let trial = unshare().args(["mount", "-t", "tmpfs", "none"]).arg(env::temp_dir()).output();
+    if !trial.is_ok_and(|it| it.status.success()) {
+        eprintln!("skipped: this needs `unshare`, and permission to make namespaces");
+        return true;
+    }
+    let output =
+        unshare().arg(env::current_exe().unwrap()).args(["--exact", test]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && said.contains(" 1 passed"), "{said}");
+    true
+}
+
+/// A file system, which keeps its files while it is not mounted on the directory.
+struct Volume {
+    device: PathBuf,
+    dir: PathBuf,
+}
+
+impl Volume {
+    fn new(nodes: &Cluster, node: usize, name: &str) -> Self {
+        let dir = nodes.data_dir(node);
+        let device = dir.with_extension(name);
+        [&device, &dir].into_iter().for_each(|it| fs::create_dir_all(it).unwrap());
+        run(Command::new("mount").args(["-t", "tmpfs", "none"]).arg(&device));
+        Self { device, dir }
+    }
+
+    fn mount(&self) {
+        run(Command::new("mount").arg("--bind").args([&self.device, &self.dir]));
+    }
+
+    fn unmount(&self) {
+        run(Command::new("umount").arg("--lazy").arg(&self.dir));
+    }
+}
+
+impl Drop for Volume {
+    fn drop(&mut self) {
+        _ = Command::new("umount").arg("--lazy").args([&self.dir, &self.device]).output();
+    }
+}
+
+fn run(command: &mut Command) {
+    assert!(command.status().unwrap().success(), "{command:?}");
+}
+
+/// `/etc/fstab` does not list the volumes. The peers restart too, so they must have saved what they know.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_waits_for_a_volume_that_only_its_peers_remember() {
+    if has_run_with_own_mounts("identity::a_node_waits_for_a_volume_that_only_its_peers_remember") {
+        return;
+    }
+    let mut kore = Kore::start(3).await;
+    kore.client.put(key("k"), "kept").await.unwrap();
+    kore.nodes.kill_all();
+    let volumes = [1, 2].map(|node| Volume::new(&kore.nodes, node, "old"));
+    for volume in &volumes {
+        run(Command::new("cp").arg("-a").args([&volume.dir.join("."), &volume.device]));
+        fs::remove_dir_all(&volume.dir).unwrap();
+        fs::create_dir(&volume.dir).unwrap();
+        volume.mount();
+    }
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    kore.settle().await;
+    let has_saved = |node| kore.nodes.data_dir(node).join("volumes.copy").exists();
+    until("the peers have saved it", async || has_saved(2)).await;
+
+    kore.nodes.kill(1);
+    volumes[0].unmount();
+    [0, 2, 1].into_iter().for_each(|node| kore.nodes.restart(node).unwrap());
+    let waits = |nodes: &Cluster| log(nodes, 1).matches("that is not mounted").count();
+    until("it has been admitted or refused", async || {
+        waits(&kore.nodes) > 0 || members(&kore).await != [1, 2, 3]
+    })
+    .await;
+    assert_eq!(members(&kore).await, [1, 2, 3]);
+    kore.nodes.kill(2);
+    volumes[1].unmount();
+    kore.nodes.restart(2).unwrap();
+    let is_waiting = async || log(&kore.nodes, 2).contains("waiting to join a cluster: node 3");
+    until("the second waits too", is_waiting).await;
+
+    volumes.iter().for_each(Volume::mount);
+    kore.settle().await;
+    assert_eq!(members(&kore).await, [1, 2, 3]);
+    assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
+
+    // A new disk at the same mount point needs no operator.
+    kore.nodes.kill(1);
+    volumes[0].unmount();
+    let new = Volume::new(&kore.nodes, 1, "new");
+    new.mount();
+    kore.nodes.restart(1).unwrap();
+    kore.settle().await;
+    assert_eq!(members(&kore).await, [1, 3, 4]);
+}
+
+/// The two replacements were a majority, and the original directories take the place of theirs. No
+/// mount is involved, so nothing tells this from two lost disks.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 31")]
 async fn two_late_volumes_may_be_mounted_together() {
