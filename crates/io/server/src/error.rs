@@ -72,6 +72,12 @@ pub enum Error {
     )]
     UnknownIdentity,
     #[error(
+        "a development build wrote this data directory, with a layout of cluster version {0} that \
+         was never released, and this build cannot read it. Nothing is damaged. Do not delete \
+         anything: run the build that wrote it"
+    )]
+    DevelopmentBuild(ClusterVersion),
+    #[error(
         "a peer has accepted a later process of this node, so this one is fenced. If another copy \
          of this node is running, keep only one. If none is, start this one again"
     )]
