@@ -12,6 +12,7 @@ Earlier releases ignore the revision, so a node can still be rolled back.
 
 The old layouts are not read. Entries of version 3 are also applied differently now, such as in the versions that they give to rows, so a replay could differ from what was acknowledged.
 
-**Test.** `a_directory_with_an_earlier_layout_of_version_3_is_refused_and_one_of_version_2_upgrades`, in `startup/identity.rs`.
+**Test.** `a_directory_with_an_earlier_layout_of_version_3_is_refused_and_one_of_version_2_upgrades`, in `startup/identity.rs`. By hand, on three real nodes: directories of `7cd24ba7` were refused with no byte changed, and
+that build then served them again. Those of `b0ff177b` were read, rolled back, and upgraded. A backup of each was restored.
 
-**Cost.** One byte. No data can be carried over from such a build, except through its clients. Its backups have no revision, and their restore fails with an error of decoding.
+**Cost.** One byte. Data is carried over from such a build only by a backup. By reading, one that holds an old `TimeBasis` fails to restore, with an error of decoding.

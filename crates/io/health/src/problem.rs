@@ -248,8 +248,7 @@ impl Display for Problem {
             }
             ProblemCause::NoMemoryToCatchUp { node } => {
                 writeln!(f, "Node {node} has no memory to catch up in {groups}.")?;
-                writeln!(f, "  It must load a partition's new state beside its old one.")?;
-                write!(f, "  Delete data, give it more memory, or replace it with an empty node.")
+                write!(f, "  Delete data, or give it more memory.")
             }
             ProblemCause::NoRedundancy => {
                 write!(f, "Fewer than three replicas in {groups}.\n  ")?;
