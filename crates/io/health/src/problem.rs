@@ -216,7 +216,7 @@ impl Display for Problem {
                 write!(
                     f,
                     "  Start what it waits for, or see `kore cluster trust-disk {address}`, or \
-                     `--all`.\n  A group that is being moved needs most of its new replicas even then."
+                     `--all`.\n  A group that is being moved may need some of them even then."
                 )
             }
             ProblemCause::Unreachable { node, why, fate } => {

@@ -50,6 +50,36 @@ fn trusted_disks_yield_to_later_voters_that_they_have_heard() -> Judgement {
     heal_and_expect(&mut world, "paid")
 }
 
+/// The map gives the partition back to A, B and C, whose old disks look as if it had arrived.
+#[test]
+fn nor_do_old_disks_undo_a_write_while_their_partition_moves_back_to_them() -> Judgement {
+    let (mut world, copies) = world()?;
+    make_move(&mut world, [4, 5, 6])?;
+    start_move(&mut world, [1, 2, 3], |it| (it.from.0 > 3) != (it.to.0 > 3))?;
+    world.cluster.cut_power(C);
+    trust_copies(&mut world, &copies, [A, B])?;
+    let leaders = world.cluster.leaders(GROUP);
+    assert!(leaders.len() == 1 && leaders[0] > C, "{leaders:?} take writes");
+    write(&mut world, "paid")?;
+    heal_and_expect(&mut world, "paid")
+}
+
+/// Only the heartbeats of other nodes show A and B that there is a newer map, which has the move.
+#[test]
+fn nor_if_they_are_trusted_before_the_map_of_the_move_has_reached_them() -> Judgement {
+    let (mut world, copies) = world()?;
+    make_move(&mut world, [4, 5, 6])?;
+    world.cluster.network.intercept(|it| {
+        let is_between = (it.from.0 > 3) != (it.to.0 > 3);
+        if is_between && !it.envelope.is_heartbeat() { Delivery::Hold } else { Delivery::Pass }
+    });
+    world.cluster.cut_power(C);
+    trust_copies(&mut world, &copies, [A, B])?;
+    [A, B].into_iter().for_each(|host| world.cluster.network.cut(Endpoint::Client(0), host));
+    write(&mut world, "paid")?;
+    heal_and_expect(&mut world, "paid")
+}
+
 /// A and B replaced C with D, which has had no entry since. So neither D nor A's old disk can say that
 /// the move was made, and B is cut off from the trusted side.
 #[test]
@@ -136,7 +166,8 @@ fn cut_power_early_in_a_move(to: [u32; 3]) -> Judgement<World> {
 /// The simulator runs no planner here, so the map goes on showing the move.
 fn start_move(world: &mut World, to: [u32; 3], is_held: fn(&Packet) -> bool) -> Judgement {
     hold(world, is_held);
-    let change = PlacementChange { group: GROUP, after: 0, to: to.map(NodeId).into() };
+    let after = world.cluster.map().partitions[0].moves;
+    let change = PlacementChange { group: GROUP, after, to: to.map(NodeId).into() };
     world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT).map(drop)
 }
 

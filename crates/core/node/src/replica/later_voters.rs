@@ -21,14 +21,17 @@ impl RaftGroup {
     /// the others know. Otherwise it is empty. A replica that has lost data may have helped them.
     pub(super) fn unheard_later_voters(&self, probation: &Probation, cx: &Context) -> Vec<NodeId> {
         let (ours, targets) = (self.membership(), cx.replicas(self.group));
-        if ours.voters == targets.iter().copied().collect() {
+        let has_arrived = ours.voters == targets.iter().copied().collect();
+        // From its second move on, the group may instead be on its way back to our voters.
+        if has_arrived && cx.state.map.placement(self.group).is_none_or(|it| it.moves <= 1) {
             return Vec::new();
         }
         let latest = &probation.recovery.latest;
         let mut unheard = probation.recovery.asked.clone();
         // A leaving holder that we do not know as a voter may have been the target of an earlier move.
         unheard.retain(|it| {
-            !latest.contains_key(it) && (targets.contains(it) || !ours.has_voter(*it))
+            !latest.contains_key(it)
+                && if targets.contains(it) { !has_arrived } else { !ours.has_voter(*it) }
         });
         let may_have_forgotten = targets.iter().filter(|&&node| match node == cx.id() {
             true => self.has_lost_data(cx),

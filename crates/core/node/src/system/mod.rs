@@ -99,6 +99,8 @@ pub(crate) struct SystemWorker {
     on_probation: BTreeMap<GroupId, u32>,
     /// Whether all replicas have been past probation at once.
     was_proven: bool,
+    /// Whether an operator has trusted the disk, and the replicas have yet to be told.
+    is_trust_pending: bool,
     /// Whether no peer has been heard yet, and the map is still the one that was replayed.
     is_alone: bool,
     /// Whether the WAL was found damaged, and peers have yet to make up for what it lost.
@@ -140,6 +142,7 @@ impl SystemWorker {
             proven: vec![None; config.shards],
             on_probation: BTreeMap::new(),
             was_proven: false,
+            is_trust_pending: false,
             is_alone: true,
             awaits_repair: config.disk == DiskState::Damaged,
             heartbeats: Interval::default(),
@@ -284,7 +287,10 @@ impl SystemWorker {
             Input::NearLimit(resource) => self.pressure.broadcast(resource, cx),
             Input::AtDiskLimit(_) => self.pressure.repeat(cx),
             Input::PacketLoss { ppm } => self.gauges.loss_ppm = ppm,
-            Input::TrustDisk => announce(LocalMessage::TrustDisk, cx),
+            Input::TrustDisk => {
+                self.is_trust_pending = true;
+                self.announce_trust(cx);
+            }
             Input::Rebuild(order)
                 if self.next_map.is_none() && cx.now.instant - self.started >= MAP_WAIT =>
             {
@@ -493,6 +499,7 @@ impl SystemWorker {
             });
             self.update_time(cx);
             self.confirm_map(cx);
+            self.announce_trust(cx);
             self.neighbours.spread_map(cx);
             if let Some(version) = self.neighbours.rival_version() {
                 self.control.supersede(version, cx);
@@ -554,6 +561,15 @@ impl SystemWorker {
         if let Some(clocks) = self.time.update(&heard, may_begin, cx.now.instant).filter(is_usable)
         {
             announce(LocalMessage::Clock(clocks), cx);
+        }
+    }
+
+    /// Passes an operator's trust on, once no peer is known to have a newer map. That may show a move
+    /// which our disk has forgotten.
+    fn announce_trust(&mut self, cx: &mut Context) {
+        if self.is_trust_pending && !self.neighbours.has_newer_map(cx) {
+            self.is_trust_pending = false;
+            announce(LocalMessage::TrustDisk, cx);
         }
     }
 

@@ -165,6 +165,12 @@ impl Neighbours {
         heard.any(|(_, it)| it.mark.proven && it.map_version <= version)
     }
 
+    /// Whether a recent heartbeat has shown a newer map than ours.
+    pub fn has_newer_map(&self, cx: &Context) -> bool {
+        let mut heard = self.peers.values().filter_map(|it| it.recent_heartbeat(cx.now.instant));
+        heard.any(|it| it.map_version > cx.state.map.version)
+    }
+
     /// Compares a peer's map with ours, whose digest is `ours`.
     pub fn compare_maps(&mut self, heartbeat: &NodeHeartbeat, ours: MapDigest, cx: &Context) {
         let differs = heartbeat.map_version == cx.state.map.version && heartbeat.map_digest != ours;
