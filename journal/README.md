@@ -380,5 +380,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-286-trickle-holds-writes](bug-286-trickle-holds-writes.md) | A transfer that slowed to a trickle held up a partition's writes. | It must keep half of its last rate. | Fixed. |
 | [bug-287-waits-for-memory-unsaid](bug-287-waits-for-memory-unsaid.md) | The status did not say that a follower waited for memory. | It says so. | Fixed. |
 | [bug-301-status-without-the-right](bug-301-status-without-the-right.md) | The status called a sound cluster down if its user lacked the right. | Fail with the refusal. | Fixed. |
+| [bug-302-connection-evicts-itself](bug-302-connection-evicts-itself.md) | A connection that asked for too much at once got nothing, however often it tried. | Only the calls that do not fit are refused. | Fixed. |
 | [bug-315-status-over-quota](bug-315-status-over-quota.md) | The status called a sound cluster down if its user was over a quota. | Fail with the refusal. | Fixed. |
 | [bug-316-slow-refusal-taken-for-lost](bug-316-slow-refusal-taken-for-lost.md) | A recovery offered to remove a survivor that had yet to admit its user. | Ask a silent node again, for longer. | Fixed. |

@@ -23,7 +23,7 @@ These were argued, and only the last was built (`6619b71`).
 | **Evict the stalest holder.** | Chosen. An honest request is the freshest while it arrives, so pushing it out takes a budget's worth of real bytes in that time. |
 
 The price is that honest clients who together overfill a budget lose connections, where they might have
-waited. They retry under the same request IDs.
+waited. They retry under the same request IDs. One connection [does not evict itself](bug-302-connection-evicts-itself.md).
 
 A framed call that arrives whole, and an answer that the socket takes at once, touch no budget. That is
 by construction: the main job has not been timed before and after.

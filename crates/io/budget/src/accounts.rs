@@ -6,6 +6,8 @@
 //!   and a half times the limit.
 //! - Holders are classed as small or large, and the victim comes from the class that holds more
 //!   bytes. So a few huge requests cannot push out many ordinary ones, nor the reverse.
+//! - An owner is not evicted to make room for itself, unless it has stalled. Its new claim is refused
+//!   instead. Otherwise it would lose all its calls at once, and again when it retried them all.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -45,7 +47,7 @@ struct HolderClass {
     by_progress: BTreeSet<(Duration, usize)>,
 }
 
-impl<T> Accounts<T> {
+impl<T: PartialEq> Accounts<T> {
     pub fn new(limit: usize) -> Self {
         Self { limit, holders: Slab::new(), classes: Default::default(), evicted_bytes: 0 }
     }
@@ -80,14 +82,14 @@ impl<T> Accounts<T> {
         if holder.owner.is_none() || bytes > self.limit || held > self.limit + self.limit / 2 {
             return Err(BudgetExceeded);
         }
-        self.remove_from_class(key);
-        let mut evicted = Vec::new();
-        while self.live_bytes() + bytes > self.limit {
-            let fuller =
-                self.classes.iter().max_by_key(|class| class.bytes).expect("there are two");
-            let &(_, stalest) = fuller.by_progress.first().expect("others hold the excess");
-            evicted.push(self.evict(stalest));
+        let victims = self.victims(key, bytes);
+        let is_own_work =
+            |it: &Holder<T>| it.owner == holder.owner && now < it.last_progress + STALL_TIMEOUT;
+        if victims.iter().any(|&victim| is_own_work(&self.holders[victim])) {
+            return Err(BudgetExceeded);
         }
+        self.remove_from_class(key);
+        let evicted = victims.into_iter().map(|victim| self.evict(victim)).collect();
         let holder = &mut self.holders[key];
         (holder.bytes, holder.last_progress, holder.is_receiving) = (bytes, now, is_receiving);
         let class = &mut self.classes[usize::from(bytes > SMALL_BYTES)];
@@ -115,6 +117,24 @@ impl<T> Accounts<T> {
         let stalled = old.map(|&(_, key)| key).filter(|&key| self.holders[key].is_receiving);
         let stalled: Vec<_> = stalled.collect();
         stalled.into_iter().map(|key| self.evict(key)).collect()
+    }
+
+    /// The other holders that must go if the holder `key` is to have `bytes`.
+    fn victims(&self, key: usize, bytes: usize) -> Vec<usize> {
+        let mut held = self.classes.each_ref().map(|class| class.bytes);
+        let mut others = self.classes.each_ref().map(|class| {
+            class.by_progress.iter().map(|&(_, other)| other).filter(move |&other| other != key)
+        });
+        let own = self.holders[key].bytes;
+        held[usize::from(own > SMALL_BYTES)] -= own;
+        let mut victims = Vec::new();
+        while held[0] + held[1] + bytes > self.limit {
+            let fuller = usize::from(held[1] >= held[0]);
+            let stalest = others[fuller].next().expect("others hold the excess");
+            held[fuller] -= self.holders[stalest].bytes;
+            victims.push(stalest);
+        }
+        victims
     }
 
     fn live_bytes(&self) -> usize {
@@ -162,6 +182,19 @@ mod tests {
         assert_eq!(hold(&mut accounts, 4, 3 * MIB), Err(BudgetExceeded), "it has yet to let go");
         accounts.close(1);
         assert_eq!(hold(&mut accounts, 5, 3 * MIB), Ok(vec![2]));
+    }
+
+    #[test]
+    fn an_owner_is_evicted_for_its_own_sake_only_once_it_has_stalled() {
+        let mut accounts = Accounts::new(8 * MIB);
+        let mut hold = |owner, now| {
+            let key = accounts.open(owner);
+            accounts.set(key, 3 * MIB, false, now)
+        };
+        assert_eq!(hold('a', Duration::ZERO), Ok(vec![]));
+        assert_eq!(hold('a', Duration::ZERO), Ok(vec![]));
+        assert_eq!(hold('a', STALL_TIMEOUT / 2), Err(BudgetExceeded));
+        assert_eq!(hold('a', STALL_TIMEOUT), Ok(vec!['a']));
     }
 
     #[test]

@@ -20,7 +20,8 @@ use crate::accounts::Accounts;
 /// anyway.
 const UNCOUNTED_BYTES: usize = 1 << 10;
 
-/// The connection must be closed: it has been evicted, or wants more than can be freed.
+/// The connection has been evicted, or wants more than can be freed. The call must fail, and so
+/// must the connection if it cannot go on without that call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 #[error("the connection stalled, or clients are taking too much of this node's memory")]
 pub struct BudgetExceeded;
@@ -126,6 +127,13 @@ impl Evictor {
 
     pub async fn evicted(&self) -> BudgetExceeded {
         poll_fn(|cx| self.poll_evicted(cx)).await
+    }
+}
+
+/// Evictors are equal if they close the same connection.
+impl PartialEq for Evictor {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
     }
 }
 

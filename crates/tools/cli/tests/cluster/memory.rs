@@ -8,13 +8,17 @@ use kafka_protocol::messages::JoinGroupRequest;
 use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
 use kore_local::Options;
 use kore_local::stalled::{Transport, half_sent_request};
-use kore_model::{Batch, NotAttempted, Request, Response, limits};
-use kore_wire::{Call, CallResponse, framed, pb};
+use kore_model::{Batch, Event, NotAttempted, Offset, Request, Response, limits};
+use kore_wire::{Call, CallResponse, Fetch, Start, framed, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tonic::client::Grpc;
+use tonic::transport::Endpoint;
+use tonic::{Code, Streaming};
+use tonic_prost::ProstCodec;
 
 use crate::kafka::wire::{Wire, batch, events, text};
-use crate::support::{Kore, TEST_TIMEOUT, committed, key, soon};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, soon};
 
 const LIMIT: u64 = 512 << 20;
 
@@ -132,6 +136,30 @@ async fn pipelined_large_gets_through_a_follower() {
     }
     assert!(rows > 0, "a client that reads is served");
     assert_unharmed(&kore).await;
+}
+
+/// One connection asks for 40 MiB before it reads any, and the budget for answers is 24 MiB.
+#[tokio::test]
+async fn a_connection_that_asks_for_more_than_the_budget_gets_the_answers_that_fit() {
+    let kore = start(1).await;
+    let event = Event::new("large", vec![7; 1_000_000]);
+    let receipt = committed(kore.client.commit_outcome(Batch::new().append(STREAM, event)).await);
+    let fetch = Fetch::new(STREAM, receipt.events[0].partition, Start::Offset(Offset(0)));
+    let address = Endpoint::new(format!("http://{}", kore.nodes.address(0))).unwrap();
+    let (mut grpc, mut unread) = (Grpc::new(address.connect().await.unwrap()), Vec::new());
+    for _ in 0..40 {
+        // As a stream, the call returns before its answer has been read.
+        let request = tonic::Request::new(pb::FetchRequest::from(fetch.clone()));
+        let (path, codec) = ("/kore.v1.Kore/Fetch".parse().unwrap(), ProstCodec::default());
+        grpc.ready().await.unwrap();
+        unread.extend(grpc.server_streaming(request, path, codec).await);
+    }
+    let read = async |answer: tonic::Response<Streaming<pb::FetchResponse>>| {
+        answer.into_inner().message().await.map(drop).map_err(|status| status.code())
+    };
+    let answers = soon(join_all(unread.into_iter().map(read))).await;
+    assert!(answers[..24].iter().all(Result::is_ok), "{answers:?}");
+    assert_eq!(answers[39], Err(Code::ResourceExhausted));
 }
 
 #[tokio::test]
