@@ -1,7 +1,7 @@
 # Bug 23: a machine that is resumed from a snapshot of its memory undoes writes
 
 **A process starts again, on probation, if a peer echoes a stamp that its machine has forgotten, if its clock has stood still, or if
-the hypervisor has counted a resume. With none of those signs, no node can tell a resume from a pause of the process.**
+the hypervisor has counted a resume. With none of those signs, a node does not tell a resume from a pause of the process.**
 
 **How it showed.** A and B commit a write that C misses. B goes away, and A's machine is resumed from before the write. A and C
 go on without it.
@@ -31,7 +31,7 @@ the memory.
 
 None of this has been tried under a hypervisor. What TCP and the clocks do there is argued.
 
-**What remains, and why no code can fix it.** Suppose that the hypervisor says nothing and moves the clock on, and that C has heard
+**What remains.** Suppose that the hypervisor says nothing and moves the clock on, and that C has heard
 nothing from A or B since before the snapshot. Take two runs that are the same until then. In the first, A's process is paused at that
 moment, B dies, and A wakes and reaches C. In the second, A and B commit a write, B dies, and A is resumed from that moment and reaches
 C. A has the same memory, disk and clocks in both, and C has had the same messages, so they act the same in both. In the first they
@@ -40,6 +40,10 @@ is lost. To wait in both would be to need all three replicas after every stall o
 
 A resume that goes back by less than about 5 s is in the same class, as a live migration looks like it. Word from B would not change
 what can be promised, since the network may lose that too.
+
+**A sign that is left to try.** That argument covers only what the process sees today. While a process is paused its kernel runs, and across a resume it has not. A loopback connection with a keepalive each
+second shows that: its `TCP_INFO` counted 9 probes during a `SIGSTOP` of 10 s. A clock that has run far ahead of that count could be taken as a reboot. That would close the case above for resumes of over
+a few seconds, and restart a virtual machine that was only paused. It has not been built, nor tried under a hypervisor or on an overloaded machine.
 
 **Test.** In `sim/tests/old_disk.rs`, `a_machine_that_is_resumed_from_a_snapshot_undoes_no_write` and those after it.
 `a_resumed_machine_undoes_no_write_though_nobody_heard_it` is expected to fail. Any simulation fails if a node sees a sign with no cause.

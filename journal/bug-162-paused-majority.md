@@ -31,6 +31,9 @@ other nodes' messages in the first run be slow. The majority reads the same cloc
 partition with a healthy majority serves, and the key is alive. So it shows the key in the first, where it has expired. A wait for the neighbours with any bound only makes the needed delay longer,
 and every request that depends on the time would pay a round trip to a majority of all nodes.
 
+That assumes that the get carries no time. A library could send its date with a get, as it does with a chosen ID, and a leader that is behind that date could wait. That would narrow the bug to clients that
+have no date. It has not been built.
+
 The same holds for a put that is acknowledged just as the majority wakes, if those machines then lose power before any other node hears them. Their disks are those of a run in which the put came
 just before a power cut, with no pause. The key must expire by its logged time in that run, and so it does in both, which in the first is early. It is enough that
 the leader loses power, if the next quorum has no other node that was paused.

@@ -45,6 +45,9 @@ that was given up long ago, and one misplaced disk must not stop a cluster.
 So two lost disks can be enough for a cluster that grew from two seeds. To refuse that growth was tried, and undone. Those command lines work today, and the check could miss a newcomer, and then
 kept a sound seed from its next start. Nothing short of a refusal closes it. Whatever the two seeds learn of the growth is on their disks or their machines, and goes with those.
 
+A second copy of the machine's note, somewhere that outlasts a reboot such as `/var/tmp`, would narrow the fourth condition to a machine or container that is new. It would also hold up more clusters that
+were deleted on purpose. It has not been built.
+
 ## The tests
 
 In `joining.rs`: `three_emptied_seeds_that_are_cut_off_found_no_second_cluster`, `a_member_that_could_found_a_cluster_alone_does_not_start`,
