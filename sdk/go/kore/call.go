@@ -60,6 +60,7 @@ type call struct {
 	unknown     Reason
 	lastRefusal *NotAttemptedError
 	// dateMs is the date of a chosen ID's first copy that may have run, or else of its last.
+	// A copy with noDateMs cannot have run.
 	dateMs uint64
 }
 
@@ -92,10 +93,11 @@ func (c *call) run() (result, error) {
 		}
 		options := callOptions{timeout: (c.deadline - now) / 10 * 9, coordinator: noGroup}
 		if c.id.isChosen && !c.isRepeatable {
-			if c.unknown == "" {
-				c.dateMs = router.clock.dateMs()
+			nowMs := router.clock.dateMs()
+			if c.unknown == "" || c.dateMs == noDateMs {
+				c.dateMs = nowMs
 			}
-			options.dateMs = laterDateMs(c.dateMs, router.clock.dateMs(), c.id.keep)
+			options.dateMs = laterDateMs(c.dateMs, nowMs, c.id.keep)
 		}
 		if c.batch != nil {
 			if options.coordinator = router.hotHomes.coordinator(m, g, c.batch, now); options.coordinator != noGroup {

@@ -58,12 +58,15 @@ func (c *idClock) observeDate(dateMs uint64) {
 	c.date.Store(&clockReading{clusterMs: dateMs, at: monotonic()})
 }
 
+// noDateMs is a date that is always too old.
+const noDateMs = 1
+
 // dateMs returns the date for a copy of a batch with a chosen ID. No wall clock counts for it. Until a
-// node has told us the date, it is one that is always too old.
+// node has told us the date, it is noDateMs.
 func (c *idClock) dateMs() uint64 {
 	reading := c.date.Load()
 	if reading == nil {
-		return 1
+		return noDateMs
 	}
 	return reading.clusterMs + uint64((monotonic() - reading.at).Milliseconds())
 }

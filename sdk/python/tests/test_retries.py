@@ -105,7 +105,6 @@ def test_a_refused_date_does_not_use_the_budget() -> None:
     asyncio.run(run())
 
 
-@pytest.mark.xfail(reason="known issue 322", raises=AssertionError, strict=True)
 def test_a_call_takes_a_date_though_its_undated_copy_was_lost() -> None:
     async def run() -> None:
         too_old = CallResponse(unknown="UNKNOWN_OUTCOME_TOO_OLD")

@@ -143,9 +143,11 @@ class _Call:
             options.timeout_ms, options.direct = timeout_ms, True
         date_ms = None
         if self.is_dated and isinstance(self.id, ChosenId):
-            if not self.unknown:
-                self.date_ms = self.router.clock.date_ms()
-            date_ms = later_date_ms(self.date_ms, self.router.clock.date_ms(), to_seconds(self.id.keep))
+            now_ms = self.router.clock.date_ms()
+            # A copy that had no date cannot have run.
+            if not self.unknown or not self.date_ms:
+                self.date_ms = now_ms
+            date_ms = later_date_ms(self.date_ms, now_ms, to_seconds(self.id.keep))
         body = self.request.SerializeToString()
         # The node would close the connection, which other calls share. The margin is for the options.
         if len(body) > FRAME_BYTES_MAX - 64:

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -42,6 +43,8 @@ pub struct Proxy {
     pub late_timeouts: Mutex<Vec<Duration>>,
     /// The dates of the copies of each chosen ID. The first is lost, together with its connection.
     pub dates: Mutex<HashMap<Bytes, Vec<Option<CopyDate>>>>,
+    /// It tells no date while this is set, like a node that has just started. A lost copy clears it.
+    pub hides_date: AtomicBool,
 }
 
 impl Proxy {
@@ -99,6 +102,7 @@ impl Proxy {
                         self.late_timeouts.lock().push(options.timeout);
                     }
                     if self.is_first_copy(&request, options.date) {
+                        self.hides_date.store(false, Ordering::SeqCst);
                         // A date that was taken afresh must be a later one.
                         tokio::time::sleep(Duration::from_millis(20)).await;
                         return Ok(());
@@ -117,7 +121,10 @@ impl Proxy {
         };
         let down = async {
             loop {
-                let frame = read_frame(&mut responses).await?;
+                let mut frame = read_frame(&mut responses).await?;
+                if self.hides_date.load(Ordering::SeqCst) {
+                    frame = without_date(frame)?;
+                }
                 client.lock().await.write_all(&frame).await?;
             }
         };
@@ -190,6 +197,16 @@ impl Proxy {
         let unknown = Invalid::UnknownPartition { partition, count: partition };
         (partition > 0 && *times <= REFUSALS).then(|| unknown.into())
     }
+}
+
+fn without_date(frame: Bytes) -> Result<Bytes> {
+    let mut response = pb::CallResponse::decode(frame.slice(framed::LENGTH_BYTES..))?;
+    if let Some(pb::call_response::Response::Description(description)) = &mut response.response {
+        description.date_ms = None;
+    }
+    let mut out = Vec::new();
+    framed::put_message(&response, &mut out);
+    Ok(out.into())
 }
 
 /// Returns a frame with its length.

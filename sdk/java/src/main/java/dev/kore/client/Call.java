@@ -195,9 +195,11 @@ abstract class Call<T> {
                     Math.min(
                         Math.max((deadline - now) / 10 * 9 / Time.MS, 1), NODE_TIMEOUT_MS_MAX));
     if (isDated()) {
-      dateMs = unknown == null ? router.clock.dateMs() : dateMs;
+      long nowMs = router.clock.dateMs();
+      // A copy that had no date cannot have run.
+      dateMs = unknown == null || dateMs == 0 ? nowMs : dateMs;
       long keepMs = id.message.getChosen().getKeepMs();
-      options.setDateMs(laterDateMs(dateMs, router.clock.dateMs(), keepMs));
+      options.setDateMs(laterDateMs(dateMs, nowMs, keepMs));
     }
     if (coordinator != ClusterMap.NO_GROUP) {
       group = coordinator;
