@@ -117,6 +117,8 @@ pub enum Observation {
     Hot(PartitionId),
     Flushing(HostId),
     ClockSetBack(Duration),
+    /// A node doubts the length of a stop. It says so every second.
+    StopInDoubt,
     Elected(HostId),
     Stopped(HostId),
 }

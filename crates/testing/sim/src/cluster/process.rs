@@ -488,6 +488,9 @@ impl Cluster {
                 Effect::MapCurrent { as_of } => self.carry_out_deletions(host, as_of),
                 Effect::Time { now: time, skipped, date, origin, .. } => {
                     process.time_origin = Some(origin);
+                    if origin.behind == kore_model::TimeOrigin::IN_DOUBT {
+                        self.observations.extend([Observation::StopInDoubt]);
+                    }
                     self.running(host).date = Some((date, self.now() - self[host].paused_for));
                     let (now, heartbeats) = (self.now(), self[host].heartbeats);
                     self.running(host).time = Some((time, now));

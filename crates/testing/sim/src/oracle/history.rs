@@ -41,6 +41,8 @@ pub struct History {
     pub slowest_clock: Duration,
     /// No wall clock can have made cluster time slow before this.
     pub slow_since: Time,
+    /// When some node said that it doubted the length of a stop.
+    pub doubts: Vec<Time>,
 }
 
 pub(super) struct Operation {
@@ -133,6 +135,7 @@ impl History {
             groups: GroupHistory::default(),
             slowest_clock: Duration::ZERO,
             slow_since: Time::ZERO,
+            doubts: Vec::new(),
         }
     }
 
