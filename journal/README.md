@@ -370,6 +370,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-320-accepted-during-a-pause](bug-320-accepted-during-a-pause.md) | Accepting the clocks while a leader was paused prolonged every lifetime. | Its followers say how far the time leapt. | Open. |
 | [bug-321-log-age-by-a-stale-time](bug-321-log-age-by-a-stale-time.md) | A leader that was paused as a doubt ended shortened lifetimes. | The log's age counts only as far as its time has caught up. | Fixed. |
 | [bug-322-call-keeps-no-date](bug-322-call-keeps-no-date.md) | In Go, Java and Python, a call whose undated copy was lost ended as unknown. | It takes the first date that it learns. | Fixed. |
+| [bug-324-moved-date-that-is-ahead](bug-324-moved-date-that-is-ahead.md) | After `forget ids`, a resend was applied twice if its client's date was ahead. | A date that has moved on is odd, and such a partition runs none. | Fixed. |
 | [bug-245-past-the-memory-limit](bug-245-past-the-memory-limit.md) | A follower that was past its memory limit never learned of deletes. | It may load as much as it will free. | Fixed. |
 | [bug-246-needed-but-held](bug-246-needed-but-held.md) | With one link cut, a follower at its disk limit did not help deletes to commit. | It reports the partition as full. | Fixed. |
 | [bug-247-deletes-refused-as-busy](bug-247-deletes-refused-as-busy.md) | Near a memory limit, deletes that freed memory were refused as busy. | What they free counts. | Fixed. |

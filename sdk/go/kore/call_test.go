@@ -257,12 +257,12 @@ func TestAnOversizedBatchIsNotSent(t *testing.T) {
 }
 
 func TestALaterCopysDateTrailsThePresentUntilItCouldOutliveTheID(t *testing.T) {
-	for now, want := range map[uint64]uint64{0: 1000, 61_000: 1000, 200_000: 140_000, 900_000: 481_000} {
+	for now, want := range map[uint64]uint64{0: 1000, 61_000: 1000, 200_000: 139_999, 900_000: 480_999} {
 		if got := laterDateMs(1000, now, 10*time.Minute); got != want {
 			t.Errorf("at %d the date is %d, not %d", now, got, want)
 		}
 	}
-	if got := laterDateMs(1000, 900_000, time.Minute); got != 1000 {
+	if got := laterDateMs(1001, 900_000, time.Minute); got != 1000 {
 		t.Errorf("the date of a short-lived ID is %d", got)
 	}
 }

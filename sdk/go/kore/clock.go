@@ -73,7 +73,15 @@ func (c *idClock) dateMs() uint64 {
 
 // laterDateMs returns the date for a later copy of a call, whose first copy that may have run had the date
 // first. It trails now, so that the copy is not too old. But it stops where the copy could outlive the ID.
+// It is odd if it has moved on from first, and even otherwise.
 func laterDateMs(first, now uint64, keep time.Duration) uint64 {
+	if first == noDateMs {
+		return first
+	}
+	first &^= 1
 	trailing := now - min(now, uint64(copyDelay.Milliseconds())/2)
-	return min(max(trailing, first), first+uint64(max(keep-copyDelay, 0).Milliseconds()))
+	if date := min(trailing, first+uint64(max(keep-copyDelay, 0).Milliseconds())); date > first {
+		return (date - 1) | 1
+	}
+	return first
 }

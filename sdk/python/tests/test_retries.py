@@ -133,5 +133,5 @@ def test_a_token_needs_tls() -> None:
 
 
 def test_a_later_copys_date_trails_the_present_until_it_could_outlive_the_id() -> None:
-    assert [later_date_ms(1000, now, 600) for now in (61_000, 200_000, 900_000)] == [1000, 140_000, 481_000]
-    assert later_date_ms(1000, 900_000, 60) == 1000
+    assert [later_date_ms(1000, now, 600) for now in (61_000, 200_000, 900_000)] == [1000, 139_999, 480_999]
+    assert later_date_ms(1001, 900_000, 60) == 1000

@@ -57,9 +57,17 @@ impl CopyDate {
 
     /// The date for a later copy of a call, whose first copy that may have run had this one. It trails
     /// `now`, so that the copy is not too old. But it stops where the copy could outlive the ID.
+    /// It is odd if it has moved on from the first, and even otherwise.
     pub fn for_later_copy(self, now: Self, keep: Duration) -> Self {
+        let first = Self(self.0 & !1);
         let trailing = Self(now.0.saturating_sub(COPY_DELAY.as_millis() as u64 / 2));
-        trailing.clamp(self, self + keep.saturating_sub(COPY_DELAY))
+        let date = trailing.clamp(first, first + keep.saturating_sub(COPY_DELAY));
+        if date == first { first } else { Self((date.0 - 1) | 1) }
+    }
+
+    /// Whether a copy of the same call with an earlier date may have run.
+    pub fn has_moved_on(self) -> bool {
+        self.0 % 2 == 1
     }
 
     pub fn time(self) -> Timestamp {
@@ -173,8 +181,9 @@ mod tests {
     fn a_later_copys_date_trails_the_present_until_it_could_outlive_the_id() {
         let date = |now, keep| CopyDate(1000).for_later_copy(now, Duration::from_secs(keep)).0;
         let dates = [61_000, 200_000, 900_000].map(|now| date(CopyDate(now), 600));
-        assert_eq!(dates, [1000, 140_000, 481_000]);
+        assert_eq!(dates, [1000, 139_999, 480_999]);
         assert_eq!(date(CopyDate(900_000), 60), 1000);
-        assert_eq!(date(CopyDate::new(1, Timestamp(0)), 600), 481_000);
+        assert_eq!(date(CopyDate::new(1, Timestamp(0)), 600), 480_999);
+        assert_eq!(CopyDate(1001).for_later_copy(CopyDate(1001), COPY_DELAY), CopyDate(1000));
     }
 }

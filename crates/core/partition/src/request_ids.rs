@@ -235,15 +235,9 @@ impl RequestIds {
         self.rewrite_chosen(Timestamp(0), |key, until, _| (moved(key), until.moved(millis)));
     }
 
-    /// How old a dated copy may be. An earlier call may have stored its ID, long before its date.
-    ///
-    /// If an operator may have given the ID up, the copy must be from its call's first minute. Later
-    /// ones have a date that trails the present by a minute. See `journal/bug-257-long-call-after-forgetting.md`.
-    pub fn copy_age_max(&self, keep: Duration) -> Duration {
-        let may_be_given_up =
-            self.given_up_over.is_some_and(|over| keep + limits::DATE_TOLERANCE > over);
-        let most = if may_be_given_up { limits::COPY_DELAY / 4 } else { limits::COPY_DELAY };
-        keep.clamp(limits::DATE_TOLERANCE, most)
+    /// Whether an operator may have given up an ID that was to be kept for this long.
+    pub fn may_be_given_up(&self, keep: Duration) -> bool {
+        self.given_up_over.is_some_and(|over| keep + limits::DATE_TOLERANCE > over)
     }
 
     /// Carries out an operator's order. An ID is still kept for as long as a copy from the call that

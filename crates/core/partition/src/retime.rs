@@ -199,8 +199,12 @@ impl Partition {
         let IdLifetime::Dated { keep, date } = id.lifetime else { return false };
         let epoch = self.time_basis().unwrap_or_default().epoch;
         let TimeBounds { earliest, latest } = self.time_bounds;
-        date + self.request_ids.copy_age_max(keep) < CopyDate::new(epoch, earliest)
+        // An earlier call may have stored the ID, long before this date.
+        let age_max = keep.clamp(limits::DATE_TOLERANCE, limits::COPY_DELAY);
+        date + age_max < CopyDate::new(epoch, earliest)
             || date > CopyDate::new(epoch, latest) + limits::DATE_TOLERANCE
+            // An ID that is given up outlasts only the copies that have its call's first date.
+            || date.has_moved_on() && self.request_ids.may_be_given_up(keep)
     }
 
     pub(crate) fn retime(&mut self, Retime { basis, time, since, older_ms, newer_ms }: Retime) {

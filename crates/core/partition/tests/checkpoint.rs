@@ -161,7 +161,7 @@ proptest! {
         for (sequence, (kind, number)) in (0u64..).zip(steps) {
             let (digest, lifetime) = match kind {
                 2 if sequence % 2 == 0 => {
-                    let date = CopyDate::new(0, now.moved(-60_000));
+                    let date = CopyDate::new(0, now.moved(-60_001));
                     (u128::MAX / 2 + u128::from(sequence), IdLifetime::Dated { keep: minutes(1 + number), date })
                 }
                 0..3 => (u128::MAX - u128::from(sequence % 20), IdLifetime::Chosen { keep: minutes(1 + number) }),

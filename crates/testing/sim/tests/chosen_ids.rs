@@ -239,6 +239,25 @@ fn a_long_calls_copy_is_not_applied_after_its_id_was_given_up() -> Judgement {
     Ok(())
 }
 
+/// Cluster time leaves out a stop that is in doubt, and the caller's date does not.
+#[test]
+fn nor_if_the_callers_date_is_ahead_by_then() -> Judgement {
+    let mut world = cluster()?;
+    let payment = payment().with_id(RequestId::chosen("pay/7".into(), 3600 * SECOND));
+    let (began, first) = (world.now(), date_of(&world));
+    let operation = commit(&mut world, payment)?;
+    forget(&mut world, Forget::Ids, 1800 * SECOND)?;
+    world.run_for(limits::COPY_DELAY + limits::TIMEOUT + 10 * SECOND)?;
+    world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+    world.run_for(45 * SECOND)?;
+    world.cluster.hosts().for_each(|host| world.cluster.start(host));
+    assert_eq!(balance(&mut world)?, "1");
+    let date = first.for_later_copy(first + (world.now() - began), 3600 * SECOND);
+    is_refused(&mut world, operation, 0, date)?;
+    assert_eq!(balance(&mut world)?, "1");
+    Ok(())
+}
+
 fn run(world: &mut World, name: &'static str, keep: Duration, batch: Batch) -> Judgement<Response> {
     world.call(Request::Batch(batch.with_id(RequestId::chosen(name.into(), keep))), CALL_TIMEOUT)
 }

@@ -37,9 +37,11 @@ def later_date_ms(first: int, now: int, keep: float) -> int:
     """The date for a later copy of a call, whose first copy that may have run had the date `first`.
 
     It trails `now`, so that the copy is not too old. But it stops where the copy could outlive the ID.
+    It is odd if it has moved on from `first`, and even otherwise.
     """
-    trailing = max(now - _COPY_DELAY * 1000 // 2, first)
-    return min(trailing, first + int(max(keep - _COPY_DELAY, 0) * 1000))
+    first &= ~1
+    date = min(now - _COPY_DELAY * 1000 // 2, first + int(max(keep - _COPY_DELAY, 0) * 1000))
+    return (date - 1) | 1 if date > first else first
 
 
 class Caller:

@@ -235,11 +235,13 @@ abstract class Call<T> {
   /**
    * Returns the date for a later copy of a call, whose first copy that may have run had the date
    * {@code first}. It trails {@code now}, so that the copy is not too old. But it stops where the
-   * copy could outlive the ID.
+   * copy could outlive the ID. It is odd if it has moved on from {@code first}, and even otherwise.
    */
   static long laterDateMs(long first, long now, long keepMs) {
-    long trailing = Math.max(now - COPY_DELAY_MS / 2, first);
-    return first + Math.min(trailing - first, Math.max(keepMs - COPY_DELAY_MS, 0));
+    long even = first & ~1L;
+    long trailing = Math.max(now - COPY_DELAY_MS / 2, even);
+    long date = even + Math.min(trailing - even, Math.max(keepMs - COPY_DELAY_MS, 0));
+    return date == even ? even : (date - 1) | 1;
   }
 
   /** Returns whether this is a batch with a chosen ID. */

@@ -141,9 +141,9 @@ class CallTest {
   @Test
   void theDateOfLaterCopiesTrailsThePresentUntilTheyCouldOutliveTheId() {
     assertEquals(1000, Call.laterDateMs(1000, 61_000, 600_000));
-    assertEquals(140_000, Call.laterDateMs(1000, 200_000, 600_000));
-    assertEquals(481_000, Call.laterDateMs(1000, 900_000, 600_000));
-    assertEquals(1000, Call.laterDateMs(1000, 900_000, 60_000));
+    assertEquals(139_999, Call.laterDateMs(1000, 200_000, 600_000));
+    assertEquals(480_999, Call.laterDateMs(1000, 900_000, 600_000));
+    assertEquals(1000, Call.laterDateMs(1001, 900_000, 60_000));
   }
 
   @Test
