@@ -367,10 +367,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-237-pause-that-nobody-can-place](bug-237-pause-that-nobody-can-place.md) | Keys that were put just before a pause outlived their TTLs, if no follower could vouch for them. | They wait for the length of the pause. | Fixed. |
 | [bug-238-read-across-a-retime](bug-238-read-across-a-retime.md) | A read that waited while the clocks were accepted showed an expired key. | Its time moves with the rows. | Fixed. |
 | [bug-239-scans-that-wait](bug-239-scans-that-wait.md) | Scans that waited for one key held up all others. | They back off, and get half of the places. | Fixed. |
-| [bug-320-accepted-during-a-pause](bug-320-accepted-during-a-pause.md) | Accepting the clocks while a leader was paused prolonged every lifetime. | Its followers say how far the time leapt. | Open. |
+| [bug-320-accepted-during-a-pause](bug-320-accepted-during-a-pause.md) | Accepting the clocks while a leader was paused prolonged every lifetime. | The node that accepts them says how far the time leapt. | Fixed. |
 | [bug-321-log-age-by-a-stale-time](bug-321-log-age-by-a-stale-time.md) | A leader that was paused as a doubt ended shortened lifetimes. | The log's age counts only as far as its time has caught up. | Fixed. |
 | [bug-322-call-keeps-no-date](bug-322-call-keeps-no-date.md) | In Go, Java and Python, a call whose undated copy was lost ended as unknown. | It takes the first date that it learns. | Fixed. |
+| [bug-323-epoch-hides-a-pause](bug-323-epoch-hides-a-pause.md) | Accepting the clocks while a majority was paused ended its next lifetimes early. | The next leader moves the unconfirmed lifetimes by all that it cannot account for. | Fixed. |
 | [bug-324-moved-date-that-is-ahead](bug-324-moved-date-that-is-ahead.md) | After `forget ids`, a resend was applied twice if its client's date was ahead. | A date that has moved on is odd, and such a partition runs none. | Fixed. |
+| [bug-325-accepted-stop-without-a-leader](bug-325-accepted-stop-without-a-leader.md) | A stop did not age the keys of a partition that had no leader until the clocks were accepted. | The node that accepts them sums the leaps over stops. | Fixed. |
+| [bug-326-leap-taken-for-a-stop](bug-326-leap-taken-for-a-stop.md) | Replicas that were off while the time was set forward expired their keys by the leap. | A log in doubt goes by the same sums. | Fixed. |
+| [bug-327-tie-taken-for-a-leap-back](bug-327-tie-taken-for-a-leap-back.md) | A paused node's vote made a leap back of accepted clocks, and lifetimes ended early. | The leap goes by the furthest clock. | Fixed. |
 | [bug-245-past-the-memory-limit](bug-245-past-the-memory-limit.md) | A follower that was past its memory limit never learned of deletes. | It may load as much as it will free. | Fixed. |
 | [bug-246-needed-but-held](bug-246-needed-but-held.md) | With one link cut, a follower at its disk limit did not help deletes to commit. | It reports the partition as full. | Fixed. |
 | [bug-247-deletes-refused-as-busy](bug-247-deletes-refused-as-busy.md) | Near a memory limit, deletes that freed memory were refused as busy. | What they free counts. | Fixed. |

@@ -50,4 +50,6 @@ pub use reservations::Reservations;
 pub use routing::unqualify;
 pub use scan::{Scan, ScanDetail, ScanPage, ScannedRow};
 pub use slowness::{Bottleneck, Slowness};
-pub use time::{ClockState, ClockStatus, CopyDate, Instant, SkippedTime, TimeOrigin, Timestamp};
+pub use time::{
+    ClockState, ClockStatus, CopyDate, Instant, LeapSums, SkippedTime, TimeOrigin, Timestamp,
+};

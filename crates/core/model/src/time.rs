@@ -115,6 +115,16 @@ pub struct SkippedTime {
     pub total: Duration,
 }
 
+/// What [`SkippedTime`] leaves out about the jumps. Either sum may be too small, because that ends no
+/// lifetime early.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeapSums {
+    /// The sum of the jumps back.
+    pub back: Duration,
+    /// The sum of the forward jumps that ended the doubt about a stop. That time may have passed.
+    pub over_stops: Duration,
+}
+
 impl Timestamp {
     /// This time, moved forward or back by so many milliseconds.
     pub fn moved(self, millis: i64) -> Self {
@@ -128,6 +138,7 @@ pub struct TimeOrigin {
     /// How many times an operator has accepted the wall clocks.
     pub epoch: u64,
     pub skipped: SkippedTime,
+    pub leaps: LeapSums,
     /// A cluster time that has certainly passed.
     pub reached: Timestamp,
     /// How far cluster time was behind the wall clocks, if it was not following them. It is

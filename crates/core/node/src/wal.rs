@@ -74,6 +74,9 @@ pub(crate) enum WalRecord {
     /// The last pause of our machine, in the clock epoch of the time before it. It needs
     /// [`kore_control::ClusterVersion::SAVED_PAUSES`].
     Pause(Pause),
+    /// The sums of the time before it. They are zero, and are not written, below
+    /// [`kore_control::ClusterVersion::LIFETIMES`].
+    Leaps(kore_model::LeapSums),
 }
 
 /// Numbers the chunks that one worker has replayed or written, in order.

@@ -24,8 +24,10 @@ use crate::{
 pub struct TimeBasis {
     /// How many times an operator has accepted the wall clocks.
     pub epoch: u64,
-    /// The sum of the forward leaps by which they were accepted.
-    pub skipped: Duration,
+    /// The sum of the leaps by which they were accepted, forward and back.
+    pub leaps_ms: i64,
+    /// The part of that sum that ended doubts about stops.
+    pub over_stops: Duration,
     /// How far the wall clocks were ahead when the time was last known. If they are accepted after
     /// a stop, this much of the leap was not the stop.
     pub walls_ahead: Duration,

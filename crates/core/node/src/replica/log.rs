@@ -296,6 +296,7 @@ impl LogStorage {
             | WalRecord::Mark(_)
             | WalRecord::MarkScope(_)
             | WalRecord::Time(_)
+            | WalRecord::Leaps(_)
             | WalRecord::TimeOrigin(_)
             | WalRecord::Pause(_)
             | WalRecord::Stop(_) => {}

@@ -324,7 +324,6 @@ impl RaftGroup {
                 if log_id == self.last_log_id() {
                     self.time_reports.note_log_age(age, time, cx.now.instant);
                 }
-                self.time_reports.note_epoch_leap(time);
                 self.note_read_index_ack(from, request, time, cx)
             }
         }

@@ -1,12 +1,11 @@
 //! What the answers to a leader's ReadIndex rounds have shown of its followers' clocks.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_model::{Instant, NodeId, Term, Timestamp};
 
-use crate::system::{ClockReading, EpochLeap, FollowerTime, LEAP_MIN_MS, NodeClocks, Pause};
+use crate::system::{ClockReading, FollowerTime, LEAP_MIN_MS, NodeClocks, Pause};
 
 /// The followers that have checked this replica's time, and the leaders that came before it.
 #[derive(Debug)]
@@ -22,8 +21,6 @@ pub(crate) struct TimeReports {
     log_age: (Instant, Duration),
     /// The clock epoch and the time of the follower that said so.
     aged_at: Option<(u64, ClockReading)>,
-    /// The least that any follower has measured of the latest leap between clock epochs.
-    pub epoch_leap: Option<EpochLeap>,
 }
 
 /// The last answer of a follower that counted towards a quorum.
@@ -37,15 +34,7 @@ struct Report {
 impl TimeReports {
     pub(super) fn new(now: Instant) -> Self {
         let (followers, log_age) = (BTreeMap::new(), (now, Duration::ZERO));
-        Self {
-            followers,
-            overruled: None,
-            led: None,
-            led_before: None,
-            log_age,
-            aged_at: None,
-            epoch_leap: None,
-        }
+        Self { followers, overruled: None, led: None, led_before: None, log_age, aged_at: None }
     }
 
     /// Our log has got a command, or a snapshot.
@@ -62,9 +51,9 @@ impl TimeReports {
     }
 
     /// The log's age by our own time, which may still lack a part of a pause that a follower has counted.
-    pub fn log_age_by(&self, clocks: &NodeClocks, now: Instant) -> Duration {
-        let theirs = self.aged_at.filter(|(epoch, _)| *epoch == clocks.epoch);
-        let behind = theirs.map(|(_, time)| time - clocks.cluster.earliest);
+    pub fn log_age_by(&self, epoch: u64, ours: ClockReading, now: Instant) -> Duration {
+        let theirs = self.aged_at.filter(|(it, _)| *it == epoch);
+        let behind = theirs.map(|(_, time)| time - ours);
         self.log_age(now).saturating_sub(behind.unwrap_or_default())
     }
 
@@ -72,11 +61,6 @@ impl TimeReports {
     /// and a pause of a follower only makes it less.
     pub fn log_age(&self, now: Instant) -> Duration {
         self.log_age.1.saturating_add(now - self.log_age.0)
-    }
-
-    pub(super) fn note_epoch_leap(&mut self, time: Option<FollowerTime>) {
-        let leaps = time.and_then(|it| it.epoch_leap).into_iter().chain(self.epoch_leap);
-        self.epoch_leap = leaps.min_by_key(|it| (Reverse(it.epochs), it.by_ms));
     }
 
     pub(super) fn note_answer(
@@ -88,7 +72,8 @@ impl TimeReports {
         now: Instant,
     ) {
         let limit = clocks.cluster.latest.at(now).moved(LEAP_MIN_MS);
-        if time.is_none_or(|time| time.reached > limit) {
+        // A follower that woke to a new clock epoch does not know of its pause.
+        if time.is_none_or(|time| time.reached > limit || time.epoch != clocks.epoch) {
             self.overruled = Some(asked);
         }
         if let Some(time) = time {

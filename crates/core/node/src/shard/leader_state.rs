@@ -295,7 +295,9 @@ impl LeaderState {
         }
         self.reads.advance_read_index(raft, cx);
         let confirmed = self.reads.confirmed_round();
-        if let Some((_, asked)) = self.time_round.filter(|(round, _)| *round <= confirmed) {
+        if let Some((_, asked)) = self.time_round.filter(|(round, _)| *round <= confirmed)
+            && !self.time.awaits_heartbeats(asked, cx)
+        {
             let mut time = self.time.clone();
             time.on_quorum_answered(raft.time_reports(), asked, partition, cx);
             // The rows that move are named by their versions, so our entries must all be applied.

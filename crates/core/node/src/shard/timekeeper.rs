@@ -2,8 +2,8 @@
 //!
 //! Cluster time leaps for three reasons, and each moves other lifetimes:
 //!
-//! - An operator accepts the wall clocks. No time has passed, so every lifetime moves. The leader
-//!   asks its followers how far, because a pause of its own machine would add to the leap.
+//! - An operator accepts the wall clocks. No time has passed, so every lifetime moves. The node that
+//!   accepted them says how far, because a pause or an outage adds to the leap that a leader sees.
 //! - The length of a stop becomes known. Only the lifetimes that began after the stop move.
 //! - Our machine was paused, and a peer has told us. The lifetimes that began since the time was
 //!   last confirmed move, unless the followers that checked them ran through the pause. Some of
@@ -30,7 +30,7 @@ use kore_partition::{
 
 use crate::context::Context;
 use crate::replica::TimeReports;
-use crate::system::{CONFIRMATION_TIME, ClockReading, EpochLeap, LEAP_MIN_MS, NodeClocks, Pause};
+use crate::system::{CONFIRMATION_TIME, ClockReading, LEAP_MIN_MS, NodeClocks, Pause};
 
 /// While a stop is in doubt, the log gets the time this often. If a whole quorum restarts, the next
 /// leader takes all the time since the last entry for a leap.
@@ -60,8 +60,6 @@ pub(super) struct Timekeeper {
     /// Whether a quorum has bounded the leap that is due, in a log whose time is in doubt or of an
     /// earlier epoch.
     is_leap_bounded: bool,
-    /// What our followers have measured of the leap to a new epoch.
-    epoch_leap: Option<EpochLeap>,
     /// What the answers of a quorum have shown to be due.
     correction: Option<Correction>,
 }
@@ -103,7 +101,6 @@ impl Timekeeper {
             inherited,
             must_ask: inherited.is_some(),
             is_leap_bounded: false,
-            epoch_leap: None,
             correction: None,
         }
     }
@@ -135,10 +132,17 @@ impl Timekeeper {
     ) {
         let (clocks, [first, _]) = (clocks(cx), self.unchecked);
         let now = cx.now.instant;
-        self.epoch_leap = reports.epoch_leap;
         self.is_leap_bounded = self.is_log_in_doubt() || self.epoch() != clocks.epoch;
-        if self.is_log_in_doubt() {
-            let time = partition.time() + reports.log_age_by(clocks, now);
+        let has_missed_epoch = self.epoch() != clocks.epoch
+            && self.clock.is_none()
+            && partition.time() != Timestamp::default();
+        if has_missed_epoch && !self.is_log_in_doubt() {
+            // The last leader may have been paused, and a new epoch hides that from every node.
+            let since = partition.lifetimes_since(Timestamp(0)).unwrap_or(first.position);
+            self.unchecked[0].position = first.position.min(since);
+        }
+        if has_missed_epoch || self.is_log_in_doubt() {
+            let time = partition.time() + reports.log_age_by(clocks.epoch, self.leapt_to(cx), now);
             self.clock = self.clock.max(Some(ClockReading::new(time, now)));
         }
         if self.is_leap_bounded {
@@ -166,6 +170,15 @@ impl Timekeeper {
         self.correction = corrections
             .into_iter()
             .reduce(|a, b| Correction { since: a.since.min(b.since), by_ms: a.by_ms.max(b.by_ms) });
+    }
+
+    /// Whether we may have our new clock epoch from a heartbeat that was sent early in a pause of our
+    /// machine. Silent neighbours are not awaited for long.
+    pub fn awaits_heartbeats(&self, asked: Instant, cx: &Context) -> bool {
+        let clocks = clocks(cx);
+        self.epoch() != clocks.epoch
+            && clocks.checked < asked
+            && cx.now.instant - asked < CONFIRMATION_TIME
     }
 
     pub fn would_move_far(&self, partition: &Partition, cx: &Context) -> bool {
@@ -230,11 +243,15 @@ impl Timekeeper {
         let (is_accepted, leap) = (basis.epoch != old.epoch, self.leap(partition, cx));
         let [first, _] = self.unchecked;
         let (since, older_ms, newer_ms) = match old.doubt {
-            Some(doubt) if is_accepted => (doubt.since, leap.min(millis(old.walls_ahead)), leap),
+            doubt if is_accepted => {
+                // A stop has aged the rows from before it, whether or not the log has had its doubt.
+                let stops = basis.over_stops.saturating_sub(old.over_stops + old.walls_ahead);
+                let since = doubt.map_or(first.position, |doubt| doubt.since);
+                (since, self.without_pause(leap, stops, cx), leap)
+            }
             Some(doubt) if leap > LEAP_MIN_MS || basis.doubt.is_none() => {
                 (doubt.since, 0, leap.max(0))
             }
-            None if is_accepted => (first.position, self.without_pause(leap, cx), leap),
             _ => self.correction.map_or((first.position, 0, 0), |it| (it.since, 0, it.by_ms)),
         };
         let is_due = match (old.doubt, basis.doubt) {
@@ -263,7 +280,7 @@ impl Timekeeper {
         let by_ms = if !self.is_log_in_doubt() {
             retime.newer_ms - retime.older_ms
         } else if self.epoch() != retime.basis.epoch && self.logged.is_some() {
-            retime.newer_ms - self.without_pause(retime.newer_ms, cx)
+            retime.newer_ms - self.without_pause(retime.newer_ms, Duration::ZERO, cx)
         } else {
             // The basis has those rows already.
             0
@@ -275,14 +292,12 @@ impl Timekeeper {
         retime
     }
 
-    /// If our time has leapt further than the clocks were accepted by, the rest was a pause, or had no leader.
-    fn without_pause(&self, leap: i64, cx: &Context) -> i64 {
-        let skipped = clocks(cx).skipped.total.checked_sub(self.basis.unwrap_or_default().skipped);
-        let leaps = self.epoch_leap.into_iter().chain(clocks(cx).epoch_leap);
-        let measured =
-            leaps.filter(|it| it.epochs == (self.epoch(), clocks(cx).epoch)).map(|it| it.by_ms);
-        let accepted = skipped.map(millis).into_iter().chain(measured).min();
-        accepted.filter(|&it| leap.saturating_sub(it) > GAP_MIN_MS).unwrap_or(leap)
+    /// If our time has leapt further than the clocks were accepted by, less these `stops`, the rest has passed.
+    fn without_pause(&self, leap: i64, stops: Duration, cx: &Context) -> i64 {
+        let (clocks, old) = (clocks(cx), self.basis.unwrap_or_default());
+        let accepted = leaps_ms(clocks) - old.leaps_ms - millis(stops);
+        let has_rest = clocks.epoch > old.epoch && leap.saturating_sub(accepted) > GAP_MIN_MS;
+        if has_rest { accepted } else { leap }
     }
 
     /// How many milliseconds our unconfirmed entries may be behind.
@@ -293,19 +308,17 @@ impl Timekeeper {
 
     /// How many milliseconds our time has leapt from the log's, at most.
     fn leap(&self, partition: &Partition, cx: &Context) -> i64 {
-        let (clocks, old) = (clocks(cx), self.basis.unwrap_or_default());
-        if let Some(clock) = self.clock {
-            return clocks.cluster.earliest.ahead_of(clock);
-        }
-        if partition.time() == Timestamp::default() {
-            return 0;
-        }
-        let gap =
-            clocks.cluster.earliest.ahead_of(ClockReading::new(partition.time(), cx.now.instant));
-        match clocks.skipped.total.checked_sub(old.skipped) {
-            Some(skipped) if clocks.epoch > old.epoch => gap.min(millis(skipped)),
-            _ => gap,
-        }
+        let last = Some(partition.time()).filter(|&time| time != Timestamp::default());
+        let clock = self.clock.or(last.map(|time| ClockReading::new(time, cx.now.instant)));
+        clock.map_or(0, |clock| self.leapt_to(cx).ahead_of(clock))
+    }
+
+    /// Our end of a leap. A paused node can hold the vote back for seconds, so a leap to a new epoch
+    /// goes by the furthest clock. It would otherwise seem to be a leap back.
+    fn leapt_to(&self, cx: &Context) -> ClockReading {
+        let clocks = clocks(cx);
+        let earliest = clocks.cluster.earliest;
+        if self.epoch() == clocks.epoch { earliest } else { clocks.reached.max(earliest) }
     }
 
     /// The basis of our node's time.
@@ -316,7 +329,8 @@ impl Timekeeper {
         let has_changed = clocks.stop.is_none() && ahead.abs_diff(old.walls_ahead) >= WALLS_STEP;
         TimeBasis {
             epoch: clocks.epoch,
-            skipped: clocks.skipped.total,
+            leaps_ms: leaps_ms(clocks),
+            over_stops: clocks.leaps.over_stops,
             walls_ahead: if has_changed { ahead } else { old.walls_ahead },
             doubt: clocks.stop.map(|stop| TimeDoubt { since, stop }),
             late: old.doubt.map_or(old.late, |doubt| self.late_rows(doubt, partition, cx)),
@@ -384,6 +398,10 @@ impl Span {
 
 fn clocks<'a>(cx: &'a Context) -> &'a NodeClocks {
     cx.state.clock.as_ref().expect("a leader state is made only once the time is known")
+}
+
+fn leaps_ms(clocks: &NodeClocks) -> i64 {
+    millis(clocks.skipped.total) - millis(clocks.leaps.back)
 }
 
 fn millis(span: Duration) -> i64 {

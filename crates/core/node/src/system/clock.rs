@@ -9,7 +9,7 @@
 use std::ops::Sub;
 use std::time::Duration;
 
-use kore_model::{CopyDate, Instant, SkippedTime, Timestamp};
+use kore_model::{CopyDate, Instant, LeapSums, SkippedTime, Timestamp};
 use kore_partition::{StopLength, TimeBounds};
 
 use super::pause::{CONFIRMATION_TIME, Pause};
@@ -42,6 +42,7 @@ pub(crate) struct NodeClocks {
     /// How many times an operator has accepted the wall clocks.
     pub epoch: u64,
     pub skipped: SkippedTime,
+    pub leaps: LeapSums,
     /// A stop of all machines that cluster time leaves out, because its length is in doubt.
     pub stop: Option<StopLength>,
     /// The furthest that the monotonic clocks show cluster time to have come. If that is past a
@@ -56,19 +57,9 @@ pub(crate) struct NodeClocks {
     /// The last pause that this node has found, and the time since which it would have found any.
     pub last_pause: Option<Pause>,
     pub watched_since: Timestamp,
-    /// The leap to this clock epoch, if this process knew an earlier one.
-    pub epoch_leap: Option<EpochLeap>,
     /// Our own wall clock, and when that last jumped forward.
     pub own_wall: ClockReading,
     pub jumped: Instant,
-}
-
-/// How far a node's time has leapt between two clock epochs, at most. A pause or a stop only adds to it.
-#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
-pub(crate) struct EpochLeap {
-    /// The old epoch and the new.
-    pub epochs: (u64, u64),
-    pub by_ms: i64,
 }
 
 impl NodeClocks {
@@ -110,13 +101,13 @@ impl NodeClocks {
             walls: clock,
             epoch: 0,
             skipped: SkippedTime::default(),
+            leaps: LeapSums::default(),
             stop: None,
             reached: clock.earliest,
             checked: now.instant,
             confirmed: now.instant,
             confirmed_time: now.wall,
             last_pause: None,
-            epoch_leap: None,
             watched_since: now.wall,
             own_wall: clock.earliest,
             jumped: Instant(0),

@@ -28,10 +28,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, ClusterVersion, GroupId};
-use kore_model::{Instant, NodeId};
+use kore_model::{Instant, LeapSums, NodeId};
 use kore_partition::rare;
 
-pub(crate) use self::clock::{ClockReading, EpochLeap, LEAP_MIN_MS, NodeClocks};
+pub(crate) use self::clock::{ClockReading, LEAP_MIN_MS, NodeClocks};
 use self::cluster_time::ClusterTime;
 pub(crate) use self::cluster_time::SavedTime;
 use self::control::ControlReplica;
@@ -75,7 +75,7 @@ pub(crate) struct SystemWorker {
     neighbours: Neighbours,
     time: ClusterTime,
     /// The last cluster time that an earlier incarnation left in the WAL.
-    saved_time: Option<SavedTime>,
+    saved_time: Option<(SavedTime, LeapSums)>,
     pressure: PressureReports,
     failure_detector: FailureDetector,
     gauges: SpeedGauges,
@@ -173,7 +173,12 @@ impl SystemWorker {
                 self.mark_at = Some(location);
             }
             WalRecord::MarkScope(scope) => self.previous.replay_scope(*scope),
-            WalRecord::Time(time) => (self.saved_time, self.time.last_pause) = (Some(time), None),
+            WalRecord::Time(time) => {
+                (self.saved_time, self.time.last_pause) = (Some((time, LeapSums::default())), None)
+            }
+            WalRecord::Leaps(leaps) => {
+                self.saved_time = self.saved_time.map(|(time, _)| (time, leaps))
+            }
             WalRecord::Pause(pause) => self.time.last_pause = Some(pause),
             WalRecord::TimeOrigin(origin) => self.time.origin = Some(origin),
             WalRecord::Stop(_) => {}
@@ -300,7 +305,8 @@ impl SystemWorker {
             Input::Rebuild(_) => {}
             Input::AcceptClocks => {
                 if let Some(walls) = self.neighbours.clocks(cx).and_then(|heard| heard.agreed()) {
-                    self.time.accept(walls, cx.now.instant);
+                    let may_retime = cx.state.map.cluster_version >= ClusterVersion::LIFETIMES;
+                    self.time.accept(walls, may_retime, cx.now.instant);
                 }
             }
             Input::Local(envelope) => match envelope.0 {
@@ -619,8 +625,11 @@ impl SystemWorker {
             cx.state.wal.append(GroupId::Control, &scope);
         }
         // The time goes in the same chunk as the mark, so it is kept for as long as the mark is.
-        if let Some(time) = self.time.save(cx.state.config.boot, cx.now.instant) {
+        if let Some((time, leaps)) = self.time.save(cx.state.config.boot, cx.now.instant) {
             cx.state.wal.append(GroupId::Control, &WalRecord::Time(time));
+            if leaps != LeapSums::default() {
+                cx.state.wal.append(GroupId::Control, &WalRecord::Leaps(leaps));
+            }
             let may_save = map.cluster_version >= ClusterVersion::SAVED_PAUSES;
             if let Some(pause) = self.time.last_pause.filter(|_| may_save) {
                 cx.state.wal.append(GroupId::Control, &WalRecord::Pause(pause));

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::{Instant, NodeId, Timestamp};
+use kore_model::{Instant, LeapSums, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -47,7 +47,7 @@ pub(crate) struct NodeHeartbeat {
     /// The sender's monotonic clock, for the receiver to echo.
     sent: Instant,
     wall: Timestamp,
-    time: Option<TimeReport>,
+    time: Option<(TimeReport, LeapSums)>,
     /// The incarnation and `sent` of the last heartbeat that came the other way. They bound how old
     /// this one can be.
     echo: Option<(Incarnation, Instant)>,
@@ -198,7 +198,7 @@ impl Neighbours {
             peer.maps = Interval::default();
         }
         if let Some(after) = sent_after.filter(|&after| now - after <= TRANSIT_MAX) {
-            let time = heartbeat.time.map(|time| time.read(after, now));
+            let time = heartbeat.time.map(|(time, leaps)| time.read(leaps, after, now));
             let wall = ClockBounds::read(heartbeat.wall, after, now);
             peer.reading = Some(PeerReading { after, taken: now, wall, time });
         }
@@ -208,7 +208,7 @@ impl Neighbours {
     pub fn send_heartbeats(
         &mut self,
         mark: WalMark,
-        time: Option<TimeReport>,
+        time: Option<(TimeReport, LeapSums)>,
         speed: SpeedReport,
         map_digest: MapDigest,
         cx: &mut Context,

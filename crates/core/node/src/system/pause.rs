@@ -10,7 +10,7 @@ use std::time::Duration;
 use kore_model::{Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::clock::{ClockBounds, ClockReading, EpochLeap, LEAP_MIN_MS, NodeClocks};
+use super::clock::{ClockBounds, ClockReading, LEAP_MIN_MS, NodeClocks};
 
 /// Heartbeats confirm or correct a node's time within this long, even if a neighbour has just failed.
 pub(crate) const CONFIRMATION_TIME: Duration = Duration::from_secs(4);
@@ -88,7 +88,6 @@ pub(crate) struct FollowerTime {
     /// Its process knows of no pause before this time.
     pub watched_since: Timestamp,
     last_pause: Option<Pause>,
-    pub epoch_leap: Option<EpochLeap>,
 }
 
 impl NodeClocks {
@@ -101,7 +100,6 @@ impl NodeClocks {
             confirmed: self.confirmed_time,
             watched_since: self.watched_since,
             last_pause: self.last_pause,
-            epoch_leap: self.epoch_leap,
         }
     }
 
