@@ -1,7 +1,7 @@
 # Bug 23: a machine that is resumed from a snapshot of its memory undoes writes
 
 **A process starts again, on probation, if a peer echoes a stamp that its machine has forgotten, if its clock has stood still, or if
-the hypervisor has counted a resume. With none of those signs, a node does not tell a resume from a pause of the process.**
+the hypervisor has counted a resume. With none of those signs, no code can tell a resume from a pause of the whole machine.**
 
 **How it showed.** A and B commit a write that C misses. B goes away, and A's machine is resumed from before the write. A and C
 go on without it.
@@ -32,18 +32,48 @@ the memory.
 None of this has been tried under a hypervisor. What TCP and the clocks do there is argued.
 
 **What remains.** Suppose that the hypervisor says nothing and moves the clock on, and that C has heard
-nothing from A or B since before the snapshot. Take two runs that are the same until then. In the first, A's process is paused at that
-moment, B dies, and A wakes and reaches C. In the second, A and B commit a write, B dies, and A is resumed from that moment and reaches
-C. A has the same memory, disk and clocks in both, and C has had the same messages, so they act the same in both. In the first they
-are a sound majority after a pause, a cut and one death, and must serve with no operator. So they serve in the second, and the write
-is lost. To wait in both would be to need all three replicas after every stall of a process.
+nothing from A or B since before the snapshot. Take two runs that are the same until then. In the first, A's whole machine is paused at that
+moment, B dies, and A wakes with its clock moved on and reaches C. In the second, A and B commit a write, B dies, and A is resumed from that
+moment and reaches C. A has the same memory in both, its kernel's too, and the same disk and clocks. C has had the same messages. So they act the
+same in both. In the first they are a sound majority after a pause, a cut and one death, and are promised to serve with no operator. So they serve in
+the second, and the write is lost. Any code that keeps the write in the second run waits in the first.
 
 A resume that goes back by less than about 5 s is in the same class, as a live migration looks like it. Word from B would not change
 what can be promised, since the network may lose that too.
 
-**A sign that is left to try.** That argument covers only what the process sees today. While a process is paused its kernel runs, and across a resume it has not. A loopback connection with a keepalive each
-second shows that: its `TCP_INFO` counted 9 probes during a `SIGSTOP` of 10 s. A clock that has run far ahead of that count could be taken as a reboot. That would close the case above for resumes of over
-a few seconds, and restart a virtual machine that was only paused. It has not been built, nor tried under a hypervisor or on an overloaded machine.
+**Tried: the kernel's keepalives.** That argument does not hold for a pause of the *process*, during which the kernel runs. A prototype kept an idle loopback
+connection with a keepalive each second, and read the count from `TCP_INFO` at each stamp and handshake. A raw monotonic clock that had run 3 s more than
+the count, at 1.125 s for each, counted as a reboot. A connection that had ended, or had never counted, gave no sign.
+
+The count of segments *sent* showed no false sign. That of segments received would have. These are single runs of the connection alone, on Linux 7.3, at a load of 60 to 120 on 32 cores:
+
+| | seconds | sent | received |
+|---|--:|--:|--:|
+| no fault, or eight busy loops on the process's core for 20 s | 70 | 68 | 68 |
+| `SIGSTOP`, or the cgroup freezer, for 60 s | 70 | 68 | 68 |
+| `SIGSTOP` for 600 s | 610 | 595 | 595 |
+| all packets dropped on input or on output, or `lo` down, for 60 s | 70 | 68 | 9 or 10 |
+| all packets dropped for 150 s | 160 | 131, and it ends | 3 |
+| packets rejected with a reset | 70 | 4, and it ends | 4 |
+
+Then three real nodes ran the two runs above, with no hypervisor. A's machine stood still by `SIGSTOP`, with its keepalives turned off from outside. For a resume, a twin with A's
+disk, flush record and address made the write meanwhile. That a real kernel sends just one keepalive after its clock has leapt is argued.
+
+| while C is cut off, and before B dies | runs | today | with the sign |
+|---|--:|---|---|
+| A is resumed | 3 | the write is lost | A and C wait for B, and the write is kept |
+| A is resumed, and its process is restarted before it runs | 3 | not run | the write is lost |
+| A's machine is paused for 12 s | 3 | A and C serve | **A and C wait for B** |
+| A's process is paused for 12 s: alone, with loopback dropped, with `lo` down, or with a leap of 30 s by libfaketime | 1 each | not run | A and C serve |
+
+So the sign does what the argument allows, and no more. It was left out for two reasons.
+
+- It ends the promise that a sound majority serves, for any virtual machine that stands still for over about 5 s, as on a host that swaps or during a slow migration.
+  With B dead, that needs `trust-disk`. A pause that stops the clock has this cost already, and the sign would extend it to all the others.
+- It does not close the bug. The count ends with its process, so it misses a snapshot that was taken between two processes, and a restart just after the resume.
+  It also misses a short resume, and a machine whose loopback has failed.
+
+Any other sign in the kernel has the first fault too, by the argument above. Only the hypervisor knows which run it was.
 
 **Test.** In `sim/tests/old_disk.rs`, `a_machine_that_is_resumed_from_a_snapshot_undoes_no_write` and those after it.
 `a_resumed_machine_undoes_no_write_though_nobody_heard_it` is expected to fail. Any simulation fails if a node sees a sign with no cause.

@@ -45,8 +45,29 @@ that was given up long ago, and one misplaced disk must not stop a cluster.
 So two lost disks can be enough for a cluster that grew from two seeds. To refuse that growth was tried, and undone. Those command lines work today, and the check could miss a newcomer, and then
 kept a sound seed from its next start. Nothing short of a refusal closes it. Whatever the two seeds learn of the growth is on their disks or their machines, and goes with those.
 
-A second copy of the machine's note, somewhere that outlasts a reboot such as `/var/tmp`, would narrow the fourth condition to a machine or container that is new. It would also hold up more clusters that
-were deleted on purpose. It has not been built.
+## Tried: a note that outlasts a reboot
+
+A prototype kept a second copy of the note in `/var/tmp`, and read it if the first was gone. It ran with three rules for which of the members in that copy count. In each run a cluster of
+three seeds had grown to four real nodes, and the seeds were emptied and rebooted. Each cell is one run, and those in bold are wrong.
+
+| the fourth node | today | all count | those that listen | those that answer |
+|---|---|---|---|---|
+| is frozen | **founds** | waits | waits | **founds** |
+| is cut off, or down | **founds** | waits | **founds** | **founds** |
+| can be called, but cannot call | **founds** | waits | waits | waits |
+| was deleted with its cluster, on another machine | founds | **waits** | founds | founds |
+| was deleted, and a relay at its address holds connections | founds | **waits** | **waits** | founds |
+| was given up with its cluster, and its directory left on this machine | founds | **waits** | founds | founds |
+
+The last three rows are first starts that work today. To the seeds, a deleted member is one that is down, and a relay is one that is frozen. So the first two rules stop such a start until
+`kore cluster init`, and no reboot ends that. The third stops none, but helps only behind a firewall that lets connections through one way. Even the first rule founded a
+second cluster in new containers, and where the parent of the data directory was lost too.
+
+Under every rule, five files stayed behind. Nothing can delete them, because the note is of use only if it outlives the data directory. An extended attribute on the parent directory stays behind
+as well, and a node's user cannot set one on a parent such as `/var/lib`. So the prototype was dropped.
+
+No other input does better. Whatever the first cluster leaves outside its disks, a cluster that was deleted on purpose leaves too: old certificates, a system log, backups, or a client that still
+has its map. To delete a cluster is to empty its seeds and silence its other members, which is this accident. Only the operator knows which it was, and `--join-only` asks for that word.
 
 ## The tests
 

@@ -733,7 +733,7 @@ fn a_machine_whose_clock_stood_still_starts_again_only_once() -> Judgement {
     world.recover_and_judge()
 }
 
-/// To A and C, this is a pause of A's process in which B has died.
+/// To A and C, this is a pause of A's machine in which B has died.
 #[test]
 #[should_panic(expected = "known issue 23")]
 fn a_resumed_machine_undoes_no_write_though_nobody_heard_it() {
