@@ -182,7 +182,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-028-second-sigterm](bug-028-second-sigterm.md) | A second SIGTERM undid a clean stop. | A process that has met no peer leaves its disk as complete as it found it. | Fixed. |
 | [bug-029-stop-during-a-repair](bug-029-stop-during-a-repair.md) | A restart just as a repair began left a sound majority down. | A node's marks say which of its replicas are on probation, so that a new replica makes no other wait. | Fixed. |
 | [bug-030-replaced-disk-and-moved-peers](bug-030-replaced-disk-and-moved-peers.md) | A disk from before its replacement never rejoined. | Until a node has been ready, it asks its seeds whether it is retired. | Fixed. |
-| [bug-031-two-late-volumes](bug-031-two-late-volumes.md) | Two late volumes that are mounted together stop the cluster. | An empty node waits for a volume that `/etc/fstab` lists or its peers remember. Otherwise the status gives a way out that loses nothing. | Open. |
+| [bug-031-two-late-volumes](bug-031-two-late-volumes.md) | Two late volumes that are mounted together stop the cluster. | An empty node waits for a volume that `/etc/fstab` lists. Otherwise the status gives a way out that loses nothing. | Open. |
 | [bug-032-all-addresses-change](bug-032-all-addresses-change.md) | Nodes that all got new addresses never found each other. | Nodes pass on where they have found others. | Fixed. |
 | [bug-033-old-disk-exits](bug-033-old-disk-exits.md) | A node on an old disk exited if its clock was once ahead. | It starts again in place, with a higher epoch. | Fixed. |
 | [bug-034-floor-of-a-former-voter](bug-034-floor-of-a-former-voter.md) | After a power cut at the end of a move, nobody could be elected. | A replica that is not a voter of the newest membership adds to the floor only what it has applied. | Fixed. |
@@ -382,6 +382,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-248-too-large-to-hold-twice](bug-248-too-large-to-hold-twice.md) | A follower cannot replace a state that its machine cannot hold twice. | It unloads the old state, which stays in its checkpoint. | Fixed. |
 | [bug-249-restart-past-the-memory-limit](bug-249-restart-past-the-memory-limit.md) | A node that restarted past its memory limit never took part again. | It takes a few small entries. | Fixed. |
 | [bug-279-unreleased-layout](bug-279-unreleased-layout.md) | A directory of a development build looked damaged. | Its identity shows the layout, and the node refuses it before it reads on. | Fixed. |
+| [bug-280-waits-for-a-lost-volume](bug-280-waits-for-a-lost-volume.md) | An attempt on bug 31 made an empty disk wait for a volume that was gone. | The attempt is undone. | Fixed. |
 | [bug-285-needed-unnoticed](bug-285-needed-unnoticed.md) | A leader did not notice that it needed its follower at the disk limit. | It goes by the answers to its heartbeats. | Fixed. |
 | [bug-286-trickle-holds-writes](bug-286-trickle-holds-writes.md) | A transfer that slowed to a trickle held up a partition's writes. | It must keep half of its last rate. | Fixed. |
 | [bug-287-waits-for-memory-unsaid](bug-287-waits-for-memory-unsaid.md) | The status did not say that a follower waited for memory. | It says so. | Fixed. |

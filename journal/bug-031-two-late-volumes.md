@@ -1,6 +1,6 @@
 # Bug 31: two late volumes that are mounted together stop the cluster
 
-**An empty node replaces no member while a volume that `/etc/fstab` lists for its directory, or that its peers remember, is not mounted. Where nothing shows that a volume is missing, the
+**An empty node does not start while a volume that `/etc/fstab` lists for its directory is not mounted. Where nothing shows that a volume is missing, the
 cluster still waits, but the status names the hidden members and gives a way out that loses nothing.**
 
 **How it showed.** Two nodes of three booted without their volumes in turn, and each empty directory replaced its member. Both
@@ -12,20 +12,18 @@ volumes were then mounted at once, and nothing was served. The status advised `k
 
 - A node that has no membership exits if `/etc/fstab` lists a mount point at or above its directory, and nothing is mounted there. Its supervisor starts it again
   until the volume has come. The systemd unit already waited for its volume.
-- A volume that a script mounts leaves a sign too, on the peers. Each node says in its handshakes what its directory's path is within its file system, and its peers save that. With a volume on
-  `/data`, `/data/kore` is `/kore`. If an empty directory at the same path has a longer one that ends in the old one, it lies beneath the volume, and waits. That holds for a container's bind mount too.
-  A new disk at the same mount point is admitted as before.
 - If a replacement does not answer, the status asks who is at its address. If that is the member which it had replaced, the status says so, and advises
   unmounting the volumes and then mounting them one at a time. It no longer mentions `recover` for those groups.
 
-**Why the rest cannot be fixed.** There is no sign if directories are renamed or linked, if the volume's files lie in a subvolume or export whose path is in the mount table, or if the member never
-ran this release. Take two runs. In the first, B and C lose their disks in turn. In the second, their directories are only away. The nodes see the same in both, so B' and C' are admitted in both, since a lost
+**Why the rest cannot be fixed.** A volume that a script mounts leaves no sign that tells it from one that has failed.
+Take two runs. In the first, B and C lose their disks in turn. In the second, their directories are only away. The nodes see the same in both, so B' and C' are admitted in both, since a lost
 disk needs no operator. They must then commit without A, since the cluster must bear the loss of one node.
 
 Now cut A off, and put B and C back in place of B' and C'. Before that, let B' and C' acknowledge a write in one run, and none in another. A, B and C have the same disks and get the same messages in both. If they
 serve, that write is lost. So they must wait for B' or C', and that is no hang of a sound majority: two of the three members are away. Each way out gives up one of these premises:
 
 - **Hold the second replacement,** for an operator or for some time. That holds up every second lost disk, with its partitions one copy short. And a volume can be later than any limit.
+- **Have the peers remember who had a volume.** That was built and undone, since [a lost disk then waited for ever](bug-280-waits-for-a-lost-volume.md).
 - **Let no write commit on replacements alone.** The cluster could then not bear the loss of its one original node.
 - **Go on from the one original node.** The replacements may have committed writes without it, which would be lost. The test below makes such a write.
   The same holds if the returning disks count as old copies of the replacements: they are then two old disks of three.
@@ -33,10 +31,8 @@ serve, that write is lost. So they must wait for B' or C', and that is no hang o
 - **Read the hidden directory.** A process that starts after the mount has no path to it, unless it may make mounts of its own. One that is running [keeps its directory](bug-224-mounted-over-a-running-node.md), so the mounts alone stop nothing.
 
 **Test.** `the_status_leads_out_of_two_volumes_that_hide_a_majority`, in `cli/tests/cluster/identity.rs`, follows the advice and finds that write. `os/mounts.rs` has unit tests.
-`a_node_waits_for_a_volume_that_only_its_peers_remember` uses real mounts, in a namespace.
 `two_late_volumes_may_be_mounted_together` is expected to fail, and the first reproduction still shows the wait, since neither has a mount point.
 
-**Cost.** A disk that is gone for good must be taken out of `/etc/fstab` before its node may start on the file system beneath. It then needs another
-`--data-dir` as well. Peers keep a small file, `volumes`.
+**Cost.** A disk that is gone for good must be taken out of `/etc/fstab` before its node may start on the file system beneath.
 
 **Review.** The check of `/etc/fstab` missed a mount point that is a symbolic link, and held a node up for a `tmpfs` entry that a container had not mounted. Both are mended. An entry with `noauto` does not count.

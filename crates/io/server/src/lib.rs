@@ -55,7 +55,6 @@ pub use startup::run;
 /// The formats that the server itself decodes, exported for tests and for `kore restore`.
 pub mod formats {
     pub use crate::api::parse_http;
-    pub use crate::os::mounts::DirectoryPaths;
     pub use crate::peer::handshake::{
         ConnectionPurpose, DialerInfo, Hello, HelloResponse, MAGIC as PEER_MAGIC,
     };

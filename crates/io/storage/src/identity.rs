@@ -10,7 +10,6 @@ use crate::{Disk, Error, Result, checkpoints, events, mirrored};
 
 const PATH: &str = "identity";
 const FOUNDING_PATH: &str = "founding";
-const VOLUMES_PATH: &str = "volumes";
 /// An empty file that marks a directory whose restore has not finished.
 pub const RESTORE_MARK: &str = "unfinished-restore";
 
@@ -32,15 +31,6 @@ pub fn write_founding(disk: &dyn Disk, bytes: &[u8]) -> Result<()> {
 
 pub fn read_founding(disk: &dyn Disk) -> Result<Option<Vec<u8>>> {
     mirrored::read(disk, FOUNDING_PATH)
-}
-
-/// Replaces the record of where the node's peers keep their directories.
-pub fn write_volumes(disk: &dyn Disk, bytes: &[u8]) -> Result<()> {
-    mirrored::write(disk, VOLUMES_PATH, bytes)
-}
-
-pub fn read_volumes(disk: &dyn Disk) -> Result<Option<Vec<u8>>> {
-    mirrored::read(disk, VOLUMES_PATH)
 }
 
 /// Whether this directory, which another process may have locked, is known to have no identity.

@@ -13,7 +13,7 @@ use std::process::ExitCode;
 
 use kore_backup::protocol::{NodeRequest, NodeResponse};
 use kore_control::{ClusterVersion, MetadataProposal};
-use kore_server::formats::{DirectoryPaths, Founding, Hello, HelloResponse, Identity, PEER_MAGIC};
+use kore_server::formats::{Founding, Hello, HelloResponse, Identity, PEER_MAGIC};
 
 use self::golden::Golden;
 use self::trace::Tracer;
@@ -38,7 +38,6 @@ impl Format {
             tracer.lines.extend(samples::entries());
         }
         disk.trace::<(Identity, Founding, kore_node::Epochs, kore_node::DiskLocation)>();
-        disk.trace::<DirectoryPaths>();
         disk.lines.extend(samples::files().expect("a disk in memory does not fail"));
         peers.trace::<(Hello, HelloResponse, kore_node::Envelope, NodeRequest, NodeResponse)>();
         peers.lines.insert(samples::frame());

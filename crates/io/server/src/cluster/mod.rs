@@ -4,4 +4,3 @@ pub mod addresses;
 pub mod hot_partitions;
 pub mod node_info;
 pub mod view;
-pub mod volumes;

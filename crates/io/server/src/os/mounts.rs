@@ -1,61 +1,14 @@
-//! Tells a volume that is not mounted yet from an empty disk, where `/etc/fstab` names the volume,
-//! or peers remember it. See `journal/bug-031-two-late-volumes.md`.
+//! Tells a volume that is not mounted yet from an empty disk, where `/etc/fstab` names the volume.
+//! See `journal/bug-031-two-late-volumes.md`.
 
 use std::path::{Path, PathBuf};
-
-use serde::{Deserialize, Serialize};
 
 /// These kinds of entry hold no earlier data. A container's image may list them, and mount none.
 const NO_VOLUMES: [&str; 4] = ["tmpfs", "ramfs", "swap", "ignore"];
 
-/// Where a directory lies. A volume on `/data` makes `/data/kore` its `/kore`. Without the volume,
-/// that path leads to `/data/kore` of the file system beneath. A container's bind mount shows the
-/// same difference.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DirectoryPaths {
-    pub absolute: String,
-    in_file_system: String,
-}
-
-impl DirectoryPaths {
-    pub fn read(dir: &Path) -> Option<Self> {
-        Self::parse(&dir.canonicalize().ok()?, &read("/proc/self/mountinfo")?)
-    }
-
-    pub fn is_on_volume(&self) -> bool {
-        Path::new(&self.absolute) != Path::new(&self.in_file_system)
-    }
-
-    /// Whether this is what the path of `former` leads to while its volume is not mounted.
-    pub fn lies_beneath(&self, former: &Self) -> bool {
-        let (ours, theirs) = (Path::new(&self.in_file_system), Path::new(&former.in_file_system));
-        self.absolute == former.absolute
-            && ours != theirs
-            && ours.ends_with(theirs.strip_prefix("/").unwrap_or(theirs))
-    }
-
-    /// The fourth and fifth columns say which part of a file system is mounted, and where.
-    fn parse(dir: &Path, mountinfo: &str) -> Option<Self> {
-        let mounts = mountinfo.lines().filter_map(|line| {
-            let mut paths = line.split(' ').skip(3).map(unescape);
-            paths.next().zip(paths.next()).filter(|(_, point)| dir.starts_with(point))
-        });
-        let (root, point) = mounts.max_by_key(|(_, point)| point.components().count())?;
-        let inner = root.join(dir.strip_prefix(point).ok()?);
-        Some(Self { absolute: dir.to_str()?.into(), in_file_system: inner.to_str()?.into() })
-    }
-}
-
-fn read(path: &str) -> Option<String> {
-    Some(String::from_utf8_lossy(&std::fs::read(path).ok()?).into_owned())
-}
-
-fn unescape(path: &str) -> PathBuf {
-    path.replace(r"\040", " ").into()
-}
-
 /// The mount point at or above `dir` that `/etc/fstab` lists, and on which nothing is mounted.
 pub fn missing_volume(dir: &Path) -> Option<PathBuf> {
+    let read = |path| Some(String::from_utf8_lossy(&std::fs::read(path).ok()?).into_owned());
     missing(&std::path::absolute(dir).ok()?, &read("/etc/fstab")?, &read("/proc/self/mounts")?)
 }
 
@@ -76,7 +29,7 @@ fn mount_points(table: &str) -> impl Iterator<Item = (PathBuf, &str)> {
     table.lines().filter_map(|line| match Vec::from_iter(line.split_whitespace())[..] {
         [source, ..] if source.starts_with('#') => None,
         [_, _, _, options, ..] if options.split(',').any(|it| it == "noauto") => None,
-        [_, point, kind, ..] => Some((unescape(point), kind)),
+        [_, point, kind, ..] => Some((point.replace(r"\040", " ").into(), kind)),
         _ => None,
     })
 }
@@ -101,28 +54,6 @@ mod tests {
         for dir in ["/var/lib/kore2", "/spare/kore", "/home"] {
             assert_eq!(missing(dir, root).or(missing(dir, "")), None);
         }
-    }
-
-    #[test]
-    fn a_directory_lies_beneath_a_volume_only_if_that_is_not_mounted() {
-        let at = |dir: &str, mount: &str| {
-            let table = format!("2 1 8:2 {mount} rw - xfs b rw\n1 0 8:1 / / rw - ext4 a rw");
-            DirectoryPaths::parse(dir.as_ref(), &table).unwrap()
-        };
-        for dir in ["/my data", "/my data/kore"] {
-            let (mounted, bare) = (at(dir, r"/ /my\040data"), at(dir, "/ /other"));
-            assert!(mounted.is_on_volume() && !bare.is_on_volume());
-            assert!(bare.lies_beneath(&mounted));
-            assert!(!mounted.lies_beneath(&mounted) && !mounted.lies_beneath(&bare));
-            assert!(
-                !at("/spare/kore", "/ /other").lies_beneath(&mounted),
-                "it was moved on purpose"
-            );
-        }
-        // A container has its host's directory bound to the same path either way.
-        let bound = |root| at("/data", &format!("{root} /data"));
-        assert!(bound("/mnt/disk/kore").lies_beneath(&bound("/kore")));
-        assert!(!bound("/volumes/new/_data").lies_beneath(&bound("/volumes/old/_data")));
     }
 
     #[test]

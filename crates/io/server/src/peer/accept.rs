@@ -125,10 +125,7 @@ pub async fn serve(
                 HelloResponse::OtherNode
             }
         }
-        (Hello::Envelopes(_) | Hello::GetEpoch(_) | Hello::GetVolume(_), None) => {
-            HelloResponse::Starting
-        }
-        (Hello::GetVolume(node), Some(peers)) => HelloResponse::Volume(peers.node.volumes.of(node)),
+        (Hello::Envelopes(_) | Hello::GetEpoch(_), None) => HelloResponse::Starting,
         (Hello::GetEpoch(_), Some(peers)) => HelloResponse::Epoch(peers.fence.epoch),
         (Hello::Envelopes(dialer), Some(peers)) => {
             let map = peers.node.view.map();
@@ -185,7 +182,6 @@ async fn check_dialer(dialer: &DialerInfo, peers: &Peers) -> io::Result<Option<H
         _ => {}
     }
     peers.fence.accept(dialer.node, dialer.epoch).await?;
-    peers.node.volumes.note(dialer.node, &dialer.volume);
     if has_moved {
         addresses.set(&peers.node.view.map(), dialer.node, &dialer.address);
     }

@@ -160,7 +160,6 @@ async fn a_node_that_is_dialled_learns_which_of_its_processes_the_dialler_accept
         let (purpose, expected_disk) = (ConnectionPurpose::Shards(PeerLane::Shared(0)), DiskId(2));
         let address = map.members[&node].address.clone();
         let sender = DialerInfo {
-            volume: None,
             cluster,
             node,
             epoch,

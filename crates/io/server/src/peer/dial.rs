@@ -34,7 +34,6 @@ pub async fn dial(
         address: peers.address.clone(),
         target_version: map.target_cluster_version,
         max_version: peers.node.max_version,
-        volume: peers.node.volumes.own.clone(),
     });
     let (socket, response) =
         handshake::dial(&peers.node.security, &address, &hello).await.inspect_err(|error| {
@@ -75,7 +74,6 @@ pub async fn dial(
         | HelloResponse::OtherNode
         | HelloResponse::NodeInfo(_)
         | HelloResponse::NotFounded(_)
-        | HelloResponse::Volume(_)
         | HelloResponse::Epoch(_) => {}
     }
     Ok(None)

@@ -19,7 +19,6 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
 use crate::cluster::node_info::NodeInfo;
-use crate::os::mounts::DirectoryPaths;
 use crate::security::Security;
 use crate::shared::peer_connection::PeerLane;
 use crate::shared::peer_frames::{self, FrameReader, malformed};
@@ -63,8 +62,6 @@ pub enum Hello {
     /// The operator's order to found a cluster. It lapses unless it is repeated. A node that
     /// has a cluster answers as to `GetNodeInfo`.
     Init,
-    /// Asks on which volume this member has last said that it keeps its data.
-    GetVolume(NodeId),
 }
 
 /// The member that sends an invitation.
@@ -104,8 +101,6 @@ pub struct DialerInfo {
     pub target_version: ClusterVersion,
     /// The highest cluster version that the dialer can follow.
     pub max_version: ClusterVersion,
-    /// Where the dialer's data directory lies, if that is on a volume.
-    pub volume: Option<DirectoryPaths>,
 }
 
 /// Whose envelopes a connection is for.
@@ -148,8 +143,6 @@ pub enum HelloResponse {
     TooOld(ClusterVersion),
     /// The response to `Init` from an empty node: why the last such order founded nothing.
     NotFounded(Option<String>),
-    /// The response to `GetVolume`.
-    Volume(Option<DirectoryPaths>),
 }
 
 /// Connects, sends `hello` and reads the response. It fails with `ConnectionRefused` only if

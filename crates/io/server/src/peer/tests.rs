@@ -209,7 +209,6 @@ async fn own_address(address: &str) -> String {
 async fn dial_as(epoch: Epoch, address: &str) -> (MaybeTlsStream, HelloResponse) {
     let (cluster, node, expected_disk) = (ClusterId(1), NodeId(1), DiskId(2));
     let sender = DialerInfo {
-        volume: None,
         cluster,
         node,
         epoch,

@@ -20,7 +20,6 @@ use super::network_delay::NetworkDelay;
 use super::responses::ReplyTo;
 use crate::cluster::hot_partitions::HotPartitions;
 use crate::cluster::view::LocalView;
-use crate::cluster::volumes::Volumes;
 use crate::os::clock;
 use crate::security::{Authorizer, Security};
 use crate::shared::flush_record::FlushRecordFile;
@@ -43,7 +42,6 @@ pub struct Node {
     workers: Box<[AtomicU16]>,
     pub view: Arc<LocalView>,
     pub hot_partitions: HotPartitions,
-    pub volumes: Volumes,
     pub load: Arc<NodeLoad>,
     pub security: Arc<Security>,
     pub auth: Authorizer,
@@ -91,7 +89,6 @@ impl Node {
             auth: Authorizer::new(security.clone(), view.clone()),
             view,
             hot_partitions: HotPartitions::default(),
-            volumes: Volumes::default(),
             load: Arc::default(),
             security,
             events,

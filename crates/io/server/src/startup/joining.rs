@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use kore_control::{ClusterId, ClusterMap, ClusterSettings, MetadataChange, MetadataProposal};
-use kore_model::NodeId;
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -18,7 +17,6 @@ use super::planner;
 use crate::cluster::node_info::NodeInfo;
 use crate::error::IdentityMismatch;
 use crate::listener::native::NativeListener;
-use crate::os::mounts::DirectoryPaths;
 use crate::peer::Peers;
 use crate::peer::handshake::{self, Hello, HelloResponse, Inviter};
 use crate::security::Security;
@@ -63,7 +61,6 @@ impl Backoff {
 pub async fn find_cluster(
     listener: &NativeListener,
     settings: ClusterSettings,
-    paths: Option<&DirectoryPaths>,
     check: impl Fn() -> Result<(), Error>,
 ) -> Result<ClusterMap, Error> {
     let (security, me, began) = (&*listener.security, &listener.node_info(), Instant::now());
@@ -109,7 +106,7 @@ pub async fn find_cluster(
                 listener.callers.set_founded_on_order(was_ordered);
                 return Ok(map.clone());
             }
-            BootstrapStep::Join(map) => match request_admission(me, paths, map, security).await {
+            BootstrapStep::Join(map) => match request_admission(me, map, security).await {
                 Ok(map) => return check_versions(me, [&map]).map(|()| map),
                 Err(why) => why,
             },
@@ -166,33 +163,6 @@ async fn check_growth(security: &Security, map: &ClusterMap) -> Result<(), Strin
     }
 }
 
-/// Fails if one of the `neighbours` remembers that `old` had a volume over our directory.
-async fn check_volume(
-    security: &Security,
-    map: &ClusterMap,
-    old: NodeId,
-    neighbours: impl Iterator<Item = &NodeId>,
-    ours: &DirectoryPaths,
-) -> Result<(), String> {
-    let hello = &Hello::GetVolume(old);
-    let ask = async |node: NodeId| match handshake::dial(
-        security,
-        &map.members[&node].address,
-        hello,
-    )
-    .await
-    {
-        Ok((_, HelloResponse::Volume(Some(theirs)))) if ours.lies_beneath(&theirs) => Err(format!(
-            "node {old} had a volume for {}, and that is not mounted. Mount it, and restart the node. If \
-             it is gone for good, mount a new one, or give this node another --data-dir",
-            ours.absolute
-        )),
-        Ok((_, HelloResponse::Volume(_))) => Ok(()),
-        _ => Err(format!("node {node} has yet to say whether node {old} had a volume")),
-    };
-    join_all(Vec::from_iter(neighbours.copied()).into_iter().map(ask)).await.into_iter().collect()
-}
-
 fn check_versions<'a>(
     me: &NodeInfo,
     maps: impl IntoIterator<Item = &'a ClusterMap>,
@@ -246,7 +216,7 @@ pub async fn handle_retirement(node: Arc<Node>, me: NodeInfo) {
         }
         if map.is_replaced(node.id) {
             node.is_replaced.store(true, Relaxed);
-            match request_admission(&me, None, &map, &node.security).await {
+            match request_admission(&me, &map, &node.security).await {
                 Ok(_) => info!("took this node's place back in the cluster"),
                 Err(why) if last_logged.elapsed() > LOG_PERIOD => {
                     warn!("waiting to take this node's place back: {why}");
@@ -269,10 +239,9 @@ pub async fn handle_retirement(node: Arc<Node>, me: NodeInfo) {
 }
 
 /// Asks once to be admitted. Returns a map in which this node is a member, or why there is none
-/// yet. `empty` says where the node's directory lies, if it has never been a member's.
+/// yet.
 async fn request_admission(
     me: &NodeInfo,
-    empty: Option<&DirectoryPaths>,
     map: &ClusterMap,
     security: &Security,
 ) -> Result<ClusterMap, String> {
@@ -282,9 +251,6 @@ async fn request_admission(
     let change = map.admission(me.member(), &reports).map_err(|why| why.to_string())?;
     if matches!(change, MetadataChange::Join { .. }) {
         check_growth(security, map).await?;
-    }
-    if let Some((old, paths)) = map.node_at(&me.address).zip(empty) {
-        check_volume(security, map, old, reports.keys(), paths).await?;
     }
     let responses =
         propose(security, map, MetadataProposal { token: rand::random(), change }).await;

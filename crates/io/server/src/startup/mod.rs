@@ -40,13 +40,11 @@ use self::identity::{ClusterMembership, Identity};
 use crate::Error;
 use crate::api::{Api, HttpGateway};
 use crate::cluster::node_info::NodeInfo;
-use crate::cluster::volumes::Volumes;
 use crate::disk::gauges::ResourceGauges;
 use crate::error::halt_on_panic;
 use crate::fanout::Fanout;
 use crate::listener::kafka::KafkaListener;
 use crate::listener::native::NativeListener;
-use crate::os::mounts::DirectoryPaths;
 use crate::os::threads::Runtimes;
 use crate::os::{clock, generation, machine, machine_id, mounts, sockets};
 use crate::peer::forwarder::Forwarder;
@@ -124,7 +122,6 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
 fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let directory = Arc::new(RealDisk::open(&options.data_dir)?);
     let disk: Arc<dyn Disk> = directory.clone();
-    let paths = DirectoryPaths::read(&options.data_dir);
     let security = Security::start(options.security(), || {
         let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
         Ok(Box::leak(Box::new(runtime("kore-tls", threads, || {})?)).handle().clone())
@@ -181,7 +178,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
             let wal = open_empty_log(&disk, options)?;
             identity.save(&*disk)?;
             runtimes.peers.spawn(listener.clone().accept(tcp_listener));
-            (runtimes.peers.block_on(join(&listener, &directory, paths.as_ref(), options))?, wal)
+            (runtimes.peers.block_on(join(&listener, &directory, options))?, wal)
         }
     };
     info!(node = %id, cluster = %map.cluster, %address, "starting");
@@ -215,7 +212,6 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     node.load = Arc::new(NodeLoad::new(options.fast_gets));
     node.max_version = options.max_version;
     node.has_moved = has_moved.into();
-    node.volumes = Volumes::load(&*disk, paths);
     node.flush_record = record.map(Arc::new);
     let node = Arc::new(node);
 
@@ -288,8 +284,6 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     runtimes.clients.spawn(packet_loss::run(node.clone()));
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
     let versions = NodeVersions { min: min_version, max: options.max_version };
-    let (keeper, volumes_disk) = (node.clone(), disk.clone());
-    runtimes.peers.spawn(async move { keeper.volumes.keep_saved(volumes_disk).await });
     runtimes.peers.spawn(version::follow(node.clone(), disk, versions));
     runtimes.peers.spawn(joining::invite_removed_seeds(node.clone(), listener.node_info()));
     runtimes.peers.spawn(former.follow(node.clone()));
@@ -403,13 +397,11 @@ fn open_empty_log(disk: &Arc<dyn Disk>, options: &ServerConfig) -> Result<Wal, E
 async fn join(
     listener: &NativeListener,
     disk: &RealDisk,
-    paths: Option<&DirectoryPaths>,
     options: &ServerConfig,
 ) -> Result<ClusterMembership, Error> {
     // A volume that has come meanwhile may hold the very member that this node would replace.
     let check_directory = || disk.is_at(&options.data_dir).then_some(()).ok_or(Error::MountedOver);
-    let map = match joining::find_cluster(listener, options.settings, paths, check_directory).await
-    {
+    let map = match joining::find_cluster(listener, options.settings, check_directory).await {
         Err(why @ Error::MountedOver) => return Err(start_again(why)),
         Err(why @ Error::CopiedWhileEmpty) => {
             Identity { disk: DiskId(rand::random()), membership: None }.save(disk)?;

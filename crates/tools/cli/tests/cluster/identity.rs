@@ -230,89 +230,53 @@ fn has_run_with_own_mounts(test: &str) -> bool {
     true
 }
 
-/// A file system, which keeps its files while it is not mounted on the directory.
-struct Volume {
-    device: PathBuf,
-    dir: PathBuf,
-}
-
-impl Volume {
-    fn new(nodes: &Cluster, node: usize, name: &str) -> Self {
-        let dir = nodes.data_dir(node);
-        let device = dir.with_extension(name);
-        [&device, &dir].into_iter().for_each(|it| fs::create_dir_all(it).unwrap());
-        run(Command::new("mount").args(["-t", "tmpfs", "none"]).arg(&device));
-        Self { device, dir }
-    }
-
-    fn mount(&self) {
-        run(Command::new("mount").arg("--bind").args([&self.device, &self.dir]));
-    }
-
-    fn unmount(&self) {
-        run(Command::new("umount").arg("--lazy").arg(&self.dir));
-    }
-}
-
-impl Drop for Volume {
-    fn drop(&mut self) {
-        _ = Command::new("umount").arg("--lazy").args([&self.dir, &self.device]).output();
-    }
-}
-
 fn run(command: &mut Command) {
     assert!(command.status().unwrap().success(), "{command:?}");
 }
 
-/// `/etc/fstab` does not list the volumes. The peers restart too, so they must have saved what they know.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_node_waits_for_a_volume_that_only_its_peers_remember() {
-    if has_run_with_own_mounts("identity::a_node_waits_for_a_volume_that_only_its_peers_remember") {
-        return;
-    }
+/// Node 2 keeps its data on a volume of its own, which fails and is unmounted. `replace` may mount
+/// something else on its directory.
+async fn replace_volume(replace: fn(&Path)) {
     let mut kore = Kore::start(3).await;
     kore.client.put(key("k"), "kept").await.unwrap();
-    kore.nodes.kill_all();
-    let volumes = [1, 2].map(|node| Volume::new(&kore.nodes, node, "old"));
-    for volume in &volumes {
-        run(Command::new("cp").arg("-a").args([&volume.dir.join("."), &volume.device]));
-        fs::remove_dir_all(&volume.dir).unwrap();
-        fs::create_dir(&volume.dir).unwrap();
-        volume.mount();
-    }
-    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
-    kore.settle().await;
-    let has_saved = |node| kore.nodes.data_dir(node).join("volumes.copy").exists();
-    until("the peers have saved it", async || has_saved(2)).await;
-
-    kore.nodes.kill(1);
-    volumes[0].unmount();
-    [0, 2, 1].into_iter().for_each(|node| kore.nodes.restart(node).unwrap());
-    let waits = |nodes: &Cluster| log(nodes, 1).matches("that is not mounted").count();
-    until("it has been admitted or refused", async || {
-        waits(&kore.nodes) > 0 || members(&kore).await != [1, 2, 3]
-    })
-    .await;
-    assert_eq!(members(&kore).await, [1, 2, 3]);
-    kore.nodes.kill(2);
-    volumes[1].unmount();
-    kore.nodes.restart(2).unwrap();
-    let is_waiting = async || log(&kore.nodes, 2).contains("waiting to join a cluster: node 3");
-    until("the second waits too", is_waiting).await;
-
-    volumes.iter().for_each(Volume::mount);
-    kore.settle().await;
-    assert_eq!(members(&kore).await, [1, 2, 3]);
-    assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
-
-    // A new disk at the same mount point needs no operator.
-    kore.nodes.kill(1);
-    volumes[0].unmount();
-    let new = Volume::new(&kore.nodes, 1, "new");
-    new.mount();
+    let dir = kore.nodes.data_dir(1);
+    unmount(&mut kore.nodes, 1);
+    fs::create_dir(&dir).unwrap();
+    run(Command::new("mount").args(["-t", "tmpfs", "none"]).arg(&dir));
+    run(Command::new("cp").arg("-a").args([&volume(&kore.nodes, 1).join("."), &dir]));
     kore.nodes.restart(1).unwrap();
     kore.settle().await;
-    assert_eq!(members(&kore).await, [1, 3, 4]);
+
+    kore.nodes.kill(1);
+    run(Command::new("umount").arg("--lazy").arg(&dir));
+    replace(&dir);
+    kore.nodes.restart(1).unwrap();
+    until("the empty disk has been admitted", async || members(&kore).await == [1, 3, 4]).await;
+    kore.settle().await;
+    kore.nodes.kill(0);
+    assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
+    kore.nodes.kill_all();
+    _ = Command::new("umount").arg("--lazy").arg(&dir).output();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_directory_beneath_a_failed_volume_replaces_it() {
+    if !has_run_with_own_mounts("identity::the_directory_beneath_a_failed_volume_replaces_it") {
+        replace_volume(|_| {}).await;
+    }
+}
+
+/// A container's named volume is a directory of its host's file system.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_does_a_new_volume_that_is_part_of_a_file_system() {
+    if !has_run_with_own_mounts("identity::so_does_a_new_volume_that_is_part_of_a_file_system") {
+        replace_volume(|dir| {
+            let new = dir.with_extension("new");
+            fs::create_dir(&new).unwrap();
+            run(Command::new("mount").arg("--bind").args([&new, dir]));
+        })
+        .await;
+    }
 }
 
 /// The two replacements were a majority, and the original directories take the place of theirs. No

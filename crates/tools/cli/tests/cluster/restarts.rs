@@ -316,7 +316,6 @@ async fn starts_again_and_waits_at(echo: fn(Stamp) -> StampEcho) {
         address: kore.nodes.address(2).into(),
         target_version: map.target_cluster_version,
         max_version: map.target_cluster_version,
-        volume: None,
     });
     assert!(greet(address, &hello).is_none());
 
