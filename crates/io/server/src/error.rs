@@ -74,7 +74,8 @@ pub enum Error {
     #[error(
         "a development build wrote this data directory, with a layout of cluster version {0} that \
          was never released, and this build cannot read it. Nothing is damaged. Do not delete \
-         anything: run the build that wrote it"
+         anything: run the build that wrote it. To move to this build, take a backup with that \
+         one, and restore it with this one"
     )]
     DevelopmentBuild(ClusterVersion),
     #[error(
