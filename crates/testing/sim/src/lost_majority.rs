@@ -57,7 +57,7 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
     traffic.run_for(rng.micros(100..20_000), world)?;
     let mut dead: Vec<_> = down.iter().map(|&node| world.cluster.host_of(node)).collect();
     let mut lost = BTreeSet::from_iter(down);
-    let whole = whole_copies(world, &copies);
+    let mut whole = whole_copies(world, &copies);
     copies.retain(|(node, partition, _)| {
         let placement = &world.cluster.map().partitions[partition.0 as usize];
         placement.replicas.contains(node) && !victims.contains(node) && !lost.contains(node)
@@ -66,7 +66,13 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
         let host = world.cluster.host_of(node);
         world.cluster.cut_power(host);
         match rng.within(0..4) {
-            0 => damage_log(world, host, rng),
+            0 => {
+                damage_log(world, host, rng);
+                // The damage may take the last copy of events that a survivor had yet to fetch.
+                let lacking = copies.iter().filter(|it| !whole.contains(&(it.0, it.1)));
+                let partitions: Vec<_> = lacking.map(|it| it.1).collect();
+                whole.retain(|it| it.0 != node || !partitions.contains(&it.1));
+            }
             1 => world.cluster.wipe_disk(host),
             _ => dead.push(host),
         }
@@ -95,6 +101,11 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
         }
     }
     recover(world, &lost)?;
+    let is_kept = |world: &World, (_, partition, before): &(NodeId, PartitionId, Vec<u8>)| {
+        let mut holders = world.cluster.map().partitions[partition.0 as usize].holders();
+        holders.any(|holder| copy(world, holder, *partition).starts_with(before))
+    };
+    let were_kept: Vec<_> = copies.iter().map(|it| is_kept(world, it)).collect();
     let has_survived =
         |partition| whole.iter().any(|it| it.1 == partition && !lost.contains(&it.0));
     let partitions = (0..map.settings.partitions).map(PartitionId);
@@ -106,9 +117,11 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
     later.write(30, world)?;
     traffic.run_for(rng.millis(50..3000), world)?;
     world.converge()?;
-    for (node, partition, before) in copies {
-        let mut holders = world.cluster.map().partitions[partition.0 as usize].holders();
-        let is_kept = holders.any(|holder| copy(world, holder, partition).starts_with(&before));
+    for (copy @ &(node, partition, _), was_kept) in copies.iter().zip(were_kept) {
+        // The operator gets past a gap that nobody can fill by deleting every event before it.
+        let is_trimmed = world.cluster.without_whole_copy.contains(&partition)
+            && world.cluster.first_stored(world.cluster.host_of(node), (stream, partition)).0 > 0;
+        let is_kept = if is_trimmed { was_kept } else { is_kept(world, copy) };
         require!(is_kept, "partition {partition} has lost events that node {node} had");
     }
     later.check(world, rng)
