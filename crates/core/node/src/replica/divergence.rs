@@ -176,6 +176,11 @@ impl RaftGroup {
         epoch(snapshot.applied.term) > epoch(self.last_log_id().term)
     }
 
+    /// Whether our leader is in an epoch that our log has yet to enter.
+    pub fn is_led_from_later_epoch(&self) -> bool {
+        self.leader().is_some() && epoch(self.raft.term) > epoch(self.last_log_id().term)
+    }
+
     /// Tells the holders that have left the group which entries it has committed, if its log has a
     /// gap. They get no more entries, but may have the only copies of old events.
     pub(super) fn send_history(&self, cx: &mut Context) {

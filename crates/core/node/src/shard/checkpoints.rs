@@ -160,6 +160,10 @@ impl PartitionReplica {
             self.raft.skip_committed(cx);
             self.applier.drop_backlog_through(LogIndex::MAX);
             self.transfer.iter_mut().for_each(|transfer| transfer.speed_up());
+        } else if self.is_backlog_full(cx) && self.raft.is_led_from_later_epoch() {
+            // We can take no checkpoint of that epoch until our log has entered it. The log keeps
+            // these entries.
+            self.applier.drop_backlog_through(LogIndex::MAX);
         }
     }
 
