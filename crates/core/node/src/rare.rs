@@ -50,6 +50,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a replaced member was fenced",
     "a replica began a new epoch",
     "a restoring replica dropped its backlog",
+    "a restoring replica unloaded its old state",
     "a replica on probation denied a short log its vote",
     "a replica on probation learned of a later term",
     "a replica that had diverged kept its shared events",
@@ -58,6 +59,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a resolve found its intent gone",
     "a ReadIndex had to ask every voter",
     "a slow node was demoted",
+    "a survivor loaded its old state again",
     "a survivor rebuilt its group",
     "a survivor started its log again from its state",
     "a survivor took salvaged entries",
@@ -80,6 +82,7 @@ pub const RARE_PATHS: &[&str] = &[
     "old entries were paced to a follower",
     "old entries were read back for a follower",
     "pending adds could overflow",
+    "the checkpoint of an unloaded state was lost",
     "the length of a stop was in doubt",
     "the log recognised a repeated request ID",
 ];

@@ -40,7 +40,8 @@ pub use nemesis::Fault;
 pub use oracle::{CopyId, History, Judgement, OperationId, Violation};
 pub use rng::SimRng;
 pub use run::{
-    Report, run, run_with_backups, run_with_compaction, run_with_recovery, run_with_timers,
+    Report, run, run_with_backups, run_with_compaction, run_with_little_memory, run_with_recovery,
+    run_with_timers,
 };
 pub use schedule::{Time, wall_clock};
 pub use shape::Shape;

@@ -44,6 +44,9 @@ struct Args {
     /// End every run with `trust-disk` or `recover`
     #[arg(long, conflicts_with_all = ["timers", "compaction", "backups"])]
     recovery: bool,
+    /// The same, on machines that keep running out of memory
+    #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery"])]
+    memory: bool,
 }
 
 fn main() -> ExitCode {
@@ -58,6 +61,7 @@ fn main() -> ExitCode {
     let (simulate, flag): (fn(_, _) -> _, _) = match args.timers {
         _ if args.backups => (kore_sim::run_with_backups, " --backups"),
         _ if args.recovery => (kore_sim::run_with_recovery, " --recovery"),
+        _ if args.memory => (kore_sim::run_with_little_memory, " --memory"),
         true => (kore_sim::run_with_timers, " --timers"),
         false if args.compaction => (kore_sim::run_with_compaction, " --compaction"),
         false => (kore_sim::run, ""),

@@ -1,6 +1,6 @@
 //! Runs one seed, from the bootstrap of its cluster to the oracle's check of its history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +39,8 @@ enum Extra {
     Compaction,
     /// A short phase of faults, and then always `trust-disk` or `recover`.
     Recovery,
+    /// The same, on machines that keep running out of memory.
+    Memory,
 }
 
 /// The statistics of one run, or the sum of many.
@@ -95,6 +97,11 @@ pub fn run_with_compaction(seed: u64, trace: Option<Level>) -> Judgement<Report>
 /// Like [`run`], with fewer faults, and always an operator who trusts a disk or recovers.
 pub fn run_with_recovery(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     run_traced(trace, |subscriber| simulate(seed, Extra::Recovery, subscriber))
+}
+
+/// Like [`run_with_recovery`], on machines so short of memory that followers unload their states.
+pub fn run_with_little_memory(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_traced(trace, |subscriber| simulate(seed, Extra::Memory, subscriber))
 }
 
 /// Like [`run`], for a run that takes backups and restores them.
@@ -154,7 +161,8 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     let writer = (extra == Extra::Compaction)
         .then(|| KeyedWriter::new(SimRng::new(seed.rotate_left(8) ^ 5), &mut world));
     let mut writer = writer.transpose()?;
-    let recovers = extra == Extra::Recovery;
+    let recovers = matches!(extra, Extra::Recovery | Extra::Memory);
+    world.cluster.out_of_memory = (extra == Extra::Memory).then(BTreeSet::new);
     let end = world.now() + if recovers { FAULT_PHASE / 4 } else { FAULT_PHASE };
     while world.now() < end {
         world.step()?;
@@ -201,6 +209,9 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     let is_reported =
         subscriber.rare_paths().contains("a participant had lost the intent of a committed batch");
     require!(!is_reported, "a batch was reported as torn, though no majority lost anything");
+    if extra == Extra::Memory {
+        leave_one_short_of_memory(&mut world, &mut traffic, &mut rng)?;
+    }
     // A lone node has no majority to lose, so its disk is trusted if the run must have a command.
     let is_lone = world.cluster.map().nodes().count() == 1 || world.cluster.hosts().count() == 1;
     if (is_lone && recovers)
@@ -246,4 +257,18 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         hash: world.cluster.hash(),
         backups: 0,
     })
+}
+
+/// A host misses some writes, and returns with no memory for them.
+fn leave_one_short_of_memory(
+    world: &mut World,
+    traffic: &mut Traffic,
+    rng: &mut SimRng,
+) -> Judgement {
+    let host = rng.pick(&world.cluster.hosts().collect::<Vec<_>>());
+    world.cluster.kill(host);
+    traffic.run_for(rng.millis(500..2000), world)?;
+    world.cluster.out_of_memory = Some([host].into());
+    world.cluster.start(host);
+    traffic.run_for(rng.millis(100..2000), world)
 }

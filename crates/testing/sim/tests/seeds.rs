@@ -39,6 +39,16 @@ fn a_fixed_set_passes_with_a_compacted_stream() {
 }
 
 #[test]
+fn a_fixed_set_passes_on_machines_that_run_out_of_memory() {
+    let run = |seed| match kore_sim::run_with_little_memory(seed, None) {
+        Ok(report) => report,
+        Err(violation) => panic!("cargo xtask sim --seed {seed} --memory --trace\n{violation}"),
+    };
+    let report = (0..30).into_par_iter().map(run).reduce(Default::default, kore_sim::Report::merge);
+    assert!(report.rare_paths.contains_key("a restoring replica unloaded its old state"));
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").par_lines().filter(|line| !line.starts_with('#'));
     pass(lines.flat_map_iter(str::split_whitespace).map(|seed| seed.parse().expect("a seed")));

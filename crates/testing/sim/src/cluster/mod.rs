@@ -17,7 +17,7 @@ mod planning;
 mod process;
 mod retention;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
@@ -57,6 +57,8 @@ pub struct Cluster {
     pub(crate) last_reboot: Time,
     /// No thread is kept waiting for a core.
     pub has_idle_cores: bool,
+    /// While it is set, machines keep running out of memory. It lists those that have none left.
+    pub(crate) out_of_memory: Option<BTreeSet<HostId>>,
     pub network: Network,
     pub(crate) schedule: Schedule<Due>,
     /// The observations that the world has yet to take.
@@ -164,6 +166,7 @@ impl Cluster {
             last_reboot: Time::ZERO,
             last_addresses: BTreeMap::new(),
             has_idle_cores: false,
+            out_of_memory: None,
             network: Network::default(),
             schedule: Schedule::new(),
             observations: VecDeque::new(),

@@ -12,8 +12,8 @@ use kore_model::{
 };
 use kore_node::{
     Caller, DiskLocation, DiskState, Effect, Epoch, FlushRecord, Incarnation, Input,
-    LocalReplicaStatus, MachineId, NodeConfig, RollbackDetector, StampMemory, WalPosition, Worker,
-    WorkerId, WorkerStatus,
+    LocalReplicaStatus, MachineId, MemoryRoom, NodeConfig, RollbackDetector, StampMemory,
+    WalPosition, Worker, WorkerId, WorkerStatus,
 };
 use kore_storage::EventStore;
 use kore_wire::{ClusterDescription, Leadership};
@@ -160,7 +160,7 @@ impl Cluster {
     }
 
     /// The process reads its memory. The next process starts with no limit.
-    pub fn set_memory_room(&mut self, host: HostId, room: kore_node::MemoryRoom) {
+    pub fn set_memory_room(&mut self, host: HostId, room: MemoryRoom) {
         if matches!(self[host].state, HostState::Running(_)) {
             let shards = self.running(host).workers().skip(1);
             shards.for_each(|shard| self.post(host, shard, Input::MemoryRoom(room)));
@@ -365,7 +365,19 @@ impl Cluster {
             let [from, to] = [(); 2].map(|()| WorkerId(self.rng.within(shards.clone())));
             self.post(host, from, Input::MigrateOut { to, is_overloaded: true });
         }
+        self.vary_free_memory(host);
         self.schedule.after(period, next);
+    }
+
+    /// A machine has no free memory for three seconds, and then plenty for one, on average.
+    fn vary_free_memory(&mut self, host: HostId) {
+        let Some(full) = &mut self.out_of_memory else { return };
+        let spell = Duration::from_secs(if full.contains(&host) { 3 } else { 1 });
+        if self.rng.within(0..spell.as_micros() as u64) < self.shape.tick.as_micros() as u64 {
+            _ = full.insert(host) || full.remove(&host);
+        }
+        let in_machine = if full.contains(&host) { 0 } else { u64::MAX };
+        self.set_memory_room(host, MemoryRoom { in_machine, ..MemoryRoom::UNLIMITED });
     }
 
     /// A thread is mostly quick to wake, and now and then kept waiting for a core.

@@ -150,6 +150,7 @@ impl World {
             .into_iter()
             .for_each(|host| cluster.mount(host));
         cluster.clear_away_retired();
+        cluster.out_of_memory = None;
         for id in cluster.out_of_service().collect::<Vec<_>>() {
             // One that has been replaced may stay dead.
             let map = cluster.map();
