@@ -1,10 +1,10 @@
 # A check of every promise
 
 **Independent checkers held the fixes against the 107 promises that the brief and the documents made at `b0ff177b`. Then, 66
-were broken. Now 85 held, 16 are broken by [known issues](../README.md#known-issues), and 6 were narrowed by a fix.**
+were broken. Now 82 held, 18 are broken by [known issues](../README.md#known-issues), and 7 were narrowed by a fix.**
 
-The checkers wrote none of Kore, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
-The last check found two new bugs: [300](bug-300-failed-connection-kept.md) and [301](bug-301-status-without-the-right.md). Both are fixed.
+The checkers wrote none of the code that they checked, but for the fix of bug 302, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
+The checks found three new bugs: [300](bug-300-failed-connection-kept.md), [301](bug-301-status-without-the-right.md) and [302](bug-302-connection-evicts-itself.md). All are fixed.
 
 ## How it checks
 
@@ -17,8 +17,9 @@ against the final replay from every replica. No rule was tolerated, and none was
 
 **The script.** It makes 77 checks of nine promises that the runs leave out, on three real nodes, secured and not. It kills nodes during exports,
 imports and replays, and holds some 700 exit codes against the table. All passed at `d947dfaa`. Two had failed at `85c4f230`, because the script gave wrong flags.
+It has not been run since, so for later commits those nine rest on the tests that the table names.
 
-The machine was overloaded throughout, so the runs committed 100 to 700 batches a second. Their waits are
+The machine was overloaded throughout, so the runs committed 100 to 1,000 batches a second. Their waits are
 long, so they say nothing of how fast Kore recovers. They use no secured cluster, and none of Kore's libraries.
 
 ## The runs
@@ -75,23 +76,51 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `d947dfaa` | 3725 | 4 | 360 s | 51 | 203 | 879,648 | 167,322 | passed |
 | `d947dfaa` | 3732 | 5 | 360 s, 5 replicas, 32 partitions | 37 | 186 | 673,821 | 106,337 | passed |
 | `576ff014` | 3727 | 3 | 60 s of packet loss and blocked ports, on a debug build | 13 | 22 | 134,209 | 26,402 | passed |
+| `e5e0061e` | 3807 | 5 | `trust-disk` on an old disk, then 360 s | 57 | 247 | 1,215,823 | 194,543 | passed |
+| `e5e0061e` | 3808 | 3 | `trust-disk` on an old disk, then 360 s | 43 | 148 | 1,002,724 | 196,390 | passed |
+| `e5e0061e` | 3809 | 4 | `recover`, then 360 s | 51 | 237 | 1,324,956 | 256,170 | passed |
+| `e5e0061e` | 3810 | 5 | `recover`, then 360 s | 40 | 177 | 1,910,935 | 355,849 | passed |
+| `e5e0061e` | 3817 | 3 | 360 s | 31 | 117 | 1,625,994 | 368,181 | passed |
+| `e5e0061e` | 3818 | 4 | 360 s, 32 partitions | 53 | 206 | 1,280,128 | 225,837 | **failed**: bug 302 |
+| `e5e0061e` | 3819 | 5 | 360 s | 43 | 184 | 1,754,352 | 329,893 | passed |
+| `e5e0061e` | 3820 | 3 | 360 s | 40 | 142 | 1,155,123 | 237,432 | passed |
+| `e5e0061e` | 3821 | 4 | 360 s | 54 | 226 | 1,318,023 | 250,985 | passed |
+| `e5e0061e` | 3822 | 5 | 360 s | 46 | 209 | 1,007,267 | 166,014 | passed |
+| `e5e0061e` | 3823 | 3 | 360 s, 32 partitions | 43 | 148 | 1,047,541 | 225,423 | passed |
+| `e5e0061e` | 3824 | 4 | 360 s | 53 | 240 | 941,580 | 171,452 | passed |
+| `9b5a30b7` with 302's fix | 3818 | 4 | 360 s, 32 partitions | 49 | 209 | 806,206 | 140,172 | passed |
+| `9b5a30b7` with 302's fix | 3825 | 5 | `trust-disk` on an old disk, then 360 s | 48 | 222 | 1,031,418 | 159,324 | passed |
+| `9b5a30b7` with 302's fix | 3826 | 3 | `trust-disk` on an old disk, then 360 s | 42 | 162 | 896,754 | 174,005 | **failed**: a signal from outside |
+| `9b5a30b7` with 302's fix | 3827 | 4 | `recover`, then 360 s | 51 | 223 | 900,598 | 162,076 | passed |
+| `9b5a30b7` with 302's fix | 3828 | 5 | `recover`, then 360 s, 5 replicas | 49 | 241 | 968,915 | 160,134 | passed |
+| `9b5a30b7` with 302's fix | 3829 | 3 | 360 s | 39 | 142 | 980,498 | 217,531 | passed |
+| `9b5a30b7` with 302's fix | 3830 | 4 | 360 s | 48 | 207 | 975,521 | 187,932 | passed |
+| `9b5a30b7` with 302's fix | 3831 | 5 | 360 s | 52 | 235 | 1,077,376 | 193,131 | passed |
+| `9b5a30b7` with 302's fix | 3832 | 3 | 360 s | 40 | 135 | 901,387 | 201,694 | passed |
 
 The two plants that run 2709 missed were no violations in so short a history.
 
 **Run 3715 found bug 300.** After a spell of packet loss, one follower refused every fetch of two partitions for a minute, until the check gave up.
 The status was healthy, and nothing was lost or wrong. A client kept a failed connection for good, and since bug 3's fix a follower needs that one before it serves a reader.
-A script then showed it every time, and passes at `576ff014`, which has the fix. No full run has been made since that commit.
+A script then showed it every time, and passes at `576ff014`, which has the fix.
+
+**Run 3818 found bug 302.** In the final replay, one node gave no page of 53 stream partitions for a minute. Nothing was lost or wrong. The pages were more than the node keeps for
+unread answers, so it closed the one connection that had asked for them, at every retry. A script then showed that every time on one idle node. With the fix, that script and the same seed pass.
+
+**Run 3826 failed by a fault of the checker's.** A paused node ended with `SIGHUP`, just as the shell that had started the run ended. A paused `sleep` that was started in the same way
+ended likewise, and nothing in Kore sends that signal. The run went on, and broke no other rule.
 
 **Runs 2737, 2743 and 3721 met a loss that they cause on purpose.** Just after `trust-disk` on an old disk, a drop was told that its table was unknown, or a creation that it existed.
 Twelve short runs, 3801 to 3806 at `00db6aa8` and 3811 to 3816 at `85c4f230`, used a copy of the check that has many more names and notes when each was made.
 Nine of them failed in those ways. All 71 such drops were of names that were made while the surviving replica was away, which the
 [guarantees](../docs/guarantees.md#trusting-a-disk-that-did-forget) say can be lost. All 123 drops of earlier names succeeded, though they ended after the loss.
 Eight creations were also refused, each after a drop in those same seconds, and a few gets missed a table. So the rule is wrong for that mode.
-The three long runs kept no such notes, and are explained only by their likeness to these.
+The three long runs kept no such notes, and are explained only by their likeness to these. The `trust-disk` runs from 3807 on noted every change of a name, and none met such a loss.
 
 ## The cases
 
-At `85c4f230`, 100 of the 109 passed unchanged, 2 showed their bug, and 7 could not tell. Each changed copy below passes. All but 52's still show their bug at `b0ff177b`.
+At `85c4f230`, and again at `e5e0061e`, 100 of the 109 passed unchanged, 2 showed their bug, and 7 could not tell. At `9b5a30b7` with 302's fix it was the same, but that one case of bug 2
+could not tell either. Each changed copy below passes there, and fails at `b0ff177b`.
 
 | bug | what happened | what the copy does | judgement |
 |--:|---|---|---|
@@ -101,6 +130,7 @@ At `85c4f230`, 100 of the 109 passed unchanged, 2 showed their bug, and 7 could 
 | 5 | Two could not tell, because they wait for a purge while a replica is away. | It goes on without the purge. | Fixed. That purge was the bug. |
 | 22 | It could not tell, because `trust-disk --always off` fails while a node is away. | It starts that node until the command succeeds. | Fixed. That success was the bug. |
 | 62 | It could not tell, because two nodes that stop cleanly and reboot wait for a dead third. | It runs `trust-disk`. | Fixed. The wait is the cost of bug 130's fix. |
+| 2 | One crashed in one run of three, as it opened a segment that the node had just closed and renamed. | It lists the files again. | Fixed. That race is the script's. |
 
 An earlier run of the cases, at `00db6aa8`, lacked Kafka's clients, so it says less. At `1dfd4346`, those of 22 and 30 still showed their bugs, which were then fixed.
 
@@ -115,8 +145,8 @@ Files are in `cli/tests/cluster`.
 | 2 | A reader sees all of a batch or none. | held | runs |
 | 3 | Offsets only increase, with no gaps, and replays are identical. | held | runs |
 | 4 | Reads and compare-and-set are linearizable for each key. | **broken**: 23 | runs; cases 18, 42 |
-| 5 | No writes without a majority, and a retried ID applies once. | **broken**: 162 | runs; cases 54, 58 |
-| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 237 | runs; cases 1, 59 |
+| 5 | No writes without a majority, and a retried ID applies once. | **broken**: 162, 328 | runs; cases 54, 58 |
+| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328 | runs; cases 1, 59 |
 | 7 | An old or empty disk catches up before it votes or answers. | **broken**: 23, 180 | runs; cases 3, 15, 18, 19 |
 | 8 | What was confirmed as saved is never lost. | **broken**: 23, 180 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
 | 9 | Acknowledged writes survive a power cut of all nodes. | held | runs |
@@ -125,7 +155,7 @@ Files are in `cli/tests/cluster`.
 | 12 | Damage is never served, and nothing is invented. | held | runs; case 7 |
 | 13 | Damage on a minority is repaired with no operator. | held | runs; cases 5, 10, 14 |
 | 14 | Replicas that are damaged in different places repair each other. | held | runs (events only) |
-| 15 | After `trust-disk` or `recover`, replicas agree and later writes are kept. | held | runs (both disasters); cases 37, 38, 40, 42, 47, 75 |
+| 15 | After `trust-disk` or `recover`, replicas agree and later writes are kept. | **narrowed**: 16, 211, 216 | runs (both disasters); cases 37, 38, 40, 42, 47, 75; `trust_in_a_move.rs` in the simulator |
 | 16 | `trust-disk` on sound disks loses nothing, and `recover` the least possible. | held | runs (`trust-disk` only); cases 39, 41, 46, 48, 53 |
 | 17 | No status without its event, and no event without its status. | held | runs |
 | 18 | Nothing of an aborted batch is ever visible. | held | runs |
@@ -149,22 +179,22 @@ Files are in `cli/tests/cluster`.
 | 36 | A failed condition reports what was really there. | held | runs |
 | 37 | A key's versions only rise. | held | runs; case 42 |
 | 38 | A counter is the sum of its adds, and keeps its bounds. | held | runs |
-| 39 | A key lives for at least its TTL. | **broken**: 162 | runs; cases 58, 59 |
-| 40 | A key goes soon after its TTL. | **broken**: 162, 237 | runs (batches only, with 1.1 s of slack); cases 57, 62, 68 |
-| 41 | Wrong wall clocks expire nothing and stop no write. | held | runs; cases 6, 60 |
+| 39 | A key lives for at least its TTL. | **broken**: 162, 328 | runs; cases 58, 59 |
+| 40 | A key goes soon after its TTL. | **broken**: 162, 328 | runs (batches only, with 1.1 s of slack); cases 57, 62, 68 |
+| 41 | Wrong wall clocks expire nothing and stop no write. | **broken**: 328 | runs; cases 6, 60 |
 | 42 | After all machines reboot, keys and IDs last no less than they should. | **narrowed**: 61 | runs (short stops, right clocks); cases 58, 60 |
 | 43 | A partition with no majority commits nothing. | held | runs |
 | 44 | A call returns by its deadline. | held | runs |
-| 45 | A request ID applies at most once, by any route. | **broken**: 162 | runs; cases 54, 58 |
-| 46 | Every retry gets the first final outcome. | **narrowed**: 154 | runs |
+| 45 | A request ID applies at most once, by any route. | **broken**: 162, 328 | runs; cases 54, 58 |
+| 46 | Every retry gets the first final outcome. | **broken**: 311 | runs |
 | 47 | "Aborted" is final, and "not attempted" is certain. | held | runs |
-| 48 | An ID is remembered for its window or its time to keep. | **broken**: 162 | runs |
+| 48 | An ID is remembered for its window or its time to keep. | **broken**: 162, 328 | runs |
 | 49 | One ID cannot serve two batches. | held | runs |
 | 50 | `inspect` is linearizable, and a batch or its `cancel` wins. | held | runs; case 100 |
 | 51 | Over gRPC, only a committed batch has the status OK. | held | runs |
 | 52 | A change stream has each change once, in order. | held | runs; case 56 |
 | 53 | A change stream's end covers every acknowledged batch. | held | runs |
-| 54 | A timer fires once and not early, or is cancelled. | **broken**: 162, 237 | runs; cases 57, 68 |
+| 54 | A timer fires once and not early, or is cancelled. | **broken**: 162, 328 | runs; cases 57, 68 |
 | 55 | A scan gives each lasting key exactly once. | held | runs |
 | 56 | An export is complete, and an import can be run again. | held | the script; `scans.rs` |
 | 57 | A committed offset survives, and no member moves it back. | held | runs; case 79 |
@@ -174,7 +204,7 @@ Files are in `cli/tests/cluster`.
 | 61 | Each event has its effects or its dead letter, once. | held | the script (replay only); `dead_letters.rs`, which kills nodes and members |
 | 62 | A group's lag comes to zero, and dead members are replaced. | held | runs (lag only); case 80 |
 | 63 | A group with members cannot be reset or deleted. | held | the script, with both kinds of member |
-| 64 | What a Kafka producer has had acknowledged is committed. | held | runs; case 71 |
+| 64 | What a Kafka producer has had acknowledged is committed. | **broken**: 311, in the offset only | runs; case 71 |
 | 65 | An idempotent producer's records are appended once, in order. | held | runs; case 75 |
 | 66 | Kafka's and native consumers see the same events. | held | runs (franz-go, no null or empty fields) |
 | 67 | Kafka's latest, earliest and timed offsets are exact. | held | runs |
@@ -189,22 +219,22 @@ Files are in `cli/tests/cluster`.
 | 76 | Nothing reads or writes a name after its drop. | held | runs; case 3 |
 | 77 | An acknowledged change to the map stays, and applies once. | held | runs (not that maps are equal); case 74 |
 | 78 | A crashed coordinator or client leaves nothing stuck. | held | runs |
-| 79 | A follower catches up in one pass under load. | **broken**: 248 | runs (at a few hundred batches a second); cases 2, 81, 85, 86 |
+| 79 | A follower catches up in one pass under load. | held | runs (at up to 1,000 batches a second); cases 2, 81, 85, 86 |
 | 80 | Failover under a hot key is quick, and does not feed on retries. | held | runs (not its speed) |
 | 81 | A partition with a healthy majority serves, whatever else is down. | **narrowed**: 93 | runs; cases 83, 87, 88 |
 | 82 | When an accident ends, so does the outage. | **broken**: 31 | runs; cases 26, 30, 32, 35 |
 | 83 | A node that restarts while another is down serves again. | **narrowed**: 15, 18, 130 | runs; cases 28, 29 |
 | 84 | Late volumes retire no needed member, and real disks are taken back. | **broken**: 31 | runs; cases 20, 30, 31 |
 | 85 | Of two live copies of a node, only one takes part. | held | runs (clones only) |
-| 86 | A full disk stops no node and no majority with room. | held | runs; cases 82, 83 |
-| 87 | Overload is refused, and no batch starves. | held | runs (a flood); case 65 |
+| 86 | A full disk stops no node and no majority with room. | **narrowed**: 92 | runs; cases 82, 83 |
+| 87 | Overload is refused, and no batch starves. | held; run 3818 broke it until 302 was fixed | runs (a flood); case 65 |
 | 88 | No client takes a node past its memory limit. | held in those cases | runs (no hostile client); cases 92, 96, 97 |
 | 89 | No input, fault or disk makes a node panic. | held | runs (faults only, no hostile input); cases 10, 40, 91, 98 |
 | 90 | A slow node gives up its leaders. | held | the script (slow syncs only); `a_node_with_a_slow_disk_is_named_and_leads_nothing_until_it_is_well` |
 | 91 | Nodes can be added, drained and removed under load. | **narrowed**: 20 | runs; cases 9, 49, 84 |
 | 92 | A dead node's replicas are rebuilt, and a removed node cannot return. | held | runs (removal only); case 36 |
 | 93 | On SIGTERM a node transfers its leaders and exits with 0. | held | runs (exit code only) |
-| 94 | The status tells the truth, and gives no harmful advice. | held; 301 was fixed after the check | runs; cases 30, 45, 70, 90; the script |
+| 94 | The status tells the truth, and gives no harmful advice. | held | runs; cases 30, 45, 70, 90; the script |
 | 95 | A rolling upgrade or a rollback loses nothing. | **narrowed**: protocol 5 | only `upgrades.rs` |
 | 96 | Kore works at Tollgate's size. | **broken**: see the README | not run again |
 | 97 | A backup is the cluster at one instant. | held | runs; case 4 |
@@ -221,15 +251,35 @@ Files are in `cli/tests/cluster`.
 
 ## What was narrowed
 
+- **15.** After `trust-disk`, a group that is moving waits for most of its new replicas, or for `recover`. A lost table's number can be given
+  out again, with a chance of one in 65,536. Its rows are never served as the new table's.
 - **42.** After all machines were off for over 30 s, an operator must accept the clocks, and keys that may have expired wait. If all
   machines are suspended together, that time counts towards no lifetime.
-- **46.** To free a full node, an operator can give up chosen IDs, or the reads in their outcomes.
 - **81.** A secured cluster whose control group has no quorum soon serves only root. A partition with no majority holds up batches
   on the keys of a committed batch that has an event there.
 - **83.** A restart beside a dead node waits if the machine has lost its flush record, if the remaining peer has restarted and got
   ahead, or if the group's members have changed. A clean stop no longer spares it the first of these waits.
+- **86.** Near a limit, reads with a request ID and deletes with a chosen one are refused, since their outcomes take room.
 - **91.** A lone seed takes no second node until it is restarted with `--join-only`.
 - **95.** The upgrade from `b0ff177b` cannot be rolling.
+
+Some of the broken promises were narrowed too:
+
+- **40 and 54.** If nobody can say whether a key was put before a pause or a stop, or after it, requests for it wait and its timer is late (bugs 230 and 237).
+  The same follows if the clocks are accepted while its partition has no leader (bug 320).
+- **45, 46 and 48.** To free a full node, an operator can give up chosen IDs, or the reads in their outcomes (bug 154).
+
+Each is the cost of a fix for a lost write, a wrong answer or a node that ran out of memory. None stands in place of a fix.
+One such sentence was added, for a slow disk during `trust-disk`. It became [bug 216](bug-216-trust-during-a-move-loses-later-writes.md), and was taken out with its fix.
+
+## Limits that code could still lift
+
+The other limits in [the guarantees](../docs/guarantees.md#what-is-not-promised) are known issues, or follow from what a node can know. These do not. None gives a wrong answer.
+
+- The status does not show that a key waits because its end is in doubt.
+- `recover` does not list a finished batch that is now partly lost. It could if partitions kept a record of every batch.
+- A replica can pass `--disk-limit` or `--memory-limit` to catch up. To hold it to them would stop the deletes that make room.
+- A node whose disk hangs does not talk with a peer that has restarted.
 
 ## The repository's own audit
 
