@@ -97,6 +97,9 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `9b5a30b7` with 302's fix | 3830 | 4 | 360 s | 48 | 207 | 975,521 | 187,932 | passed |
 | `9b5a30b7` with 302's fix | 3831 | 5 | 360 s | 52 | 235 | 1,077,376 | 193,131 | passed |
 | `9b5a30b7` with 302's fix | 3832 | 3 | 360 s | 40 | 135 | 901,387 | 201,694 | passed |
+| `0a8a03bb` | 3833 | 4 | `trust-disk` on an old disk, then 360 s | 41 | 189 | 1,039,406 | 188,991 | passed |
+| `0a8a03bb` | 3834 | 5 | `recover`, then 360 s | 51 | 234 | 1,200,248 | 210,235 | passed |
+| `0a8a03bb` | 3835 | 3 | 360 s, 32 partitions | 48 | 188 | 859,375 | 176,717 | passed |
 
 The two plants that run 2709 missed were no violations in so short a history.
 
