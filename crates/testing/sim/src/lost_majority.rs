@@ -162,7 +162,19 @@ pub fn recover(
         );
         world.run_for(POLL)?;
     }
+    finish_control_move(world)?;
     Ok(UnsettledBatch::gather(&[elsewhere, list(world, true)].concat(), &rebuilt))
+}
+
+/// Stands in for the planner, in a shape that runs none. A control group that lost every replica has
+/// moved, and a node that replaced one of those before the fence is still leaving it.
+fn finish_control_move(world: &mut World) -> Judgement {
+    let control = &world.cluster.map().control;
+    if !world.cluster.shape().churns && !control.leaving.is_empty() {
+        let change = MetadataChange::FinishMoves(vec![(GroupId::Control, control.moves)]);
+        world.alter_cluster(change, SETTLING)?;
+    }
+    Ok(())
 }
 
 /// Returns whether anything is left to do or to wait for.
