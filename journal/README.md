@@ -391,3 +391,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-302-connection-evicts-itself](bug-302-connection-evicts-itself.md) | A connection that asked for too much at once got nothing, however often it tried. | Only the calls that do not fit are refused. | Fixed. |
 | [bug-315-status-over-quota](bug-315-status-over-quota.md) | The status called a sound cluster down if its user was over a quota. | Fail with the refusal. | Fixed. |
 | [bug-316-slow-refusal-taken-for-lost](bug-316-slow-refusal-taken-for-lost.md) | A recovery offered to remove a survivor that had yet to admit its user. | Ask a silent node again, for longer. | Fixed. |
+| [bug-360-leaving-voter-discards-its-replica](bug-360-leaving-voter-discards-its-replica.md) | A voter whose volume was late during a move discarded its replica. | Its replacement is leaving in its place. | Fixed. |

@@ -107,8 +107,9 @@ impl ClusterMap {
         self.members.values().any(|old| old.is_retired() && Some(&old.address) == address)
     }
 
-    /// Whether the node votes, with a complete copy, in every group that it has been given, and no
-    /// retired member does. Only then may the next node be replaced.
+    /// Whether the node votes, with a complete copy, in every group that it holds, and no retired
+    /// member does. Only then may the next node be replaced. If its predecessor was leaving a group,
+    /// that move must therefore finish.
     pub fn has_taken_over(
         &self,
         node: NodeId,
@@ -119,8 +120,8 @@ impl ClusterMap {
                 && it.voters.contains(&node)
                 && !it.voters.iter().any(|&voter| self.is_retired(voter))
         };
-        let mut given = self.groups().filter(|(_, placement)| placement.replicas.contains(&node));
-        !self.is_retired(node) && given.all(|(group, _)| replicas.get(&group).is_some_and(is_done))
+        let mut held = self.groups().filter(|(_, placement)| placement.is_held_by(node));
+        !self.is_retired(node) && held.all(|(group, _)| replicas.get(&group).is_some_and(is_done))
     }
 }
 
@@ -224,6 +225,25 @@ mod tests {
         assert_eq!(map.node_at("host7:1"), Some(NodeId(1)));
         assert!(!map.is_retired(NodeId(6)) && !map.partitions[0].is_held_by(NodeId(1)));
         assert_eq!(map.first(), five_nodes());
+    }
+
+    /// The partition is moving from node 1, which is still a voter.
+    #[test]
+    fn a_replacement_has_not_taken_over_while_its_predecessor_has_yet_to_leave() {
+        let (mut map, new) = (five_nodes(), NodeId(6));
+        map.partitions[0].move_to([2, 3, 4].map(NodeId).into());
+        admit(&mut map, disk_at(9, 1), &[2, 3, 4, 5]);
+        assert!(!map.has_taken_over(new, &reports(&map, &[6])[&new]));
+        map.finish_move(P0, 1);
+        assert!(map.has_taken_over(new, &reports(&map, &[6])[&new]));
+    }
+
+    #[test]
+    fn a_log_of_cluster_version_2_replays_as_it_did() {
+        let mut map = five_nodes().founded_at(ClusterVersion(2));
+        map.partitions[0].move_to([2, 3, 4].map(NodeId).into());
+        admit(&mut map, disk_at(9, 1), &[2, 3, 4, 5]);
+        assert_eq!(map.partitions[0].leaving, []);
     }
 
     #[test]

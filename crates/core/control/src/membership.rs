@@ -110,8 +110,12 @@ impl ClusterMap {
         };
         let member = self.members.entry(new).or_insert(member);
         (member.state, member.silent_since) = (NodeState::Active, None);
-        let groups = self.partitions.iter_mut().chain([&mut self.control]);
-        groups.for_each(|placement| placement.replace(old, new));
+        for placement in self.partitions.iter_mut().chain([&mut self.control]) {
+            if self.cluster_version < ClusterVersion::REPLACED_WHILE_LEAVING {
+                placement.leaving.retain(|node| *node != old);
+            }
+            placement.replace(old, new);
+        }
         self.ring.iter_mut().filter(|node| **node == old).for_each(|node| *node = new);
         self.members.entry(old).and_modify(|old| old.state = NodeState::Retired);
         self.place_when_ready();

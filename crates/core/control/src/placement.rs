@@ -57,8 +57,10 @@ impl Placement {
         nodes.len() == self.replicas.len() && self.replicas.iter().all(|it| nodes.contains(it))
     }
 
+    /// `new` is leaving where `old` was, though it has nothing to give. `old` may still be a voter,
+    /// so it must keep its replica if it takes its place back.
     pub(crate) fn replace(&mut self, old: NodeId, new: NodeId) {
-        self.leaving.retain(|node| *node != old);
+        self.leaving.iter_mut().filter(|node| **node == old).for_each(|node| *node = new);
         if let Some(node) = self.replicas.iter_mut().find(|node| **node == old) {
             (*node, self.moves) = (new, self.moves + 1);
         }

@@ -52,6 +52,8 @@ impl ClusterVersion {
     pub const DATED_COPIES: Self = Self(3);
     /// A node's write-ahead log may hold its machine's last pause.
     pub const SAVED_PAUSES: Self = Self(3);
+    /// A replacement takes its predecessor's place among a group's leaving replicas too.
+    pub const REPLACED_WHILE_LEAVING: Self = Self(3);
     /// The highest version that this build can follow.
     pub const LATEST: Self = Self(3);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_control::GroupId;
+use kore_control::{GroupId, MetadataChange, PlacementChange};
 use kore_model::{Batch, Expect, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_sim::{
     CALL_TIMEOUT, Delivery, Endpoint, FOR_EVER, HostId, Judgement, Shape, TABLE, World,
@@ -224,5 +224,30 @@ fn a_second_copy_does_not_go_on_once_the_peer_of_the_first_has_died() -> Judgeme
     world.cluster.network.heal();
     world.cluster.start(A);
     assert!(!wins(Some(world.call(claim(&world, "claim"), CALL_TIMEOUT)?)));
+    world.recover_and_judge()
+}
+
+/// The newcomer gets nothing, so C is still a voter when its volume is mounted. A's disk is then the
+/// only one that is lost.
+#[test]
+fn a_leaving_voter_that_takes_its_place_back_keeps_its_replica() -> Judgement {
+    let mut world = World::new(Shape { churns: true, ..Shape::plain(4, 1) }, 0)?;
+    commit(&mut world, "before")?;
+    world.cluster.network.intercept(|packet| {
+        let is_lost = packet.to == NodeId(4) && packet.envelope.group() == P0;
+        if is_lost { Delivery::Drop } else { Delivery::Pass }
+    });
+    let change = PlacementChange { group: P0, after: 0, to: [1, 2, 4].map(NodeId).into() };
+    world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT)?;
+    world.cluster.unmount(C);
+    world.cluster.start(C);
+    world.expect("C is replaced", |world| world.cluster[C].node() == Some(NodeId(5)))?;
+    world.cluster.mount(C);
+    world.cluster.start(C);
+    world.expect("C is back", |world| members(world) == [1, 2, 3, 4])?;
+    world.run_for(A_WHILE)?;
+    assert!(!world.cluster.map().partitions[0].replicas.contains(&NodeId(3)));
+
+    world.cluster.wipe_disk(A);
     world.recover_and_judge()
 }
