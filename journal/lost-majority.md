@@ -31,7 +31,8 @@ These were weighed by argument, and only the last was built.
    the others, and commits its whole log (`node/src/replica/rebuild.rs`). They are the usual joint-consensus
    entries, so no other code knows about recovery.
 
-An order names the replica's term and the group's placement, and a replica that has a leader ignores it. So a
+An order names the replica's term and the group's placement, and a replica that has a leader ignores it,
+unless it is [a leader that cannot commit](bug-361-leader-ignores-a-recovery.md). So a
 late or repeated order does nothing, and the command can be interrupted.
 
 ## Two damaged logs

@@ -19,6 +19,7 @@ pub type SurvivorReports = BTreeMap<NodeId, BTreeMap<GroupId, SurvivorReport>>;
 #[derive(Clone, Debug)]
 pub struct SurvivorReport {
     pub term: Term,
+    pub leader: Option<NodeId>,
     pub voters: Vec<NodeId>,
     pub is_serving: bool,
     pub is_restoring: bool,
@@ -114,10 +115,11 @@ impl RecoveryPlan {
             let report = |node: &NodeId| reports.get(node)?.get(&group);
             let holders = || placement.holders().filter(|node| !is_gone(node));
             let survivors = || holders().filter_map(|node| Some((node, report(&node)?)));
-            // A survivor that has begun stays the choice, until a better one refuses its consent.
+            // A survivor that has begun stays the choice, until a better one refuses its consent. A
+            // leader comes before its equals, because they obey no order while it leads.
             let rank = |&(node, it): &(NodeId, &SurvivorReport)| {
                 let RecoveryStatus { is_rebuilding, last_entry, is_incomplete, .. } = it.recovery;
-                (is_rebuilding, last_entry, !is_incomplete, node)
+                (is_rebuilding, last_entry, !is_incomplete, it.leader == Some(node), node)
             };
             let best = survivors().max_by_key(rank);
             // A leader brings an incomplete replica up to date by itself. But one that has only just

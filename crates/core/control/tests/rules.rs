@@ -307,6 +307,7 @@ fn a_recovery_gives_no_partition_to_a_member_that_has_only_just_died() {
         let serving = held.map(|(group, placement)| {
             let report = SurvivorReport {
                 term: Term(1),
+                leader: None,
                 voters: placement.replicas.clone(),
                 is_serving: true,
                 is_restoring: false,

@@ -17,6 +17,7 @@ impl NodeStatus {
     pub fn survivor_reports(self) -> BTreeMap<GroupId, SurvivorReport> {
         let report = |replica: ReplicaStatus| SurvivorReport {
             term: replica.term,
+            leader: replica.leader,
             voters: replica.voters,
             is_serving: replica.serving,
             is_restoring: replica.restoring,

@@ -231,6 +231,7 @@ fn reports(world: &mut World) -> SurvivorReports {
     let report = |replica: LocalReplicaStatus| {
         let report = SurvivorReport {
             term: replica.term,
+            leader: replica.leader,
             voters: replica.voters,
             is_serving: replica.serving,
             is_restoring: replica.restoring,

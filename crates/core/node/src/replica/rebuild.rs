@@ -11,8 +11,8 @@
 //! had committed more than the survivor has diverged, and starts over.
 //!
 //! Only one survivor may do this, so step 4 waits for the *consent* of every holder that is not
-//! lost, however long that takes. A holder refuses if it has a leader or a longer log, as one has
-//! that has finished a rebuild. If it is rebuilding too, it either refuses or gives its own up.
+//! lost, however long that takes. A holder refuses if it has another leader or a longer log, as
+//! one has that has finished a rebuild. If it is rebuilding too, it either refuses or gives its own up.
 //!
 //! See `journal/lost-majority.md`.
 
@@ -77,11 +77,12 @@ impl RaftGroup {
         self.rebuild.is_some()
     }
 
-    /// Begins a rebuild, and returns whether it did. A group that has a leader needs none, whatever
-    /// the operator saw.
+    /// Begins a rebuild, and returns whether it did. A group whose leader can commit needs none,
+    /// whatever the operator saw.
     pub fn begin_rebuild(&mut self, order: RebuildOrder, cx: &Context) -> bool {
         let is_current = order.term == self.term() && order.is_for(&cx.state.map);
-        if !is_current || self.leader().is_some() || self.has_diverged() {
+        let is_led = self.leader().is_some() && !self.leads_without_quorum(cx);
+        if !is_current || is_led || self.has_diverged() {
             return false;
         }
         if let Some(rebuild) = &mut self.rebuild {
@@ -92,6 +93,14 @@ impl RaftGroup {
         self.begin_epoch(cx);
         self.rebuild = Some(Rebuild::new(order));
         true
+    }
+
+    /// Whether we lead, and can commit nothing until a follower has been restored. Such a follower
+    /// votes and answers heartbeats, so we would never step down.
+    fn leads_without_quorum(&self, cx: &Context) -> bool {
+        let counts = |node: &NodeId| !cx.is_gone(*node) && !self.restoring_peers.contains_key(node);
+        let voters: Vec<_> = self.membership().all_voters().filter(counts).collect();
+        self.is_leader() && !self.membership().has_quorum(&voters)
     }
 
     /// Whether the state holds entries that the log lacks.
@@ -160,7 +169,7 @@ impl RaftGroup {
         let ours = self.last_usable_entry();
         let is_better =
             ours > request.last || (ours == request.last && self.is_rebuilding() && cx.id() > from);
-        let consents = !is_better && self.leader().is_none();
+        let consents = !is_better && self.leader().is_none_or(|leader| leader == from);
         self.rebuild.take_if(|_| consents);
         let continuation = self.salvage.continuation(request.committed, request.last);
         let response = SalvageResponse { request, consents, continuation };
