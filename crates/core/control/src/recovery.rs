@@ -147,8 +147,27 @@ impl RecoveryPlan {
             // A damaged log may have lost the changes of membership that its checkpoint covers.
             let best_intact =
                 survivors().filter(|it| !it.1.recovery.is_incomplete).max_by_key(rank);
-            let can_go_on = best.map_or_else(|| has_majority(&placement.replicas), has_quorum)
-                && best_intact.is_none_or(has_quorum);
+            // Old disks can leave a majority of voters of which none could win an election, as when
+            // they have forgotten that they are voters.
+            let could_win = |(node, it): (NodeId, &SurvivorReport)| {
+                let RecoveryStatus { last_entry, incoming_voters: incoming, .. } = &it.recovery;
+                let would_vote = |voter: &&NodeId| {
+                    is_usable(voter)
+                        && report(voter).is_none_or(|it| it.recovery.last_entry <= *last_entry)
+                };
+                let wins =
+                    |voters: &[NodeId]| voters.iter().filter(would_vote).count() > voters.len() / 2;
+                (it.voters.contains(&node) || incoming.contains(&node))
+                    && wins(&it.voters)
+                    && (incoming.is_empty() || wins(incoming))
+            };
+            let may_be_led = is_led
+                || holders().any(|node| !reports.contains_key(&node))
+                || survivors().any(could_win);
+            let can_go_on = match best {
+                Some(best) => has_quorum(best) && may_be_led,
+                None => has_majority(&placement.replicas),
+            } && best_intact.is_none_or(has_quorum);
             if can_go_on {
                 continue;
             }

@@ -205,7 +205,8 @@ impl Display for Problem {
             }
             ProblemCause::NoLeader => {
                 write!(f, "No leader in {groups}.\n  ")?;
-                write!(f, "If this lasts, check that the nodes can reach each other.")
+                write!(f, "If this lasts, check that the nodes can reach each other.\n  ")?;
+                write!(f, "If they can, and old disks were put back, see `kore cluster recover`.")
             }
             ProblemCause::Waiting { node, address, waiting_for } => {
                 writeln!(f, "Node {node} waits to hear from {}, in {groups}.", nodes(waiting_for))?;

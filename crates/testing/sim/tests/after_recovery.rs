@@ -225,6 +225,49 @@ fn a_lost_map_of_a_higher_version_does_not_undo_a_recovery() -> Judgement {
     Ok(())
 }
 
+/// The same, but the absentee returns while the new control group waits for `trust-disk`. No leader
+/// can then take the map past the lost one.
+#[test]
+fn nor_does_it_keep_trust_from_taking_effect() -> Judgement {
+    let [survivor, second, third, absentee] = [5, 6, 7, 8].map(HostId);
+    let mut world = World::new(Shape::plain(9, 1), 0)?;
+    world.run_for(A_WHILE)?;
+    world.accept_loss();
+    [survivor, second, third].into_iter().for_each(|host| world.cluster.kill(host));
+    world.alter_cluster(MetadataChange::Supersede(1 << 60), CALL_TIMEOUT)?;
+    world.run_for(A_WHILE)?;
+    world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+    [survivor, second, third].into_iter().for_each(|host| world.cluster.start(host));
+    world.run_for(A_WHILE)?;
+    while let Some(RecoveryStep::Rebuild(orders)) =
+        plan(&mut world, &nodes([1, 2, 3, 4, 5, 9]))?.next_step()
+    {
+        orders[&NodeId(6)].iter().for_each(|order| world.cluster.rebuild(survivor, order.clone()));
+        world.run_for(A_WHILE)?;
+    }
+    let map = |world: &World| world.cluster[survivor].process().unwrap().map.clone();
+    world.cluster.alter_cluster(
+        survivor,
+        1,
+        MetadataChange::DeclareLost([1, 2, 3, 4, 5].map(NodeId).into()),
+    );
+    world.run_for(A_WHILE)?;
+    let (group, after) = (GroupId::Control, map(&world).control.moves);
+    let change = PlacementChange { group, after, to: [6, 7, 8].map(NodeId).into() };
+    world.cluster.alter_cluster(survivor, 2, MetadataChange::StartMoves(vec![change]));
+    world.run_for(A_WHILE)?;
+
+    world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+    [survivor, second, absentee].into_iter().for_each(|host| world.cluster.start(host));
+    world.run_for(2 * A_WHILE)?;
+    assert_eq!(world.cluster.leaders(group), []);
+    [survivor, second].into_iter().for_each(|host| world.cluster.trust_disk(host));
+    world.run_for(3 * A_WHILE)?;
+    assert_eq!(world.cluster.leaders(group).len(), 1);
+    assert!(map(&world).version > 1 << 60 && map(&world).lost.len() == 5);
+    Ok(())
+}
+
 /// The new replicas vote, and lack the old events. The old ones get no more entries, and so never
 /// enter the epoch that the new ones begin. No disk has forgotten anything.
 #[test]

@@ -144,6 +144,56 @@ fn sound_disks_go_on_once_the_targets_of_their_move_are_declared_lost() -> Judge
     heal_and_expect(&mut world, "paid")
 }
 
+/// D replaces C. The power fails in joint consensus, of which D has yet to hear, and B stays away.
+#[test]
+fn disks_that_are_always_trusted_count_a_voter_that_does_not_know_it_is_one() -> Judgement {
+    let (mut world, _) = world()?;
+    world.alter_cluster(MetadataChange::TrustDisks(true), CALL_TIMEOUT)?;
+    world.cluster.cut_power(B);
+    start_move(&mut world, [1, 2, 4], |_| false)?;
+    let is_joint =
+        |world: &mut World, host| !replica(world, host).recovery.incoming_voters.is_empty();
+    while world.cluster.status(D).iter().all(|it| it.group != GROUP || it.learners.is_empty()) {
+        world.step()?;
+    }
+    hold(&mut world, |it| it.to == NodeId(4));
+    world.expect("A is in joint consensus", |it| is_joint(it, A))?;
+    assert!(!is_joint(&mut world, D));
+    world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+    world.cluster.network.heal();
+    world.cluster.network.held.clear();
+    world.cluster.hosts().filter(|&it| it != B).for_each(|host| world.cluster.start(host));
+    write(&mut world, "paid")?;
+    heal_and_expect(&mut world, "paid")
+}
+
+/// The only replica has moved from A to B, whose disk goes back to when it was a learner. Nobody
+/// notices. A has every write, and neither takes itself for a voter.
+#[test]
+fn a_group_in_which_no_replica_can_campaign_is_recovered_from_the_longest_log() -> Judgement {
+    let mut shape = Shape::plain(3, 1);
+    shape.settings.replicas = 1;
+    let mut world = World::new(shape, 0)?;
+    write(&mut world, "paid")?;
+    world.accept_loss();
+    start_move(&mut world, [2], |_| false)?;
+    while world.cluster.status(B).iter().all(|it| it.group != GROUP || it.learners.is_empty()) {
+        world.step()?;
+    }
+    let copy = world.cluster.copy_disk(B);
+    world.run_for(A_WHILE)?;
+    world.cluster.cut_power(B);
+    world.cluster.put_back(B, &copy);
+    world.cluster.start(B);
+    world.run_for(A_WHILE)?;
+    trust(&mut world, [B])?;
+    assert_eq!([A, B].map(|host| replica(&mut world, host).voters), [[NodeId(2)], [NodeId(1)]]);
+
+    recover(&mut world, &[].into())?;
+    world.run_for(A_WHILE)?;
+    heal_and_expect(&mut world, "paid")
+}
+
 /// Also returns the disks of A, B and C as they are at first.
 fn world() -> Judgement<(World, [DiskCopy; 3])> {
     let mut world = World::new(Shape::plain(6, 1), 0)?;
@@ -164,7 +214,11 @@ fn cut_power_early_in_a_move(to: [u32; 3]) -> Judgement<World> {
 }
 
 /// The simulator runs no planner here, so the map goes on showing the move.
-fn start_move(world: &mut World, to: [u32; 3], is_held: fn(&Packet) -> bool) -> Judgement {
+fn start_move<const N: usize>(
+    world: &mut World,
+    to: [u32; N],
+    is_held: fn(&Packet) -> bool,
+) -> Judgement {
     hold(world, is_held);
     let after = world.cluster.map().partitions[0].moves;
     let change = PlacementChange { group: GROUP, after, to: to.map(NodeId).into() };

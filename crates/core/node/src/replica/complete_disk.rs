@@ -24,13 +24,15 @@ impl RaftGroup {
         }
         let (responses, membership) =
             (&probation.recovery.responses, self.newest_membership(probation));
+        if cx.state.map.trusts_disks && cx.state.config.disk == DiskState::Intact {
+            // As in plain Raft, a voter counts though it has yet to learn that it is one.
+            let whole = responses.iter().filter(|(_, it)| !it.incomplete).map(|(node, _)| *node);
+            return membership.has_quorum(&Vec::from_iter(whole.chain([cx.id()])));
+        }
         let voters = || {
             responses.iter().filter(|(node, it)| it.membership.has_voter(**node) && !it.incomplete)
         };
         let peers: Vec<_> = voters().map(|(node, _)| *node).collect();
-        if cx.state.map.trusts_disks && cx.state.config.disk == DiskState::Intact {
-            return membership.has_quorum(&[&peers[..], &[cx.id()]].concat());
-        }
         let knowing = voters().filter(|(_, it)| probation.would_know(it, cx));
         let knowing: Vec<_> = knowing.map(|(node, _)| *node).chain([cx.id()]).collect();
         cx.state.disk.complete.contains(&self.group)

@@ -230,7 +230,12 @@ impl RaftGroup {
     ) -> RecoveryResponse {
         let floor = self.raft.store().least_floor;
         match self.last_log_id() < floor && !self.has_lost_data(cx) {
-            true => RecoveryResponse { incomplete: false, last_log_id: floor, ..answer },
+            true => RecoveryResponse {
+                incomplete: false,
+                could_lead: false,
+                last_log_id: floor,
+                ..answer
+            },
             false => answer,
         }
     }

@@ -8,7 +8,7 @@
 //! - Compaction: `truncation` lets old entries go, and `snapshot` serves followers that need them.
 //! - A follower at its disk or memory limit: `room`.
 //! - Disks that may have lost data: `probation`, `recovery_round`, `complete_disk`,
-//!   `later_voters` and `divergence`.
+//!   `trust`, `later_voters` and `divergence`.
 //! - A majority that is gone for good: `rebuild` and `salvage`.
 //!
 //! Terms and indexes are plain integers in here, as they are in the library. Everywhere else they
@@ -41,6 +41,7 @@ mod snapshot;
 mod term_history;
 mod time_reports;
 mod truncation;
+mod trust;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;

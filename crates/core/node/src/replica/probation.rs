@@ -23,7 +23,7 @@
 //!
 //! This is safe while only a minority has lost data. If a majority is known to have, the replica
 //! waits until an operator lets it go on in a new [epoch](super::divergence), or has the group
-//! [rebuilt](super::rebuild). Trust does not overrule [later voters](super::later_voters).
+//! [rebuilt](super::rebuild). Even [trust](super::trust) does not overrule a log that is still there.
 //!
 //! See `journal/old-disks.md`.
 
@@ -63,6 +63,10 @@ pub(super) struct Probation {
     pub found_voters: (u64, BTreeSet<NodeId>),
     /// The entry that our log must reach. It is `None` in the first stage.
     pub floor: Option<LogId>,
+    /// The Raft tick at which each peer last responded.
+    pub heard_at: BTreeMap<NodeId, usize>,
+    /// The Raft tick from which the disk's trust has counted.
+    pub trusted_at: Option<usize>,
     /// The round for which requests were last sent.
     requested: Option<RoundId>,
     request_interval: Interval,
@@ -97,6 +101,8 @@ impl Probation {
             found: log.log_id_at(log.last()).expect("a log has its last entry"),
             found_voters: (log.applied, membership.voters.clone()),
             floor: None,
+            heard_at: BTreeMap::new(),
+            trusted_at: None,
             requested: None,
             request_interval: Interval::default(),
             round_interval: Interval::default(),
@@ -211,6 +217,7 @@ impl RaftGroup {
             map_version: cx.state.map.version,
             incomplete: self.is_incomplete(cx),
             has_lost_data: self.has_lost_data(cx) && !self.is_proven(),
+            could_lead: self.could_lead(cx),
             applied: self.committed_log_id(self.applied_index()),
             membership: self.membership().clone().into(),
             membership_since: self.raft.store().membership_since,
@@ -233,6 +240,7 @@ impl RaftGroup {
             && cx.is_holder(from, self.group)
         {
             probation.silent.retain(|&node| node != from);
+            probation.heard_at.insert(from, self.election.ticks);
             probation.recovery.record(from, response);
         }
     }
@@ -262,20 +270,7 @@ impl RaftGroup {
             // growing log.
             probation.floor = Some(probation.floor.map_or(longest, |floor| floor.min(longest)));
         }
-        // A newcomer has no log from which to learn the membership, so it knows that only if the
-        // group has never moved.
-        let has_moved = cx.state.map.placement(self.group).is_none_or(|it| it.moves > 0);
-        let mut is_trusted = cx.state.is_disk_trusted
-            && !(probation.is_newcomer && has_moved)
-            && self.last_log_id() >= least_floor
-            && self.unheard_later_voters(&probation, cx).is_empty();
-        if is_trusted && let Some(floor) = self.log_of_later_voters(&probation) {
-            is_trusted = false;
-            if probation.floor.is_none() {
-                self.begin_epoch(cx);
-                probation.floor = Some(floor);
-            }
-        }
+        let is_trusted = self.apply_trust(&mut probation, cx);
         let has_reached_floor = probation.floor.is_some_and(|floor| self.last_log_id() >= floor);
         let is_unchecked = match has_reached_floor {
             true => !probation.is_newcomer && self.is_lone_control_voter(cx),
@@ -283,7 +278,7 @@ impl RaftGroup {
         };
         // A recovery has given the group to its only founder, whose empty log makes it the only voter.
         let is_refounded = has_reached_floor
-            && has_moved
+            && cx.state.map.placement(self.group).is_none_or(|it| it.moves > 0)
             && self.last_log_id() == LogId::default()
             && self.membership().all_voters().eq([cx.id()])
             && self.is_only_holder(cx);

@@ -39,6 +39,8 @@ pub(crate) struct RecoveryResponse {
     pub(super) incomplete: bool,
     /// Whether the sender's disk is known to be damaged or old, and its replica has yet to catch up.
     pub(super) has_lost_data: bool,
+    /// Whether the sender could be elected with its log, at least once its disk is trusted.
+    pub(super) could_lead: bool,
     /// The last entry that the sender has applied, and its membership at that entry.
     pub(super) applied: LogId,
     pub(super) membership: Box<Membership>,
@@ -144,6 +146,7 @@ mod tests {
             map_version: 0,
             incomplete: false,
             has_lost_data: false,
+            could_lead: true,
             applied: LogId::default(),
             membership: Membership::of(&VOTERS).into(),
             membership_since: LogId::default(),

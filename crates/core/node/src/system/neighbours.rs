@@ -165,10 +165,11 @@ impl Neighbours {
         heard.any(|(_, it)| it.mark.proven && it.map_version <= version)
     }
 
-    /// Whether a recent heartbeat has shown a newer map than ours.
+    /// Whether a recent heartbeat has shown a newer map than ours. A rival does not count, because we may
+    /// never take it.
     pub fn has_newer_map(&self, cx: &Context) -> bool {
         let mut heard = self.peers.values().filter_map(|it| it.recent_heartbeat(cx.now.instant));
-        heard.any(|it| it.map_version > cx.state.map.version)
+        heard.any(|it| it.map_version > cx.state.map.version.max(self.rival_version.unwrap_or(0)))
     }
 
     /// Compares a peer's map with ours, whose digest is `ours`.
