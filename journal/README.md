@@ -388,6 +388,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-279-unreleased-layout](bug-279-unreleased-layout.md) | A directory of a development build looked damaged. | Its identity shows the layout, and the node refuses it before it reads on. | Fixed. |
 | [bug-280-waits-for-a-lost-volume](bug-280-waits-for-a-lost-volume.md) | An attempt on bug 31 made an empty disk wait for a volume that was gone. | The attempt is undone. | Fixed. |
 | [bug-281-full-backlog-of-an-earlier-epoch](bug-281-full-backlog-of-an-earlier-epoch.md) | A replica with a full backlog never entered its group's new epoch. | It drops the backlog from memory. | Fixed. |
+| [bug-282-original-and-a-new-voter](bug-282-original-and-a-new-voter.md) | The original of a clone formed a majority with a new voter. | A new replica either meets the clone, or saves its epoch on a peer's word. | Fixed. |
 | [bug-285-needed-unnoticed](bug-285-needed-unnoticed.md) | A leader did not notice that it needed its follower at the disk limit. | It goes by the answers to its heartbeats. | Fixed. |
 | [bug-286-trickle-holds-writes](bug-286-trickle-holds-writes.md) | A transfer that slowed to a trickle held up a partition's writes. | It must keep half of its last rate. | Fixed. |
 | [bug-287-waits-for-memory-unsaid](bug-287-waits-for-memory-unsaid.md) | The status did not say that a follower waited for memory. | It says so. | Fixed. |

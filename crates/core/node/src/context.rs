@@ -380,7 +380,7 @@ impl Context<'_> {
         self.state.silent_peers.contains(&node) || self.state.map.is_silent(node)
     }
 
-    fn holders(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
+    pub fn holders(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
         self.state.map.placement(group).into_iter().flat_map(Placement::holders)
     }
 }

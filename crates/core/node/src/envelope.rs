@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::shard::TransferMessage;
 use crate::system::{MapChanges, MapQuestion, NodeHeartbeat, Pressure};
-use crate::{CheckpointCursor, Corrupt, Stamp, replica};
+use crate::{CheckpointCursor, Corrupt, Epoch, Stamp, replica};
 
 /// A message from one node to another, with the Raft group that it concerns. The driver delivers it
 /// to that group's worker.
@@ -169,6 +169,24 @@ impl Envelope {
             PeerMessage::Transfer(TransferMessage::Chunk { next, .. }) => Some(next.cursor),
             _ => None,
         }
+    }
+
+    /// Adds the epochs that this node has accepted, if the envelope is to tell a new replica of them.
+    /// A driver calls it before it sends the envelope.
+    pub fn set_holder_epochs(&mut self, accepted: impl Fn(NodeId) -> Option<Epoch>) {
+        if let PeerMessage::Replica(replica::Message::RecoveryResponse(response)) = &mut self.body {
+            response.holders.iter_mut().for_each(|(node, epoch)| *epoch = accepted(*node));
+        }
+    }
+
+    /// The epochs that the sender has accepted. A driver delivers the envelope only once it has saved
+    /// those of its peers, or later ones. It may drop it meanwhile.
+    pub fn holder_epochs(&self) -> impl Iterator<Item = (NodeId, Epoch)> {
+        let holders = match &self.body {
+            PeerMessage::Replica(replica::Message::RecoveryResponse(it)) => &it.holders[..],
+            _ => &[],
+        };
+        holders.iter().filter_map(|&(node, epoch)| Some((node, epoch?)))
     }
 
     /// Appends the encoding to `out`. Framing is up to the driver.

@@ -5,12 +5,15 @@ use std::time::Duration;
 use kore_control::{GroupId, MetadataChange, PlacementChange};
 use kore_model::{Batch, Expect, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_sim::{
-    CALL_TIMEOUT, Delivery, Endpoint, FOR_EVER, HostId, Judgement, Shape, TABLE, World,
+    CALL_TIMEOUT, Delivery, Endpoint, FOR_EVER, HostId, Judgement, Packet, Shape, TABLE, World,
 };
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
 const C: HostId = HostId(2);
+const D: HostId = HostId(3);
+const E: HostId = HostId(4);
+const F: HostId = HostId(5);
 const P0: GroupId = GroupId::Partition(PartitionId(0));
 const A_WHILE: Duration = Duration::from_secs(5);
 
@@ -98,6 +101,104 @@ fn a_claim_has_one_winner_though_a_node_is_cloned() -> Judgement {
         world.recover_and_judge()?;
     }
     Ok(())
+}
+
+fn start_move(world: &mut World, to: [u32; 3]) -> Judgement {
+    let after = world.cluster.map().partitions[0].moves;
+    let change = PlacementChange { group: P0, after, to: to.map(NodeId).into() };
+    world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT)?;
+    world.expect("the move has begun", |world| world.cluster.map().partitions[0].moves > after)
+}
+
+/// The simulator runs no planner here.
+fn finish_move(world: &mut World) -> Judgement {
+    let moves = world.cluster.map().partitions[0].moves;
+    world.alter_cluster(MetadataChange::FinishMoves(vec![(P0, moves)]), CALL_TIMEOUT).map(drop)
+}
+
+/// Only `loyal` still reaches the original, and it never reaches the clone.
+fn clone_for_all_but(world: &mut World, loyal: HostId, original: HostId) -> HostId {
+    let peers: Vec<_> =
+        world.cluster.hosts().filter(|it| ![loyal, original].contains(it)).collect();
+    let clone = world.cluster.start_clone(original);
+    for peer in peers {
+        world.cluster.network.misdirect(peer, original, clone);
+        world.cluster.network.cut(peer, original);
+    }
+    world.cluster.network.cut(loyal, clone);
+    world.cluster.network.cut(original, clone);
+    clone
+}
+
+/// Cuts `loyal` off with the original, and makes a claim at each leader.
+fn has_one_winner_at_most(mut world: World, loyal: HostId, original: HostId) -> Judgement {
+    for other in world.cluster.hosts().filter(|it| ![loyal, original].contains(it)) {
+        world.cluster.network.cut(loyal, other);
+    }
+    world.run_for(A_WHILE)?;
+    let mut winners = 0;
+    for leader in world.cluster.leaders(P0) {
+        winners += u32::from(wins(world.ask(leader, claim(&world, "claim"), A_WHILE)?));
+    }
+    assert!(winners <= 1, "the claim has {winners} winners");
+    world.cluster.destroy_clone();
+    world.cluster.network.heal();
+    world.run_for(2 * A_WHILE)?;
+    finish_move(&mut world)?;
+    world.recover_and_judge()
+}
+
+/// B is cloned, and D then takes the place of C. Only its peers can tell it of the clone.
+#[test]
+fn a_later_replica_forms_no_majority_with_the_original_of_a_clone() -> Judgement {
+    let mut world = World::new(Shape::plain(4, 1), 0)?;
+    commit(&mut world, "before")?;
+    clone_for_all_but(&mut world, D, B);
+    world.run_for(A_WHILE)?;
+    start_move(&mut world, [1, 2, 4])?;
+    world.run_for(A_WHILE)?;
+    has_one_winner_at_most(world, D, B)
+}
+
+/// The partition is moving to D, E and F, and waits for E. F is cloned, and D does not see that.
+#[test]
+fn nor_does_a_learner_that_the_clone_has_not_met() -> Judgement {
+    let mut world = World::new(Shape::plain(6, 1), 0)?;
+    commit(&mut world, "before")?;
+    world.cluster.kill(E);
+    start_move(&mut world, [4, 5, 6])?;
+    world.run_for(A_WHILE)?;
+    clone_for_all_but(&mut world, D, F);
+    world.run_for(A_WHILE)?;
+    world.cluster.start(E);
+    world.run_for(A_WHILE)?;
+    has_one_winner_at_most(world, D, F)
+}
+
+/// The map that gives I the partition is late at the other replicas, of which G is cloned meanwhile.
+/// No later response to I arrives.
+#[test]
+fn nor_does_one_that_the_clones_map_did_not_name() -> Judgement {
+    let (g, i) = (HostId(6), HostId(8));
+    let mut world = World::new(Shape::plain(9, 1), 0)?;
+    commit(&mut world, "before")?;
+    start_move(&mut world, [6, 7, 8])?;
+    world.run_for(A_WHILE)?;
+    finish_move(&mut world)?;
+    world.run_for(A_WHILE)?;
+
+    let is_map = |it: &Packet| it.envelope.is_broadcast() && (6..=8).contains(&it.to.0);
+    let is_news = |it: &Packet| it.to.0 == 9 && it.envelope.holder_epochs().next().is_some();
+    let unless = |is_lost| if is_lost { Delivery::Drop } else { Delivery::Pass };
+    world.cluster.network.intercept(move |it| unless(is_map(it)));
+    start_move(&mut world, [6, 7, 9])?;
+    world.run_for(A_WHILE)?;
+    world.cluster.network.intercept(move |it| unless(is_map(it) || is_news(it)));
+    clone_for_all_but(&mut world, i, g);
+    world.run_for(A_WHILE)?;
+    world.cluster.network.intercept(move |it| unless(is_news(it)));
+    world.run_for(A_WHILE)?;
+    has_one_winner_at_most(world, i, g)
 }
 
 #[test]

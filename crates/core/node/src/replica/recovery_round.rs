@@ -14,7 +14,7 @@ use kore_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::{LogId, Membership};
-use crate::Incarnation;
+use crate::{Epoch, Incarnation};
 
 /// Identifies a round. A response that echoes it was made after that round began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +54,9 @@ pub(crate) struct RecoveryResponse {
     /// The number of the group's last move that the sender knows to be finished, whatever its map
     /// says.
     pub(super) arrival: Option<u32>,
+    /// The holders by the sender's map, if the asker has no log. The sender's driver adds the epoch
+    /// that it has accepted of each, and the asker's saves those before it passes the response on.
+    pub holders: Box<[(NodeId, Option<Epoch>)]>,
 }
 
 /// The current round: which peers were asked, and what they have answered.
@@ -153,6 +156,7 @@ mod tests {
             met: None,
             is_stable_leader: node == 1,
             arrival: None,
+            holders: Box::default(),
         }
     }
 

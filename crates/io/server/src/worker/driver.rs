@@ -8,8 +8,8 @@ use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{Instant, NodeId, PartitionId, Response};
 use kore_node::{
-    Caller, Effect, Envelope, Input, JobKind, Now, WalPosition, WalSpan, Worker, WorkerId,
-    WorkerStatus,
+    Caller, Effect, Envelope, EpochOrder, Input, JobKind, Now, WalPosition, WalSpan, Worker,
+    WorkerId, WorkerStatus,
 };
 use kore_storage::WalReader;
 use kore_wire::Leadership;
@@ -113,7 +113,23 @@ impl WorkerDriver {
     }
 
     pub fn step(&mut self, now: Now, input: Input) {
-        self.worker.step(now, input, &mut self.effects);
+        if !matches!(&input, Input::Peer { envelope, .. } if !self.has_saved_epochs(envelope)) {
+            self.worker.step(now, input, &mut self.effects);
+        }
+    }
+
+    /// Whether the epochs that the envelope names are saved. If not, it begins to save them, and the
+    /// replica will ask again.
+    fn has_saved_epochs(&self, envelope: &Envelope) -> bool {
+        let mut has_saved = true;
+        for (node, epoch) in envelope.holder_epochs() {
+            if node != self.node.id && self.peers.fence.compare(node, epoch) == EpochOrder::Newer {
+                has_saved = false;
+                let peers = self.peers.clone();
+                self.runtimes.peers.spawn(async move { peers.fence.accept(node, epoch).await });
+            }
+        }
+        has_saved
     }
 
     /// Returns the [`Caller`] for a new job, whose response will go to `reply_to`. The high half is
@@ -184,7 +200,10 @@ impl WorkerDriver {
             Effect::Status { caller, status } => {
                 out.report(self.statuses.remove(caller.0 as usize), status);
             }
-            Effect::Send { to, envelope } => out.send(to, envelope),
+            Effect::Send { to, mut envelope } => {
+                envelope.set_holder_epochs(|node| self.peers.fence.of(node));
+                out.send(to, envelope);
+            }
             Effect::SendLocal { to, envelope } if envelope.is_routine() => {
                 node.inbox(to).post_routine(Input::Local(envelope));
             }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use kore_node::{Epoch, EpochOrder, Input, Rollback};
+use kore_node::{Envelope, Epoch, EpochOrder, Input, Rollback};
 use tracing::info;
 
 use super::{Cluster, Due, HostId};
@@ -88,11 +88,24 @@ impl Cluster {
         self.start(host);
     }
 
+    pub(super) fn save_holder_epochs(&mut self, host: HostId, envelope: &Envelope) {
+        let own = self.running(host).node;
+        for (node, epoch) in envelope.holder_epochs() {
+            if node != own && self[host].epochs.compare(node, epoch) == EpochOrder::Newer {
+                self[host].epochs.raise(node, epoch);
+                self[host].unmet.insert(epoch);
+            }
+        }
+    }
+
     fn accepts(&mut self, host: HostId, other: HostId) -> bool {
         let (node, epoch) = (self.running(other).node, self.running(other).epoch);
         match self[host].epochs.compare(node, epoch) {
-            EpochOrder::Current => return true,
-            EpochOrder::Newer if self.reached(host, node) == other => {
+            EpochOrder::Current if !self[host].unmet.contains(&epoch) => return true,
+            order @ (EpochOrder::Current | EpochOrder::Newer)
+                if order == EpochOrder::Current || self.reached(host, node) == other =>
+            {
+                self[host].unmet.remove(&epoch);
                 self[host].epochs.raise(node, epoch);
                 if let Some(earlier) = self[host].epochs.previous(node) {
                     for worker in self.running(other).workers() {
@@ -102,7 +115,7 @@ impl Cluster {
                 return true;
             }
             // It would be told to stop, but a clone that stays is the harder test.
-            EpochOrder::Newer => {}
+            EpochOrder::Current | EpochOrder::Newer => {}
             EpochOrder::Fenced(later) if self.network.joins(host.into(), other.into()) => {
                 self.schedule.after(Duration::ZERO, Due::Fenced(other, epoch.incarnation, later));
             }

@@ -1,13 +1,13 @@
 //! One simulated machine, and how its process starts and ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, DiskId};
 use kore_model::{Instant, NodeId, Timestamp};
 use kore_node::{
-    Boot, DiskLocation, DiskState, Epochs, FlushRecord, Incarnation, Now, StampMemory,
+    Boot, DiskLocation, DiskState, Epoch, Epochs, FlushRecord, Incarnation, Now, StampMemory,
 };
 use kore_storage::MemoryDisk;
 use tracing::info;
@@ -35,6 +35,8 @@ pub struct Host {
     /// The node's ID and first map, once the disk has joined.
     pub(super) identity: Option<(NodeId, ClusterMap)>,
     pub(super) epochs: Epochs,
+    /// The processes that it has accepted on a peer's word, and has yet to shake hands with.
+    pub(super) unmet: BTreeSet<Epoch>,
     pub(super) location: Option<DiskLocation>,
     /// The flush record of each disk that has run here since the machine last lost power.
     pub(super) flush_records: BTreeMap<u64, FlushRecord>,
@@ -79,6 +81,7 @@ impl Host {
             disk_id,
             identity: None,
             epochs: Epochs::default(),
+            unmet: BTreeSet::new(),
             location: None,
             flush_records: BTreeMap::new(),
             stamps: BTreeMap::new(),

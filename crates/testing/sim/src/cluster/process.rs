@@ -348,6 +348,9 @@ impl Cluster {
     }
 
     pub(super) fn post(&mut self, host: HostId, worker: WorkerId, input: Input) {
+        if let Input::Peer { envelope, .. } = &input {
+            self.save_holder_epochs(host, envelope);
+        }
         self.running(host).threads[worker.0].inbox.push(input);
         self.schedule_wake(host, worker);
     }

@@ -11,6 +11,8 @@ use kore_client::Client;
 use kore_control::ClusterMap;
 use kore_local::{Cluster, Options};
 use kore_model::{Batch, NodeId};
+use kore_node::Epochs;
+use kore_storage::{RealDisk, epochs};
 use tokio::task::block_in_place;
 
 use crate::support::load::Load;
@@ -99,6 +101,27 @@ async fn it_does_so_though_all_the_peers_that_it_knew_have_moved() {
     kore.client = kore.stranger().await;
     until("it is a member again", async || members(&kore).await == [1, 2, 3]).await;
     assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
+}
+
+/// Node 5 is down, so only its peers can say which of its processes is the latest.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_replica_saves_the_epoch_of_a_holder_that_it_has_not_met() {
+    let flags = vec!["--replicas=5".into()];
+    let mut kore = Kore::start_with(Options { flags, ..Kore::options(5) }).await;
+    kore.settle().await;
+    kore.nodes.kill(4);
+    kore.nodes.wipe(0).unwrap();
+    kore.nodes.restart(0).unwrap();
+    let saved = |node| {
+        // The node has locked its own directory.
+        let copy = tempfile::tempdir().unwrap();
+        fs::copy(kore.nodes.data_dir(node).join("epochs"), copy.path().join("epochs")).ok()?;
+        let bytes = epochs::read(&RealDisk::open(copy.path()).unwrap()).pop()?;
+        postcard::from_bytes::<Epochs>(&bytes).unwrap().of(NodeId(5))
+    };
+    until("it has saved that epoch", async || saved(0).is_some() && saved(0) == saved(1)).await;
+    let is_ready = async || log(&kore.nodes, 0).matches("INFO ready").count() == 2;
+    until("it has caught up", is_ready).await;
 }
 
 /// Puts the volume in place of the directory in which the node is running, and returns its files.
