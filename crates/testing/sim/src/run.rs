@@ -21,6 +21,8 @@ use crate::{Shape, World, lost_majority, misplaced_trust};
 const FAULT_PHASE: Duration = Duration::from_secs(20);
 /// How long traffic goes on after the last fault, which is permanent.
 const LAST_FAULT_PHASE: Duration = Duration::from_millis(500);
+/// A shortage of memory must end, because a transfer from a slow disk fits in none of its pauses.
+const MEMORY_SHORTAGE: Duration = Duration::from_secs(15);
 
 const CHURN_PERCENT: u32 = 35;
 const CLOCK_JUMPS_PERCENT: u32 = 25;
@@ -162,7 +164,8 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         .then(|| KeyedWriter::new(SimRng::new(seed.rotate_left(8) ^ 5), &mut world));
     let mut writer = writer.transpose()?;
     let recovers = matches!(extra, Extra::Recovery | Extra::Memory);
-    world.cluster.out_of_memory = (extra == Extra::Memory).then(BTreeSet::new);
+    world.cluster.out_of_memory =
+        (extra == Extra::Memory).then(|| (BTreeSet::new(), world.now() + MEMORY_SHORTAGE));
     let end = world.now() + if recovers { FAULT_PHASE / 4 } else { FAULT_PHASE };
     while world.now() < end {
         world.step()?;
@@ -268,7 +271,7 @@ fn leave_one_short_of_memory(
     let host = rng.pick(&world.cluster.hosts().collect::<Vec<_>>());
     world.cluster.kill(host);
     traffic.run_for(rng.millis(500..2000), world)?;
-    world.cluster.out_of_memory = Some([host].into());
+    world.cluster.out_of_memory = Some(([host].into(), world.now() + MEMORY_SHORTAGE));
     world.cluster.start(host);
     traffic.run_for(rng.millis(100..2000), world)
 }

@@ -57,8 +57,8 @@ pub struct Cluster {
     pub(crate) last_reboot: Time,
     /// No thread is kept waiting for a core.
     pub has_idle_cores: bool,
-    /// While it is set, machines keep running out of memory. It lists those that have none left.
-    pub(crate) out_of_memory: Option<BTreeSet<HostId>>,
+    /// The machines that have no memory left, and the time until which others keep running out.
+    pub(crate) out_of_memory: Option<(BTreeSet<HostId>, Time)>,
     pub network: Network,
     pub(crate) schedule: Schedule<Due>,
     /// The observations that the world has yet to take.

@@ -374,12 +374,13 @@ impl Cluster {
 
     /// A machine has no free memory for three seconds, and then plenty for one, on average.
     fn vary_free_memory(&mut self, host: HostId) {
-        let Some(full) = &mut self.out_of_memory else { return };
+        let now = self.now();
+        let Some((full, until)) = &mut self.out_of_memory else { return };
         let spell = Duration::from_secs(if full.contains(&host) { 3 } else { 1 });
         if self.rng.within(0..spell.as_micros() as u64) < self.shape.tick.as_micros() as u64 {
             _ = full.insert(host) || full.remove(&host);
         }
-        let in_machine = if full.contains(&host) { 0 } else { u64::MAX };
+        let in_machine = if full.contains(&host) && now < *until { 0 } else { u64::MAX };
         self.set_memory_room(host, MemoryRoom { in_machine, ..MemoryRoom::UNLIMITED });
     }
 
