@@ -280,6 +280,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-312-backfill-across-a-recovery](bug-312-backfill-across-a-recovery.md) | A peer's late answer could fill a hole with events that a recovery had lost. | A hole counts only in the epoch in which it was found. | Fixed. |
 | [bug-313-backfill-across-a-truncation](bug-313-backfill-across-a-truncation.md) | A backfill could store lost events just after their offsets were truncated. | A truncation voids its log's holes. | Fixed. |
 | [bug-314-cached-pages-of-a-lost-history](bug-314-cached-pages-of-a-lost-history.md) | Cached pages outlived a truncation. | It empties the caches. | Fixed. |
+| [bug-293-first-epoch-fills-from-any](bug-293-first-epoch-fills-from-any.md) | A replica in epoch 0 filled a hole with the events of a later epoch. | Epoch 0 is no exception. | Fixed. |
+| [bug-294-starting-over-in-epoch-0](bug-294-starting-over-in-epoch-0.md) | A replica that was starting over filled a hole with lost events. | Its events are of no epoch. | Fixed. |
 | [bug-130-copy-from-before-trust](bug-130-copy-from-before-trust.md) | A copy from a clean stop could undo what a later process wrote. | The record of a clean stop no longer shows that a disk is complete. | Fixed. |
 | [bug-131-old-id-with-few-clocks](bug-131-old-id-with-few-clocks.md) | An old ID was run after a reboot, while most clocks were unheard. | If no majority of the wall clocks is heard, those that are heard bound a stop of up to 30 s for request IDs. | Fixed. |
 | [bug-132-original-after-its-clone](bug-132-original-after-its-clone.md) | An original undid what its clone wrote. | A copy voids the original's flush record, or holds back until the peers have met it or the original is said to be gone. | Fixed. |

@@ -7,8 +7,8 @@ first history returned, and another filled a hole from it before it had heard a 
 
 **Cause.** An event store was marked only with the number of its epoch, and served any reader whose number was no higher.
 
-**Fix.** It is marked with the term at which its log entered that epoch, and serves only readers with the same mark, or of
-epoch 0.
+**Fix.** It is marked with the term at which its log entered that epoch, and serves only readers with the same mark.
+It also served those of epoch 0, which was [bug 293](bug-293-first-epoch-fills-from-any.md).
 
 **Test.** `no_hole_is_filled_with_the_events_of_an_epoch_that_began_twice`, in `sim/tests/trust_disk.rs`.
 

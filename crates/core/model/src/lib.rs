@@ -43,7 +43,7 @@ pub use outcome::{
     Resource, Row, UnknownOutcome, WriteResult,
 };
 pub use read_quorum::{NodeIncarnation, TermReport, UnconfirmedRead};
-pub use recovery::{RecoveryStatus, UnsettledBatch, UnsettledPart, UnsettledState};
+pub use recovery::{NO_EPOCH, RecoveryStatus, UnsettledBatch, UnsettledPart, UnsettledState};
 pub use request::{Request, Response};
 pub use request_id::{GeneratedId, RequestId};
 pub use reservations::Reservations;

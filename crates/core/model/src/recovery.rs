@@ -8,6 +8,10 @@ use serde::Serialize;
 
 use crate::{LogIndex, NodeId, PartitionId, StreamId, StreamPartition, TableId, Term};
 
+/// In place of an epoch, it marks the stored events of a replica that has diverged and is starting over.
+/// No peer reads them, and no peer fills their holes.
+pub const NO_EPOCH: u64 = u64::MAX;
+
 /// What a replica could contribute if its group had to be rebuilt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct RecoveryStatus {

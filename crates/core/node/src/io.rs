@@ -318,7 +318,7 @@ pub enum Effect {
     /// The partition's stored events now all belong to this epoch's history. A replica in another
     /// epoch may hold other events at the same offsets, so no hole may be filled from it. An epoch
     /// can begin twice, so it is named by its first term in the log. That is 0 for epoch 0, at a
-    /// start, and after an [`Effect::Discard`].
+    /// start, and after an [`Effect::Discard`]. It is [`kore_model::NO_EPOCH`] while a replica starts over.
     EventsEpoch {
         partition: PartitionId,
         epoch: u64,

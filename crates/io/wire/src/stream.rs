@@ -42,7 +42,7 @@ pub struct Fetch {
     pub wait: Duration,
     pub decoded: bool,
     pub direct: bool,
-    /// The lowest epoch that the replica's events may have. Only a node sets it, when it asks a
+    /// The epoch that the replica's events must have. Only a node sets it, when it asks a
     /// peer, which then need not have caught up.
     pub epoch: Option<u64>,
 }

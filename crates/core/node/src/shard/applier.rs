@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kore_model::{LogIndex, Offset, StreamId, Term};
+use kore_model::{LogIndex, NO_EPOCH, Offset, StreamId, Term};
 use kore_partition::{ApplyOutput, Partition, epoch, first_term};
 
 use super::entry;
@@ -88,11 +88,11 @@ impl Applier {
             self.drop_backlog_through(LogIndex::MAX);
         }
         if entry.index() == self.partition.index().next() {
-            if self.adopted.take().is_some() {
-                self.announce_epoch(self.partition.term(), effects);
-            }
             if self.former_gap().is_some() {
                 self.truncate_events(effects);
+            }
+            if self.adopted.take().is_some() || self.former_gap().is_some() {
+                self.announce_epoch(self.partition.term(), effects);
             }
             if self.current_epoch > self.truncated_epoch.max(epoch(entry.term())) {
                 self.truncated_epoch = self.current_epoch;
@@ -149,10 +149,12 @@ impl Applier {
         self.drop_backlog_through(LogIndex::MAX);
         let has_diverged = self.partition.term() < gap.next_term();
         if has_diverged {
-            if !self.start_over(gap, empty) {
+            if self.start_over(gap, empty) {
+                self.leave_epoch(effects);
+            } else {
                 self.truncate_events(effects);
+                self.announce_epoch(Term(0), effects);
             }
-            self.announce_epoch(Term(0), effects);
         }
         has_diverged
     }
@@ -186,10 +188,18 @@ impl Applier {
         }));
         let fresh = Self { current_epoch: self.current_epoch, ..Self::new(partition) };
         let backlog = std::mem::replace(self, fresh).backlog;
-        self.announce_epoch(self.partition.term(), effects);
+        match self.former_gap() {
+            Some(_) => self.leave_epoch(effects),
+            None => self.announce_epoch(self.partition.term(), effects),
+        }
         for entry in backlog {
             self.apply(&entry, effects, |_, _| {}).expect("a leader wrote it");
         }
+    }
+
+    /// Marks the store as of no epoch, because its events are not those of the empty state.
+    pub fn leave_epoch(&self, effects: &mut Vec<Effect>) {
+        effects.push(Effect::EventsEpoch { partition: self.partition.id(), epoch: NO_EPOCH });
     }
 
     /// Marks the store with the lowest term of the epoch. No peer fills a hole from it until

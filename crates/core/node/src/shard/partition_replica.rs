@@ -392,7 +392,7 @@ impl PartitionReplica {
                 true => _ = self.applier.start_over(gap, empty),
                 false => self.applier.replace_with_empty(empty),
             }
-            cx.effects.push(Effect::EventsEpoch { partition: self.id(), epoch: 0 });
+            self.applier.leave_epoch(cx.effects);
             self.checkpoints.begin(&mut self.applier.partition, cx);
             return false;
         }

@@ -36,7 +36,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use bytes::Bytes;
-use kore_model::{Event, Offset, PartitionId, Retention, StreamId, Timestamp};
+use kore_model::{Event, NO_EPOCH, Offset, PartitionId, Retention, StreamId, Timestamp};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::compaction::CompactionPass;
@@ -361,10 +361,10 @@ impl EventStore {
     }
 
     /// Whether a store of that epoch may take events from this one. In any other epoch, this one may
-    /// have yet to [truncate](Self::truncate) events that its history replaced. Epoch 0 is the
-    /// earliest, so it has nothing to fear.
+    /// have other events at the same offsets. That holds for a later epoch too, because an operator
+    /// may yet go back to the earlier history.
     pub fn may_serve(&self, partition: PartitionId, epoch: u64) -> bool {
-        epoch == 0 || epoch == self.first_term(partition)
+        epoch != NO_EPOCH && epoch == self.first_term(partition)
     }
 
     pub fn set_epoch(&self, partition: PartitionId, epoch: u64) {
