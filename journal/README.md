@@ -273,6 +273,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-267-retention-lowered-at-the-cut](bug-267-retention-lowered-at-the-cut.md) | A backup lacked events that a retention from after its cut had deleted. | Take a new cut. | Fixed. |
 | [bug-268-compaction-off-before-the-upgrade](bug-268-compaction-off-before-the-upgrade.md) | A stream whose compaction was turned off before the upgrade had no mark. | A node that stores a purge adds the mark. | Fixed. |
 | [bug-269-cut-lost-from-the-log](bug-269-cut-lost-from-the-log.md) | A backup lacked events after a power cut took its Cut from a log. | Keep nothing for a Cut from before probation ended. | Fixed. |
+| [bug-292-created-during-a-cut](bug-292-created-during-a-cut.md) | A backup lacked events of a stream that was created during its cut, and altered or dropped after it. | Take a new cut. | Fixed. |
 | [bug-310-leader-of-a-later-epoch](bug-310-leader-of-a-later-epoch.md) | A thawed follower served events that a recovery had lost. | The leader answers only for its own epoch. | Fixed. |
 | [bug-300-failed-connection-kept](bug-300-failed-connection-kept.md) | One refused connection kept a follower from serving readers. | Open the connection again. | Fixed. |
 | [bug-120-late-retry-offset](bug-120-late-retry-offset.md) | A late Kafka retry got a negative offset. | The partition keeps the last five offsets. | Fixed. |

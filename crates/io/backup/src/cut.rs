@@ -152,7 +152,8 @@ impl<S: Source> Session<'_, S> {
         let mut checked = self.await_commit(&mut cut).await?;
         cut.map = self.latest_map().await?;
         if has_changed_any(&before, &cut.map) {
-            checked = Err("a table or stream was dropped or altered at the same time".into());
+            checked =
+                Err("a table or stream was created, altered or dropped at the same time".into());
         }
         match checked {
             Ok(state_bytes) => cut.state_bytes = state_bytes,
@@ -247,8 +248,11 @@ impl<S: Source> Session<'_, S> {
 /// The map is not part of the cut. But if nothing was dropped between a map from before the cut and
 /// one from after, the later map has every table and stream that the cut has. And if nothing was altered
 /// until the replicas had said where their streams start, none had deleted by a retention from after the cut.
+/// The two maps show neither of these for what was created between them, so that counts too.
 fn has_changed_any(before: &ClusterMap, after: &ClusterMap) -> bool {
+    let has_created = before.last_name_id != after.last_name_id;
     let (before, after) = (&before.catalog, &after.catalog);
-    before.tables.iter().any(|(name, id)| after.tables.get(name) != Some(id))
+    has_created
+        || before.tables.iter().any(|(name, id)| after.tables.get(name) != Some(id))
         || before.streams.iter().any(|(name, it)| after.streams.get(name) != Some(it))
 }

@@ -140,12 +140,24 @@ async fn back_up_from_the_last_node(
     before_cut: impl Fn(&mut Kore),
     after_cut: impl AsyncFn(&mut Kore),
 ) {
-    let (client, kore) = (kore.client.clone(), Mutex::new(kore));
+    back_up_after_changes(kore, events, async |_| {}, before_cut, after_cut).await;
+}
+
+/// The same, and `change` runs once the backup has read the map with which it begins its first cut.
+async fn back_up_after_changes(
+    kore: Kore,
+    events: u64,
+    change: impl AsyncFn(&Kore),
+    before_cut: impl Fn(&mut Kore),
+    after_cut: impl AsyncFn(&mut Kore),
+) {
+    let (client, kore, has_changed) = (kore.client.clone(), Mutex::new(kore), Cell::new(false));
     let (has_cut, has_given_up) = (Cell::new(false), Cell::new(false));
     let admit = async |node, request: &NodeRequest| {
         let kore = &mut *kore.lock().await;
         let step = if let NodeRequest::Steps(steps) = request { Some(steps[0].1) } else { None };
         match step {
+            Some(CutRequest::Pause(_)) if !has_changed.replace(true) => change(kore).await,
             Some(CutRequest::Cut { .. }) if !has_cut.get() => before_cut(kore),
             Some(CutRequest::Describe { .. }) if !has_cut.replace(true) => after_cut(kore).await,
             Some(CutRequest::Resume | CutRequest::Checkpoint(_) | CutRequest::Pause(_)) => {
@@ -188,13 +200,17 @@ async fn start_with_a_slow_disk(delay: &Path) -> Kore {
     let own_flags = vec![vec![], vec![], vec![format!("--fsync-delay-file={}", delay.display())]];
     let kore =
         Kore::start_with(Nodes { flags, own_flags, partitions: 1, ..Kore::options(3) }).await;
+    append_large(&kore).await;
+    kore
+}
+
+async fn append_large(kore: &Kore) {
     // A limit in bytes makes the segments small. This one deletes nothing.
-    keep_bytes(&kore, 24 << 20).await;
+    keep_bytes(kore, 24 << 20).await;
     for _ in 0..400 {
         let event = kore.event_on(0, "x".repeat(50_000));
         committed(kore.client.commit_outcome(Batch::new().append(STREAM, event)).await);
     }
-    kore
 }
 
 #[tokio::test]
@@ -227,6 +243,38 @@ async fn a_replica_that_is_slow_to_apply_a_cut_does_not_pass_a_later_retention_f
         until_caught_up(kore).await;
     })
     .await;
+}
+
+#[tokio::test]
+async fn nor_if_the_stream_was_created_as_the_cut_began() {
+    let delay = tempfile::NamedTempFile::new().unwrap();
+    let kore = start_with_a_slow_disk(delay.path()).await;
+    kore.client.drop_stream(STREAM).await.unwrap();
+    let create = async |kore: &Kore| {
+        kore.client.create_stream(STREAM, None, Retention::default()).await.unwrap();
+        append_large(kore).await;
+        until_caught_up(kore).await;
+    };
+    let stall = |_: &mut Kore| fs::write(&delay, "6s").unwrap();
+    back_up_after_changes(kore, 400, create, stall, async |kore| {
+        keep_bytes(kore, 1).await;
+        fs::write(&delay, "").unwrap();
+        until_caught_up(kore).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_backup_notices_a_stream_that_is_created_just_before_its_cut_and_dropped_just_after() {
+    let mut kore = Kore::start_with(Nodes { partitions: 1, ..Kore::options(3) }).await;
+    kore.settle().await;
+    kore.client.drop_stream(STREAM).await.unwrap();
+    let create = async |kore: &Kore| {
+        kore.client.create_stream(STREAM, None, Retention::default()).await.unwrap();
+        append(kore, 10).await;
+    };
+    let drop = async |kore: &mut Kore| kore.client.drop_stream(STREAM).await.unwrap();
+    back_up_after_changes(kore, 10, create, |_| {}, drop).await;
 }
 
 /// A leader applies entries before its own sync. So a power cut may leave it a log that ends before the
