@@ -14,15 +14,17 @@ The row of offsets cannot be written at an earlier cluster version, because ever
 
 ## The fix
 
-The same batch put the producer's row, with a lifetime of a day. So the row's expiry gives the millisecond of the commit, and the node looks for the records among that millisecond's events.
+The node looks for the records among all the events of the stream partition. The producer's row shows that they were stored, so if they are there once, that is their offset.
 
 ## What is open
 
-Events do not name their producer. So the search gives no answer in these cases, in which nothing that is stored has one:
+Events do not name their producer. So the search gives no answer in these cases:
 
-- Events of that millisecond may have been deleted, or the topic has ever been compacted.
-- The same records were committed twice in that millisecond.
-- A leap of cluster time has moved the row's expiry.
+- Some events have been deleted or compacted away, or cannot be read. The copy that is left may be another producer's.
+- The same records are there twice.
+- The partition is larger than about 64 MiB, which bounds the work for one retry.
+
+Nothing that is stored has the answer in the first two. A search of only the batch's commit time was tried, and [gave wrong offsets](bug-291-offset-of-another-copy.md).
 
 The retry then succeeds with a negative offset. The old rows expire a day after their last write. These answers would be worse:
 
@@ -34,8 +36,8 @@ The retry then succeeds with a negative offset. The old rows expire a day after 
 ## The tests
 
 `a_late_retry_of_a_record_batch_from_before_version_3_gets_its_offset` passes, and `so_does_one_whose_records_have_been_deleted` is expected to fail. Both are in
-`cli/tests/cluster/kafka/producing.rs`. They wait for the request ID to expire at cluster version 2, and restore no backup.
+`cli/tests/cluster/kafka/producing.rs`. They wait for the request ID to expire at cluster version 2. The first retries again after an upgrade, and after a restore.
 
 ## The cost
 
-Such a retry reads some events.
+Such a retry reads up to about 64 MiB of events.

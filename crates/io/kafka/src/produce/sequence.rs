@@ -371,16 +371,7 @@ impl<H: BrokerBackend> Broker<H> {
         if let Some(kept) = offsets.and_then(|row| producer_offsets::find(&row, &after.encode())) {
             return Ok(Some(kept));
         }
-        let row = match self.backend.call(Request::Get(key.clone()), timeout).await {
-            Response::Row(row) => row,
-            other => return Err(KafkaError::from_response(other)),
-        };
-        let head = ProducerState { recent: Default::default(), ..after }.encode();
-        let Some(expires) = row.filter(|row| row.value == head).and_then(|row| row.expires) else {
-            return Ok(None);
-        };
-        let committed = expires.moved(-(PRODUCER_LIFETIME.as_millis() as i64));
-        Ok(self.find_stored(topic_partition, committed, events).await?)
+        Ok(self.find_stored(topic_partition, events).await?)
     }
 
     pub(super) async fn get(

@@ -5,13 +5,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::{FindCoordinatorRequest, InitProducerIdRequest, ProduceRequest};
-use kore_local::Options;
+use kore_local::{Cluster, Options};
 use kore_model::{
     Batch, Event, Header, Key, Offset, PRODUCERS, Retention, StreamPartition, Timestamp, limits,
 };
 use tokio::io::AsyncWriteExt;
 
 use super::wire::*;
+use crate::backup;
+use crate::support::command::{command, finish};
 use crate::support::{Kore, STREAM, until};
 
 /// Its ID says that it began in 2001.
@@ -196,32 +198,79 @@ async fn a_late_retry_is_a_duplicate_and_an_old_epoch_is_fenced() {
     assert_eq!(kore.values(0).await, numbers(21));
 }
 
-async fn at_version_2() -> (Kore, Wire) {
+async fn at_version_2(nodes: usize) -> (Kore, Wire) {
     let (id_window, flags) = (Some(Duration::from_secs(2)), vec!["--max-cluster-version=2".into()]);
-    let kore = Kore::start_with(Options { id_window, flags, ..Kore::options(1) }).await;
+    let mut kore = Kore::start_with(Options { id_window, flags, ..Kore::options(nodes) }).await;
+    kore.settle().await;
     let wire = Wire::to(&kore, 0).await;
     (kore, wire)
 }
 
-/// Three producers send the same records. The retries go on for far longer than the request IDs last.
+/// The first record batch of the `n`th of many producers that send the same record.
+fn same(n: i64) -> Bytes {
+    stamped(PRODUCER + 1 + n, 0, 0, &events(["same"]))
+}
+
+/// Retries [`same`] until its request ID has expired. No event then shows which copy is whose.
+async fn until_offset_is_unknown(wire: &mut Wire, n: i64, offset: i64) {
+    until("the request ID has expired", async || {
+        let answer = insist(wire, same(n)).await.unwrap();
+        assert!(answer == offset || answer < 0, "offset {offset} was reported as {answer}");
+        answer < 0
+    })
+    .await;
+}
+
+/// With several nodes, a row's lifetime begins a little after the commit time of its batch's events.
+#[tokio::test]
+async fn a_late_retry_never_gets_the_offset_of_another_producer_s_copy() {
+    let (_kore, mut wire) = at_version_2(2).await;
+    let mut offsets = Vec::new();
+    for n in 0..300 {
+        offsets.push(insist(&mut wire, same(n)).await.unwrap());
+    }
+    for (n, offset) in (0..).zip(offsets) {
+        until_offset_is_unknown(&mut wire, n, offset).await;
+    }
+}
+
 #[tokio::test]
 async fn a_late_retry_of_a_record_batch_from_before_version_3_gets_its_offset() {
-    let (kore, mut wire) = at_version_2().await;
-    for _ in 0..30 {
-        for n in 0..3 {
-            let records = stamped(PRODUCER + n, 0, 0, &events(0..10));
-            assert_eq!(insist(&mut wire, records).await, Ok(10 * n));
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
+    let (mut kore, mut wire) = at_version_2(3).await;
+    // These are the same records in another order.
+    let reversed = stamped(PRODUCER - 1, 0, 0, &events((0..10).rev()));
+    for (records, offset) in [(reversed, 0), (ten(0), 10), (same(0), 20), (same(1), 21)] {
+        assert_eq!(insist(&mut wire, records).await, Ok(offset));
     }
-    assert_eq!(kore.values(0).await, [10; 3].map(numbers).concat());
+    let retry = async |kore: &Kore| {
+        let mut wire = Wire::to(kore, 0).await;
+        until_offset_is_unknown(&mut wire, 1, 21).await;
+        assert_eq!(insist(&mut wire, ten(0)).await, Ok(10));
+        assert_eq!(kore.end(0).await, Offset(22));
+    };
+    retry(&kore).await;
+    let backups = tempfile::tempdir().unwrap();
+    let location = backups.path().display().to_string();
+    let created = kore.run(&format!("backup create {location} --json")).json();
+
+    kore.nodes.kill_all();
+    kore.nodes.options_mut().flags.clear();
+    backup::start(&mut kore.nodes);
+    until("the cluster is upgraded", async || kore.run("cluster upgrade --yes").code == 0).await;
+    retry(&kore).await;
+
+    kore.nodes = Cluster::prepare(Kore::options(3)).unwrap();
+    finish(&mut command(&backup::restore(&location, backup::name(&created), &kore.nodes))).text();
+    backup::start(&mut kore.nodes);
+    kore.client = backup::connect(&kore.nodes).await;
+    retry(&kore).await;
 }
 
 /// Another producer's copy of the records is all that is left.
 #[tokio::test]
 #[should_panic(expected = "known issue 311")]
 async fn so_does_one_whose_records_have_been_deleted() {
-    let (_kore, mut wire) = at_version_2().await;
+    let (_kore, mut wire) = at_version_2(1).await;
     assert_eq!(insist(&mut wire, ten(0)).await, Ok(0));
     assert_eq!(insist(&mut wire, stamped(PRODUCER + 1, 0, 0, &events(0..10))).await, Ok(10));
     let deleted = wire.call(2, &super::admin::delete_before(10)).await;
