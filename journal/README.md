@@ -402,3 +402,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-316-slow-refusal-taken-for-lost](bug-316-slow-refusal-taken-for-lost.md) | A recovery offered to remove a survivor that had yet to admit its user. | Ask a silent node again, for longer. | Fixed. |
 | [bug-360-leaving-voter-discards-its-replica](bug-360-leaving-voter-discards-its-replica.md) | A voter whose volume was late during a move discarded its replica. | Its replacement is leaving in its place. | Fixed. |
 | [bug-361-leader-ignores-a-recovery](bug-361-leader-ignores-a-recovery.md) | A recovery did not end while a survivor was restoring. | A leader that cannot commit obeys the order. | Fixed. |
+| [bug-295-accepted-in-silence](bug-295-accepted-in-silence.md) | `accept-clocks` reported success though no node had said so. | Wait for a report. | Fixed. |

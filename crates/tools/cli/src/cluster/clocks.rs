@@ -3,13 +3,13 @@
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use kore_client::{Client, ClusterStatus};
+use kore_client::{Client, ClusterStatus, Error};
 use kore_health::ClockOffset;
 use kore_model::{ClockState, ClockStatus, NodeId};
 use serde::Serialize;
 use tokio::time::sleep;
 
-use crate::failure::{CHECK_NODES, Failure, Kind};
+use crate::failure::{CHECK_NODES, Failure, Kind, is_denied};
 use crate::output::Output;
 
 pub const WARNING: &str = "\
@@ -48,12 +48,14 @@ pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<()
             .advise(CHECK_NODES)
     };
     client.accept_clocks(node).await.map_err(|error| match error {
-        kore_client::Error::NotAttempted(_) => error.into(),
+        Error::NotAttempted(_) => error.into(),
         _ => unknown(error.to_string()),
     })?;
     let deadline = Instant::now() + ACCEPT_TIMEOUT;
-    let all_follow = |status| reports(&status).all(|(_, it)| it.state == ClockState::Following);
-    while !super::status(client).await.is_ok_and(all_follow) {
+    let states = |status: ClusterStatus| {
+        Vec::from_iter(status.members.into_iter().map(|it| it.status.map(|it| it.clocks.state)))
+    };
+    while !all_follow(&states(client.status().await)) {
         if Instant::now() > deadline {
             let why = "some nodes still do not follow the wall clocks, of which most must agree";
             return Err(unknown(why.into()));
@@ -61,6 +63,16 @@ pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<()
         sleep(POLL).await;
     }
     Ok(output.print(&Accepted { moved_ms: median_ahead_ms })?)
+}
+
+/// Whether the nodes' answers show that they follow the wall clocks. A node that is down does not count,
+/// but one that refuses the user does, and some node must say so.
+fn all_follow(states: &[Result<ClockState, Error>]) -> bool {
+    let may_follow = |state: &Result<_, _>| match state {
+        Ok(state) => matches!(state, ClockState::Following | ClockState::Unknown),
+        Err(error) => !is_denied(error),
+    };
+    states.iter().all(may_follow) && states.iter().flatten().any(|&it| it == ClockState::Following)
 }
 
 /// The report of each node that has compared its clock with a peer's.
@@ -75,5 +87,22 @@ impl fmt::Display for Accepted {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let offset = ClockOffset(self.moved_ms);
         writeln!(f, "cluster time now follows the wall clocks, which were {offset} it")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::NotAttempted;
+
+    use super::*;
+
+    #[test]
+    fn neither_a_refusal_nor_silence_shows_that_the_clocks_are_followed() {
+        let busy = || Err(NotAttempted::Busy { retry_after: Duration::ZERO }.into());
+        let down = || Err(Error::Unreachable { address: "node-2".into(), why: "silent".into() });
+        assert!(all_follow(&[Ok(ClockState::Following), Ok(ClockState::Unknown), down()]));
+        assert!(!all_follow(&[Ok(ClockState::Following), Ok(ClockState::Holding)]));
+        assert!(!all_follow(&[Ok(ClockState::Following), busy()]));
+        assert!(!all_follow(&[Ok(ClockState::Unknown), down()]));
     }
 }

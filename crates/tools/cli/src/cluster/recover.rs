@@ -171,7 +171,6 @@ impl Recovery<'_> {
     }
 }
 
-/// An earlier run may have fenced the node, and a new one may have joined at its address since.
 /// The nodes that do not answer a second, longer call either. One that has restarted takes longer to
 /// refuse a user than the status waits, and it may have the only copy of some writes.
 async fn silent_nodes(client: &Client, status: &ClusterStatus) -> BTreeSet<NodeId> {
@@ -183,6 +182,7 @@ async fn silent_nodes(client: &Client, status: &ClusterStatus) -> BTreeSet<NodeI
     join_all(absent.map(|it| ask(it.node))).await.into_iter().flatten().collect()
 }
 
+/// An earlier run may have fenced the node, and a new one may have joined at its address since.
 fn find_lost(status: &ClusterStatus, name: &str) -> Result<NodeId, Failure> {
     let (map, mut members) = (&status.map, status.members.iter());
     let is_silent = members.any(|it| it.address == name && it.status.is_err());

@@ -22,7 +22,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
 use super::{UNAUTHENTICATED, denied, refusal, until_closed};
-use crate::support::command::{command, finish};
+use crate::support::command::{Finished, command, finish};
 use crate::support::users::grants;
 use crate::support::{Kore, STREAM, TABLE, TEST_TIMEOUT, committed, key, until};
 
@@ -444,9 +444,19 @@ async fn the_status_tells_a_user_who_is_over_its_quota_of_no_outage() {
     }
 }
 
-/// The node is on an old disk, and admits no user until it hears from a leader.
 #[tokio::test]
 async fn a_recovery_takes_no_node_for_lost_that_has_yet_to_admit_its_user() {
+    for _ in 0..5 {
+        if let Some(plan) = plan_while_only_the_first_node_admits_users().await {
+            return assert!(plan.text().contains("never let back in: node 3.\n"), "{plan:?}");
+        }
+    }
+    panic!("the first node never admitted the user for long enough");
+}
+
+/// The second node is on an old disk, and admits no user until it hears from a leader. After 15 seconds
+/// without a quorum, nor does the first. Returns `None` if a busy machine has taken that long.
+async fn plan_while_only_the_first_node_admits_users() -> Option<Finished> {
     let mut kore = Kore::secured(3).await;
     let token = kore.run("user create ops --grant admin:cluster").text().to_owned();
     kore.settle().await;
@@ -468,9 +478,8 @@ async fn a_recovery_takes_no_node_for_lost_that_has_yet_to_admit_its_user() {
     until("it admits root", async || kore.client.node_status(&address).await.is_ok()).await;
 
     let plan = finish(kore.command("cluster recover --dry-run").env("KORE_TOKEN", &token));
-    // After 15 seconds without a quorum, the first node refuses the user too.
-    let is_right = plan.stdout.contains("never let back in: node 3.\n") || plan.stdout.is_empty();
-    assert!(is_right, "{plan:?}");
+    let as_ops = kore.settings(&token.trim().into()).timeout(Duration::from_secs(5));
+    (!plan.stdout.is_empty() || as_ops.connect([first]).await.is_ok()).then_some(plan)
 }
 
 #[tokio::test]
