@@ -87,7 +87,7 @@ impl Process {
             leaders: self.leaders.values().copied().collect(),
             // The workload dates its own request IDs.
             time: None,
-            date: self.date.map(|(date, at)| date + (now - at)),
+            date: self.date.map(|(date, at)| date + now.saturating_sub(at)),
         }
     }
 
