@@ -189,6 +189,11 @@ impl ClockBounds {
         Self { earliest: clamp(self.earliest), latest: clamp(self.latest) }
     }
 
+    /// The later of each of the two bounds.
+    pub(super) fn later(self, other: Self) -> Self {
+        Self { earliest: self.earliest.max(other.earliest), latest: self.latest.max(other.latest) }
+    }
+
     pub(super) fn shift(self, millis: i64) -> Self {
         let shift = |reading: ClockReading| ClockReading(reading.0.saturating_add(millis));
         Self { earliest: shift(self.earliest), latest: shift(self.latest) }

@@ -258,9 +258,8 @@ impl SystemWorker {
                     self.unsynced_mark.take_if(|(at, _)| cx.state.wal.position(*at).is_some())
                 {
                     self.mark_at = Some(at);
-                    let time = self.time.report(cx.now.instant);
                     let (speed, digest) = (self.slow_node.report(), self.map_log.digest());
-                    self.neighbours.send_heartbeats(mark, time, speed, digest, cx);
+                    self.neighbours.send_heartbeats(mark, &self.time, speed, digest, cx);
                     self.neighbours.send_maps(&self.map_log, cx);
                     if mark.proven && std::mem::take(&mut self.awaits_repair) {
                         rare!("a damaged log was repaired");

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::clock::ClockBounds;
-use super::cluster_time::{PeerClocks, TimeEstimate, TimeReport};
+use super::cluster_time::{ClusterTime, PeerClocks, TimeEstimate, TimeReport};
 use super::map_log::{MapDigest, MapLog};
 use super::mark::WalMark;
 use super::slow_node::SpeedReport;
@@ -48,6 +48,8 @@ pub(crate) struct NodeHeartbeat {
     sent: Instant,
     wall: Timestamp,
     time: Option<(TimeReport, LeapSums)>,
+    /// Whether that time is only a copy of what the sender's peers said.
+    is_time_copied: bool,
     /// The incarnation and `sent` of the last heartbeat that came the other way. They bound how old
     /// this one can be.
     echo: Option<(Incarnation, Instant)>,
@@ -199,7 +201,8 @@ impl Neighbours {
             peer.maps = Interval::default();
         }
         if let Some(after) = sent_after.filter(|&after| now - after <= TRANSIT_MAX) {
-            let time = heartbeat.time.map(|(time, leaps)| time.read(leaps, after, now));
+            let is_copy = heartbeat.is_time_copied;
+            let time = heartbeat.time.map(|(time, leaps)| time.read(leaps, is_copy, after, now));
             let wall = ClockBounds::read(heartbeat.wall, after, now);
             peer.reading = Some(PeerReading { after, taken: now, wall, time });
         }
@@ -209,7 +212,7 @@ impl Neighbours {
     pub fn send_heartbeats(
         &mut self,
         mark: WalMark,
-        time: Option<(TimeReport, LeapSums)>,
+        time: &ClusterTime,
         speed: SpeedReport,
         map_digest: MapDigest,
         cx: &mut Context,
@@ -224,7 +227,8 @@ impl Neighbours {
                 mark,
                 sent: now,
                 wall: cx.now.wall,
-                time,
+                time: time.report(now),
+                is_time_copied: time.is_copy(),
                 echo: recent.map(|theirs| (theirs.mark.incarnation, theirs.sent)),
                 echo_age: peer.last.map_or(0, |(heard, _)| (now - heard).as_micros() as u32),
                 map_version,
@@ -301,11 +305,13 @@ impl Neighbours {
         readings.push(own);
         let checked = recent.clone().map(|it| it.after).min().unwrap_or(now);
         let peers = recent.filter_map(|it| it.time).collect();
-        let majority = ClockBounds::of_majority(readings.clone(), self.awaited.len() + 1);
+        let voters = self.awaited.len() + 1;
+        let majority = ClockBounds::of_majority(readings.clone(), voters);
         Some(PeerClocks {
             walls: ClockBounds::agree(readings),
             own_wall: own.earliest,
             majority,
+            voters,
             peers,
             checked,
         })
