@@ -31,8 +31,7 @@ other nodes' messages in the first run be slow. The majority reads the same cloc
 partition with a healthy majority serves, and the key is alive. So it shows the key in the first, where it has expired. A wait for the neighbours with any bound only makes the needed delay longer,
 and every request that depends on the time would pay a round trip to a majority of all nodes.
 
-That assumes that the get carries no time. A library could send its date with a get, as it does with a chosen ID, and a leader that is behind that date could wait. That would narrow the bug to clients that
-have no date. It has not been built.
+That assumes that the get carries no time. [Dates on reads](#dates-on-reads-were-tried) narrow the bug, but do not close it.
 
 The same holds for a put that is acknowledged just as the majority wakes, if those machines then lose power before any other node hears them. Their disks are those of a run in which the put came
 just before a power cut, with no pause. The key must expire by its logged time in that run, and so it does in both, which in the first is early. It is enough that
@@ -44,3 +43,23 @@ For the same reason a majority cannot tell the puts of its last moments before t
 bugs [233](bug-233-clock-that-keeps-jumping.md) and [234](bug-234-one-paused-follower.md).
 
 The test of what remains is `a_majority_that_was_paused_with_all_its_clocks_shows_no_expired_key`.
+
+## Dates on reads were tried
+
+In a prototype, the Rust client sent its date with every request. A shard held a request whose date was over a second ahead, until heartbeats had confirmed or corrected its time, for at most 4 s.
+It held only that request, so one client's clock harmed no other. In the simulator, two replicas of a partition among seven nodes were paused for 30 s. These are the runs, of 20, that showed an expired key:
+
+| as they wake | today | with dates | if a client keeps its highest date |
+|---|--:|--:|--:|
+| an idle client gets, scans or tests the key | 20 | 0 | 0 |
+| a client that has tried throughout gets it | 20 | 20 | 0 |
+| a get has no date | 20 | 20 | 20 |
+| the two are also cut off from the other nodes | 20 | 20 | 20 |
+
+- **A busy client loses its date.** Its calls stall, so it asks for the map, and a woken node tells it the old time. So it needs a second date, which never falls. The date of a chosen ID must still fall.
+- **A date that never falls stays wrong.** Cluster time rightly leaves out a suspension of all machines, and a stop that is in doubt. After such a suspension, the client's get took up to 200 ms where it had taken 1 ms, and nothing would end that.
+  No node can tell it to go back, because the paused ones would say the same.
+- **The wait must end.** A majority that hears nobody cannot tell a right date from a wrong one. It showed the key after 3 s. To refuse would stop that client's reads on a sound partition.
+- **HTTP, plain gRPC and Kafka have no date,** and the node that forwards for them may be a paused one. Nor has a client that first connects to a woken node.
+
+So it would need a second clock in four libraries, slow some clients for good, and leave the bug open on every other path. It was dropped.
