@@ -111,6 +111,36 @@ fn a_disk_that_is_known_to_be_old_cannot_show_that_a_move_was_not_made() -> Judg
     heal_and_expect(&mut world, "moved")
 }
 
+/// A has fetched the change of voters, but not the writes after it, when the others are cut off again.
+#[test]
+fn a_trusted_disk_goes_on_yielding_once_it_has_learned_of_the_move() -> Judgement {
+    let (mut world, copies) = world()?;
+    make_move(&mut world, [1, 2, 4])?;
+    for _ in 0..40 {
+        let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
+        let batch = Batch::new().with_id(id).put(Key::new(TABLE, "large"), vec![0; 100_000]);
+        world.call(Request::Batch(batch), CALL_TIMEOUT)?;
+    }
+    hold(&mut world, |it| it.to == NodeId(1));
+    world.cluster.put_back(A, &copies[0]);
+    world.cluster.start(A);
+    world.run_for(A_WHILE)?;
+    world.cluster.trust_disk(A);
+    while replica(&mut world, A).voters != [1, 2, 4].map(NodeId) {
+        assert!(world.now() < 100 * A_WHILE, "it never came so far");
+        let held = &mut world.cluster.network.held;
+        if !held.is_empty() {
+            let packet = held.remove(0);
+            world.cluster.deliver(packet);
+        }
+        world.run_for(Duration::from_millis(5))?;
+    }
+    world.run_for(2 * A_WHILE)?;
+    let [ours, theirs] = [A, D].map(|host| replica(&mut world, host));
+    assert!(ours.last_index < theirs.last_index && ours.on_probation);
+    heal_and_expect(&mut world, "moved")
+}
+
 /// The power fails just after a move has begun, and one old or new replica stays away.
 #[test]
 fn sound_disks_that_are_trusted_during_a_move_serve_without_any_one_node() -> Judgement {
@@ -154,6 +184,7 @@ fn disks_that_are_always_trusted_count_a_voter_that_does_not_know_it_is_one() ->
     let is_joint =
         |world: &mut World, host| !replica(world, host).recovery.incoming_voters.is_empty();
     while world.cluster.status(D).iter().all(|it| it.group != GROUP || it.learners.is_empty()) {
+        assert!(world.now() < 100 * A_WHILE, "it never came so far");
         world.step()?;
     }
     hold(&mut world, |it| it.to == NodeId(4));
@@ -178,6 +209,7 @@ fn a_group_in_which_no_replica_can_campaign_is_recovered_from_the_longest_log() 
     world.accept_loss();
     start_move(&mut world, [2], |_| false)?;
     while world.cluster.status(B).iter().all(|it| it.group != GROUP || it.learners.is_empty()) {
+        assert!(world.now() < 100 * A_WHILE, "it never came so far");
         world.step()?;
     }
     let copy = world.cluster.copy_disk(B);
@@ -253,7 +285,8 @@ fn trust_copies(world: &mut World, copies: &[DiskCopy], hosts: [HostId; 2]) -> J
 
 fn trust(world: &mut World, hosts: impl IntoIterator<Item = HostId>) -> Judgement {
     hosts.into_iter().for_each(|host| world.cluster.trust_disk(host));
-    world.run_for(A_WHILE)
+    // Trust first waits a little for the responses of running nodes.
+    world.run_for(2 * A_WHILE)
 }
 
 fn heal_and_expect(world: &mut World, value: &str) -> Judgement {
