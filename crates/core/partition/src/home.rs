@@ -54,9 +54,10 @@ impl Partition {
             }
         }
         // Another copy of a late one may have committed, so a vote against it is no outcome.
-        let on_abort = |reason| match sub_batch.id.is_some_and(|id| self.is_misdated(&id)) {
-            true => EvalError::Duplicate(Duplicate::TooOld),
-            false => EvalError::Abort(reason),
+        let on_abort = |reason| match sub_batch.id {
+            Some(id) if self.is_misdated(&id) => EvalError::Duplicate(Duplicate::TooOld),
+            Some(id) if self.may_be_too_old(&id) => EvalError::Conflict,
+            _ => EvalError::Abort(reason),
         };
         let evaluated = votes.map_err(on_abort).and_then(|away| {
             let own = self.evaluate(attempt, sub_batch)?;
