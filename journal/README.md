@@ -383,9 +383,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-325-accepted-stop-without-a-leader](bug-325-accepted-stop-without-a-leader.md) | A stop did not age the keys of a partition that had no leader until the clocks were accepted. | The node that accepts them sums the leaps over stops. | Fixed. |
 | [bug-326-leap-taken-for-a-stop](bug-326-leap-taken-for-a-stop.md) | Replicas that were off while the time was set forward expired their keys by the leap. | A log in doubt goes by the same sums. | Fixed. |
 | [bug-327-tie-taken-for-a-leap-back](bug-327-tie-taken-for-a-leap-back.md) | A paused node's vote made a leap back of accepted clocks, and lifetimes ended early. | The leap goes by the furthest clock. | Fixed. |
-| [bug-328-stop-believed-too-soon](bug-328-stop-believed-too-soon.md) | A majority that reboots with wrong clocks overrules the nodes that ran on. | None yet. It could wait a second for every neighbour. | Open. |
 | [bug-330-copied-time-outvotes](bug-330-copied-time-outvotes.md) | Machines that took their time from a paused one outvoted those that had run. | A copied time has no vote against a later one. | Fixed. |
 | [bug-331-time-of-a-paused-machine](bug-331-time-of-a-paused-machine.md) | A paused machine's time prevails if its copies restart, or the wall clocks are wrong. | None yet. | Open. |
+| [bug-328-stop-believed-too-soon](bug-328-stop-believed-too-soon.md) | A majority that rebooted with wrong clocks overruled the nodes that had run on. | A stop is believed only once every node has said that it does not know the time. | Fixed. |
+| [bug-329-abort-of-an-old-id](bug-329-abort-of-an-old-id.md) | While a stop was in doubt, a batch whose ID was too old could get an abort. | It waits, as it would to commit. | Fixed. |
+| [bug-370-tie-that-wrong-clocks-decide](bug-370-tie-that-wrong-clocks-decide.md) | With one node paused and one down, wrong wall clocks let keys outlive their TTLs. | Either wall clock, or the gap between them, can show the pause. | Fixed. |
 | [bug-245-past-the-memory-limit](bug-245-past-the-memory-limit.md) | A follower that was past its memory limit never learned of deletes. | It may load as much as it will free. | Fixed. |
 | [bug-246-needed-but-held](bug-246-needed-but-held.md) | With one link cut, a follower at its disk limit did not help deletes to commit. | It reports the partition as full. | Fixed. |
 | [bug-247-deletes-refused-as-busy](bug-247-deletes-refused-as-busy.md) | Near a memory limit, deletes that freed memory were refused as busy. | What they free counts. | Fixed. |

@@ -1,14 +1,18 @@
-# Bug 328: a majority that reboots with wrong clocks overrules the nodes that ran on
+# Bug 328: a majority that rebooted with wrong clocks overruled the nodes that had run on
 
-**This is open. Cluster time can move by up to 30 s, though some nodes knew it throughout.**
+**The wall clocks are believed about a short stop only once every node has said that it does not know the time.**
 
-**How it shows.** Three machines of five lose power for 5 s, and come back with all clocks 20 s fast. Keys expire 20 s early.
+**How it showed.** Three machines of five lost power for 5 s, and came back with all clocks 20 s fast. Keys expired 20 s early, though two nodes had known the time throughout.
 
-**Cause.** The three hear each other first, and their clocks are a majority. They believe a stop of 25 s, and then outvote the other two.
+**Cause.** The three heard each other first, and their clocks were a majority. They believed a stop of 25 s, and then outvoted the other two.
 
-**What we tried.** In `ClusterTime::confirm`, a node believed a short stop only once it had heard every neighbour that it waits for, or after a second. The test then passed.
-But doubts lasted longer, and in one of them the simulator's seed 43 ran a generated ID that was too old. Its answer was an abort. We did not find out why, and took the change out.
+**Fix.** The stop stays in doubt while any node is unheard, and a node that knows the time ends the doubt. Not all nodes are neighbours, so each heartbeat says within how many
+hops nobody knows the time. That is one more than the least that the sender's neighbours have said, or zero if one is silent. A node believes the clocks once
+the count reaches the number of other nodes. As in the vote, a node that is recorded as down and holds no replica is not awaited.
 
-**What is left to try.** The same change, once that failure is understood. It may be a bug of any stop in doubt.
+**What we tried first.** A wait of a second for the neighbours. It helps only if the node that ran on is heard in that second. It also showed [bug 329](bug-329-abort-of-an-old-id.md).
 
-**Test.** `wrong_clocks_make_no_stop_while_some_node_has_run_on`, in `sim/tests/clocks.rs`, is expected to fail.
+**Test.** `wrong_clocks_make_no_stop_while_some_node_has_run_on`, in `sim/tests/clocks.rs`.
+
+**Cost.** After all machines reboot, the doubt lasts about 0.1 s longer for each node of the cluster. If a node stays down, it lasts until that node's replicas have moved or an operator accepts
+the clocks. Meanwhile, timers from before the stop are late by its length, and requests for their keys wait for that long. A heartbeat is 1 to 5 bytes longer.

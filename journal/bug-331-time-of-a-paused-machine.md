@@ -6,7 +6,7 @@
 
 1. Machines reboot and take their time from the woken one, as in [bug 330](bug-330-copied-time-outvotes.md). They restart again while the nodes that ran throughout are away, and so forget
    that it is a copy. Or their wall clocks never gave them reason to doubt it. The others are outvoted when they return.
-2. Only one other node ran throughout, so the vote is a tie. The wall clocks are over 10 s from both times, and cannot break it. Lifetimes end by the earlier time while that lasts. They keep
+2. Only one other node ran throughout, so the vote is a tie. The wall clocks are off by over 10 s, and the paused machine's has been set, so [their gap](bug-370-tie-that-wrong-clocks-decide.md) does not break it. Lifetimes end by the earlier time while that lasts. They keep
    the difference if the clocks are accepted meanwhile, or if a rebooted node takes that time.
 
 Cluster time is then behind the wall clocks. If all machines reboot, they believe a stop of up to 30 s, and that includes the lag. So the lifetimes that began by the slow time end early by it.

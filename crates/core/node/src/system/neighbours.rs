@@ -63,6 +63,8 @@ pub(crate) struct NodeHeartbeat {
     map_digest: MapDigest,
     /// The version of a rival map, unless the sender's map is past it.
     rival_version: Option<u64>,
+    /// See [`Neighbours::doubt_radius`].
+    doubt_radius: u32,
 }
 
 /// Sends this node's heartbeats, and keeps what those of its peers have said.
@@ -102,9 +104,14 @@ struct PeerReading {
     taken: Instant,
     wall: ClockBounds,
     time: Option<TimeEstimate>,
+    doubt_radius: u32,
 }
 
 impl Peer {
+    fn recent_reading(&self, now: Instant) -> Option<PeerReading> {
+        self.reading.filter(|it| now - it.taken < PEER_TIMEOUT)
+    }
+
     fn recent_heartbeat(&self, now: Instant) -> Option<NodeHeartbeat> {
         self.last.filter(|(heard, _)| now - *heard < PEER_TIMEOUT).map(|(_, it)| it)
     }
@@ -204,7 +211,8 @@ impl Neighbours {
             let is_copy = heartbeat.is_time_copied;
             let time = heartbeat.time.map(|(time, leaps)| time.read(leaps, is_copy, after, now));
             let wall = ClockBounds::read(heartbeat.wall, after, now);
-            peer.reading = Some(PeerReading { after, taken: now, wall, time });
+            let doubt_radius = heartbeat.doubt_radius;
+            peer.reading = Some(PeerReading { after, taken: now, wall, time, doubt_radius });
         }
     }
 
@@ -218,6 +226,7 @@ impl Neighbours {
         cx: &mut Context,
     ) {
         let (now, map_version) = (cx.now.instant, cx.state.map.version);
+        let doubt_radius = self.doubt_radius(now);
         for (&node, peer) in &self.peers {
             let (recent, is_placed) = (peer.recent_heartbeat(now), self.placed.contains(&node));
             if !is_placed && !recent.is_some_and(|theirs| theirs.is_placed) {
@@ -236,6 +245,7 @@ impl Neighbours {
                 is_placed,
                 map_digest,
                 rival_version: self.rival_version.filter(|&rival| rival >= map_version),
+                doubt_radius,
             };
             cx.send(node, GroupId::Control, PeerMessage::Heartbeat(heartbeat.into()));
         }
@@ -295,8 +305,7 @@ impl Neighbours {
     /// have heard from none.
     pub fn clocks(&self, cx: &Context) -> Option<PeerClocks> {
         let now = cx.now.instant;
-        let reading = |peer: &Peer| peer.reading.filter(|it| now - it.taken < PEER_TIMEOUT);
-        let recent = self.peers.values().filter_map(reading);
+        let recent = self.peers.values().filter_map(|peer| peer.recent_reading(now));
         let mut readings: Vec<_> = recent.clone().map(|it| it.wall).collect();
         if readings.is_empty() && !self.awaited.is_empty() {
             return None;
@@ -314,6 +323,18 @@ impl Neighbours {
             voters,
             peers,
             checked,
+            is_doubt_shared: self.doubt_radius(now) as usize >= cx.state.map.nodes().count() - 1,
         })
+    }
+
+    /// Within this many hops from neighbour to neighbour, every awaited node has said that it does
+    /// not know the time. One that is unheard may have run on, so the count stops short of it.
+    fn doubt_radius(&self, now: Instant) -> u32 {
+        let through = |node| {
+            let reading = self.peers.get(node).and_then(|peer| peer.recent_reading(now));
+            let in_doubt = reading.filter(|it| it.time.and_then(TimeEstimate::known).is_none());
+            in_doubt.map_or(0, |it| it.doubt_radius.saturating_add(1))
+        };
+        self.awaited.iter().map(through).min().unwrap_or(u32::MAX)
     }
 }
