@@ -174,7 +174,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-020-emptied-seed](bug-020-emptied-seed.md) | A seed with an empty disk founded a second cluster. | A node that could found one alone takes no members, and members invite empty nodes. | Fixed. |
 | [bug-021-flipped-bit-always-trusted](bug-021-flipped-bit-always-trusted.md) | Where disks are always trusted, one flipped bit lost a write. | A log that does not reach its flush record is not excused, even by `trust-disk --always on`. | Fixed. |
 | [bug-022-always-off](bug-022-always-off.md) | `trust-disk --always off` was acknowledged before it held. | The command succeeds only once every member has the map. | Fixed. |
-| [bug-023-resumed-machine](bug-023-resumed-machine.md) | A machine that is resumed from a snapshot of its memory undoes writes. | It starts again if a peer's echo, its clock or the hypervisor shows that. What remains cannot be told from a pause of the whole machine. | Open. |
+| [bug-023-resumed-machine](bug-023-resumed-machine.md) | A machine that is resumed from a snapshot of its memory undoes writes. | It starts again if a peer's echo, its clock, its kernel or the hypervisor shows that. What remains cannot be told from a pause or a restart. | Open. |
 | [bug-024-known-old-disk](bug-024-known-old-disk.md) | A disk that was known to be old did not count as having lost data. | A disk that its machine or a peer shows to be old counts as having lost data, until it has caught up. | Fixed. |
 | [bug-025-map-goes-back](bug-025-map-goes-back.md) | A log that was cut back to an older map made the node delete a partition. | The map is also saved with the checkpoints. | Fixed. |
 | [bug-026-floor-of-a-dead-peer](bug-026-floor-of-a-dead-peer.md) | A restarted replica waited for good for an uncommitted entry. | A complete disk may measure its floor again with a quorum, and the status names the peers that a floor waits for. | Fixed. |

@@ -224,7 +224,7 @@ Files are in `cli/tests/cluster`.
 | 78 | A crashed coordinator or client leaves nothing stuck. | held | runs |
 | 79 | A follower catches up in one pass under load. | held | runs (at up to 1,000 batches a second); cases 2, 81, 85, 86 |
 | 80 | Failover under a hot key is quick, and does not feed on retries. | held | runs (not its speed) |
-| 81 | A partition with a healthy majority serves, whatever else is down. | **narrowed**: 93 | runs; cases 83, 87, 88 |
+| 81 | A partition with a healthy majority serves, whatever else is down. | **narrowed**: 23, 93 | runs; cases 83, 87, 88 |
 | 82 | When an accident ends, so does the outage. | **broken**: 31 | runs; cases 26, 30, 32, 35 |
 | 83 | A node that restarts while another is down serves again. | **narrowed**: 15, 18, 130 | runs; cases 28, 29 |
 | 84 | Late volumes retire no needed member, and real disks are taken back. | **broken**: 31 | runs; cases 20, 30, 31 |

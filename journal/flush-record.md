@@ -49,7 +49,7 @@ is copied. For bug 20 a group grows from one seed, which is then emptied. It has
 These restarts now wait for an absent replica, and did not before:
 
 - after a [clean stop and a reboot](bug-130-copy-from-before-trust.md);
-- after a [long pause of a virtual machine](bug-023-resumed-machine.md) that stopped its clock;
+- after a [long pause of a virtual machine](bug-023-resumed-machine.md);
 - in a container that gets a new `/dev/shm`, or with the data directory at another path;
 - after a quick reboot, if a peer had happened to see the process end and its port closed ever since;
 - if the remaining peer has restarted and got ahead of our log, or the group's members have changed, while we were down.

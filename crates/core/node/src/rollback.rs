@@ -2,18 +2,20 @@
 //! begins probation, so such a process must start again.
 //!
 //! Neighbours put [`Stamp`]s on their connections, and echo the last that they heard. A driver checks
-//! the echo in each handshake, before it exchanges an envelope. There are four signs:
+//! the echo in each handshake, before it exchanges an envelope. There are five signs:
 //!
 //! - The stamp is one that this process does not remember sending.
 //! - Its round is later than ours. A round ends only when the peer echoes it, so a resumed machine
 //!   cannot catch up, however long it is cut off and however often its process restarts.
 //! - The peer has held the stamp for longer than our clock has run since we sent it.
+//! - The clock has run for longer than the kernel, by the keepalives that the kernel has sent.
 //! - The hypervisor has counted a resume.
 //!
 //! Every instant here is by the machine's monotonic clock, which all its processes share.
 //! See `journal/bug-023-resumed-machine.md`.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use kore_model::{Instant, NodeId};
@@ -29,6 +31,9 @@ const HISTORY_MAX: usize = 36_000;
 const LOST_TIME_MAX: Duration = Duration::from_secs(3);
 /// Two clocks may also differ by one part in this many, which is ten times a poor crystal's drift.
 const DRIFT: u32 = 1000;
+/// A running kernel sends a keepalive each second. Its timer may be an eighth late, and follows a
+/// clock that NTP may slow by a tenth.
+const KEEPALIVE_PERIOD_MAX: Duration = Duration::from_millis(1250);
 
 /// Says how far the sender's memory had got when it sent something.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +90,8 @@ pub struct RollbackDetector {
     /// Whether `sent` has lost its oldest.
     is_trimmed: bool,
     memory: StampMemory,
+    /// The kernel's count of keepalives at the last check, and when that check ended.
+    keepalives: Option<(u32, Instant)>,
 }
 
 impl Rollback {
@@ -105,7 +112,8 @@ impl StampMemory {
 impl RollbackDetector {
     /// `generation` is the hypervisor's count of resumes, if it offers one.
     pub fn new(incarnation: Incarnation, generation: Option<u64>, memory: StampMemory) -> Self {
-        Self { incarnation, generation, sent: VecDeque::new(), is_trimmed: false, memory }
+        let sent = VecDeque::new();
+        Self { incarnation, generation, sent, is_trimmed: false, memory, keepalives: None }
     }
 
     pub fn memory(&self) -> &StampMemory {
@@ -178,6 +186,19 @@ impl RollbackDetector {
         has_changed.then_some(Rollback::NewGeneration)
     }
 
+    /// Whether the machine has stood still while its clock ran. The `count` was read at some time
+    /// `during` that range, which a pause of the process may have made long.
+    ///
+    /// Only the time since the last check counts. A resume moves the clock in one leap, and a count
+    /// that stops while we run on shows only that the kernel's timer is stuck.
+    pub fn check_keepalives(&mut self, count: u32, during: Range<Instant>) -> Option<Rollback> {
+        let (then, seen) = self.keepalives.replace((count, during.end))?;
+        let ran = KEEPALIVE_PERIOD_MAX * count.wrapping_sub(then) + KEEPALIVE_PERIOD_MAX;
+        let has_stood_still = during.start > seen + ran + LOST_TIME_MAX;
+        // A node that has never had a peer has no write to undo on another.
+        (has_stood_still && !self.memory.peers.is_empty()).then_some(Rollback::LostTime)
+    }
+
     fn of(&self, peer: NodeId) -> PeerStamps {
         self.memory.peers.get(&peer).copied().unwrap_or_default()
     }
@@ -241,6 +262,29 @@ mod tests {
         };
         assert_eq!([check(&a, 4, 1), check(&a, week, week - 600), check(&a, 1, week)], [None; 3]);
         assert_eq!([check(&a, 5, 1), check(&first(2), 5, 1)], [Some(Rollback::LostTime), None]);
+    }
+
+    #[test]
+    fn a_clock_that_has_run_without_the_kernel_is_lost_time() {
+        let check = |count, during: Range<u64>| {
+            let mut a = first(1);
+            converse(&mut a, &mut first(3), at(1));
+            a.check_keepalives(5, at(1)..at(1));
+            a.check_keepalives(count, at(during.start)..at(during.end))
+        };
+        assert_eq!([check(6, 6..6), check(595, 601..601), check(5, 1..600)], [None; 3]);
+        assert_eq!([check(6, 7..7), check(5, 6..6)], [Some(Rollback::LostTime); 2]);
+    }
+
+    #[test]
+    fn a_count_that_stops_or_wraps_or_is_slow_is_no_sign() {
+        let mut a = first(1);
+        converse(&mut a, &mut first(3), at(1));
+        let mut check = |count, time| a.check_keepalives(count, at(time)..at(time));
+        assert_eq!((1..100).find_map(|time| check(u32::MAX - 5, time)), None);
+        assert_eq!(check(14, 120), None);
+        // The process is paused for a day, and NTP slows the kernel's timers meanwhile.
+        assert_eq!(check(14 + 72_000, 120 + 86_400), None);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 pub mod clock;
 pub mod generation;
+pub mod keepalives;
 pub mod machine;
 pub mod machine_id;
 pub mod mounts;

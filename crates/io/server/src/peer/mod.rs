@@ -81,6 +81,10 @@ impl Peers {
             channels: Channels::default(),
         })
     }
+
+    pub async fn watch_for_resumes(self: Arc<Self>) {
+        self.rollback.watch().await
+    }
 }
 
 fn reset_on_close(socket: &MaybeTlsStream, reset: bool) -> io::Result<()> {

@@ -2,12 +2,14 @@
 //! [`RollbackDetector`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kore_model::NodeId;
 use kore_node::{Envelope, Incarnation, Rollback, RollbackDetector, Stamp, StampEcho, StampMemory};
 use parking_lot::Mutex;
 use tracing::warn;
 
+use crate::os::keepalives::Keepalives;
 use crate::os::{clock, generation, restart};
 use crate::shared::flush_record::FlushRecordFile;
 use crate::shared::peer_frames;
@@ -18,6 +20,7 @@ use crate::{Error, halt};
 pub struct RollbackGuard {
     detector: Mutex<RollbackDetector>,
     record: Option<Arc<FlushRecordFile>>,
+    keepalives: Option<Keepalives>,
 }
 
 impl RollbackGuard {
@@ -28,7 +31,17 @@ impl RollbackGuard {
         record: Option<Arc<FlushRecordFile>>,
     ) -> Self {
         let memory = record.as_ref().map_or(StampMemory::new(incarnation), |it| it.open_stamps());
-        Self { detector: RollbackDetector::new(incarnation, generation, memory).into(), record }
+        let detector = RollbackDetector::new(incarnation, generation, memory).into();
+        Self { detector, record, keepalives: Keepalives::start().ok() }
+    }
+
+    /// Checks the machine each second, for ever. A node that is cut off sends no stamps, and the
+    /// allowance for late keepalives grows with the time between two checks.
+    pub async fn watch(&self) {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            self.check_machine(&mut self.detector.lock());
+        }
     }
 
     /// Appends a frame with our stamp and our echo.
@@ -38,7 +51,7 @@ impl RollbackGuard {
         let stamp = detector.stamp_for(peer, now);
         // Most stamps share the time of an earlier one, which was checked.
         if stamp.sent == now {
-            self.act_on(detector.check_generation(generation::read()));
+            self.check_machine(&mut detector);
         }
         peer_frames::put(frames, |out| Envelope::of_stamp(stamp, echo).encode(out));
     }
@@ -56,11 +69,18 @@ impl RollbackGuard {
         self.detector.lock().echo_for(peer, clock::uptime())
     }
 
-    /// Returns only if neither a peer's `echo` nor the hypervisor shows a rollback.
+    /// Returns only if neither a peer's `echo` nor the machine shows a rollback.
     pub fn check_handshake(&self, peer: NodeId, echo: Option<StampEcho>) {
-        let detector = self.detector.lock();
-        let heard = echo.and_then(|echo| detector.check_handshake(peer, echo, clock::uptime()));
-        self.act_on(heard.or_else(|| detector.check_generation(generation::read())));
+        let mut detector = self.detector.lock();
+        self.act_on(echo.and_then(|echo| detector.check_handshake(peer, echo, clock::uptime())));
+        self.check_machine(&mut detector);
+    }
+
+    fn check_machine(&self, detector: &mut RollbackDetector) {
+        self.act_on(detector.check_generation(generation::read()));
+        let before = clock::uptime();
+        let count = self.keepalives.as_ref().and_then(Keepalives::count);
+        self.act_on(count.and_then(|it| detector.check_keepalives(it, before..clock::uptime())));
     }
 
     fn act_on(&self, sign: Option<Rollback>) {

@@ -271,6 +271,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     runtimes.clients.spawn(fanout.clone().backfill(options.catch_up_bytes_per_second / 2));
     runtimes.peers.spawn(peers.clone().close_idle_channels());
     runtimes.peers.spawn(peers.clone().keep_channels_busy());
+    runtimes.peers.spawn(peers.clone().watch_for_resumes());
     if has_moved {
         runtimes.peers.spawn(settle_when_proven(peers.clone()));
     }

@@ -12,6 +12,8 @@ use kore_node::{Epoch, Incarnation, Stamp, StampEcho};
 use kore_server::formats::{
     ConnectionPurpose, DialerInfo, Hello, HelloResponse, PEER_MAGIC, put_frame,
 };
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::support::load::Load;
 use crate::support::{Kore, key, until};
@@ -234,6 +236,48 @@ async fn so_does_one_whose_clock_has_stood_still() {
         age: Duration::from_secs(10),
     })
     .await;
+}
+
+/// To a frozen node, a kernel that sends no keepalives is one that has not run.
+#[tokio::test]
+async fn so_does_one_whose_clock_has_run_without_its_kernel() {
+    let mut kore = Kore::start(3).await;
+    kore.client.put(key("k"), "kept").await.unwrap();
+    kore.run("cluster status --wait 60s").text();
+    let (first, pid) = (epoch_of_node_1(&kore), kore.nodes.pid(0).unwrap());
+    kore.nodes.kill(2);
+    // A pause of the process alone is no sign.
+    pause_node_1(&mut kore).await;
+    until("it commits", async || kore.client.put(key("k"), "kept").await.is_ok()).await;
+    assert_eq!(epoch_of_node_1(&kore), first);
+
+    let process = pidfd_open(Pid::from_raw(pid as i32).unwrap(), PidfdFlags::empty()).unwrap();
+    for entry in fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten() {
+        let number = entry.file_name().to_string_lossy().parse().unwrap();
+        let socket = match pidfd_getfd(&process, number, PidfdGetfdFlags::empty()) {
+            Err(Errno::BADF) => continue,
+            Err(error) => return eprintln!("left out, because pidfd_getfd fails: {error}"),
+            Ok(descriptor) => socket2::Socket::from(descriptor),
+        };
+        if socket.tcp_keepalive_retries().is_ok_and(|it| it == 127) {
+            socket.set_keepalive(false).unwrap();
+        }
+    }
+    pause_node_1(&mut kore).await;
+
+    let log = || fs::read_to_string(kore.nodes.log_file(0)).unwrap();
+    until("it has started again", async || log().matches("replayed the log").count() > 1).await;
+    expect_to_keep_waiting(&kore, 3).await;
+    assert_ne!(epoch_of_node_1(&kore), first);
+    kore.nodes.restart(2).unwrap();
+    expect_health(&mut kore).await;
+    assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
+}
+
+async fn pause_node_1(kore: &mut Kore) {
+    kore.nodes.freeze(0);
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    kore.nodes.thaw(0);
 }
 
 /// The files are put back as a snapshot of the machine would, so the flush record fits the disk.
