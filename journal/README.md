@@ -406,4 +406,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-316-slow-refusal-taken-for-lost](bug-316-slow-refusal-taken-for-lost.md) | A recovery offered to remove a survivor that had yet to admit its user. | Ask a silent node again, for longer. | Fixed. |
 | [bug-360-leaving-voter-discards-its-replica](bug-360-leaving-voter-discards-its-replica.md) | A voter whose volume was late during a move discarded its replica. | Its replacement is leaving in its place. | Fixed. |
 | [bug-361-leader-ignores-a-recovery](bug-361-leader-ignores-a-recovery.md) | A recovery did not end while a survivor was restoring. | A leader that cannot commit obeys the order. | Fixed. |
+| [bug-362-sender-that-was-removed](bug-362-sender-that-was-removed.md) | A follower waited over a minute for a checkpoint that its sender could never write. | A sender with no leader says that it is behind. | Fixed. |
 | [bug-295-accepted-in-silence](bug-295-accepted-in-silence.md) | `accept-clocks` reported success though no node had said so. | Wait for a report. | Fixed. |

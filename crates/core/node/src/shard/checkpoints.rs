@@ -317,9 +317,11 @@ impl PartitionReplica {
             self.checkpoints.make_due();
         }
         let cannot_save = !is_saved && (cx.state.is_disk_full || cx.is_disk_hung());
+        // Without a leader we get no more entries, as when the group has removed us.
+        let is_behind = !is_applied && (from.is_none() || self.raft.leader().is_none());
         let answer = if let Some(position) = stale {
             TransferMessage::FileReplaced(position)
-        } else if cannot_save || (!is_applied && from.is_none()) {
+        } else if cannot_save || is_behind {
             TransferMessage::Behind
         } else if from.is_none() && self.applier.partition.memory_bytes() > room {
             TransferMessage::TooLarge
