@@ -397,6 +397,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-280-waits-for-a-lost-volume](bug-280-waits-for-a-lost-volume.md) | An attempt on bug 31 made an empty disk wait for a volume that was gone. | The attempt is undone. | Fixed. |
 | [bug-281-full-backlog-of-an-earlier-epoch](bug-281-full-backlog-of-an-earlier-epoch.md) | A replica with a full backlog never entered its group's new epoch. | It drops the backlog from memory. | Fixed. |
 | [bug-282-original-and-a-new-voter](bug-282-original-and-a-new-voter.md) | The original of a clone formed a majority with a new voter. | A new replica either meets the clone, or saves its epoch on a peer's word. | Fixed. |
+| [bug-283-map-of-a-lost-log](bug-283-map-of-a-lost-log.md) | After a recovery and a restart, the control group applied no change. | Replay drops the map along with a log that was given up. | Fixed. |
+| [bug-284-lost-log-looks-whole-again](bug-284-lost-log-looks-whole-again.md) | A log that was given up looked whole at the snapshot that replaced it. | A commit index that has gone back to 0 shows it. | Fixed. |
 | [bug-285-needed-unnoticed](bug-285-needed-unnoticed.md) | A leader did not notice that it needed its follower at the disk limit. | It goes by the answers to its heartbeats. | Fixed. |
 | [bug-286-trickle-holds-writes](bug-286-trickle-holds-writes.md) | A transfer that slowed to a trickle held up a partition's writes. | It must keep half of its last rate. | Fixed. |
 | [bug-287-waits-for-memory-unsaid](bug-287-waits-for-memory-unsaid.md) | The status did not say that a follower waited for memory. | It says so. | Fixed. |

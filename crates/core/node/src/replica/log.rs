@@ -84,6 +84,8 @@ pub(crate) struct LogStorage {
 /// What one replayed WAL record means for the group's state.
 #[derive(Default)]
 pub(crate) struct ReplayedRecord {
+    /// Whether the record begins a log in place of one that was given up. The two may differ.
+    pub starts_over: bool,
     /// The entries that the record shows to be committed. Earlier entries may be missing.
     pub committed: Vec<LogEntry>,
     /// If the record is a truncation point, its index and the state that it carries.
@@ -261,6 +263,7 @@ impl LogStorage {
                     // overwritten suffix whose start has been trimmed.
                     if entry.index == 1 {
                         self.give_up();
+                        replayed.starts_over = true;
                     }
                     let before = LogId { term: 0, index: entry.index.saturating_sub(1) };
                     self.is_missing_base = before.index != self.replayed_base.index;
@@ -276,8 +279,9 @@ impl LogStorage {
             }
             WalRecord::TruncationPoint(truncation) => {
                 let TruncationPoint { base, discards_suffix, meta } = *truncation;
-                if discards_suffix && self.is_lost() {
+                if discards_suffix && (self.is_lost() || self.was_given_up()) {
                     self.give_up();
+                    replayed.starts_over = true;
                 }
                 if discards_suffix || base.index > self.last() {
                     self.restart(base);
@@ -320,6 +324,12 @@ impl LogStorage {
 
     fn is_lost(&self) -> bool {
         self.is_missing_base || self.hard_state.commit.max(self.applied) > self.last()
+    }
+
+    /// Whether the commit index has gone back to 0, as it does in a process that has given the log up.
+    /// The log may no longer look lost, because only the old commit index showed what it lacks.
+    fn was_given_up(&self) -> bool {
+        self.hard_state.commit == 0 && self.applied > 0
     }
 
     /// Drops all but the term and the vote. No record says that a process has done so, so replay must

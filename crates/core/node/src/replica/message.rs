@@ -184,6 +184,11 @@ impl LogEntry {
     pub fn command_bytes(&self) -> Option<&[u8]> {
         (!self.is_membership && !self.payload.is_empty()).then_some(&self.payload)
     }
+
+    #[cfg(test)]
+    pub fn of_command(term: Term, index: LogIndex, payload: Bytes) -> Self {
+        Self { term: term.0, index: index.0, is_membership: false, payload }
+    }
 }
 
 impl From<Entry> for LogEntry {

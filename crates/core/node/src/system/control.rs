@@ -82,6 +82,9 @@ impl ControlReplica {
             *self = Self::new(self.map.first());
         }
         let replayed = self.replayed.replay(record, location)?;
+        if replayed.starts_over {
+            self.clear_state();
+        }
         for entry in &replayed.committed {
             self.apply(entry)?;
         }
@@ -103,7 +106,8 @@ impl ControlReplica {
                 replica.set_salvage(std::mem::take(&mut self.salvage));
                 // Damage to the WAL may have made replay discard the log.
                 if replica.applied_index() != self.index {
-                    (self.map, self.index) = (self.map.first(), LogIndex(0));
+                    debug_assert_eq!(replica.applied_index(), LogIndex(0), "the map fits the log");
+                    self.clear_state();
                 }
                 self.update_snapshot_state();
             }
@@ -229,7 +233,7 @@ impl ControlReplica {
         let mut replies = Vec::new();
         if let Some(replica) = self.replica.as_mut().filter(|it| it.has_diverged()) {
             replica.discard_diverged(LogIndex::MAX, cx);
-            (self.map, self.index) = (self.map.first(), LogIndex(0));
+            self.clear_state();
             self.update_snapshot_state();
         }
         self.restore_newer_map(cx);
@@ -343,6 +347,11 @@ impl ControlReplica {
         }
     }
 
+    /// Goes back to the map of an empty log.
+    fn clear_state(&mut self) {
+        (self.map, self.index) = (self.map.first(), LogIndex(0));
+    }
+
     /// Takes the map from a snapshot or a truncation point, if that is ahead of ours.
     fn restore_state(&mut self, state: &[u8]) -> Result<(), Corrupt> {
         let (index, map) = postcard::from_bytes(state)?;
@@ -385,3 +394,86 @@ fn propose(replica: &mut RaftGroup, proposal: &MetadataProposal, cx: &mut Contex
 
 /// A proposal's token, and its result.
 type Applied = (u64, Result<(), NotAttempted>);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::WorkerId;
+    use crate::fixture::{NOW, worker_state};
+    use crate::replica::{LogId, TruncationPoint};
+
+    const OLD_TERM: Term = Term(2);
+    /// The index of the lost log's truncation point.
+    const OLD_END: u64 = 4;
+
+    /// One history of the control group, in which each entry creates a table.
+    struct History(Term);
+
+    impl History {
+        fn entry(&self, index: u64) -> LogEntry {
+            let name = format!("table-{}-{index}", self.0.0).into();
+            let change = MetadataChange::CreateTable { name };
+            let proposal = MetadataProposal { token: self.0.0 + index, change };
+            let payload = postcard::to_stdvec(&proposal).unwrap().into();
+            LogEntry::of_command(self.0, LogIndex(index), payload)
+        }
+
+        fn commit(&self, commit: u64) -> WalRecord {
+            WalRecord::HardState { term: self.0.0, vote: 0, commit }
+        }
+
+        fn entries(&self, end: u64) -> Vec<WalRecord> {
+            let entries = (1..=end).map(|index| WalRecord::Entry(self.entry(index)));
+            entries.chain([self.commit(end)]).collect()
+        }
+
+        fn snapshot(&self, end: u64) -> Vec<WalRecord> {
+            let state = encode_control_state(LogIndex(end), &self.map(end));
+            let base = LogId::new(self.0, LogIndex(end));
+            let snapshot = TruncationPoint::of_new_log(base, &[1, 2, 3].map(NodeId), state);
+            vec![WalRecord::TruncationPoint(snapshot.into()), self.commit(end)]
+        }
+
+        fn map(&self, end: u64) -> ClusterMap {
+            restart(self.entries(end)).map
+        }
+    }
+
+    fn restart(records: Vec<WalRecord>) -> ControlReplica {
+        let state = &mut worker_state(WorkerId::SYSTEM);
+        let mut control = ControlReplica::new(state.map.first());
+        for record in records {
+            let location = state.wal.append(GroupId::Control, &record);
+            control.replay(record, location).unwrap();
+        }
+        control.follow_map(&mut Context { now: NOW, state, effects: &mut Vec::new() });
+        control
+    }
+
+    /// Damage took the entry after a truncation point, as `trace` shows, so a process gave the log up.
+    /// A recovery then began another, which is shorter, as long or longer.
+    fn assert_next_log_has_its_own_map(trace: impl Fn(&History) -> WalRecord) {
+        let (old, new) = (History(OLD_TERM), History(first_term(7)));
+        let remains = || old.snapshot(OLD_END).into_iter().chain([trace(&old)]);
+        assert_eq!(restart(remains().collect()).index, LogIndex(0), "the old log is given up");
+        for end in [OLD_END - 1, OLD_END, OLD_END + 1] {
+            for next in [new.entries(end), new.snapshot(end)] {
+                let control = restart(remains().chain([new.commit(0)]).chain(next).collect());
+                assert_eq!(control.index, LogIndex(end));
+                assert_eq!(control.replica.unwrap().applied_index(), LogIndex(end));
+                assert_eq!(control.map, new.map(end));
+                assert_ne!(control.map, old.map(end));
+            }
+        }
+    }
+
+    #[test]
+    fn the_map_of_a_log_that_was_given_up_is_not_taken_for_that_of_the_next() {
+        assert_next_log_has_its_own_map(|old| WalRecord::Entry(old.entry(OLD_END + 2)));
+    }
+
+    #[test]
+    fn nor_is_it_if_only_the_commit_index_showed_the_loss() {
+        assert_next_log_has_its_own_map(|old| old.commit(OLD_END + 1));
+    }
+}
