@@ -284,6 +284,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-314-cached-pages-of-a-lost-history](bug-314-cached-pages-of-a-lost-history.md) | Cached pages outlived a truncation. | It empties the caches. | Fixed. |
 | [bug-293-first-epoch-fills-from-any](bug-293-first-epoch-fills-from-any.md) | A replica in epoch 0 filled a hole with the events of a later epoch. | Epoch 0 is no exception. | Fixed. |
 | [bug-294-starting-over-in-epoch-0](bug-294-starting-over-in-epoch-0.md) | A replica that was starting over filled a hole with lost events. | Its events are of no epoch. | Fixed. |
+| [bug-390-leaving-while-starting-over](bug-390-leaving-while-starting-over.md) | A replica that left its group while starting over destroyed the shared events. | It goes by the gap at which it diverged. | Fixed. |
 | [bug-130-copy-from-before-trust](bug-130-copy-from-before-trust.md) | A copy from a clean stop could undo what a later process wrote. | The record of a clean stop no longer shows that a disk is complete. | Fixed. |
 | [bug-131-old-id-with-few-clocks](bug-131-old-id-with-few-clocks.md) | An old ID was run after a reboot, while most clocks were unheard. | If no majority of the wall clocks is heard, those that are heard bound a stop of up to 30 s for request IDs. | Fixed. |
 | [bug-132-original-after-its-clone](bug-132-original-after-its-clone.md) | An original undid what its clone wrote. | A copy voids the original's flush record, or holds back until the peers have met it or the original is said to be gone. | Fixed. |

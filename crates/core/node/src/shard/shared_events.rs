@@ -6,7 +6,8 @@
 //! - A replica that starts over leaves its events in place, and its empty checkpoint names the gap.
 //!   Nobody reads them until a snapshot says which to keep. If the leader's log has every entry, it
 //!   has every event too, and the first entry drops them all.
-//! - A replica that is leaving the group gets the offsets with the leader's history.
+//! - A replica that is leaving the group gets the offsets with the leader's history, even if it is
+//!   starting over.
 //!
 //! See `journal/bug-210-diverged-replica-drops-shared-events.md`.
 
@@ -53,12 +54,15 @@ impl Applier {
         effects: &mut Vec<Effect>,
     ) {
         let state = self.last_applied();
-        if let Some(term) = history.continues_from(state) {
+        // Every history continues from the empty state of a replica that is starting over.
+        let former = self.former_gap().map(|gap| gap.after);
+        if let Some(term) = history.continues_from(state).filter(|_| former.is_none()) {
             return self.adopt_epoch(term, None, effects);
         }
         let first: Option<Term> = history.gaps().last().map(EpochGap::next_term);
         let Some(term) = first.filter(|&term| self.partition.term() < term) else { return };
-        if let Some(start) = starts.iter().rfind(|it| self.has_applied(last_entry(it))) {
+        let is_shared = |entry| former == Some(entry) || self.has_applied(entry);
+        if let Some(start) = starts.iter().rfind(|it| is_shared(last_entry(it))) {
             self.adopt_epoch(term, Some(&start.next_offsets), effects);
         }
     }
