@@ -410,4 +410,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-360-leaving-voter-discards-its-replica](bug-360-leaving-voter-discards-its-replica.md) | A voter whose volume was late during a move discarded its replica. | Its replacement is leaving in its place. | Fixed. |
 | [bug-361-leader-ignores-a-recovery](bug-361-leader-ignores-a-recovery.md) | A recovery did not end while a survivor was restoring. | A leader that cannot commit obeys the order. | Fixed. |
 | [bug-362-sender-that-was-removed](bug-362-sender-that-was-removed.md) | A follower waited over a minute for a checkpoint that its sender could never write. | A sender with no leader says that it is behind. | Fixed. |
+| [bug-380-old-disk-forgets-a-clone](bug-380-old-disk-forgets-a-clone.md) | An old disk formed a majority with the original of a clone. | Every replica on probation saves the epochs that its peers have accepted. | Fixed. |
+| [bug-381-kept-replica-misses-a-clone](bug-381-kept-replica-misses-a-clone.md) | So did a leaving replica whose move was undone. | A learner saves the epochs that its leader has accepted. | Fixed. |
 | [bug-295-accepted-in-silence](bug-295-accepted-in-silence.md) | `accept-clocks` reported success though no node had said so. | Wait for a report. | Fixed. |

@@ -43,7 +43,7 @@ A clone and its original are each a majority with one other replica, so the othe
 - **Remember the processes that were superseded.** It fails if a peer meets the earlier process only after
   the later one, since it cannot tell which is which.
 - **Ordered epochs, saved by each peer.** Chosen. Probation already makes a clone hear from every other
-  replica, so all of them have fenced the original before the clone takes part. Replicas that come later
+  replica, so all of them have fenced the original before the clone takes part. Replicas that come later, or come back,
   [learn that from their peers](bug-282-original-and-a-new-voter.md).
 
 The fence holds in both directions: a vote that is meant for the clone must not reach the original. It is

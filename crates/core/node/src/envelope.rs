@@ -171,12 +171,15 @@ impl Envelope {
         }
     }
 
-    /// Adds the epochs that this node has accepted, if the envelope is to tell a new replica of them.
-    /// A driver calls it before it sends the envelope.
+    /// Adds the epochs that this node has accepted, if the envelope is to tell them to a learner or to
+    /// a replica on probation. A driver calls it before it sends the envelope.
     pub fn set_holder_epochs(&mut self, accepted: impl Fn(NodeId) -> Option<Epoch>) {
-        if let PeerMessage::Replica(replica::Message::RecoveryResponse(response)) = &mut self.body {
-            response.holders.iter_mut().for_each(|(node, epoch)| *epoch = accepted(*node));
-        }
+        let holders = match &mut self.body {
+            PeerMessage::Replica(replica::Message::RecoveryResponse(it)) => &mut it.holders,
+            PeerMessage::Replica(replica::Message::Raft(it)) => &mut it.holders,
+            _ => return,
+        };
+        holders.iter_mut().for_each(|(node, epoch)| *epoch = accepted(*node));
     }
 
     /// The epochs that the sender has accepted. A driver delivers the envelope only once it has saved
@@ -184,6 +187,7 @@ impl Envelope {
     pub fn holder_epochs(&self) -> impl Iterator<Item = (NodeId, Epoch)> {
         let holders = match &self.body {
             PeerMessage::Replica(replica::Message::RecoveryResponse(it)) => &it.holders[..],
+            PeerMessage::Replica(replica::Message::Raft(it)) => &it.holders[..],
             _ => &[],
         };
         holders.iter().filter_map(|&(node, epoch)| Some((node, epoch?)))

@@ -7,8 +7,9 @@
 //!
 //! This is enough because of probation. A clone takes no part in a group until every other replica
 //! has answered it, and each of those has by then fenced the original for good. The original can
-//! come back only by restarting, which puts it on probation too. A replica that comes later may
-//! never meet the clone, so it saves the epochs that its peers have accepted before it takes part: see
+//! come back only by restarting, which puts it on probation too. A replica that comes later or
+//! returns may never meet the clone, and an old disk may have forgotten it. So every learner and every
+//! replica on probation saves the epochs that its peers have accepted: see
 //! [`crate::Envelope::holder_epochs`].
 //!
 //! A complete disk lets a restarted node go on without hearing every replica. But the disk may be

@@ -201,6 +201,48 @@ fn nor_does_one_that_the_clones_map_did_not_name() -> Judgement {
     has_one_winner_at_most(world, i, g)
 }
 
+/// C no longer votes, so B's clone does not wait for it. The move is then undone.
+#[test]
+fn nor_does_a_leaving_replica_that_is_kept_after_all() -> Judgement {
+    let mut world = World::new(Shape::plain(4, 1), 0)?;
+    commit(&mut world, "before")?;
+    start_move(&mut world, [1, 2, 4])?;
+    world.run_for(A_WHILE)?;
+    clone_for_all_but(&mut world, C, B);
+    world.run_for(A_WHILE)?;
+    start_move(&mut world, [1, 2, 3])?;
+    world.run_for(A_WHILE)?;
+    has_one_winner_at_most(world, C, B)
+}
+
+/// B's clone has long caught up when C goes back to a disk that has not met it.
+#[test]
+fn nor_does_an_old_disk() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    commit(&mut world, "before")?;
+    let old = world.cluster.copy_disk(C);
+    world.cluster.pause(B);
+    let clone = world.cluster.start_clone(B);
+    world.cluster.network.cut(B, clone);
+    for peer in [A, C] {
+        world.cluster.network.misdirect(peer, B, clone);
+        world.cluster.network.cut(peer, B);
+    }
+    world.run_for(A_WHILE)?;
+    commit(&mut world, "cloned")?;
+
+    world.cluster.cut_power(C);
+    world.cluster.put_back(C, &old);
+    world.cluster.network.misdirect(C, B, B);
+    world.cluster.network.restore_one_way(B.into(), C.into());
+    world.cluster.network.restore_one_way(C.into(), B.into());
+    world.cluster.network.cut(C, clone);
+    world.cluster.resume(B);
+    world.cluster.start(C);
+    world.run_for(2 * A_WHILE)?;
+    has_one_winner_at_most(world, C, B)
+}
+
 #[test]
 fn service_returns_once_dns_has_caught_up_with_swapped_addresses() -> Judgement {
     let mut world = World::new(Shape::plain(3, 3), 0)?;

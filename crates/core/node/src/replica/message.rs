@@ -19,8 +19,8 @@ use super::recovery_round::RecoveryResponse;
 use super::room::{Room, StateSummary};
 use super::snapshot::SnapshotMeta;
 use super::term_history::TermHistory;
-use crate::Urgency;
 use crate::system::FollowerTime;
+use crate::{Epoch, Urgency};
 
 /// A message from one replica of a group to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,6 +77,9 @@ pub(crate) struct RaftMessage {
     pub(super) eligibility: Eligibility,
     /// The sender's term history, if it leads and its log has an [epoch gap](super::EpochGap).
     pub(super) term_history: TermHistory,
+    /// The holders and [their epochs](crate::Envelope::holder_epochs), if the message is an append or
+    /// a snapshot for a learner.
+    pub holders: Box<[(NodeId, Option<Epoch>)]>,
 }
 
 /// The kinds of message that cross the network. Proposals are never forwarded, because a forwarded
@@ -233,6 +236,7 @@ impl RaftMessage {
             room: Room::BelowLimits,
             eligibility,
             term_history,
+            holders: Box::default(),
             context: message.context,
         }
     }

@@ -599,7 +599,13 @@ impl RaftGroup {
             let term_history = if as_leader { self.term_history() } else { Default::default() };
             let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
             let is_needed = message.msg_type == MessageType::MsgHeartbeat && self.needs(to, cx);
+            // A learner that kept its log has had no probation in which to hear of a clone.
+            let names_holders = (is_snapshot || message.msg_type == MessageType::MsgAppend)
+                && self.membership().learners.contains(&to);
             let mut message = RaftMessage::new(message, self.eligibility(cx), term_history);
+            if names_holders {
+                message.holders = cx.holders(self.group).map(|node| (node, None)).collect();
+            }
             message.snapshot_bytes = if is_snapshot { self.state_bytes } else { 0 };
             (message.is_needed, message.room) = (is_needed, self.room(cx));
             self.send(to, Message::Raft(message.into()), cx);

@@ -209,9 +209,8 @@ impl RaftGroup {
             self.raft.raft_log.match_term(request.last_log_id.index, request.last_log_id.term);
         self.rewind_if_forgotten(from, if shared { request.last_log_id.index } else { 0 });
         let met = cx.state.met.get(&from).into_iter().flatten();
-        let holders = cx.holders(self.group).filter(|_| request.last_log_id == LogId::default());
         let response = RecoveryResponse {
-            holders: holders.map(|node| (node, None)).collect(),
+            holders: cx.holders(self.group).map(|node| (node, None)).collect(),
             round: request.round,
             incarnation: cx.state.config.incarnation,
             term: self.raft.term,

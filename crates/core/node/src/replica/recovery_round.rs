@@ -54,8 +54,8 @@ pub(crate) struct RecoveryResponse {
     /// The number of the group's last move that the sender knows to be finished, whatever its map
     /// says.
     pub(super) arrival: Option<u32>,
-    /// The holders by the sender's map, if the asker has no log. The sender's driver adds the epoch
-    /// that it has accepted of each, and the asker's saves those before it passes the response on.
+    /// The holders by the sender's map. The sender's driver adds the epoch that it has accepted of
+    /// each, and the asker's saves those before it passes the response on.
     pub holders: Box<[(NodeId, Option<Epoch>)]>,
 }
 

@@ -119,7 +119,7 @@ impl WorkerDriver {
     }
 
     /// Whether the epochs that the envelope names are saved. If not, it begins to save them, and the
-    /// replica will ask again.
+    /// replica will be told again.
     fn has_saved_epochs(&self, envelope: &Envelope) -> bool {
         let mut has_saved = true;
         for (node, epoch) in envelope.holder_epochs() {

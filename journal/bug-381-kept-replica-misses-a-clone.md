@@ -1,0 +1,18 @@
+# Bug 381: a replica whose move was undone formed a majority with the original of a clone
+
+**A leader's appends and snapshots to a learner list the holders' epochs, and the learner saves those before it takes the message.**
+
+**How it showed.** In a script against the fix of [bug 282](bug-282-original-and-a-new-voter.md). A partition moved from C to D, and C had ceased to vote but still held its replica. B was cloned, and C went on reaching the
+original. The move was then undone. One claim had two winners: one at A and the clone, and one at C and the original.
+
+**Cause.** A clone does not wait for a leaving replica, which may be dead. And C had kept its log and had not restarted, so it had no probation in which to hear of the clone.
+
+**Fix.** Every new voter is first a learner, and must take an append or a snapshot as one. The fast path comes only after that. This is argued, and not model-checked.
+
+The other two rules of bug 282 stay. They cover a learner that had caught up before the clone began, and then gets none of these messages. Their tests would now pass without them, so their mutants remove this rule too. Likewise two mutants of `would_know` now also remove the passing on of epochs.
+
+**Rejected.** If a clone waited for the leaving replicas, a dead one would keep it on probation, and the move could never finish.
+
+**Test.** `nor_does_a_leaving_replica_that_is_kept_after_all`, in `sim/tests/identity.rs`, fails without the fix.
+
+**Cost.** A byte in each Raft message off the fast path, and some 20 bytes for each holder in an append to a learner. The learner drops an append that names a new epoch, and gets it again after the next heartbeat.
