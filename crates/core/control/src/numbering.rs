@@ -28,7 +28,7 @@ const RESERVATION: &str = "(reservation)";
 /// of every record that holds a map.
 const RESERVED: &str = "(reserved) ";
 /// A version that is skipped to is a term, whose bits above these are its epoch, in seconds.
-const EPOCH_SHIFT: u32 = 20;
+pub(crate) const EPOCH_SHIFT: u32 = 20;
 /// The skip of IDs repeats after so many epochs, because there are only 2^29 IDs.
 const SKIP_PERIOD: u64 = 1 << 16;
 pub(crate) const NUMBER_MAX: u32 = changes::FIRST_ID - 1;

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use derive_more::Display;
 use kore_model::{Invalid, LogIndex, NodeId, RecoveryStatus, Term};
 
+use crate::numbering::EPOCH_SHIFT;
 use crate::{ClusterMap, ClusterVersion, GroupId, NodeState, Placement};
 
 /// The replicas of each node that answered.
@@ -27,6 +28,18 @@ pub struct SurvivorReport {
     /// It takes no part in its group yet, so no leader can help it.
     pub is_waiting: bool,
     pub recovery: RecoveryStatus,
+}
+
+impl SurvivorReport {
+    /// Whether it would vote for a candidate whose log ends there. It may ignore one from a later epoch
+    /// that is no voter by its own history, which may have been lost.
+    fn would_vote_for(&self, candidate: NodeId, last_entry: (Term, LogIndex)) -> bool {
+        let epoch = |(term, _): (Term, LogIndex)| term.0 >> EPOCH_SHIFT;
+        let is_voter =
+            self.voters.iter().chain(&self.recovery.incoming_voters).any(|&it| it == candidate);
+        let ours = self.recovery.last_entry;
+        ours <= last_entry && (is_voter || epoch(ours) == epoch(last_entry))
+    }
 }
 
 /// Tells a replica to go on as its group's only voter. The order is void once the replica's term or
@@ -153,7 +166,7 @@ impl RecoveryPlan {
                 let RecoveryStatus { last_entry, incoming_voters: incoming, .. } = &it.recovery;
                 let would_vote = |voter: &&NodeId| {
                     is_usable(voter)
-                        && report(voter).is_none_or(|it| it.recovery.last_entry <= *last_entry)
+                        && report(voter).is_none_or(|it| it.would_vote_for(node, *last_entry))
                 };
                 let wins =
                     |voters: &[NodeId]| voters.iter().filter(would_vote).count() > voters.len() / 2;

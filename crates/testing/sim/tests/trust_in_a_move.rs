@@ -226,6 +226,36 @@ fn a_group_in_which_no_replica_can_campaign_is_recovered_from_the_longest_log() 
     heal_and_expect(&mut world, "paid")
 }
 
+/// Only B remembers that D replaced C, and it has applied more entries than C has. Then A dies. If C
+/// restarts, it no longer knows that it has committed in the new epoch, and it takes `recover`.
+#[test]
+fn a_replica_votes_for_a_candidate_that_only_its_lost_history_has_removed() -> Judgement {
+    for restarts in [false, true] {
+        let mut world = World::new(Shape::plain(4, 1), 0)?;
+        write(&mut world, "first")?;
+        world.run_for(A_WHILE)?;
+        world.accept_loss();
+        let copies = [A, B, C, D].map(|host| world.cluster.copy_disk(host));
+        make_move(&mut world, [1, 2, 4])?;
+        (0..20).try_for_each(|_| write(&mut world, "lost"))?;
+        [B, D].into_iter().for_each(|host| world.cluster.cut_power(host));
+        trust_copies(&mut world, &copies, [A, C])?;
+
+        world.cluster.cut_power(A);
+        if restarts {
+            world.cluster.cut_power(C);
+        }
+        [B, C].into_iter().for_each(|host| world.cluster.start(host));
+        world.run_for(A_WHILE)?;
+        trust(&mut world, [B, C])?;
+        world.run_for(A_WHILE)?;
+        assert!(restarts || !world.cluster.leaders(GROUP).is_empty(), "nobody is elected");
+        recover(&mut world, &[1, 4].map(NodeId).into())?;
+        expect(&mut world, "first")?;
+    }
+    Ok(())
+}
+
 /// Also returns the disks of A, B and C as they are at first.
 fn world() -> Judgement<(World, [DiskCopy; 3])> {
     let mut world = World::new(Shape::plain(6, 1), 0)?;
