@@ -24,8 +24,8 @@ use std::time::Duration;
 use kore_control::ClusterVersion;
 use kore_model::{Instant, Timestamp};
 use kore_partition::{
-    ApplyPosition, LateRanges, LateRows, Partition, ReadTime, Retime, TimeBasis, TimeBounds,
-    TimeDoubt, rare,
+    ApplyPosition, LateRanges, LateRows, Partition, ReadTime, Retime, StopLength, TimeBasis,
+    TimeBounds, TimeDoubt, rare,
 };
 
 use crate::context::Context;
@@ -344,11 +344,16 @@ impl Timekeeper {
         let is_of_doubt = |it: &LateRows| it.through > doubt.since;
         let old = all.iter().find(is_of_doubt);
         let leap = Some(self.leap(partition, cx)).filter(|&it| it > LEAP_MIN_MS || stop.is_none());
-        let shown = leap.unwrap_or(0).saturating_add(stop.map_or(0, |stop| millis(stop.min)));
-        let gap_ms = shown.saturating_sub(millis(doubt.stop.min));
+        let growth = |bound: fn(StopLength) -> Duration| {
+            let shown = leap.unwrap_or(0).saturating_add(stop.map_or(0, |it| millis(bound(it))));
+            shown.saturating_sub(millis(bound(doubt.stop)))
+        };
+        let gap_ms = growth(|stop| stop.min);
+        // While a node is down, one wrong clock can be either bound, and so keep a gap out of it.
+        let may_be_hidden = stop.is_some() && growth(|stop| stop.max).saturating_abs() > GAP_MIN_MS;
         let by_ms = old.map_or(0, |old| old.by_ms).saturating_add(gap_ms);
         let may_have_gap = self.logged.is_none() || leap.and(stop).is_some();
-        let new = if may_have_gap && gap_ms > GAP_MIN_MS {
+        let new = if may_have_gap && (gap_ms > GAP_MIN_MS || may_be_hidden) {
             let (after, through) = (doubt.since, partition.position());
             Some(LateRows { after, through, by_ms: by_ms.max(gap_ms) })
         } else {

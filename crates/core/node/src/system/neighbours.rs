@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::GroupId;
+use kore_control::{ClusterVersion, GroupId};
 use kore_model::{Instant, LeapSums, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -316,6 +316,9 @@ impl Neighbours {
         let peers = recent.filter_map(|it| it.time).collect();
         let voters = self.awaited.len() + 1;
         let majority = ClockBounds::of_majority(readings.clone(), voters);
+        let is_doubt_shared = self.doubt_radius(now) as usize >= cx.state.map.nodes().count() - 1;
+        // Older logs cannot hold a doubt, so they would show expired keys while a node stays down.
+        let can_wait = cx.state.map.cluster_version >= ClusterVersion::LIFETIMES;
         Some(PeerClocks {
             walls: ClockBounds::agree(readings),
             own_wall: own.earliest,
@@ -323,7 +326,7 @@ impl Neighbours {
             voters,
             peers,
             checked,
-            is_doubt_shared: self.doubt_radius(now) as usize >= cx.state.map.nodes().count() - 1,
+            may_believe: is_doubt_shared || !can_wait,
         })
     }
 
