@@ -256,6 +256,37 @@ fn a_replica_votes_for_a_candidate_that_only_its_lost_history_has_removed() -> J
     Ok(())
 }
 
+/// The new voters run, and no link is cut. A and B are trusted as they start, when they have heard
+/// only each other, since their first messages to and from the other nodes are late.
+#[test]
+#[should_panic(expected = "known issue 392")]
+fn old_disks_that_are_trusted_as_they_start_undo_no_later_write() {
+    let story = || {
+        let (mut world, copies) = world()?;
+        make_move(&mut world, [4, 5, 6])?;
+        world.cluster.network.intercept(|it| match (it.from.0 > 2) != (it.to.0 > 2) {
+            true => Delivery::Hold,
+            false => Delivery::Pass,
+        });
+        for host in [A, B] {
+            world.cluster.put_back(host, &copies[host.0]);
+            world.cluster.start(host);
+            world.cluster.trust_disk(host);
+            world.cluster.network.cut(Endpoint::Client(0), host);
+        }
+        write(&mut world, "paid")?;
+        world.run_for(Duration::from_millis(500))?;
+        world.cluster.network.heal();
+        let held = std::mem::take(&mut world.cluster.network.held);
+        held.into_iter().for_each(|packet| world.cluster.deliver(packet));
+        world.run_for(3 * A_WHILE)?;
+        world.call(Request::Get(Key::new(TABLE, "order")), CALL_TIMEOUT)
+    };
+    let response = story().unwrap();
+    let Response::Row(Some(row)) = response else { panic!("{response:?}") };
+    assert_eq!(row.value, "paid", "known issue 392");
+}
+
 /// Also returns the disks of A, B and C as they are at first.
 fn world() -> Judgement<(World, [DiskCopy; 3])> {
     let mut world = World::new(Shape::plain(6, 1), 0)?;
