@@ -8,6 +8,7 @@ They elected each other. The new voters were running, no link was cut, and the w
 **Cause.** `awaits_running_peer`, in `node/src/replica/trust.rs`, passes over a peer that has not been met. No heartbeat has shown the newer map yet either, so
 [bug 216](bug-216-trust-during-a-move-loses-later-writes.md)'s rules see no move.
 
-**Left to try.** For its first two seconds, a trusted replica could wait for every peer that has not responded.
+**Attempt.** For its first two seconds, a trusted replica waited for every peer that had not responded. The test then passed, but five tests of lost maps in
+`sim/tests/trust_disk.rs` failed. Why they fail is still to be found.
 
 **Test.** `old_disks_that_are_trusted_as_they_start_undo_no_later_write`, in `sim/tests/trust_in_a_move.rs`, is expected to fail.
