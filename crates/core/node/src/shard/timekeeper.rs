@@ -350,9 +350,12 @@ impl Timekeeper {
         };
         let gap_ms = growth(|stop| stop.min);
         // While a node is down, one wrong clock can be either bound, and so keep a gap out of it.
-        let may_be_hidden = stop.is_some() && growth(|stop| stop.max).saturating_abs() > GAP_MIN_MS;
+        let has_max_moved = growth(|stop| stop.max).saturating_abs() > GAP_MIN_MS;
+        let may_be_hidden = stop.is_some() && has_max_moved;
         let by_ms = old.map_or(0, |old| old.by_ms).saturating_add(gap_ms);
-        let may_have_gap = self.logged.is_none() || leap.and(stop).is_some();
+        // The doubt may end just as we wake. If an operator ends it, the sums of the leaps show a pause.
+        let may_end_in_pause = stop.is_none() && has_max_moved && self.epoch() == clocks(cx).epoch;
+        let may_have_gap = self.logged.is_none() || leap.and(stop).is_some() || may_end_in_pause;
         let new = if may_have_gap && (gap_ms > GAP_MIN_MS || may_be_hidden) {
             let (after, through) = (doubt.since, partition.position());
             Some(LateRows { after, through, by_ms: by_ms.max(gap_ms) })
