@@ -85,3 +85,20 @@ two replicas that are restoring cannot elect a leader if the third then stops.
 ## A backlog that is still in the log
 
 It is paced too, since sending it at once stalled the leaders: see [slow-nodes.md](slow-nodes.md).
+
+## A rejoin under the main job, after the fix of bug 81
+
+`kore bench orders --local 3 --rate 50000 --preload 5000000 --fault rejoin-empty`, on one 32-core machine, three alternate runs each. The table
+has 3.4 GB, and the hot merchant has 30% of the updates. Every run was verified, and took one pass.
+
+| commit | log | seconds to catch up | MB fetched | p99 of updates, ms |
+|---|---|---|--:|---|
+| `b0ff177b` | default | 30.6, 27.8, 20.8 | about 3,410 | 52, 70, 46 |
+| `9bd3b7a7` | default | 43.7, 47.2, 33.9 | about 3,410 | 157, 120, 150 |
+| `b0ff177b` | 256 MiB | 28.0, 25.7, 31.7 | 3,669 to 3,686 | 37, 37, 56 |
+| `e5e0061e` | 256 MiB | 46.2, 48.4, 26.3 | 3,622 to 3,664 | 124, 119, 80 |
+
+The machine is nearly full at this rate, so the CPU that the fixes take shows as latency. Its host was also busier during most runs of the later commits: the one quiet
+run took 26.3 s. At 60,000 updates a second, no run of six had caught up when it ended, 45 s after the restart. They were verified too.
+
+This job spreads its table over 512 partitions, so `b0ff177b` needs only one pass too. [Bug 81](bug-081-hot-follower.md) took one large, hot partition.
