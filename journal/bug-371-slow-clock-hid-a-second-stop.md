@@ -3,7 +3,8 @@
 **A new leader in doubt takes any change in the upper bound of the stop for a sign of a second one.**
 
 **How it showed.** Three machines lost power for 2 s, and two came back, one with a slow clock. A key was put, and both lost power again for 10 s. The key was then found for 10 s after its TTL,
-even if the third machine had returned. Random faults with one wrong or paused clock met this in 8 runs of 900. The fix of [bug 328](bug-328-stop-believed-too-soon.md) had made such doubts more common.
+even if the third machine had returned. Random faults with one wrong or paused clock met this in 8 runs of 900. That was with a fix of [bug 328](bug-328-stop-believed-too-soon.md) that has been undone. Without it, this needs a long stop or clocks that
+disagree as the machines boot.
 
 **Cause.** The leader [looked for a second stop](bug-230-two-stops-in-doubt.md) only in the lower bound of the stop's length. With a node down, that bound is the slow clock's, and so it stayed at zero.
 

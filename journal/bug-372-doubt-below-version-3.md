@@ -4,11 +4,11 @@
 
 **How it showed.** Three machines at cluster version 2 lost power for 10 s, and two came back. All clocks were right. Every key was found for 10 s after its TTL, for as long as the third stayed down.
 
-**Cause.** The fix of [bug 328](bug-328-stop-believed-too-soon.md) keeps a short stop in doubt until every node is heard. Requests then wait for the keys that may have expired, but only if the log can hold the doubt.
+**Cause.** The fix of [bug 328](bug-328-stop-believed-too-soon.md) kept a short stop in doubt until every node was heard. Requests then waited for the keys that may have expired, but only if the log can hold the doubt.
 That needs version 3.
 
-**Fix.** Bug 328's rule applies from version 3. Before that, the nodes must choose between an error whenever a node stays down, and one that needs most clocks to be wrong.
+**Fix.** Bug 328's rule was first kept to version 3, and then undone.
 
 **Test.** `a_majority_ends_a_short_stop_below_cluster_version_3`, in `sim/tests/clocks.rs`.
 
-**Cost.** Bug 328 remains until the upgrade is final.
+**Cost.** Bug 328 is open again.

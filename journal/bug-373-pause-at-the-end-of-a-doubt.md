@@ -6,7 +6,7 @@
 In 7 runs of 32, the key was found for 15 s after its TTL.
 
 **Cause.** The doubt ended before the leader had logged the pause, so it made one leap of both. It [looked for a gap](bug-230-two-stops-in-doubt.md) in its own term only while the doubt lasted.
-That seldom mattered until [bug 328](bug-328-stop-believed-too-soon.md)'s fix let a returning node end a doubt.
+That seldom mattered until a fix of [bug 328](bug-328-stop-believed-too-soon.md), since undone, let a returning node end a doubt.
 
 **Fix.** It looks at the end too. With no pause, the leap is one of the stop's two bounds, because one is a right clock's. If it is over a second above the lower and as far from the upper,
 the keys that were put in the doubt wait before they expire. A comparison with the lower bound alone made them wait after any slow clock.

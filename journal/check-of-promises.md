@@ -148,8 +148,8 @@ Files are in `cli/tests/cluster`.
 | 2 | A reader sees all of a batch or none. | held | runs |
 | 3 | Offsets only increase, with no gaps, and replays are identical. | held | runs |
 | 4 | Reads and compare-and-set are linearizable for each key. | **broken**: 23 | runs; cases 18, 42 |
-| 5 | No writes without a majority, and a retried ID applies once. | **broken**: 162, 331 | runs; cases 54, 58 |
-| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 331 | runs; cases 1, 59 |
+| 5 | No writes without a majority, and a retried ID applies once. | **broken**: 162, 328, 331 | runs; cases 54, 58 |
+| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328, 331 | runs; cases 1, 59 |
 | 7 | An old or empty disk catches up before it votes or answers. | **broken**: 23, 180 | runs; cases 3, 15, 18, 19 |
 | 8 | What was confirmed as saved is never lost. | **broken**: 23, 180 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
 | 9 | Acknowledged writes survive a power cut of all nodes. | held | runs |
@@ -182,22 +182,22 @@ Files are in `cli/tests/cluster`.
 | 36 | A failed condition reports what was really there. | held | runs |
 | 37 | A key's versions only rise. | held | runs; case 42 |
 | 38 | A counter is the sum of its adds, and keeps its bounds. | held | runs |
-| 39 | A key lives for at least its TTL. | **broken**: 162, 331 | runs; cases 58, 59 |
-| 40 | A key goes soon after its TTL. | **broken**: 162, 331 | runs (batches only, with 1.1 s of slack); cases 57, 62, 68 |
-| 41 | Wrong wall clocks expire nothing and stop no write. | **broken**: 331 | runs; cases 6, 60 |
+| 39 | A key lives for at least its TTL. | **broken**: 162, 328, 331 | runs; cases 58, 59 |
+| 40 | A key goes soon after its TTL. | **broken**: 162, 328, 331 | runs (batches only, with 1.1 s of slack); cases 57, 62, 68 |
+| 41 | Wrong wall clocks expire nothing and stop no write. | **broken**: 328, 331 | runs; cases 6, 60 |
 | 42 | After all machines reboot, keys and IDs last no less than they should. | **narrowed**: 61 | runs (short stops, right clocks); cases 58, 60 |
 | 43 | A partition with no majority commits nothing. | held | runs |
 | 44 | A call returns by its deadline. | held | runs |
-| 45 | A request ID applies at most once, by any route. | **broken**: 162, 331 | runs; cases 54, 58 |
+| 45 | A request ID applies at most once, by any route. | **broken**: 162, 328, 331 | runs; cases 54, 58 |
 | 46 | Every retry gets the first final outcome. | **broken**: 311 | runs |
 | 47 | "Aborted" is final, and "not attempted" is certain. | held | runs |
-| 48 | An ID is remembered for its window or its time to keep. | **broken**: 162, 331 | runs |
+| 48 | An ID is remembered for its window or its time to keep. | **broken**: 162, 328, 331 | runs |
 | 49 | One ID cannot serve two batches. | held | runs |
 | 50 | `inspect` is linearizable, and a batch or its `cancel` wins. | held | runs; case 100 |
 | 51 | Over gRPC, only a committed batch has the status OK. | held | runs |
 | 52 | A change stream has each change once, in order. | held | runs; case 56 |
 | 53 | A change stream's end covers every acknowledged batch. | held | runs |
-| 54 | A timer fires once and not early, or is cancelled. | **broken**: 162, 331 | runs; cases 57, 68 |
+| 54 | A timer fires once and not early, or is cancelled. | **broken**: 162, 328, 331 | runs; cases 57, 68 |
 | 55 | A scan gives each lasting key exactly once. | held | runs |
 | 56 | An export is complete, and an import can be run again. | held | the script; `scans.rs` |
 | 57 | A committed offset survives, and no member moves it back. | held | runs; case 79 |

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{ClusterVersion, GroupId};
+use kore_control::GroupId;
 use kore_model::{Instant, LeapSums, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -63,8 +63,6 @@ pub(crate) struct NodeHeartbeat {
     map_digest: MapDigest,
     /// The version of a rival map, unless the sender's map is past it.
     rival_version: Option<u64>,
-    /// See [`Neighbours::doubt_radius`].
-    doubt_radius: u32,
 }
 
 /// Sends this node's heartbeats, and keeps what those of its peers have said.
@@ -104,14 +102,9 @@ struct PeerReading {
     taken: Instant,
     wall: ClockBounds,
     time: Option<TimeEstimate>,
-    doubt_radius: u32,
 }
 
 impl Peer {
-    fn recent_reading(&self, now: Instant) -> Option<PeerReading> {
-        self.reading.filter(|it| now - it.taken < PEER_TIMEOUT)
-    }
-
     fn recent_heartbeat(&self, now: Instant) -> Option<NodeHeartbeat> {
         self.last.filter(|(heard, _)| now - *heard < PEER_TIMEOUT).map(|(_, it)| it)
     }
@@ -211,8 +204,7 @@ impl Neighbours {
             let is_copy = heartbeat.is_time_copied;
             let time = heartbeat.time.map(|(time, leaps)| time.read(leaps, is_copy, after, now));
             let wall = ClockBounds::read(heartbeat.wall, after, now);
-            let doubt_radius = heartbeat.doubt_radius;
-            peer.reading = Some(PeerReading { after, taken: now, wall, time, doubt_radius });
+            peer.reading = Some(PeerReading { after, taken: now, wall, time });
         }
     }
 
@@ -226,7 +218,6 @@ impl Neighbours {
         cx: &mut Context,
     ) {
         let (now, map_version) = (cx.now.instant, cx.state.map.version);
-        let doubt_radius = self.doubt_radius(now);
         for (&node, peer) in &self.peers {
             let (recent, is_placed) = (peer.recent_heartbeat(now), self.placed.contains(&node));
             if !is_placed && !recent.is_some_and(|theirs| theirs.is_placed) {
@@ -245,7 +236,6 @@ impl Neighbours {
                 is_placed,
                 map_digest,
                 rival_version: self.rival_version.filter(|&rival| rival >= map_version),
-                doubt_radius,
             };
             cx.send(node, GroupId::Control, PeerMessage::Heartbeat(heartbeat.into()));
         }
@@ -305,7 +295,8 @@ impl Neighbours {
     /// have heard from none.
     pub fn clocks(&self, cx: &Context) -> Option<PeerClocks> {
         let now = cx.now.instant;
-        let recent = self.peers.values().filter_map(|peer| peer.recent_reading(now));
+        let reading = |peer: &Peer| peer.reading.filter(|it| now - it.taken < PEER_TIMEOUT);
+        let recent = self.peers.values().filter_map(reading);
         let mut readings: Vec<_> = recent.clone().map(|it| it.wall).collect();
         if readings.is_empty() && !self.awaited.is_empty() {
             return None;
@@ -316,9 +307,6 @@ impl Neighbours {
         let peers = recent.filter_map(|it| it.time).collect();
         let voters = self.awaited.len() + 1;
         let majority = ClockBounds::of_majority(readings.clone(), voters);
-        let is_doubt_shared = self.doubt_radius(now) as usize >= cx.state.map.nodes().count() - 1;
-        // Older logs cannot hold a doubt, so they would show expired keys while a node stays down.
-        let can_wait = cx.state.map.cluster_version >= ClusterVersion::LIFETIMES;
         Some(PeerClocks {
             walls: ClockBounds::agree(readings),
             own_wall: own.earliest,
@@ -326,18 +314,6 @@ impl Neighbours {
             voters,
             peers,
             checked,
-            may_believe: is_doubt_shared || !can_wait,
         })
-    }
-
-    /// Within this many hops from neighbour to neighbour, every awaited node has said that it does
-    /// not know the time. One that is unheard may have run on, so the count stops short of it.
-    fn doubt_radius(&self, now: Instant) -> u32 {
-        let through = |node| {
-            let reading = self.peers.get(node).and_then(|peer| peer.recent_reading(now));
-            let in_doubt = reading.filter(|it| it.time.and_then(TimeEstimate::known).is_none());
-            in_doubt.map_or(0, |it| it.doubt_radius.saturating_add(1))
-        };
-        self.awaited.iter().map(through).min().unwrap_or(u32::MAX)
     }
 }
