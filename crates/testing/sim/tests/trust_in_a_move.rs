@@ -259,7 +259,6 @@ fn a_replica_votes_for_a_candidate_that_only_its_lost_history_has_removed() -> J
 /// The new voters run, and no link is cut. A and B are trusted as they start, when they have heard
 /// only each other, since their first messages to and from the other nodes are late.
 #[test]
-#[should_panic(expected = "known issue 392")]
 fn old_disks_that_are_trusted_as_they_start_undo_no_later_write() {
     let story = || {
         let (mut world, copies) = world()?;

@@ -53,8 +53,10 @@ impl RaftGroup {
     fn awaits_running_peer(&self, probation: &mut Probation, cx: &Context) -> bool {
         let since = *probation.trusted_at.get_or_insert(self.election.ticks);
         let is_awaited = |node: &NodeId| {
-            cx.state.met.contains_key(node)
-                && !cx.state.silent_peers.contains(node)
+            // Just after a start, we cannot yet tell which nodes are running.
+            let is_running =
+                cx.state.met.contains_key(node) && !cx.state.silent_peers.contains(node);
+            (is_running || self.election.ticks < AWAY_TICKS)
                 && !probation.recovery.latest.contains_key(node)
         };
         cx.state.config.disk != DiskState::New
