@@ -283,7 +283,7 @@ fn old_disks_that_are_trusted_as_they_start_undo_no_later_write() {
     };
     let response = story().unwrap();
     let Response::Row(Some(row)) = response else { panic!("{response:?}") };
-    assert_eq!(row.value, "paid", "known issue 392");
+    assert_eq!(row.value, "paid");
 }
 
 /// Also returns the disks of A, B and C as they are at first.
