@@ -286,6 +286,36 @@ fn old_disks_that_are_trusted_as_they_start_undo_no_later_write() {
     assert_eq!(row.value, "paid");
 }
 
+/// All three old voters have forgotten the move. So each soon has a response from every peer that it asks.
+#[test]
+#[should_panic(expected = "known issue 393")]
+fn nor_do_they_if_every_peer_that_they_know_has_responded() {
+    let story = || {
+        let (mut world, copies) = world()?;
+        make_move(&mut world, [4, 5, 6])?;
+        world.cluster.network.intercept(|it| match (it.from.0 > 3) != (it.to.0 > 3) {
+            true => Delivery::Hold,
+            false => Delivery::Pass,
+        });
+        for host in [A, B, C] {
+            world.cluster.put_back(host, &copies[host.0]);
+            world.cluster.start(host);
+            world.cluster.trust_disk(host);
+            world.cluster.network.cut(Endpoint::Client(0), host);
+        }
+        write(&mut world, "paid")?;
+        world.run_for(Duration::from_millis(500))?;
+        world.cluster.network.heal();
+        let held = std::mem::take(&mut world.cluster.network.held);
+        held.into_iter().for_each(|packet| world.cluster.deliver(packet));
+        world.run_for(3 * A_WHILE)?;
+        world.call(Request::Get(Key::new(TABLE, "order")), CALL_TIMEOUT)
+    };
+    let response = story().unwrap();
+    let Response::Row(Some(row)) = response else { panic!("{response:?}") };
+    assert_eq!(row.value, "paid", "known issue 393");
+}
+
 /// Also returns the disks of A, B and C as they are at first.
 fn world() -> Judgement<(World, [DiskCopy; 3])> {
     let mut world = World::new(Shape::plain(6, 1), 0)?;
