@@ -100,6 +100,22 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `0a8a03bb` | 3833 | 4 | `trust-disk` on an old disk, then 360 s | 41 | 189 | 1,039,406 | 188,991 | passed |
 | `0a8a03bb` | 3834 | 5 | `recover`, then 360 s | 51 | 234 | 1,200,248 | 210,235 | passed |
 | `0a8a03bb` | 3835 | 3 | 360 s, 32 partitions | 48 | 188 | 859,375 | 176,717 | passed |
+| `64c02adc` | 3841 | 3 | `trust-disk` on an old disk, then 360 s | 31 | 116 | 991,245 | 206,149 | **failed**: the fix of 328 |
+| `64c02adc` | 3842 | 4 | `trust-disk` on an old disk, then 360 s | 46 | 152 | 951,466 | 162,120 | **failed**: the fix of 328 |
+| `64c02adc` | 3843 | 5 | `recover`, then 360 s | 47 | 226 | 955,396 | 158,229 | **failed**: the fix of 328 |
+| `64c02adc` | 3844 | 3 | `recover`, then 360 s | 44 | 164 | 960,259 | 205,938 | **failed**: the fix of 328 |
+| `64c02adc` | 3845 | 4 | 360 s | 49 | 200 | 813,373 | 146,647 | **failed**: the fix of 328 |
+| `64c02adc` | 3846 | 5 | 360 s, 32 partitions | 40 | 175 | 1,058,321 | 187,419 | **failed**: the fix of 328 |
+| `64c02adc` | 3847 | 3 | 360 s | 47 | 161 | 918,374 | 203,866 | **failed**: the fix of 328 |
+| `64c02adc` | 3848 | 4 | 360 s | 50 | 219 | 991,378 | 190,916 | **failed**: the fix of 328 |
+| `92eaa741` without 328's fix | 3841 | 3 | `trust-disk` on an old disk, then 360 s | 47 | 182 | 1,257,753 | 274,184 | passed |
+| `92eaa741` without 328's fix | 3842 | 4 | `trust-disk` on an old disk, then 360 s | 45 | 180 | 1,254,257 | 233,604 | passed |
+| `92eaa741` without 328's fix | 3843 | 5 | `recover`, then 360 s | 53 | 221 | 1,207,670 | 192,221 | passed |
+| `92eaa741` without 328's fix | 3844 | 3 | `recover`, then 360 s | 42 | 146 | 1,316,680 | 284,007 | passed |
+| `92eaa741` without 328's fix | 3845 | 4 | 360 s | 50 | 209 | 800,176 | 146,117 | passed |
+| `92eaa741` without 328's fix | 3846 | 5 | 360 s, 32 partitions | 43 | 178 | 1,156,966 | 202,520 | passed |
+| `92eaa741` without 328's fix | 3847 | 3 | 360 s | 49 | 180 | 922,177 | 206,254 | passed |
+| `92eaa741` without 328's fix | 3848 | 4 | 360 s | 53 | 217 | 1,041,144 | 207,149 | passed |
 
 The two plants that run 2709 missed were no violations in so short a history.
 
@@ -109,6 +125,9 @@ A script then showed it every time, and passes at `576ff014`, which has the fix.
 
 **Run 3818 found bug 302.** In the final replay, one node gave no page of 53 stream partitions for a minute. Nothing was lost or wrong. The pages were more than the node keeps for
 unread answers, so it closed the one connection that had asked for them, at every retry. A script then showed that every time on one idle node. With the fix, that script and the same seed pass.
+
+**Runs 3841 to 3848 had a fix undone.** With [the fix of bug 328](bug-328-stop-believed-too-soon.md), the expiry of a key that was put just after a power cut of all machines was too early, and then moved.
+Without it, the same seeds pass.
 
 **Run 3826 failed by a fault of the checker's.** A paused node ended with `SIGHUP`, just as the shell that had started the run ended. A paused `sleep` that was started in the same way
 ended likewise, and nothing in Kore sends that signal. The run went on, and broke no other rule.
