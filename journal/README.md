@@ -420,3 +420,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-380-old-disk-forgets-a-clone](bug-380-old-disk-forgets-a-clone.md) | An old disk formed a majority with the original of a clone. | Every replica on probation saves the epochs that its peers have accepted. | Fixed. |
 | [bug-381-kept-replica-misses-a-clone](bug-381-kept-replica-misses-a-clone.md) | So did a leaving replica whose move was undone. | A learner saves the epochs that its leader has accepted. | Fixed. |
 | [bug-295-accepted-in-silence](bug-295-accepted-in-silence.md) | `accept-clocks` reported success though no node had said so. | Wait for a report. | Fixed. |
+| [bug-460-two-rows-one-version](bug-460-two-rows-one-version.md) | The expiry of a Kafka producer's rows made replicas differ, or stopped them all. | Each row has a version of its own. | Fixed. |

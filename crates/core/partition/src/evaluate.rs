@@ -162,7 +162,7 @@ impl Partition {
                         WriteResult::Added => self.next_version_of_add(key),
                     };
                     if key.table == kore_model::PRODUCERS_ID {
-                        producer = Some((key, change, version));
+                        producer = Some((key, change));
                     }
                     if key.table == START_OFFSETS_ID {
                         self.raise_start_offset(key, change, version, out);
@@ -192,25 +192,21 @@ impl Partition {
                 | BatchPart::CheckOwner(..) => {}
             }
         }
-        if let Some(((key, change, version), first)) = producer.zip(first_offset) {
-            self.keep_producer_offset(key, change, version, first);
+        if let Some(((key, change), first)) = producer.zip(first_offset) {
+            self.keep_producer_offset(key, change, first);
         }
         offsets
     }
 
     /// Records where a Kafka producer's record batch went. Nothing else writes that row, and the lock
     /// on the producer's own row covers it.
-    fn keep_producer_offset(
-        &mut self,
-        producer: KeyRef,
-        change: ChangeRef,
-        version: Version,
-        first: kore_model::Offset,
-    ) {
+    fn keep_producer_offset(&mut self, producer: KeyRef, change: ChangeRef, first: Offset) {
         let ChangeRef::Put { value: state, ttl } = change else { return };
         let key = KeyRef { table: producer.table, bytes: &producer_offsets::key(producer.bytes) };
         let old = self.row(key).map(|row| row.value).unwrap_or_default();
         if let Some(value) = &producer_offsets::add(old, state, first) {
+            // It needs a version of its own, because the index of expiries tells rows by that.
+            let version = self.next_version();
             self.write(key, ChangeRef::Put { value, ttl }, version);
         }
     }

@@ -14,7 +14,7 @@ use kore_partition::{
 };
 
 pub const PARTITIONS: u32 = 4;
-const ID_WINDOW: Duration = Duration::from_secs(10);
+pub const ID_WINDOW: Duration = Duration::from_secs(10);
 
 /// Identifies one copy of a request.
 pub type Caller = usize;

@@ -6,6 +6,7 @@ mod capacity;
 mod cluster;
 mod model;
 mod notation;
+mod random;
 mod story;
 
 test_each_file::test_each_path! { in "crates/core/commit/tests/stories" as stories => story::run_story }
