@@ -1,6 +1,7 @@
 //! A processor retries an event that fails, moves it to a dead-letter stream, and goes on.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -117,6 +118,47 @@ async fn failing_events_become_dead_letters_and_are_replayed_once() {
     kore.process_up_to(&mut processor, 12).await;
     assert_eq!((kore.count().await, kore.dead_letters().await.len()), (5, 7));
     kore.run("stream replay payments --to payments.dead").failed(1, &["not a dead letter"]);
+}
+
+#[tokio::test]
+async fn a_replay_that_is_killed_again_and_again_replays_each_letter_once() {
+    const REPLAY: &str = "stream replay payments.dead --to payments";
+    let mut kore = Kore::with_dead_letters(3).await;
+    kore.settle().await;
+    let mut letters = 0;
+    for round in 0..6 {
+        // A round's letters take several commits, so that a kill can come between two.
+        for partition in (0..Kore::PARTITIONS).cycle().take(10) {
+            let mut batch = Batch::new();
+            for number in letters..letters + 30 {
+                let letter = DeadLetter {
+                    stream: STREAM.into(),
+                    partition: StreamPartition(partition),
+                    offset: Offset(number),
+                    group: "ledger".into(),
+                    attempts: 1,
+                    error: String::new(),
+                    event: Some(Event::new(number.to_string(), vec![b'v'; 20_000])),
+                };
+                batch = batch.append(DEAD, letter.encode());
+            }
+            kore.client.commit(batch).await.unwrap();
+            letters += 30;
+        }
+        let before = kore.end(0).await;
+        let mut replay = kore.command(REPLAY).stdout(Stdio::null()).spawn().unwrap();
+        until("it has begun", async || kore.end(0).await > before).await;
+        if round == 3 {
+            kore.nodes.kill(1);
+        }
+        replay.kill().and_then(|()| replay.wait()).unwrap();
+    }
+    kore.run(REPLAY).text();
+    let number = |it: ConsumerRecord| str::from_utf8(&it.record.event.key?).ok()?.parse().ok();
+    let mut replayed: Vec<u64> =
+        kore.all_events(STREAM).await.into_iter().filter_map(number).collect();
+    replayed.sort();
+    assert_eq!(replayed, Vec::from_iter(0..letters));
 }
 
 #[tokio::test]

@@ -1,6 +1,8 @@
 //! A scan returns each key that stays exactly once, whatever else happens to the table.
 
 use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +11,7 @@ use kore_client::{Error, ScanCursor};
 use kore_model::{Batch, Invalid, Key, Scan, ScanDetail, ScannedRow};
 use serde_json::json;
 
-use crate::support::{Kore, TABLE, committed, key};
+use crate::support::{Kore, TABLE, committed, key, until};
 
 async fn put_all(kore: &Kore, keys: impl IntoIterator<Item = Key>, value: &[u8]) {
     for keys in keys.into_iter().collect::<Vec<_>>().chunks(1000) {
@@ -120,6 +122,45 @@ async fn an_export_is_imported_with_its_bytes_routing_keys_and_expiries() {
     kore.feed("table import copy -", br#"{"key":"k","value":"v","expiry":null}"#)
         .failed(1, &["line 1 is not a row"]);
     assert_eq!(kore.client.get(Key::new("copy", Bytes::from("k"))).await, Ok(None));
+}
+
+/// The export fills its pipe, so it cannot have ended before the kill.
+#[tokio::test]
+async fn an_export_is_complete_or_fails_if_nodes_die_in_the_middle() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    put_all(&kore, (0..10_000).map(key), &[b'v'; 200]).await;
+    let mut export_and_kill = |line: &str, node| {
+        let mut export = kore.command(line);
+        let mut export = export.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let mut lines = BufReader::new(export.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let first = lines.next();
+        kore.nodes.kill(node);
+        let rows = Vec::from_iter(first.into_iter().chain(lines));
+        (export.wait().unwrap().success(), rows.len(), BTreeSet::from_iter(rows).len())
+    };
+    assert_eq!(export_and_kill("table export orders", 1), (true, 10_000, 10_000));
+    let (has_succeeded, rows, _) = export_and_kill("table export orders --timeout 3s", 2);
+    assert!(!has_succeeded && rows < 10_000, "{rows} rows came with no majority");
+}
+
+#[tokio::test]
+async fn an_import_that_was_killed_with_a_node_can_be_run_again() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let file = kore.nodes.dir().join("rows");
+    let line = |n| format!("{}\n", json!({"key": format!("{n}"), "value": format!("{n}")}));
+    std::fs::write(&file, String::from_iter((0..30_000).map(line))).unwrap();
+    let import = format!("table import orders {}", file.display());
+    let mut first = kore.command(&import).stdout(Stdio::null()).spawn().unwrap();
+    until("it has begun", async || kore.client.count(&Scan::new(TABLE)).await.unwrap().rows > 0)
+        .await;
+    kore.nodes.kill(0);
+    first.kill().and_then(|()| first.wait()).unwrap();
+
+    assert_eq!(kore.run(&import).text(), "imported 30000 rows into orders\n");
+    let rows = all(&kore, Scan::new(TABLE)).await;
+    assert!(rows.len() == 30_000 && rows.iter().all(|it| it.key == it.row.value));
 }
 
 #[tokio::test]

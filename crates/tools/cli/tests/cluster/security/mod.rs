@@ -1,5 +1,6 @@
 //! Nobody gets more than their rights. Kafka's port has its own tests, in `kafka/security.rs`.
 
+mod audit;
 mod chosen_ids;
 mod nodes;
 mod quotas;

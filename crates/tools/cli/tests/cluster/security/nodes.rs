@@ -68,6 +68,29 @@ async fn a_stranger_can_neither_speak_to_a_node_as_a_peer_nor_join() {
     assert!(kore.audit("refusals.log").iter().any(|entry| entry["protocol"] == "peer"));
 }
 
+#[tokio::test]
+async fn no_port_takes_tls_1_2() {
+    let options = Options { secure: true, reserves_http: true, ..Kore::options(1) };
+    let kore = Kore::start_with(options).await;
+    let counted = |bytes: &[u8]| [&(bytes.len() as u16).to_be_bytes(), bytes].concat();
+    // ECDHE with ECDSA or RSA and AES-GCM, on X25519 or P-256, with SHA-256.
+    let suites = counted(b"\xc0\x2b\xc0\x2f");
+    let curves = [b"\0\x0a", &counted(&counted(b"\0\x1d\0\x17"))[..]].concat();
+    let signatures = [b"\0\x0d", &counted(&counted(b"\x04\x03\x08\x04\x08\x07"))[..]].concat();
+    let extensions = counted(&[curves, signatures].concat());
+    let hello = [&b"\x03\x03"[..], &[7; 32], b"\0", &suites, b"\x01\0", &extensions].concat();
+    let handshake = [b"\x01\0", &counted(&hello)[..]].concat();
+    let record = [b"\x16\x03\x01", &counted(&handshake)[..]].concat();
+    let nodes = &kore.nodes;
+    for address in [nodes.address(0).into(), nodes.kafka_address(0), nodes.http_address(0).unwrap()]
+    {
+        let mut socket = TcpStream::connect(&address).await.unwrap();
+        socket.write_all(&record).await.unwrap();
+        let protocol_version_alert = b"\x15\x03\x03\0\x02\x02\x46";
+        assert_eq!(until_closed(socket).await, protocol_version_alert, "{address}");
+    }
+}
+
 /// The audit log samples what it is given, and the node's own log does not.
 #[tokio::test]
 async fn a_strangers_garbage_goes_to_the_audit_log_and_not_to_the_nodes_own() {
