@@ -197,13 +197,6 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     if let Some(consumers) = &mut consumers {
         consumers.catch_up(&mut world)?;
     }
-    // Cluster time can fall behind by the length of a stop, but only if neither an uptime nor a
-    // peer measured it, and the wall clocks were wrong.
-    let unmeasured = subscriber.times_of("no peer could tell a rebooted node the time");
-    world.history.slow_since = unmeasured.first().copied().unwrap_or(Duration::MAX);
-    if nemesis.inflicted.contains_key(&Fault::ClockJump) {
-        world.history.slowest_clock = world.history.slowest_clock.max(world.cluster.last_reboot);
-    }
     world.recover_and_judge()?;
     let commits = world.history.commits() as u64;
     let is_torn =

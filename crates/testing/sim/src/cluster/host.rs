@@ -128,15 +128,8 @@ impl Host {
 }
 
 impl Cluster {
-    /// Like [`Self::set_clock`], but the oracle makes no allowance for a clock that went back.
-    pub(crate) fn jump_clock(&mut self, host: HostId, error_ms: i64) {
-        self[host].clock_error_ms = error_ms;
-    }
-
     pub fn set_clock(&mut self, host: HostId, error_ms: i64) {
-        self.jump_clock(host, error_ms);
-        let behind = u64::try_from(-error_ms).map(Duration::from_millis);
-        self.observations.extend(behind.map(Observation::ClockSetBack));
+        self[host].clock_error_ms = error_ms;
     }
 
     /// Resumes a host as if its virtual machine had been paused for `span`, so that neither of its

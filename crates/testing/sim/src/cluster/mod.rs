@@ -118,7 +118,6 @@ pub enum Observation {
     Mapped(Arc<ClusterMap>),
     Hot(PartitionId),
     Flushing(HostId),
-    ClockSetBack(Duration),
     /// A node doubts the length of a stop. It says so every second.
     StopInDoubt,
     Elected(HostId),

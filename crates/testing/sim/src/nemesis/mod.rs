@@ -458,7 +458,7 @@ impl Nemesis {
         let count = self.rng.pick(&[hosts.len(), hosts.len() / 2 + 1]);
         for &host in hosts.iter().cycle().skip(first.0).take(count) {
             info!("{host}'s clock jumps to {error} ms ahead");
-            cluster.jump_clock(host, error);
+            cluster.set_clock(host, error);
             let span = span.mul_f64(self.rng.within(0.5..3.0));
             self.undo(span, move |cluster| cluster[host].clock_error_ms = 0);
         }

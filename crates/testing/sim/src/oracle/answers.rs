@@ -11,17 +11,8 @@ use super::history::Operation;
 use super::{History, Judgement, OperationId, SKEW, require};
 use crate::{Time, wall_clock};
 
-/// How long an ID may outlive its window. Uncertainty about the time keeps an ID alive, by at most
-/// this much with correct clocks. A slow clock that is not outvoted adds its error, and a fast one
-/// adds nothing.
-const LAG_MAX: Duration = Duration::from_millis(1020);
-
-impl History {
-    /// How far cluster time may be behind the truth.
-    pub(super) fn lag_max(&self, at: Time) -> Duration {
-        if at < self.slow_since { LAG_MAX } else { LAG_MAX + self.slowest_clock }
-    }
-}
+/// How long an ID or a key may outlive its time, because that is uncertain. Wrong clocks add nothing.
+pub(super) const LAG_MAX: Duration = Duration::from_millis(1020);
 
 pub fn check(history: &History) -> Judgement {
     let mut sharing: HashMap<&RequestId, Vec<&Operation>> = HashMap::new();
@@ -77,8 +68,7 @@ fn check_age(
         RequestId::Chosen { .. } => None,
     };
     let may_be_closed = |at: Time| closes.is_some_and(|closes| wall_clock(at) + SKEW >= closes);
-    let is_closed =
-        |at: Time| closes.is_some_and(|closes| wall_clock(at) > closes + history.lag_max(at));
+    let is_closed = |at: Time| closes.is_some_and(|closes| wall_clock(at) > closes + LAG_MAX);
     for (at, answer) in operation.copies.iter().filter_map(|copy| copy.answer.as_ref()) {
         let too_old = *answer == Response::Unknown(UnknownOutcome::TooOld);
         require!(!too_old || may_be_closed(*at), "{id} was called too old at {at:?}");

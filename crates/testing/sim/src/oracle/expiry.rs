@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use kore_model::{Key, Mutation, Request, Response, Row, Timestamp, Version};
 
+use super::answers::LAG_MAX;
 use super::transaction::{Seen, Transaction};
 use super::{History, Judgement, require};
 use crate::{Time, wall_clock};
@@ -20,16 +21,14 @@ pub fn check(history: &History, transactions: &[Transaction]) -> Judgement {
     let expiries: BTreeMap<(&Key, Version), Timestamp> = rows_read(history)
         .filter_map(|(key, row)| Some(((key, row.version), row.expires?)))
         .collect();
-    for Transaction { id, began, to, touches, .. } in transactions {
+    for Transaction { id, began, touches, .. } in transactions {
         for (key, seen) in touches.iter().flat_map(|it| it.seen.iter().map(|seen| (it.key, seen))) {
             let Seen::Version(version) = *seen else { continue };
             let Some(&expires) = expiries.get(&(key, version)) else { continue };
             let late = wall_clock(*began) - expires;
-            // The row may have been put since then, by a time that had fallen behind meanwhile.
-            let lag_max = history.lag_max(*to);
-            let is_in_time = late <= lag_max
+            let is_in_time = late <= LAG_MAX
                 || end_if_put_in_doubt(history, transactions, key, version)
-                    .is_some_and(|end| *began <= end + lag_max);
+                    .is_some_and(|end| *began <= end + LAG_MAX);
             require!(is_in_time, "{key:?} outlived its TTL: {id} found it {late:?} later");
         }
     }
@@ -60,7 +59,7 @@ fn end_if_put_in_doubt(
     let end = applied_by + ttl;
     // One whose receipt was lost may be the row's true put.
     let is_unsure = replacements.any(|(it, touch)| {
-        touch.version.is_none() && it.to >= put.from && it.from <= end + history.lag_max(Time::MAX)
+        touch.version.is_none() && it.to >= put.from && it.from <= end + LAG_MAX
     });
     let was_in_doubt = |&at: &Time| put.from <= at + DOUBT_PERIOD && at <= applied_by;
     (!is_unsure && history.doubts.iter().any(was_in_doubt)).then_some(end)

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Index;
-use std::time::Duration;
 
 use bytes::Bytes;
 use derive_more::Display;
@@ -37,10 +36,6 @@ pub struct History {
     pub(super) dropped_at: BTreeMap<Name, Time>,
     pub(super) shape: Shape,
     pub groups: GroupHistory,
-    /// The furthest that any clock has been set back.
-    pub slowest_clock: Duration,
-    /// No wall clock can have made cluster time slow before this.
-    pub slow_since: Time,
     /// When some node said that it doubted the length of a stop.
     pub doubts: Vec<Time>,
 }
@@ -133,8 +128,6 @@ impl History {
             dropped_at: BTreeMap::new(),
             shape: *shape,
             groups: GroupHistory::default(),
-            slowest_clock: Duration::ZERO,
-            slow_since: Time::ZERO,
             doubts: Vec::new(),
         }
     }

@@ -235,12 +235,11 @@ fn a_key_that_is_put_in_doubt_is_judged_by_the_true_time() {
 }
 
 #[test]
-fn only_a_slow_clock_excuses_running_an_id_after_its_window() {
+fn no_wrong_clock_excuses_running_an_id_after_its_window() {
     let mut shape = Shape { wrong_clock: true, ..Shape::plain(3, 1) };
     shape.settings.id_window = Duration::from_secs(1);
-    for (sent, slow_ms, is_sound) in [(900, 0, true), (2100, 0, false), (2100, 500, true)] {
+    for (sent, is_sound) in [(900, true), (2100, false)] {
         let mut story = Story(History::new(&shape));
-        story.0.slowest_clock = Duration::from_millis(slow_ms);
         let id = RequestId::Generated(GeneratedId::new(wall_clock(Time::ZERO), PartitionId(0), 0));
         let batch = Batch::new().put(key("a"), "late").with_id(id);
         story.call(Request::Batch(batch), sent, sent + 1, wrote(&[1], &[]));
