@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use kore_disk_faults::PowerCuts;
+use kore_local::libfaketime;
 use tokio::time::sleep;
 
 pub const NODES: usize = 5;
@@ -33,6 +34,7 @@ struct Host {
     process: Option<Child>,
     /// Each host has two addresses, and listens on one.
     uses_second_address: bool,
+    has_clock_ahead: bool,
     /// What it has synced, if a kill is to lose the rest.
     power_cuts: Option<PowerCuts>,
 }
@@ -110,6 +112,19 @@ impl Cluster {
         self.hosts[host].uses_second_address ^= true;
     }
 
+    /// It takes effect at the next start, where libfaketime is installed.
+    pub fn set_clock_ahead(&mut self, host: usize, is_ahead: bool) {
+        self.hosts[host].has_clock_ahead = is_ahead;
+    }
+
+    /// Runs `kore` as root.
+    pub fn command(&self, line: &str) -> Result<String> {
+        let (kore, certs, servers) = (&self.kore, self.dir.join("certs"), self.seeds().join(","));
+        let login = format!("--ca {certs:?}/ca.crt --token-file {certs:?}/root.token");
+        let login = if self.is_secured { &login } else { "" };
+        shell(&format!("{kore:?} {line} --servers {servers} {login}"))
+    }
+
     /// Starts a node unless it is running. Each start draws its shards and the speed of its disk.
     pub fn start(&mut self, host: usize) -> Result<()> {
         if self.is_running(host) {
@@ -127,6 +142,10 @@ impl Cluster {
         command.arg(format!("--fsync-delay={}ms", [0, 0, 1, 15][rand::random_range(0..4)]));
         command.args(self.is_founded.then_some("--join-only"));
         command.envs(self.hosts[host].power_cuts.iter().flat_map(PowerCuts::env));
+        if let Some(library) = libfaketime().filter(|_| self.hosts[host].has_clock_ahead) {
+            command.env("LD_PRELOAD", library);
+            command.envs([("FAKETIME", "+1h"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+        }
         match self.is_secured {
             true => command.arg("--certs").arg(self.dir.join("certs").join(ip(host, false))),
             false => command.arg("--insecure"),

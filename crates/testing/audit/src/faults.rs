@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, rngs::StdRng};
 use tokio::task::JoinSet;
 
-use crate::cluster::{Cluster, NODES, SPARE};
+use crate::cluster::{Cluster, NODES, SPARE, shell};
 use crate::history::{Outage, SECOND, now};
 use crate::load::Load;
 use crate::readback::replicas;
@@ -62,16 +62,20 @@ pub enum Fault {
     AddPartitions,
     /// Sends one partition more events at once than fit in a message, and then empties a replica.
     LargeBatches,
+    /// Gives a node an old disk from a time when its wall clock was an hour ahead.
+    OldDiskFromAhead,
+    /// Flips a bit in one of a node's files and deletes another, or all its checkpoints.
+    Damage,
+    /// Reboots every machine. One stays away, and the operator rightly trusts the others' disks.
+    TrustSoundDisks,
 }
 
 impl Fault {
     pub fn swaps_a_disk(self) -> bool {
         use Fault::*;
         self.is_a_trap()
-            || matches!(
-                self,
-                OldDisk | EmptyDisk | Clone | CloneAcrossCut | DiskStorm | LargeBatches
-            )
+            || matches!(self, OldDisk | OldDiskFromAhead | EmptyDisk | Damage | LargeBatches)
+            || matches!(self, Clone | CloneAcrossCut | DiskStorm)
     }
 
     fn is_a_trap(self) -> bool {
@@ -184,6 +188,27 @@ impl Stage<'_> {
             Fault::RaiseRetention => self.raise_retention().await?,
             Fault::AddPartitions => self.add_partitions(a).await?,
             Fault::LargeBatches => self.send_large_batches().await?,
+            Fault::OldDiskFromAhead => {
+                self.cluster.set_clock_ahead(a, true);
+                for _ in 0..2 {
+                    self.cluster.kill(&[a]);
+                    self.cluster.snapshot(a, &old)?;
+                    self.cluster.start(a)?;
+                    self.wait(3000..4000).await;
+                }
+                self.cluster.kill(&[a]);
+                self.cluster.set_clock_ahead(a, false);
+                self.cluster.replace_disk(a, Some(&old))?;
+            }
+            Fault::Damage => self.damage(a)?,
+            Fault::TrustSoundDisks => {
+                self.cluster.kill(hosts);
+                hosts.iter().try_for_each(|it| self.cluster.reboot(*it))?;
+                hosts[1..].iter().try_for_each(|it| self.cluster.start(*it))?;
+                self.wait(5000..6000).await;
+                self.cluster.command("cluster trust-disk --all --yes")?;
+                self.await_service().await.context("after trust-disk")?;
+            }
             Fault::Drain => self.drain(hosts).await?,
             Fault::Storm => self.storm(hosts, None).await?,
             Fault::DiskStorm => self.storm(hosts, Some(a)).await?,
@@ -235,15 +260,39 @@ impl Stage<'_> {
         for &host in others {
             self.cluster.stop(host).await?;
             self.cluster.start(host)?;
-            let patient = self.admin.with_timeout(Duration::from_secs(30));
-            for partition in (0..self.load.partitions).map(kore_client::StreamPartition) {
-                if let Err(error) = patient.end_offset(STREAM, partition).await {
-                    bail!("partition {partition} waits after host {host}'s clean stop: {error}");
-                }
-            }
+            self.await_service()
+                .await
+                .with_context(|| format!("after host {host}'s clean stop"))?;
             self.wait(1000..2000).await;
         }
         Ok(())
+    }
+
+    async fn await_service(&self) -> Result<()> {
+        let patient = self.admin.with_timeout(Duration::from_secs(30));
+        for partition in (0..self.load.partitions).map(kore_client::StreamPartition) {
+            if let Err(error) = patient.end_offset(STREAM, partition).await {
+                bail!("partition {partition} waits: {error}");
+            }
+        }
+        Ok(())
+    }
+
+    fn damage(&mut self, host: usize) -> Result<()> {
+        self.cluster.kill(&[host]);
+        let disk = self.cluster.disk(host);
+        let list = shell(&format!("cd {disk:?}; find wal checkpoints events -type f -size +0"))?;
+        // A node need not start without both copies of a small file.
+        let mut files = Vec::from_iter(list.lines().filter(|it| !it.ends_with(".copy")));
+        files.shuffle(&mut self.random);
+        let [flipped, deleted] = [files[0], files[1]];
+        let deleted = if self.random.random_bool(0.25) { "checkpoints" } else { deleted };
+        println!("  flips a bit of {flipped}, and deletes {deleted}");
+        let mut bytes = fs::read(disk.join(flipped))?;
+        let at = self.random.random_range(0..bytes.len());
+        bytes[at] ^= 1;
+        fs::write(disk.join(flipped), bytes)?;
+        shell(&format!("rm -r {:?}", disk.join(deleted))).map(drop)
     }
 
     /// Returns the stream's name, and the hosts that hold its first partition.

@@ -162,11 +162,8 @@ impl Run {
             ("intruder", "write:stream:audit-events"),
         ];
         for (user, grants) in users.into_iter().filter(|_| cluster.is_secured) {
-            shell(&format!(
-                "{:?} user create {user} --grant {grants} --servers {} --ca {certs:?}/ca.crt \
-                 --token-file {certs:?}/root.token > {certs:?}/{user}.token",
-                cluster.kore, seeds[0]
-            ))?;
+            let token = cluster.command(&format!("user create {user} --grant {grants}"))?;
+            fs::write(certs.join(format!("{user}.token")), token)?;
         }
         // Neither the raw client nor the Kafka producer has TLS.
         let raw = if cluster.is_secured { Vec::new() } else { Cluster::all_addresses(PORT) };
