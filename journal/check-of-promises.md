@@ -17,7 +17,7 @@ against the final replay from every replica. No rule was tolerated, and none was
 
 **The script.** It makes 77 checks of nine promises that the runs leave out, on three real nodes, secured and not. It kills nodes during exports,
 imports and replays, and holds some 700 exit codes against the table. All passed at `d947dfaa`. Two had failed at `85c4f230`, because the script gave wrong flags.
-It has not been run since, so for later commits those nine rest on the tests that the table names.
+It has not been kept. Each of the nine now has tests in this repository, which the table names and CI runs.
 
 The machine was overloaded throughout, so the runs committed 100 to 1,000 batches a second. Their waits are
 long, so they say nothing of how fast Kore recovers. They use no secured cluster, and none of Kore's libraries.
@@ -116,6 +116,12 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `92eaa741` without 328's fix | 3846 | 5 | 360 s, 32 partitions | 43 | 178 | 1,156,966 | 202,520 | passed |
 | `92eaa741` without 328's fix | 3847 | 3 | 360 s | 49 | 180 | 922,177 | 206,254 | passed |
 | `92eaa741` without 328's fix | 3848 | 4 | 360 s | 53 | 217 | 1,041,144 | 207,149 | passed |
+| `cc71c7fc` | 3871 | 3 | `trust-disk` on an old disk, then 360 s | 48 | 171 | 844,548 | 164,533 | **failed**: a lost table |
+| `cc71c7fc` | 3872 | 4 | `trust-disk` on an old disk, then 360 s | 45 | 176 | 1,073,933 | 192,603 | passed |
+| `cc71c7fc` | 3873 | 5 | `recover`, then 360 s | 49 | 217 | 1,008,095 | 162,897 | passed |
+| `cc71c7fc` | 3874 | 3 | `recover`, then 360 s | 43 | 157 | 967,446 | 195,327 | passed |
+| `cc71c7fc` | 3875 | 4 | 360 s | 42 | 204 | 769,613 | 129,093 | **failed**: a disk that the check left full |
+| `cc71c7fc` | 3876 | 5 | 360 s, 5 replicas, 32 partitions | 44 | 223 | 905,268 | 150,266 | passed |
 
 The two plants that run 2709 missed were no violations in so short a history.
 
@@ -132,12 +138,16 @@ Without it, the same seeds pass.
 **Run 3826 failed by a fault of the checker's.** A paused node ended with `SIGHUP`, just as the shell that had started the run ended. A paused `sleep` that was started in the same way
 ended likewise, and nothing in Kore sends that signal. The run went on, and broke no other rule.
 
+**Run 3875 failed by a fault of the checker's too.** It had filled some disks with a file, and deleted that without a sync. A power cut a second later brought the file back on two nodes.
+Both said at their start that their disks were full, and had room again at the instant when the check next deleted the file. With a third node away, three partitions had no majority
+with room until then. The status said so, and no other rule was broken.
+
 **Runs 2737, 2743 and 3721 met a loss that they cause on purpose.** Just after `trust-disk` on an old disk, a drop was told that its table was unknown, or a creation that it existed.
 Twelve short runs, 3801 to 3806 at `00db6aa8` and 3811 to 3816 at `85c4f230`, used a copy of the check that has many more names and notes when each was made.
 Nine of them failed in those ways. All 71 such drops were of names that were made while the surviving replica was away, which the
 [guarantees](../docs/guarantees.md#trusting-a-disk-that-did-forget) say can be lost. All 123 drops of earlier names succeeded, though they ended after the loss.
 Eight creations were also refused, each after a drop in those same seconds, and a few gets missed a table. So the rule is wrong for that mode.
-The three long runs kept no such notes, and are explained only by their likeness to these. The `trust-disk` runs from 3807 on noted every change of a name, and none met such a loss.
+The three long runs kept no such notes, and are explained only by their likeness to these. The `trust-disk` runs from 3807 on noted every change of a name. Only 3871 met such a loss, of a table that was made 0.8 s before the disk went back, while the surviving replica was away.
 
 ## The cases
 
@@ -176,7 +186,7 @@ Files are in `cli/tests/cluster`.
 | 11 | A replica that has forgotten cannot undo history. | **broken**: 23 | runs; cases 15, 18, 19, 22 |
 | 12 | Damage is never served, and nothing is invented. | held | runs; case 7 |
 | 13 | Damage on a minority is repaired with no operator. | held | runs; cases 5, 10, 14 |
-| 14 | Replicas that are damaged in different places repair each other. | held | runs (events only) |
+| 14 | Replicas that are damaged in different places repair each other. | held | runs (events only); the fault suite's `damaged-majority` |
 | 15 | After `trust-disk` or `recover`, replicas agree and later writes are kept. | **broken**: 393 | runs (both disasters); cases 37, 38, 40, 42, 47, 75; `trust_in_a_move.rs` in the simulator |
 | 16 | `trust-disk` on sound disks loses nothing, and `recover` the least possible. | held | runs (`trust-disk` only); cases 39, 41, 46, 48, 53 |
 | 17 | No status without its event, and no event without its status. | held | runs |
@@ -186,13 +196,13 @@ Files are in `cli/tests/cluster`.
 | 21 | Once one part of a batch is seen, later gets see the rest. | held | runs |
 | 22 | An event's reader finds the batch's writes, and the other way round. | held | runs |
 | 23 | Batches on one key have that key's order in a stream. | held | runs |
-| 24 | An invalid request changes nothing, and one within the limits is accepted. | held | runs (no limit is tried); cases 69, 100 |
+| 24 | An invalid request changes nothing, and one within the limits is accepted. | held | runs (no limit is tried); cases 69, 100; `bad_input.rs` |
 | 25 | Offsets start at 0, and each page begins where the last ended. | held | runs |
 | 26 | An offset holds one event and one timestamp, everywhere. | held | runs |
 | 27 | An acknowledged event comes ahead of any sent later. | held | runs; case 56 |
 | 28 | The end offset is linearizable. | held | runs |
 | 29 | Folding the events gives the table. | held | runs |
-| 30 | Replicas keep what retention asks for, and a dropped offset is an error. | held | runs (by age only); case 1 |
+| 30 | Replicas keep what retention asks for, and a dropped offset is an error. | held | runs (by age only); case 1; `retention_by_bytes_keeps_the_limit_and_little_more_even_on_a_full_disk` |
 | 31 | A tail resumes at exactly the next offset. | held | runs (not its speed); cases 2, 9, 73 |
 | 32 | A read from a time gives the first event at or after it. | held | runs; case 3 |
 | 33 | Keys and events are placed as documented. | held | runs |
@@ -218,28 +228,28 @@ Files are in `cli/tests/cluster`.
 | 53 | A change stream's end covers every acknowledged batch. | held | runs |
 | 54 | A timer fires once and not early, or is cancelled. | **broken**: 162, 328, 331 | runs; cases 57, 68 |
 | 55 | A scan gives each lasting key exactly once. | held | runs |
-| 56 | An export is complete, and an import can be run again. | held | the script; `scans.rs` |
+| 56 | An export is complete, and an import can be run again. | held | the script; `scans.rs`, which kills nodes during an export, and an import itself |
 | 57 | A committed offset survives, and no member moves it back. | held | runs; case 79 |
 | 58 | A group's members miss no event. | held | runs; case 73 |
 | 59 | A partition has one owner in a generation. | held | runs; case 78 |
 | 60 | An offset commits with the rest of its batch. | held | runs |
-| 61 | Each event has its effects or its dead letter, once. | held | the script (replay only); `dead_letters.rs`, which kills nodes and members |
-| 62 | A group's lag comes to zero, and dead members are replaced. | held | runs (lag only); case 80 |
-| 63 | A group with members cannot be reset or deleted. | held | the script, with both kinds of member |
+| 61 | Each event has its effects or its dead letter, once. | held | the script (replay only); `dead_letters.rs`, which kills nodes, members and replays |
+| 62 | A group's lag comes to zero, and dead members are replaced. | held | runs (lag only); case 80; `groups.rs` |
+| 63 | A group with members cannot be reset or deleted. | held | the script; `groups.rs` and `kafka/groups.rs`; `groups.rs` in the simulator |
 | 64 | What a Kafka producer has had acknowledged is committed. | **broken**: 311, in the offset only | runs; case 71 |
 | 65 | An idempotent producer's records are appended once, in order. | held | runs; case 75 |
-| 66 | Kafka's and native consumers see the same events. | held | runs (franz-go, no null or empty fields) |
+| 66 | Kafka's and native consumers see the same events. | held | runs (franz-go, no null or empty fields); `an_event_comes_through_unchanged_in_every_version_and_at_every_replica` |
 | 67 | Kafka's latest, earliest and timed offsets are exact. | held | runs |
 | 68 | Kafka's groups keep 57, 58 and 62. | held | runs; case 79 |
-| 69 | DeleteRecords is durable, and topic settings are honoured or refused. | held | runs (DeleteRecords only); cases 74, 89 |
+| 69 | DeleteRecords is durable, and topic settings are honoured or refused. | held | runs (DeleteRecords only); cases 74, 89; `kafka/topics.rs`; `transactions_are_refused_at_every_step` |
 | 70 | A compacted topic gives each key its latest value. | held | runs; case 5 |
-| 71 | Kafka's clients work with their default settings. | held in those cases | cases 76, 77 |
+| 71 | Kafka's clients work with their default settings. | held in those cases | cases 76, 77; `cargo xtask conformance` |
 | 72 | HTTP's status tells the truth, and an `Idempotency-Key` applies once. | held | runs (status and retries); case 91 |
 | 73 | An HTTP page or tail has no gaps. | held | runs; case 9 |
-| 74 | The command's exit codes tell the truth. | held | the script |
+| 74 | The command's exit codes tell the truth. | held | the script; `commands.rs`; `the_command_says_that_an_outcome_is_unknown_and_how_to_learn_it` |
 | 75 | The four libraries keep every required rule. | held in those tests | only the repository's [conformance suite](../sdk/README.md#the-conformance-suite) |
 | 76 | Nothing reads or writes a name after its drop. | held | runs; case 3 |
-| 77 | An acknowledged change to the map stays, and applies once. | held | runs (not that maps are equal); case 74 |
+| 77 | An acknowledged change to the map stays, and applies once. | held | runs (not that maps are equal); case 74; `two_maps_of_one_version_do_not_stay_different` |
 | 78 | A crashed coordinator or client leaves nothing stuck. | held | runs |
 | 79 | A follower catches up in one pass under load. | held | runs (at up to 1,000 batches a second); cases 2, 81, 85, 86 |
 | 80 | Failover under a hot key is quick, and does not feed on retries. | held | runs (not its speed) |
@@ -247,29 +257,29 @@ Files are in `cli/tests/cluster`.
 | 82 | When an accident ends, so does the outage. | **broken**: 31 | runs; cases 26, 30, 32, 35 |
 | 83 | A node that restarts while another is down serves again. | **narrowed**: 15, 18, 130 | runs; cases 28, 29 |
 | 84 | Late volumes retire no needed member, and real disks are taken back. | **broken**: 31 | runs; cases 20, 30, 31 |
-| 85 | Of two live copies of a node, only one takes part. | held | runs (clones only) |
+| 85 | Of two live copies of a node, only one takes part. | held | runs (clones only); the fault suite's `swapped-addresses` |
 | 86 | A full disk stops no node and no majority with room. | **narrowed**: 92 | runs; cases 82, 83 |
 | 87 | Overload is refused, and no batch starves. | held; run 3818 broke it until 302 was fixed | runs (a flood); case 65 |
-| 88 | No client takes a node past its memory limit. | held in those cases | runs (no hostile client); cases 92, 96, 97 |
+| 88 | No client takes a node past its memory limit. | held in those cases | runs (no hostile client); cases 92, 96, 97; `memory.rs` |
 | 89 | No input, fault or disk makes a node panic. | held | runs (faults only, no hostile input); cases 10, 40, 91, 98 |
 | 90 | A slow node gives up its leaders. | held | the script (slow syncs only); `a_node_with_a_slow_disk_is_named_and_leads_nothing_until_it_is_well` |
 | 91 | Nodes can be added, drained and removed under load. | **narrowed**: 20 | runs; cases 9, 49, 84 |
-| 92 | A dead node's replicas are rebuilt, and a removed node cannot return. | held | runs (removal only); case 36 |
-| 93 | On SIGTERM a node transfers its leaders and exits with 0. | held | runs (exit code only) |
+| 92 | A dead node's replicas are rebuilt, and a removed node cannot return. | held | runs (removal only); case 36; `membership.rs` |
+| 93 | On SIGTERM a node transfers its leaders and exits with 0. | held | runs (exit code only); `a_rolling_restart_lets_no_error_reach_a_caller` |
 | 94 | The status tells the truth, and gives no harmful advice. | held | runs; cases 30, 45, 70, 90; the script |
 | 95 | A rolling upgrade or a rollback loses nothing. | **narrowed**: protocol 5 | only `upgrades.rs` |
 | 96 | Kore works at Tollgate's size. | **broken**: see the README | not run again |
 | 97 | A backup is the cluster at one instant. | held | runs; case 4 |
 | 98 | A restore keeps the promises, and gives out no version again. | held | runs; cases 6, 13, 42 |
-| 99 | A bad backup is refused, and the cluster serves during a backup. | held | runs (not damaged backups); case 4 |
-| 100 | A secured node needs TLS and a token on every port. | held | the script; `security/nodes.rs` |
+| 99 | A bad backup is refused, and the cluster serves during a backup. | held | runs (not damaged backups); case 4; `a_damaged_or_incomplete_backup_is_refused` |
+| 100 | A secured node needs TLS and a token on every port. | held | the script; `security/nodes.rs`, which also tries TLS 1.2 |
 | 101 | Nobody gets more than their rights. | held | the script; `security/requests.rs`; the audit's intruder |
-| 102 | Request IDs and producer IDs are private to their user. | held | the script (not producer IDs); `kafka/security.rs` |
-| 103 | A revoked right or token stops working. | held in those cases | case 93 |
-| 104 | Quotas hold across a node's ports. | held in those cases | cases 99, 102 |
-| 105 | The audit log is complete, and certificates reload. | held in those tests | only `security/requests.rs` and `a_reload_takes_a_sound_set_and_keeps_the_old_one_otherwise` |
-| 106 | No web page can use the HTTP API from another origin. | held | the script (not the console); `it_shows_hostile_keys_events_and_names_as_plain_text` |
-| 107 | The documents' commands run as shown, and the tests pass. | held in those cases | case 20 |
+| 102 | Request IDs and producer IDs are private to their user. | held | the script (not producer IDs); `security/requests.rs`, `http/security.rs` and `kafka/security.rs` |
+| 103 | A revoked right or token stops working. | held in those cases | case 93; `security/revocation.rs` |
+| 104 | Quotas hold across a node's ports. | held in those cases | cases 99, 102; `security/quotas.rs` |
+| 105 | The audit log is complete, and certificates reload. | held in those tests | only `security/audit.rs`, `security/requests.rs`, `security/nodes.rs` and `a_reload_takes_a_sound_set_and_keeps_the_old_one_otherwise`. That an entry is synced was only read. |
+| 106 | No web page can use the HTTP API from another origin. | held | the script (not the console); `mistakes_and_other_web_pages_are_refused_and_change_nothing`; `it_shows_hostile_keys_events_and_names_as_plain_text` |
+| 107 | The documents' commands run as shown, and the tests pass. | held in those cases | case 20; `docs.rs`; `cargo xtask test` |
 
 ## What was narrowed
 
@@ -302,6 +312,27 @@ The other limits in [the guarantees](../docs/guarantees.md#what-is-not-promised)
 - `recover` does not list a finished batch that is now partly lost. It could if partitions kept a record of every batch.
 - A replica can pass `--disk-limit` or `--memory-limit` to catch up. To hold it to them would stop the deletes that make room.
 - A node whose disk hangs does not talk with a peer that has restarted.
+- `accept-clocks` does not wait until every partition has a leader, so some timers can fire late.
+- After `trust-disk`, a lost table's number can be given out again, with a chance of one in 65,536. Wider numbers would need a new format.
+- A node whose file system has no room for its log takes no part, even in reads. That matters only if another replica is away.
+
+## Checks that had been loosened
+
+Before `b0ff177b`, some checks were loosened after they had failed.
+
+| what was allowed | now |
+|---|---|
+| The simulator did not check the writes after `trust-disk` and `recover`. | It requires them to outlast a restart of all nodes. |
+| Past a gap that the operator had deleted, it compared only the replicas' end offsets. | It compares their events from the highest start offset. |
+| A timer could remain after a stop in doubt. | Every timer must fire. |
+| After a reboot that no peer had measured, wrong clocks excused late expiry. | No clock excuses it. A row that was put while a stop was in doubt is judged by the true time of its put. |
+| Neither the simulator nor the fault suite held gets to a TTL during faults. | Both do, as for batches. |
+| `clean-stop-trap` allowed a node to be fenced once. | It allows none. |
+| A client library's pause had no ceiling, and it could skip `inspect` and `scan`. | The ceiling is 5 s, and no case is skipped. |
+| The dead letters' test bounds its failing events. | It still does. That hides only how fast the machine commits. |
+| The guarantees gained a limit in seven commits, in place of a fix. | They became bugs 3, 7, 15, 23, 44, 61 and 111. What is left of them is in the known issues. |
+
+Both also check the order of a key's adds in a change stream, and chosen IDs that expire during the run, with [one workload](../crates/testing/timers/src/lib.rs).
 
 ## The repository's own audit
 
