@@ -113,11 +113,11 @@ impl Checkpoints {
     ) -> Result<impl Iterator<Item = Result<Bytes>> + use<>> {
         let (path, start) = (file_path(partition), self.state.lock().checkpoint_ends[&partition]);
         let file = self.disk.open(&path)?;
-        let (mut at, mut end, size) = (start, start, file.size()?);
-        while let Some(CheckpointFrame { ends_checkpoint, next, .. }) =
-            unless_damaged(frame::read(&*file, at, size))?.flatten()
-        {
-            (at, end) = (next, if ends_checkpoint { next } else { end });
+        let (last_start, mut end) = last_checkpoint(&*file, start)?;
+        // The last checkpoint's sync may have failed. The first was synced before the rename.
+        if last_start != start {
+            file.drop_cached(last_start.offset)?;
+            (_, end) = last_checkpoint(&*file, last_start)?;
         }
         file.resize(end.offset)?;
         file.sync()?;
@@ -263,6 +263,21 @@ impl Checkpoints {
         file.resize(HEADER_BYTES)?;
         Ok(CheckpointPosition::start(number))
     }
+}
+
+/// The start and the end of the last checkpoint from `from` on, before any damage. If there is none,
+/// both are `from`.
+fn last_checkpoint(
+    file: &dyn File,
+    from: CheckpointPosition,
+) -> Result<(CheckpointPosition, CheckpointPosition)> {
+    let (mut at, mut last, size) = (from, (from, from), file.size()?);
+    while let Some(CheckpointFrame { ends_checkpoint, next, .. }) =
+        unless_damaged(frame::read(file, at, size))?.flatten()
+    {
+        (at, last) = (next, if ends_checkpoint { (last.1, next) } else { last });
+    }
+    Ok(last)
 }
 
 fn read_blocks(

@@ -4,6 +4,8 @@
 //!   directory is.
 //! - Until then a crash may keep, lose or garble each written sector, in any combination. It
 //!   damages no other sector.
+//! - A write whose sync has failed may stay in the page cache, even for later processes. No later
+//!   sync saves it, or fails. So recovery calls [`File::drop_cached`] before it trusts such bytes.
 //! - A rename is atomic.
 //! - Any page may become unreadable. That is damage, like a flipped bit, and affects no other page.
 
@@ -75,6 +77,9 @@ pub trait File: Debug + Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()>;
 
     fn sync(&self) -> Result<()>;
+
+    /// Makes reads from `from` on show only bytes that a successful sync would leave durable.
+    fn drop_cached(&self, from: u64) -> Result<()>;
 
     /// Reads `len` bytes, or fewer if the file ends first.
     fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>> {

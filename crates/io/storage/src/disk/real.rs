@@ -10,7 +10,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::writeback::Writeback;
+use super::writeback::{self, Writeback};
 use super::{Disk, File};
 use crate::{Error, Result};
 
@@ -208,6 +208,10 @@ impl File for RealFile {
     fn sync(&self) -> Result<()> {
         self.cached.sync_data().map_err(|cause| Error::sync(&self.path, cause))?;
         self.writeback.as_deref().map_or(Ok(()), Writeback::check)
+    }
+
+    fn drop_cached(&self, from: u64) -> Result<()> {
+        writeback::drop_cached(&self.cached, from).map_err(|cause| Error::sync(&self.path, cause))
     }
 }
 

@@ -60,6 +60,7 @@ struct DirtyRange {
 enum Phase {
     Start,
     Wait,
+    Both,
 }
 
 impl Writeback {
@@ -113,7 +114,7 @@ impl Window {
     }
 
     fn write_back(&mut self, range: &DirtyRange, phase: Phase) {
-        if let Err(cause) = range.write_back(phase) {
+        if let Err(cause) = write_back(&range.file, range.offset, range.len, phase) {
             self.failure.get_or_insert((range.path.clone(), cause.kind()));
         }
     }
@@ -127,26 +128,46 @@ impl DirtyRange {
     fn cost(&self) -> usize {
         self.len.max(RANGE_COST_MIN)
     }
+}
 
-    #[cfg(target_os = "linux")]
-    #[expect(unsafe_code, reason = "no library that we use wraps this call")]
-    fn write_back(&self, phase: Phase) -> io::Result<()> {
-        use std::os::fd::AsRawFd;
+/// Writes the file's dirty pages, and drops its pages from `from` on out of the page cache.
+#[cfg(target_os = "linux")]
+pub fn drop_cached(file: &File, from: u64) -> io::Result<()> {
+    /// The kernel keeps a folio that lies partly before the range, and none is larger than this.
+    const FOLIO_BYTES_MAX: u64 = 2 << 20;
+    write_back(file, 0, 0, Phase::Both)?;
+    let from = from - from % FOLIO_BYTES_MAX;
+    Ok(rustix::fs::fadvise(file, from, None, rustix::fs::Advice::DontNeed)?)
+}
 
-        let flags = match phase {
-            Phase::Start => libc::SYNC_FILE_RANGE_WRITE,
-            Phase::Wait => libc::SYNC_FILE_RANGE_WAIT_AFTER,
-        };
-        let (descriptor, offset, len) = (self.file.as_raw_fd(), self.offset as _, self.len as _);
-        // SAFETY: the call touches none of our memory, and the descriptor is open while borrowed.
-        match unsafe { libc::sync_file_range(descriptor, offset, len, flags) } {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
+/// A `len` of zero reaches to the end of the file.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no library that we use wraps this call")]
+fn write_back(file: &File, offset: u64, len: usize, phase: Phase) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+
+    use libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE};
+
+    let flags = match phase {
+        Phase::Start => SYNC_FILE_RANGE_WRITE,
+        Phase::Wait => SYNC_FILE_RANGE_WAIT_AFTER,
+        Phase::Both => {
+            SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER
         }
+    };
+    // SAFETY: the call touches none of our memory, and the descriptor is open while borrowed.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, len as _, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
+}
 
-    #[cfg(not(target_os = "linux"))]
-    fn write_back(&self, _: Phase) -> io::Result<()> {
-        Ok(())
-    }
+#[cfg(not(target_os = "linux"))]
+pub fn drop_cached(file: &File, from: u64) -> io::Result<()> {
+    write_back(file, from, 0, Phase::Both)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn write_back(_: &File, _: u64, _: usize, _: Phase) -> io::Result<()> {
+    Ok(())
 }

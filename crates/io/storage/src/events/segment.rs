@@ -91,6 +91,7 @@ impl EventSegment {
     pub fn recover(disk: &dyn Disk, file_id: FileId, extent_bytes: usize) -> Result<Option<Self>> {
         let path = EventFileName::Open(file_id).path();
         let Some(file) = unless_damaged(disk.open(&path))? else { return Ok(None) };
+        file.drop_cached(0)?;
         let mut index = salvage_index(&*file, file_id)?;
         let synced = index.0.len();
         let salt = unless_damaged(read_header(&*file, &path, file_id))?.unwrap_or(Salt::LOST);

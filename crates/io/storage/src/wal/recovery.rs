@@ -35,6 +35,10 @@ pub const SET_ASIDE_MARKER: &str = ".damaged-";
 pub fn recover(disk: &Arc<dyn Disk>) -> Result<(WalManifest, SeedDigests, FlushBoundary)> {
     disk.create_directory(DIRECTORY)?;
     let present = segment::list(&**disk)?;
+    for &number in &present {
+        let file = unless_damaged(disk.open(&segment::path(number)))?;
+        file.map_or(Ok(()), |it| it.drop_cached(0))?;
+    }
     let saved = match WalManifest::read(&**disk) {
         Err(error) if error.is_damage() => {
             Some(WalManifest { damaged: true, ..WalManifest::default() })

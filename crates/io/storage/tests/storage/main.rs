@@ -3,6 +3,7 @@
 mod checkpoints;
 mod compaction;
 mod events;
+mod failed_syncs;
 mod history;
 mod identity;
 mod interleaved;

@@ -15,6 +15,8 @@ pub struct FileContents {
     synced_len: usize,
     /// The undo log, oldest first. A sector appears once for each time that it was changed.
     unsynced: Vec<Overwritten>,
+    /// What the device has in place of the sectors that a failed sync has left in the page cache.
+    only_cached: BTreeMap<usize, [u8; SECTOR_BYTES]>,
     /// The sectors that cannot be read, by their offsets.
     bad: BTreeMap<usize, BadSector>,
 }
@@ -71,9 +73,23 @@ impl FileContents {
         });
     }
 
+    /// Takes the unsynced writes for saved, though they are only in the page cache.
+    pub fn leave_unsynced_in_cache(&mut self) {
+        for Overwritten { start, old } in self.unsynced.drain(..) {
+            self.only_cached.entry(start).or_insert(old);
+        }
+    }
+
+    pub fn drop_cached(&mut self, from: usize) {
+        for (start, old) in self.only_cached.split_off(&from) {
+            self.bytes.iter_mut().skip(start).zip(old).for_each(|(byte, old)| *byte = old);
+        }
+    }
+
     /// Simulates a power cut. Each unsynced change survives with probability `survival`, and is
     /// otherwise lost, torn or replaced by garbage.
     pub fn crash(&mut self, survival: f64, rng: &mut impl Rng) {
+        self.drop_cached(0);
         let len = if rng.random_bool(survival) { self.bytes.len() } else { self.synced_len };
         self.resolve_unsynced(len, |sector, old| {
             if rng.random_bool(survival) {
@@ -90,7 +106,7 @@ impl FileContents {
 
     pub fn copy(&self) -> Self {
         let (bytes, bad) = (self.bytes.clone(), self.bad.clone());
-        Self { synced_len: bytes.len(), bytes, unsynced: Vec::new(), bad }
+        Self { synced_len: bytes.len(), bytes, bad, ..Self::default() }
     }
 
     pub fn break_sector(&mut self, offset: usize, kind: BadSector) {
@@ -131,6 +147,7 @@ impl FileContents {
         for start in (range.start / SECTOR_BYTES * SECTOR_BYTES..range.end).step_by(SECTOR_BYTES) {
             let mut old = [0; SECTOR_BYTES];
             self.read(start, &mut old);
+            let old = self.only_cached.remove(&start).unwrap_or(old);
             self.unsynced.push(Overwritten { start, old });
         }
     }

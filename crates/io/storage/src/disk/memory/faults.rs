@@ -12,6 +12,8 @@ pub struct InjectedFaults {
     pub write: bool,
     /// Whether the next sync fails.
     pub sync: bool,
+    /// Whether a failed sync leaves its writes in the page cache.
+    pub keeps_cache: bool,
     /// How many more changes or syncs succeed before the disk halts.
     pub steps_left: Option<u64>,
 }

@@ -77,6 +77,13 @@ impl MemoryDisk {
         self.faults.lock().sync = true;
     }
 
+    /// The same, but as in Linux: those writes can be read until the power is cut, or
+    /// [`File::drop_cached`] is called.
+    pub fn fail_next_sync_and_keep_cache(&self) {
+        let mut faults = self.faults.lock();
+        (faults.sync, faults.keeps_cache) = (true, true);
+    }
+
     /// Lets `steps` more changes or syncs through. Later ones fail and do nothing, as if the
     /// process had died there. A flush within one segment is two steps: a write and a sync.
     pub fn halt_after(&self, steps: u64) {
@@ -214,8 +221,16 @@ impl File for MemoryFile {
         let mut faults = self.faults.lock();
         faults.step(&self.path)?;
         let mut contents = self.contents.lock();
-        faults.sync(&self.path).inspect_err(|_| contents.lose_unsynced())?;
+        faults.sync(&self.path).inspect_err(|_| match faults.keeps_cache {
+            true => contents.leave_unsynced_in_cache(),
+            false => contents.lose_unsynced(),
+        })?;
         contents.sync();
+        Ok(())
+    }
+
+    fn drop_cached(&self, from: u64) -> Result<()> {
+        self.contents.lock().drop_cached(from as usize);
         Ok(())
     }
 }
