@@ -325,7 +325,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-205-nobody-to-elect](bug-205-nobody-to-elect.md) | Old disks left a group with nobody to elect, and no command helped. | `recover` rebuilds a group in which no replica could win. | Fixed. |
 | [bug-391-lost-membership-denies-a-vote](bug-391-lost-membership-denies-a-vote.md) | A replica of a lost history ignored the only candidate, and `recover` did not end. | A commit in a later epoch is ahead at any index. | Fixed. |
 | [bug-392-trusted-as-it-starts](bug-392-trusted-as-it-starts.md) | Disks that are trusted as they start overrule nodes that are running. | For two seconds, they wait for every peer. | Fixed. |
-| [bug-393-every-known-peer-is-old](bug-393-every-known-peer-is-old.md) | They still do, if every peer that they know is old too. | None yet. | Open. |
+| [bug-393-every-known-peer-is-old](bug-393-every-known-peer-is-old.md) | They still do, if every peer that they know is old too. | Trust counts only two seconds after a start. | Fixed. |
+| [bug-401-trust-answered-too-soon](bug-401-trust-answered-too-soon.md) | `trust-disk` succeeded, and a power cut undid it. | It is answered once its effect is saved. | Fixed. |
 | [bug-400-lone-seed-killed-as-it-grows](bug-400-lone-seed-killed-as-it-grows.md) | A lone seed that was killed as it grew started with unsafe flags. | It checks them again before it is ready. | Fixed. |
 | [bug-206-rival-map-holds-trust-back](bug-206-rival-map-holds-trust-back.md) | Trust waited for ever for a map that the node refused. | It does not wait for a rival map. | Fixed. |
 | [bug-193-lone-node-behind-its-map](bug-193-lone-node-behind-its-map.md) | A lone node acknowledged changes to the map that it never made. | It restores its saved map. | Fixed. |

@@ -1,15 +1,16 @@
 # Bug 393: old disks that are trusted as they start hear only each other
 
-**This is open. Just after a start, trust waits only for the peers that the old map names.**
+**A node tells its replicas of an operator's trust only once it has run for two seconds, and knows of no newer map.**
 
-**How it shows.** All three old voters have forgotten a move, and are trusted as they start. They begin an epoch at once. The new voters are running, and a write that those acknowledge
-after the command is lost.
+**How it showed.** In a review of [bug 392](bug-392-trusted-as-it-starts.md)'s fix. All three old voters had forgotten a move, and were trusted as they started. They began an epoch at once.
+The new voters were running, and a write that those acknowledged after the command was lost.
 
-**Cause.** [Bug 392](bug-392-trusted-as-it-starts.md)'s fix waits for the peers that the replica asks. They have all responded before any heartbeat shows the newer map.
+**Cause.** That fix waited only for the peers that the replica asks, which are those of its old map. They had all responded before any heartbeat showed the newer map.
 
-**Tried.** `awaits_running_peer`, in `node/src/replica/trust.rs`, waited out the first two seconds whoever had responded. The test then passed, but seeds 39300184 and 39300186 of the
-simulator, with `--recovery`, ended with a lone voter still on probation. Probably its power is cut before the trust counts, and the scenario never trusts it again.
+**Fix.** The wait has moved from the replica to the node, in `node/src/system/trust.rs`, and no response ends it. Sound disks that have heard each other need no trust, and do not wait.
 
-**What is left to try.** That wait, with an operator in the simulator who repeats the command. Or `announce_trust` could wait for up to two seconds until every neighbour has been heard.
+A first attempt was put aside, because seeds of the simulator then ended with a lone voter still on probation. That was [bug 401](bug-401-trust-answered-too-soon.md).
 
-**Test.** `nor_do_they_if_every_peer_that_they_know_has_responded`, in `sim/tests/trust_in_a_move.rs`, is expected to fail.
+**Test.** `nor_do_they_if_every_peer_that_they_know_has_responded`, in `sim/tests/trust_in_a_move.rs`, fails without the fix.
+
+**Cost.** A disk that is trusted as its node starts serves up to two seconds later.

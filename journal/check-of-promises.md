@@ -1,7 +1,7 @@
 # A check of every promise
 
 **Independent checkers held the fixes against the 107 promises that the brief and the documents made at `b0ff177b`. Then, 66
-were broken. Now 82 held, 19 are broken by [known issues](../README.md#known-issues), and 6 were narrowed by a fix.**
+were broken. Now 83 held, 18 are broken by [known issues](../README.md#known-issues), and 6 were narrowed by a fix.**
 
 The checkers wrote none of the code that they checked, but for the fix of bug 302, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
 The checks found three new bugs: [300](bug-300-failed-connection-kept.md), [301](bug-301-status-without-the-right.md) and [302](bug-302-connection-evicts-itself.md). All are fixed.
@@ -187,7 +187,7 @@ Files are in `cli/tests/cluster`.
 | 12 | Damage is never served, and nothing is invented. | held | runs; case 7 |
 | 13 | Damage on a minority is repaired with no operator. | held | runs; cases 5, 10, 14 |
 | 14 | Replicas that are damaged in different places repair each other. | held | runs (events only); the fault suite's `damaged-majority` |
-| 15 | After `trust-disk` or `recover`, replicas agree and later writes are kept. | **broken**: 393 | runs (both disasters); cases 37, 38, 40, 42, 47, 75; `trust_in_a_move.rs` in the simulator |
+| 15 | After `trust-disk` or `recover`, replicas agree and later writes are kept. | held | runs (both disasters); cases 37, 38, 40, 42, 47, 75; `trust_in_a_move.rs` in the simulator |
 | 16 | `trust-disk` on sound disks loses nothing, and `recover` the least possible. | held | runs (`trust-disk` only); cases 39, 41, 46, 48, 53 |
 | 17 | No status without its event, and no event without its status. | held | runs |
 | 18 | Nothing of an aborted batch is ever visible. | held | runs |

@@ -210,6 +210,7 @@ impl WorkerState {
             | LocalMessage::Elected(..)
             | LocalMessage::Leaderless(_)
             | LocalMessage::ProbationEnded(_)
+            | LocalMessage::TrustApplied
             | LocalMessage::Proven { .. } => {}
         }
     }

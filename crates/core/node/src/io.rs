@@ -138,7 +138,7 @@ pub enum Input {
     Stop,
     /// Tells the system worker that an operator declares this node's disk to have forgotten
     /// nothing. If the disk [may have an original](crate::NodeConfig::may_have_original), the
-    /// operator must also have declared that to be gone.
+    /// operator must also have declared that to be gone. It gets an [`Effect::Trusted`].
     TrustDisk,
     /// Tells the worker of a group that has lost its majority to go on from this node's replica.
     Rebuild(RebuildOrder),
@@ -407,6 +407,9 @@ pub enum Effect {
     /// All of this process's replicas have been past probation, so its peers have met it. It comes
     /// at most once.
     Proven,
+    /// Answers every [`Input::TrustDisk`] so far. The WAL has the end of each probation that needed
+    /// nothing more.
+    Trusted,
     /// Answers [`Input::Stop`].
     Stopped,
 }

@@ -78,6 +78,8 @@ pub(crate) enum LocalMessage {
     /// Tells the system worker that these replicas are past probation, each with its group's count
     /// of moves.
     ProbationEnded(Vec<(GroupId, u32)>),
+    /// Answers `TrustDisk`, after the `ProbationEnded` of each replica that needed nothing more.
+    TrustApplied,
     /// Tells the system worker to list the partition in [`Pressure::full_partitions`] until then.
     NoRoomFor(PartitionId, Instant),
     /// Answers `Halt`.

@@ -16,7 +16,7 @@ use kore_model::{
 use kore_wire::{Leadership, NodeStatus};
 
 use crate::policy::ClientTask;
-use crate::transport::GrpcClient;
+use crate::transport::{ConnectTarget, GrpcClient};
 use crate::{Client, Error};
 
 /// This is short, so that one frozen node does not delay the status of the rest for a whole
@@ -27,6 +27,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const ASKED_AT_ONCE: usize = 256;
 /// How often a node whose map is behind is asked again.
 const MAP_POLL: Duration = Duration::from_millis(20);
+/// How long a trusted node may listen for its peers: two seconds after its start, and two for a response.
+const TRUST_DELAY_MAX: Duration = Duration::from_secs(4);
 
 /// The cluster map, and the status of every node.
 #[derive(Clone, Debug)]
@@ -294,25 +296,32 @@ impl Client {
 
     /// Declares that the node's disk is not an old copy. If it is one, acknowledged writes can be
     /// lost. The node refuses if its disk may be a copy of one that could still be started.
+    ///
+    /// The node answers once its replicas have acted on it, and it has saved that. They first listen for their
+    /// peers, so this waits four seconds longer than the client's timeout.
     pub async fn trust_disk(&self, address: &str) -> Result<(), Error> {
-        GrpcClient::ask(self.driver.any(address), self.timeout, |it| it.trust_disk(false)).await
+        self.trust(self.driver.any(address), false).await
     }
 
     /// Like [`Self::trust_disk`], and also declares that no other copy of the disk runs or will ever
     /// be started.
     pub async fn trust_moved_disk(&self, address: &str) -> Result<(), Error> {
-        GrpcClient::ask(self.driver.any(address), self.timeout, |it| it.trust_disk(true)).await
+        self.trust(self.driver.any(address), true).await
     }
 
     /// Like [`Self::trust_disk`], but it fails if the member's address leads to another node.
     pub async fn trust_disk_of(&self, map: &ClusterMap, node: NodeId) -> Result<(), Error> {
-        GrpcClient::ask(self.driver.member(map, node), self.timeout, |it| it.trust_disk(false))
-            .await
+        self.trust(self.driver.member(map, node), false).await
     }
 
     /// Like [`Self::trust_moved_disk`], but it fails if the member's address leads to another node.
     pub async fn trust_moved_disk_of(&self, map: &ClusterMap, node: NodeId) -> Result<(), Error> {
-        GrpcClient::ask(self.driver.member(map, node), self.timeout, |it| it.trust_disk(true)).await
+        self.trust(self.driver.member(map, node), true).await
+    }
+
+    async fn trust(&self, node: ConnectTarget, original_is_gone: bool) -> Result<(), Error> {
+        let timeout = self.timeout.saturating_add(TRUST_DELAY_MAX);
+        GrpcClient::ask(node, timeout, |it| it.trust_disk(original_is_gone)).await
     }
 
     /// Proposes any metadata change. The methods above that create, drop or set something use this.

@@ -183,6 +183,36 @@ fn a_replica_that_was_trusted_needs_no_operator_again_while_another_catches_up()
     assert_no_stale_answer(&mut world)
 }
 
+/// The power is cut as the command succeeds.
+#[test]
+fn a_power_cut_does_not_undo_trust_that_has_been_confirmed() -> Judgement {
+    for (seed, uptime) in (0..SEEDS).flat_map(|seed| [(seed, A_MOMENT), (seed, 5 * SECOND)]) {
+        let mut world = World::new(Shape::plain(1, 1), seed)?;
+        world.run_for(SECOND)?;
+        let copy = world.cluster.copy_disk(A);
+        commit(&mut world, "pending")?;
+        world.accept_loss();
+        world.cluster.put_back(A, &copy);
+        world.cluster[A].sync_micros = 100_000..400_000;
+        world.cluster.start(A);
+        world.run_for(uptime)?;
+        trust_and_cut_power(&mut world, A)?;
+        world.cluster.start(A);
+        world.run_for(5 * SECOND)?;
+        assert_eq!(world.cluster.leaders(P0), [A], "seed {seed}, trusted after {uptime:?}");
+    }
+    Ok(())
+}
+
+fn trust_and_cut_power(world: &mut World, host: HostId) -> Judgement {
+    world.cluster.trust_disk(host);
+    let has_succeeded =
+        |world: &mut World| world.cluster[host].process().is_some_and(|it| !it.is_trust_unanswered);
+    assert!(world.run_until(5 * SECOND, has_succeeded)?);
+    world.cluster.cut_power(host);
+    Ok(())
+}
+
 /// A's disk goes back to when it had the only replica. B has since got one, with every write.
 #[test]
 fn an_old_copy_of_a_lone_replica_catches_up_with_the_group_that_it_has_become() -> Judgement {

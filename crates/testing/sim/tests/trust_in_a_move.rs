@@ -288,7 +288,6 @@ fn old_disks_that_are_trusted_as_they_start_undo_no_later_write() {
 
 /// All three old voters have forgotten the move. So each soon has a response from every peer that it asks.
 #[test]
-#[should_panic(expected = "known issue 393")]
 fn nor_do_they_if_every_peer_that_they_know_has_responded() {
     let story = || {
         let (mut world, copies) = world()?;
@@ -313,7 +312,7 @@ fn nor_do_they_if_every_peer_that_they_know_has_responded() {
     };
     let response = story().unwrap();
     let Response::Row(Some(row)) = response else { panic!("{response:?}") };
-    assert_eq!(row.value, "paid", "known issue 393");
+    assert_eq!(row.value, "paid");
 }
 
 /// Also returns the disks of A, B and C as they are at first.

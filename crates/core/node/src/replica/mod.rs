@@ -73,6 +73,7 @@ use self::snapshot::RestoringPeer;
 pub(crate) use self::snapshot::SnapshotMeta;
 pub(crate) use self::time_reports::TimeReports;
 pub(crate) use self::truncation::TruncationPoint;
+pub(crate) use self::trust::AWAY_TICKS;
 
 use self::membership::Membership;
 use self::persistence::PendingSync;

@@ -68,6 +68,8 @@ pub(super) struct Probation {
     pub heard_at: BTreeMap<NodeId, usize>,
     /// The Raft tick from which the disk's trust has counted.
     pub trusted_at: Option<usize>,
+    /// See [`RaftGroup::delays_trust`].
+    pub delays_trust: bool,
     /// The round for which requests were last sent.
     requested: Option<RoundId>,
     request_interval: Interval,
@@ -104,6 +106,7 @@ impl Probation {
             floor: None,
             heard_at: BTreeMap::new(),
             trusted_at: None,
+            delays_trust: false,
             requested: None,
             request_interval: Interval::default(),
             round_interval: Interval::default(),

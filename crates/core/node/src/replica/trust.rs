@@ -15,7 +15,7 @@ use crate::DiskState;
 use crate::context::Context;
 
 /// A peer that has not responded for this many Raft ticks, which is two seconds, is taken to be away.
-const AWAY_TICKS: usize = 40;
+pub(crate) const AWAY_TICKS: usize = 40;
 
 impl RaftGroup {
     /// Returns whether trust ends probation now. If a longer log prevents that, the floor becomes no
@@ -28,7 +28,8 @@ impl RaftGroup {
             && !(probation.is_newcomer && has_moved)
             && self.last_log_id() >= self.raft.store().least_floor
             && self.unheard_later_voters(probation, cx).is_empty();
-        if !is_trusted || self.awaits_running_peer(probation, cx) {
+        probation.delays_trust = is_trusted && self.awaits_running_peer(probation, cx);
+        if !is_trusted || probation.delays_trust {
             return false;
         }
         let longer = self.log_of_later_voters(probation).max(self.log_within_reach(probation));
@@ -39,6 +40,11 @@ impl RaftGroup {
             probation.floor = Some(longer);
         }
         false
+    }
+
+    /// Whether trust waits for a running peer, which it does for two seconds at most.
+    pub fn delays_trust(&self) -> bool {
+        self.probation.as_ref().is_some_and(|it| it.delays_trust) && !self.is_rebuilding()
     }
 
     /// Whether we could be elected, at least once our disk is trusted.
@@ -53,10 +59,8 @@ impl RaftGroup {
     fn awaits_running_peer(&self, probation: &mut Probation, cx: &Context) -> bool {
         let since = *probation.trusted_at.get_or_insert(self.election.ticks);
         let is_awaited = |node: &NodeId| {
-            // Just after a start, we cannot yet tell which nodes are running.
-            let is_running =
-                cx.state.met.contains_key(node) && !cx.state.silent_peers.contains(node);
-            (is_running || self.election.ticks < AWAY_TICKS)
+            cx.state.met.contains_key(node)
+                && !cx.state.silent_peers.contains(node)
                 && !probation.recovery.latest.contains_key(node)
         };
         cx.state.config.disk != DiskState::New

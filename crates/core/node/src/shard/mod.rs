@@ -99,6 +99,8 @@ pub(crate) struct Shard {
     /// The version of a map for which we have yet to tell the system worker that every replica has
     /// ended its probation.
     unreported_map_version: Option<u64>,
+    /// Whether we have yet to answer a `TrustDisk`.
+    is_applying_trust: bool,
     /// The node is stopping cleanly, and this iteration is the shard's last.
     is_halting: bool,
     is_halted: bool,
@@ -343,6 +345,10 @@ impl Shard {
             let proven = LocalMessage::Proven { shard: cx.state.worker, map_version };
             cx.send_local(WorkerId::SYSTEM, proven);
         }
+        if self.is_applying_trust && !self.replicas.iter().any(|it| it.raft.delays_trust()) {
+            self.is_applying_trust = false;
+            cx.send_local(WorkerId::SYSTEM, LocalMessage::TrustApplied);
+        }
         if self.is_halting {
             self.is_halted = true;
             cx.send_local(WorkerId::SYSTEM, LocalMessage::Halted);
@@ -445,6 +451,10 @@ impl Shard {
             }
             LocalMessage::Leaderless(partition) => self.routes.note_leaderless(partition),
             LocalMessage::MigrationDone(partition) => _ = self.migrating.remove(&partition),
+            LocalMessage::TrustDisk => {
+                self.is_applying_trust = true;
+                self.replicas.visit_all(|_| true);
+            }
             LocalMessage::Halt => self.is_halting = true,
             LocalMessage::LoadProbe { sent, .. } => {
                 let logged_bytes = cx.state.wal.written();
@@ -457,7 +467,6 @@ impl Shard {
             | LocalMessage::PeerHeard(_)
             | LocalMessage::EmptyDisk(_)
             | LocalMessage::PeerJoined(_)
-            | LocalMessage::TrustDisk
             | LocalMessage::DiskEvidence(_)
             | LocalMessage::MapInDoubt
             | LocalMessage::Met(..)
@@ -468,6 +477,7 @@ impl Shard {
             | LocalMessage::NearLimit(..) => {}
             LocalMessage::Proven { .. }
             | LocalMessage::ProbationEnded(_)
+            | LocalMessage::TrustApplied
             | LocalMessage::NoRoomFor(..)
             | LocalMessage::LoadReport { .. }
             | LocalMessage::Halted => {

@@ -7,7 +7,7 @@
 //!   (`failure_detector`), or that this node is slow (`slow_node`).
 //! - Cluster time (`cluster_time`), and which nodes are near a limit (`pressure`).
 //! - Whether the node's disk holds all that its last incarnation acted on (`previous_incarnation`
-//!   and `mark`).
+//!   and `mark`), or an operator says so (`trust`).
 
 mod clock;
 mod cluster_time;
@@ -22,6 +22,7 @@ mod pressure;
 mod previous_incarnation;
 mod slow_node;
 mod speed;
+mod trust;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -51,6 +52,7 @@ pub(crate) use self::previous_incarnation::{DiskEvidence, returned_groups};
 use self::previous_incarnation::{PreviousIncarnation, gained_groups};
 use self::slow_node::{SAMPLE_PERIOD, SlowNodeDetector};
 use self::speed::SpeedGauges;
+use self::trust::TrustCommand;
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
@@ -99,8 +101,7 @@ pub(crate) struct SystemWorker {
     on_probation: BTreeMap<GroupId, u32>,
     /// Whether all replicas have been past probation at once.
     was_proven: bool,
-    /// Whether an operator has trusted the disk, and the replicas have yet to be told.
-    is_trust_pending: bool,
+    trust: TrustCommand,
     /// Whether no peer has been heard yet, and the map is still the one that was replayed.
     is_alone: bool,
     /// Whether the WAL was found damaged, and peers have yet to make up for what it lost.
@@ -142,7 +143,7 @@ impl SystemWorker {
             proven: vec![None; config.shards],
             on_probation: BTreeMap::new(),
             was_proven: false,
-            is_trust_pending: false,
+            trust: TrustCommand::default(),
             is_alone: true,
             awaits_repair: config.disk == DiskState::Damaged,
             heartbeats: Interval::default(),
@@ -265,6 +266,9 @@ impl SystemWorker {
                         rare!("a damaged log was repaired");
                         cx.effects.push(Effect::Repaired);
                     }
+                    if self.trust.note_synced(mark) {
+                        cx.effects.push(Effect::Trusted);
+                    }
                 }
             }
             Input::Read { ticket, spans, .. } => {
@@ -292,7 +296,7 @@ impl SystemWorker {
             Input::AtDiskLimit(_) => self.pressure.repeat(cx),
             Input::PacketLoss { ppm } => self.gauges.loss_ppm = ppm,
             Input::TrustDisk => {
-                self.is_trust_pending = true;
+                self.trust.begin();
                 self.announce_trust(cx);
             }
             Input::Rebuild(order)
@@ -313,6 +317,7 @@ impl SystemWorker {
                     self.proven[shard.0 - 1] = Some(map_version)
                 }
                 LocalMessage::ProbationEnded(groups) => self.note_probation_ended(&groups),
+                LocalMessage::TrustApplied => self.trust.note_shard_done(),
                 LocalMessage::NoRoomFor(partition, until) => {
                     self.pressure.note_full_partition(partition, until)
                 }
@@ -504,6 +509,7 @@ impl SystemWorker {
             });
             self.update_time(cx);
             self.confirm_map(cx);
+            self.trust.tick();
             self.announce_trust(cx);
             self.neighbours.spread_map(cx);
             if let Some(version) = self.neighbours.rival_version() {
@@ -569,11 +575,8 @@ impl SystemWorker {
         }
     }
 
-    /// Passes an operator's trust on, once no peer is known to have a newer map. That may show a move
-    /// which our disk has forgotten.
     fn announce_trust(&mut self, cx: &mut Context) {
-        if self.is_trust_pending && !self.neighbours.has_newer_map(cx) {
-            self.is_trust_pending = false;
+        if self.trust.announce(self.neighbours.has_newer_map(cx), cx.state.config.shards) {
             announce(LocalMessage::TrustDisk, cx);
         }
     }
@@ -638,6 +641,9 @@ impl SystemWorker {
         }
         let location = cx.state.wal.append(GroupId::Control, &WalRecord::Mark(mark));
         self.unsynced_mark = Some((location, mark));
+        if !self.control.replica.as_ref().is_some_and(RaftGroup::delays_trust) {
+            self.trust.note_written(mark);
+        }
     }
 
     fn write_map(&mut self, map: ClusterMap, cx: &mut Context) {

@@ -222,7 +222,11 @@ impl Kore for GrpcService {
     async fn trust_disk(&self, request: Request<pb::TrustDiskRequest>) -> Reply<pb::Unit> {
         let is_gone = request.get_ref().original_is_gone;
         let action = if is_gone { "trust disk whose original is gone" } else { "trust disk" };
-        self.audited_attempt(&request, action, || self.0.node.trust_disk(is_gone)).await
+        let saved = self.0.node.trusted.notified();
+        let reply =
+            self.audited_attempt(&request, action, || self.0.node.trust_disk(is_gone)).await?;
+        saved.await;
+        Ok(reply)
     }
 
     async fn rebuild(&self, request: Request<pb::RebuildRequest>) -> Reply<pb::Unit> {

@@ -56,6 +56,8 @@ pub struct Node {
     pub stopped: Notify,
     /// Notified once every replica has been past probation.
     pub proven: Notify,
+    /// Notified at each [`kore_node::Effect::Trusted`].
+    pub trusted: Notify,
     /// See [`kore_node::DiskLocation::has_moved`].
     pub has_moved: AtomicBool,
     pub flush_record: Option<Arc<FlushRecordFile>>,
@@ -98,6 +100,7 @@ impl Node {
             is_stopping: false.into(),
             stopped: Notify::new(),
             proven: Notify::new(),
+            trusted: Notify::new(),
             has_moved: false.into(),
             flush_record: None,
             network_delay: NetworkDelay::default(),

@@ -319,6 +319,7 @@ impl WorkerDriver {
             Effect::SlowNodes(nodes) => node.view.set_slow_nodes(nodes),
             Effect::Hot(partition) => node.hot_partitions.announce(partition),
             Effect::Proven => node.proven.notify_one(),
+            Effect::Trusted => node.trusted.notify_waiters(),
             Effect::Stopped => node.stopped.notify_one(),
             Effect::Repaired => self.disks.flush_queue.forget_damage(),
         }

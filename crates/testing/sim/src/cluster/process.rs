@@ -39,6 +39,8 @@ pub struct Process {
     pub map: Arc<ClusterMap>,
     pub is_paused: bool,
     pub is_stopping: bool,
+    /// Whether a `trust-disk` has yet to succeed.
+    pub is_trust_unanswered: bool,
     pub clocks: ClockStatus,
     /// The last cluster time that it gave, and when.
     pub(super) time: Option<(Timestamp, Time)>,
@@ -244,6 +246,7 @@ impl Cluster {
 
     /// The same, with the word that the disk's original is gone.
     pub fn trust_moved_disk(&mut self, host: HostId) {
+        self.running(host).is_trust_unanswered = true;
         self.post(host, WorkerId::SYSTEM, Input::TrustDisk);
     }
 
@@ -322,6 +325,7 @@ impl Cluster {
             map: Arc::new(map),
             is_paused: false,
             is_stopping: false,
+            is_trust_unanswered: false,
             clocks: ClockStatus::default(),
             time: None,
             date: None,
@@ -560,6 +564,7 @@ impl Cluster {
                 Effect::Proven => {
                     self[host].location = self[host].location.map(DiskLocation::once_proven)
                 }
+                Effect::Trusted => self.running(host).is_trust_unanswered = false,
                 Effect::Stopped => self.kill(host),
                 Effect::Repaired => self.forget_damage(host),
             }

@@ -202,6 +202,27 @@ async fn an_original_undoes_nothing_that_its_trusted_copy_on_the_same_machine_wr
     assert_eq!(kore.value(&key("k")).await.unwrap(), "paid");
 }
 
+#[tokio::test]
+async fn a_node_that_is_killed_as_trust_succeeds_does_not_wait_again() {
+    let mut kore = Kore::start(1).await;
+    kore.client.put(key("k"), "kept").await.unwrap();
+    kore.nodes.kill(0);
+    let (dir, copy) = (kore.nodes.data_dir(0), kore.nodes.dir().join("copy"));
+    assert!(Command::new("cp").arg("-a").args([&dir, &copy]).status().unwrap().success());
+    kore.nodes.restart(0).unwrap();
+    until("it commits", async || kore.client.put(key("other"), "lost").await.is_ok()).await;
+    kore.nodes.kill(0);
+    fs::remove_dir_all(&dir).unwrap();
+    fs::rename(copy, dir).unwrap();
+    kore.nodes.restart(0).unwrap();
+
+    let address = kore.nodes.address(0).to_owned();
+    until("it is trusted", async || kore.client.trust_disk(&address).await.is_ok()).await;
+    kore.nodes.restart(0).unwrap();
+    kore.nodes.wait_ready().unwrap();
+    assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
+}
+
 /// Another runtime directory is as far from the original's flush record as another machine is.
 #[tokio::test]
 async fn a_disk_from_another_machine_is_trusted_only_if_its_original_is_gone() {
