@@ -65,8 +65,13 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
         traffic.run_for(rng.millis(50..1500), world)?;
         later.write(5, world)?;
         let host = rng.pick(&hosts);
+        let is_cut_short = world.cluster[host].process().is_some_and(|it| it.is_trust_unanswered);
         world.cluster.cut_power(host);
         world.cluster.start(host);
+        // The operator repeats a command that has failed, and never one that has succeeded.
+        if is_cut_short {
+            trust(world, &[host]);
+        }
     }
     world.converge()?;
     later.check(world, rng)
