@@ -10,7 +10,7 @@ use kore_control::{
     GroupId, MetadataChange, RecoveryBlocked, RecoveryPlan, RecoveryStep, SurvivorReport,
     SurvivorReports,
 };
-use kore_model::{NodeId, PartitionId, UnsettledBatch};
+use kore_model::{NodeId, Offset, PartitionId, UnsettledBatch};
 use kore_node::LocalReplicaStatus;
 use tracing::info;
 
@@ -24,6 +24,9 @@ const POLL: Duration = Duration::from_millis(300);
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// Long enough for a restarted node to have heard its peers, and for a lone leader to step down.
 const SETTLING: Duration = Duration::from_secs(3);
+
+/// A replica's events up to its first hole, and their end.
+type StoredCopy = (NodeId, PartitionId, (Vec<u8>, Offset));
 
 /// Most or all of one group's nodes die, lose their disks or have their logs damaged, under load.
 pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judgement {
@@ -40,7 +43,7 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
     world.accept_loss();
     let stream = map.catalog.streams[STREAM].id;
     let copy = |world: &World, node, partition| {
-        world.cluster.stored(world.cluster.host_of(node), (stream, partition)).0
+        world.cluster.stored(world.cluster.host_of(node), (stream, partition))
     };
     let mut copies = Vec::new();
     for (partition, placement) in (0..).map(PartitionId).zip(&map.partitions) {
@@ -101,9 +104,9 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
         }
     }
     recover(world, &lost)?;
-    let is_kept = |world: &World, (_, partition, before): &(NodeId, PartitionId, Vec<u8>)| {
+    let is_kept = |world: &World, (_, partition, (before, _)): &StoredCopy| {
         let mut holders = world.cluster.map().partitions[partition.0 as usize].holders();
-        holders.any(|holder| copy(world, holder, *partition).starts_with(before))
+        holders.any(|holder| copy(world, holder, *partition).0.starts_with(before))
     };
     let were_kept: Vec<_> = copies.iter().map(|it| is_kept(world, it)).collect();
     let has_survived =
@@ -117,9 +120,14 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
     later.write(30, world)?;
     traffic.run_for(rng.millis(50..3000), world)?;
     world.converge()?;
-    for (copy @ &(node, partition, _), was_kept) in copies.iter().zip(were_kept) {
+    for (copy @ &(node, partition, (_, end)), was_kept) in copies.iter().zip(were_kept) {
         // The operator gets past a gap that nobody can fill by deleting every event before it.
-        let is_trimmed = world.cluster.without_whole_copy.contains(&partition)
+        let gap = world.cluster.first_gaps.get(&(stream, partition));
+        require!(
+            gap.is_none_or(|&start| start >= end),
+            "partition {partition} has a gap from {gap:?}, though node {node} had all up to {end}"
+        );
+        let is_trimmed = gap.is_some()
             && world.cluster.first_stored(world.cluster.host_of(node), (stream, partition)).0 > 0;
         let is_kept = if is_trimmed { was_kept } else { is_kept(world, copy) };
         require!(is_kept, "partition {partition} has lost events that node {node} had");
@@ -128,10 +136,7 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
 }
 
 /// Those of the replicas that lack no events now. One that is down is taken to lack none.
-fn whole_copies(
-    world: &World,
-    replicas: &[(NodeId, PartitionId, Vec<u8>)],
-) -> Vec<(NodeId, PartitionId)> {
+fn whole_copies(world: &World, replicas: &[StoredCopy]) -> Vec<(NodeId, PartitionId)> {
     let cluster = &world.cluster;
     let is_whole = |&(node, partition): &(NodeId, PartitionId)| {
         cluster.map().partitions[partition.0 as usize].is_held_by(node)

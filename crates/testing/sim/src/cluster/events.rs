@@ -65,11 +65,12 @@ pub(super) fn follow(store: &EventStore, effect: &Effect) {
 
 impl Cluster {
     /// Fills the host's holes, as far as running hosts can.
-    pub(crate) fn fill_holes(&self, host: HostId) {
+    pub(crate) fn fill_holes(&mut self, host: HostId) {
         let Some(Process { events: ours, map, .. }) = self[host].process() else { return };
         // As the server does. A replica that skipped the drop of a stream is never told of it.
         let is_named = |id| map.catalog.streams.values().any(|stream| stream.id == id);
         ours.remove(|id, _| id.number() <= map.last_name_id && !is_named(id));
+        let mut gaps = Vec::new();
         for mut hole in ours.holes() {
             while !hole.offsets.is_empty() {
                 let read = |store| {
@@ -81,6 +82,7 @@ impl Cluster {
                 let mut stores = stores.filter(|store| store.may_serve(hole.partition, epoch));
                 let Some((bytes, _)) = stores.find_map(read) else {
                     if self.without_whole_copy.contains(&hole.partition) {
+                        gaps.push(((hole.stream, hole.partition), hole.offsets.start));
                         ours.delete_before(hole.stream, hole.partition, hole.offsets.end);
                     }
                     // As the server does, if every other holder runs and retention has passed it.
@@ -102,6 +104,9 @@ impl Cluster {
                     "{host} was sent events that do not fit {hole:?}"
                 );
             }
+        }
+        for (of, start) in gaps {
+            self.first_gaps.entry(of).and_modify(|it| *it = start.min(*it)).or_insert(start);
         }
     }
 

@@ -53,6 +53,8 @@ pub struct Cluster {
     /// The partitions that lost every whole copy of their events. The operator deletes up to the end
     /// of any gap that nobody can fill.
     pub(crate) without_whole_copy: Vec<PartitionId>,
+    /// The lowest offset of any such gap.
+    pub(crate) first_gaps: BTreeMap<(StreamId, PartitionId), Offset>,
     /// When a process last started on a host that had lost power. No stop so far was longer.
     pub(crate) last_reboot: Time,
     /// No thread is kept waiting for a core.
@@ -162,6 +164,7 @@ impl Cluster {
             has_lost_writes: false,
             may_reuse_map_versions: false,
             without_whole_copy: Vec::new(),
+            first_gaps: BTreeMap::new(),
             last_reboot: Time::ZERO,
             last_addresses: BTreeMap::new(),
             has_idle_cores: false,

@@ -275,7 +275,7 @@ impl World {
                 groups.entry(replica.group).or_default().push((host, replica));
             }
         }
-        let map = self.cluster.map();
+        let map = self.cluster.map().clone();
         for (group, replicas) in &groups {
             let placement = map.placement(*group).expect("a group with replicas is placed");
             let wanted: BTreeSet<_> = placement.replicas.iter().collect();
