@@ -417,6 +417,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-315-status-over-quota](bug-315-status-over-quota.md) | The status called a sound cluster down if its user was over a quota. | Fail with the refusal. | Fixed. |
 | [bug-316-slow-refusal-taken-for-lost](bug-316-slow-refusal-taken-for-lost.md) | A recovery offered to remove a survivor that had yet to admit its user. | Ask a silent node again, for longer. | Fixed. |
 | [bug-360-leaving-voter-discards-its-replica](bug-360-leaving-voter-discards-its-replica.md) | A voter whose volume was late during a move discarded its replica. | Its replacement is leaving in its place. | Fixed. |
+| [bug-402-leaving-voter-below-version-3](bug-402-leaving-voter-below-version-3.md) | It still did below cluster version 3. | There, its replacement waits for the move. | Fixed. |
 | [bug-361-leader-ignores-a-recovery](bug-361-leader-ignores-a-recovery.md) | A recovery did not end while a survivor was restoring. | A leader that cannot commit obeys the order. | Fixed. |
 | [bug-362-sender-that-was-removed](bug-362-sender-that-was-removed.md) | A follower waited over a minute for a checkpoint that its sender could never write. | A sender with no leader says that it is behind. | Fixed. |
 | [bug-380-old-disk-forgets-a-clone](bug-380-old-disk-forgets-a-clone.md) | An old disk formed a majority with the original of a clone. | Every replica on probation saves the epochs that its peers have accepted. | Fixed. |

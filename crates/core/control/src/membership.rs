@@ -110,8 +110,9 @@ impl ClusterMap {
         };
         let member = self.members.entry(new).or_insert(member);
         (member.state, member.silent_since) = (NodeState::Active, None);
+        let forgets = self.forgets_replaced_voters();
         for placement in self.partitions.iter_mut().chain([&mut self.control]) {
-            if self.cluster_version < ClusterVersion::REPLACED_WHILE_LEAVING {
+            if forgets {
                 placement.leaving.retain(|node| *node != old);
             }
             placement.replace(old, new);

@@ -152,8 +152,11 @@ impl ControlReplica {
         cx: &mut Context,
     ) {
         self.restore_newer_map(cx);
+        let is_whole_log = self.replica.as_ref().is_some_and(|it| it.log_end().index == self.index);
+        let is_busy = self.waiting.len() >= WAITING_MAX
+            || self.map.must_delay(&proposal.change, is_whole_log);
         match &mut self.replica {
-            Some(replica) if replica.can_propose() && self.waiting.len() < WAITING_MAX => {
+            Some(replica) if replica.can_propose() && !is_busy => {
                 propose(replica, &proposal, cx);
                 let (token, dropped) = (proposal.token, proposal.change.dropped_name().cloned());
                 self.waiting.push_back(PendingChange {
