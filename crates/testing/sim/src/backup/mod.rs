@@ -178,12 +178,24 @@ impl Backups {
         BackupRun::start(world, self.repository.clone(), options, rng.fork())
     }
 
-    /// Takes a backup of a cluster that is well, which must succeed.
+    /// Takes a backup of a cluster that is well, which must succeed. But a drop that its client gave up
+    /// on may still be on its way, and is allowed to fail a backup. Then the next must succeed.
     fn take_one(&mut self, world: &mut World) -> Judgement<(Time, Manifest)> {
+        let before = world.cluster.map().clone();
         let mut run = self.start(world, Duration::from_secs(60));
         loop {
             world.step()?;
             if let Some(result) = run.act(world) {
+                let streams = &world.cluster.map().catalog.streams;
+                let is_dropped = |name| {
+                    !streams.contains_key(name) && world.history.is_drop_requested(name, run.began)
+                };
+                if let Err(kore_backup::Error::Stalled(why)) = &result
+                    && why == "a stream was dropped before it was copied"
+                    && before.catalog.streams.keys().any(is_dropped)
+                {
+                    return self.take_one(world);
+                }
                 let failed = |error| Violation(format!("a backup failed with no fault: {error}"));
                 return Ok((run.began, result.map_err(failed)?));
             }
