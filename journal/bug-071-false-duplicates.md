@@ -14,8 +14,8 @@ ID's fingerprint covers only the row's first 14 bytes, as it did, so a retry sti
 
 **Test.** `other_records_inside_a_committed_record_batch_are_no_duplicate`, in `cli/tests/cluster/kafka/producing.rs`.
 
-**Cost.** A producer's row is up to 80 bytes longer, from cluster version 3. Before that version, a retry that comes after
-the ID window is refused unless it is of the last record batch.
+**Cost.** A producer's row is up to 80 bytes longer, from cluster version 3. Before that version, a retry that came after
+the ID window was refused unless it was of the last record batch. That was [bug 431](bug-431-old-retry-refused.md).
 
 **Review.** An independent review read this fix with those of bugs 75 and 120. It followed retries that are pipelined, late, or
 after a skipped gap, and other records under the same numbers, and found no way to a false success or a second append.

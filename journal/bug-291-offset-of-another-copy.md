@@ -7,8 +7,8 @@
 **Cause.** The first fix of [bug 311](bug-311-offset-never-kept.md) took the expiry of the producer's row, less a day, for the commit time. But a lifetime begins at the upper bound on the time, and events have the
 lower one. The two are equal only on one node. A leap of cluster time moves the expiry too.
 
-**Fix.** The search uses no time. It reads from offset 0, for at most 256 pages.
+**Fix.** The search uses no time. It reads from offset 0.
 
 **Test.** `a_late_retry_never_gets_the_offset_of_another_producer_s_copy`, in `cli/tests/cluster/kafka/producing.rs`.
 
-**Cost.** Such a retry reads up to about 64 MiB. In a larger partition it gets a negative offset.
+**Cost.** Such a retry reads the whole partition, and gets no offset if that takes too long.

@@ -1,6 +1,6 @@
 # A late retry of a record batch from before cluster version 3 got a negative offset
 
-**The node now finds such a record batch among the stored events. The bug stays open where they no longer show its offset.**
+**The node now finds such a record batch among the stored events. Where they do not show its offset, the client is told that the records are stored and that it has no offset.**
 
 ## How it showed
 
@@ -16,28 +16,34 @@ The row of offsets cannot be written at an earlier cluster version, because ever
 
 The node looks for the records among all the events of the stream partition. The producer's row shows that they were stored, so if they are there once, that is their offset.
 
-## What is open
+The search goes on for as long as the request may take, which is up to 5 s. At first it stopped at 64 MiB.
 
-Events do not name their producer. So the search gives no answer in these cases:
+## Where no offset can be given
 
-- Some events have been deleted or compacted away, or cannot be read. The copy that is left may be another producer's.
-- The same records are there twice.
-- The partition is larger than about 64 MiB, which bounds the work for one retry.
+Events do not name their producer. So the search gives no answer in these cases, and no other search could:
 
-Nothing that is stored has the answer in the first two. A search of only the batch's commit time was tried, and [gave wrong offsets](bug-291-offset-of-another-copy.md).
+- **The same records are there twice.** Let two producers swap their turns, and the events and the sequence numbers in their rows are the same. The rows' expiry does not give the commit time:
+  a search of only that time was tried, and [gave wrong offsets](bug-291-offset-of-another-copy.md).
+- **Some events have been deleted or compacted away, or cannot be read.** The copy that is left may be another producer's, as above.
+- **The partition cannot be read in time.** Any event that was not read may be a second copy. To go on over many retries would only move the bound to the client's delivery timeout. The client
+  would then report a failure for records that are stored, and the application might send them again.
 
-The retry then succeeds with a negative offset. The old rows expire a day after their last write. These answers would be worse:
+Kafka has the same state, a duplicate whose offset the broker no longer has, and gives it the offset -1. The old rows expire a day after their last write, and then the state cannot arise.
 
-| answer | |
+| answer | what clients do |
 |---|---|
-| an error | The application would send stored records again. Even `DUPLICATE_SEQUENCE_NUMBER` [fails KafkaJS](kafka-producers.md). |
-| the offset -1 | librdkafka adds each record's index, and would report the second record at offset 0. |
+| `DUPLICATE_SEQUENCE_NUMBER` | It says no more than a success does, and it [fails KafkaJS](kafka-producers.md). |
+| success and -1 | The Java client and franz-go give -1 to every record. librdkafka adds each record's index, and would report the second record at offset 0. |
+| success and -65,536 | No record reaches 0. But in Java `hasOffset()` is true for any number but -1. |
+
+So a connection whose `ApiVersions` request names the Java client or franz-go gets -1, and any other gets -65,536. No client is shown an offset that a record could have, and none sends the records again.
 
 ## The tests
 
-`a_late_retry_of_a_record_batch_from_before_version_3_gets_its_offset` passes, and `so_does_one_whose_records_have_been_deleted` is expected to fail. Both are in
-`cli/tests/cluster/kafka/producing.rs`. They wait for the request ID to expire at cluster version 2. The first retries again after an upgrade, and after a restore.
+`a_late_retry_of_a_record_batch_from_before_version_3_gets_its_offset`, `a_late_retry_from_before_version_3_gets_its_offset_in_a_large_partition` and
+`each_client_is_told_in_its_own_way_that_a_late_retry_has_no_offset`, in `cli/tests/cluster/kafka/producing.rs`. They wait for the request ID to expire at cluster version 2.
+The first retries again after an upgrade, and after a restore.
 
 ## The cost
 
-Such a retry reads up to about 64 MiB of events.
+Such a retry reads events for up to 5 s.

@@ -19,7 +19,7 @@ use tracing::{debug, warn};
 use crate::error::CloseReason;
 use crate::fetch::FetchSession;
 use crate::frame::RequestFrames;
-use crate::produce::ProduceOrder;
+use crate::produce::{ProduceOrder, UnknownOffset};
 use crate::request::{self, KafkaRequest, RequestBody, RequestHead};
 use crate::response::EncodedResponse;
 use crate::topic_partition::partitions_of;
@@ -46,18 +46,20 @@ struct Connection<H: BrokerBackend, W> {
     /// memory even if its client stops reading.
     producing: FuturesOrdered<JoinHandle<ProduceResult>>,
     produce_order: ProduceOrder,
+    unknown_offset: UnknownOffset,
     session: FetchSession<H>,
 }
 
 impl<H: BrokerBackend> Broker<H> {
     /// Serves one connection until it ends. `has_hung_up` says whether the client has closed it,
-    /// even if some of its requests are still unread.
+    /// even if some of its requests are still unread. `unknown_offset` is from its login, if it had one.
     pub async fn serve<W: AsyncWrite + Unpin>(
         self: Arc<Self>,
         incoming: impl AsyncRead + Unpin,
         outgoing: W,
         has_hung_up: fn(&W) -> bool,
         caller: SocketAddr,
+        unknown_offset: UnknownOffset,
     ) {
         let Some(_slot) = self.memory.connection_slot() else {
             return debug!(%caller, "turned away a Kafka connection, as there are too many");
@@ -74,6 +76,7 @@ impl<H: BrokerBackend> Broker<H> {
             unsent,
             producing: FuturesOrdered::new(),
             produce_order: ProduceOrder::default(),
+            unknown_offset,
             session: FetchSession::default(),
         };
         let served = tokio::select! {
@@ -132,7 +135,10 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
         let (broker, head) = (&self.broker, &head);
         let response = match body {
             RequestBody::Produce(it) => return self.produce(head.clone(), it, claim).await,
-            RequestBody::ApiVersions => api_versions(head),
+            RequestBody::ApiVersions(unknown_offset) => {
+                self.unknown_offset = unknown_offset;
+                api_versions(head)
+            }
             RequestBody::InitProducerId(it) => EncodedResponse::new(
                 head,
                 &broker.producer_ids.issue(broker.backend.id(), broker.backend.now(), it),
@@ -231,7 +237,7 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
         let wants_response = it.acks != 0;
         let asked = it.topic_data.iter().map(partitions_of!(partition_data, index));
         let map = self.broker.map_with_topics(asked).await;
-        let response = self.broker.produce(&map, it, &mut self.produce_order);
+        let response = self.broker.produce(&map, it, &mut self.produce_order, self.unknown_offset);
         self.producing.push_back(tokio::spawn(async move {
             let response = response.await;
             let mut results =

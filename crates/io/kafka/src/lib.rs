@@ -42,7 +42,7 @@ use tokio::sync::Semaphore;
 
 pub use self::backend::{BrokerBackend, PartitionWatcher};
 use self::leaders::LeaderCache;
-pub use self::produce::ProducedBatch;
+pub use self::produce::{ProducedBatch, UnknownOffset};
 use self::produce::{ProducerIdIssuer, RoutingKeys};
 pub use self::sasl::log_in;
 use self::session_budget::SessionBudget;

@@ -16,6 +16,7 @@ use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
 use kafka_protocol::protocol::{Decodable, StrBytes};
 
 use crate::error::CloseReason;
+use crate::produce::UnknownOffset;
 
 /// This is enough to fetch 16,000 partitions at once.
 const STRUCTURE_BYTES_MAX: usize = 512 << 10;
@@ -46,7 +47,7 @@ macro_rules! served {
         #[derive(Debug)]
         pub enum RequestBody {
             /// It is answered whatever its version, so that the client can try an older one.
-            ApiVersions,
+            ApiVersions(UnknownOffset),
             $($key($request),)*
         }
 
@@ -57,7 +58,10 @@ macro_rules! served {
             fn decode(key: ApiKey, version: i16, from: &mut LimitedStructure) -> anyhow::Result<Self> {
                 match key {
                     $(ApiKey::$key => <$request>::decode(from, version).map(Self::$key),)*
-                    _ => Ok(Self::ApiVersions),
+                    _ => {
+                        let request = ApiVersionsRequest::decode(from, version).unwrap_or_default();
+                        Ok(Self::ApiVersions(UnknownOffset::of(&request.client_software_name)))
+                    }
                 }
             }
         }

@@ -13,6 +13,7 @@ use kore_model::NotAttempted;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::connection::api_versions;
+use crate::produce::UnknownOffset;
 use crate::request::{KafkaRequest, RequestBody, RequestHead};
 use crate::response::EncodedResponse;
 use crate::topic_partition::text;
@@ -23,18 +24,19 @@ const FRAME_BYTES_MAX: u32 = 4 << 10;
 const REQUESTS_MAX: usize = 4;
 
 /// Runs the SASL exchange, and returns the result of `check` for the user's name and password. It
-/// reads nothing beyond the exchange.
+/// reads nothing beyond the exchange. A client may name its software only here, so that is returned too.
 ///
 /// A client that sends any other request first gets [`ErrorKind::InvalidData`].
 pub async fn log_in<T, F: Future<Output = Result<T, NotAttempted>>>(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
     check: impl FnOnce(String, String) -> F,
-) -> io::Result<T> {
+) -> io::Result<(T, UnknownOffset)> {
     let invalid = |error: anyhow::Error| match error.downcast() {
         Ok(error) => error,
         Err(error) => io::Error::new(ErrorKind::InvalidData, error.to_string()),
     };
-    let (head, message) = read_credentials(socket).await.map_err(invalid)?;
+    let mut unknown_offset = UnknownOffset::default();
+    let (head, message) = read_credentials(socket, &mut unknown_offset).await.map_err(invalid)?;
     let (user, password) = parse_plain(&message).unwrap_or_default();
     let checked = check(user.into(), password.into()).await;
     let response = SaslAuthenticateResponse::default();
@@ -55,13 +57,14 @@ pub async fn log_in<T, F: Future<Output = Result<T, NotAttempted>>>(
         (None, _) if checked.is_ok() => socket.write_u32(0).await?,
         _ => {}
     }
-    checked.map_err(io::Error::other)
+    Ok((checked.map_err(io::Error::other)?, unknown_offset))
 }
 
 /// Returns the credentials, with the header of the request that carried them. After version 0 of
 /// the handshake there is no header, because the credentials follow as a bare frame.
 async fn read_credentials(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    unknown_offset: &mut UnknownOffset,
 ) -> anyhow::Result<(Option<RequestHead>, Bytes)> {
     let mut has_mechanism = false;
     for _ in 0..REQUESTS_MAX {
@@ -72,7 +75,8 @@ async fn read_credentials(
         ensure!(is_allowed, "the caller did not log in");
         let KafkaRequest { head, body, .. } = KafkaRequest::decode(frame)?;
         match body {
-            RequestBody::ApiVersions => {
+            RequestBody::ApiVersions(its_own) => {
+                *unknown_offset = its_own;
                 socket.write_all(&api_versions(&head)?.into_frame()).await?
             }
             RequestBody::SaslHandshake(request) => {

@@ -48,10 +48,29 @@ const TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const TIMEOUT_MAX: Duration = Duration::from_secs(5);
 /// After unpacking more than this, a connection yields the thread to others.
 const YIELD_AFTER_BYTES: usize = 1 << 20;
-/// The base offset reported for a duplicate whose real offset is no longer known. librdkafka adds
-/// each record's index to it, so with Kafka's usual -1 it would report the second record at offset
-/// 0.
-const UNKNOWN_OFFSET: i64 = -(limits::SINGLE_PARTITION_EVENTS as i64);
+
+/// The base offset by which one client learns that a duplicate's offset is no longer known.
+///
+/// Kafka's is -1. But librdkafka and Sarama add each record's index to it, and would report the second
+/// record at offset 0. So by default it is so low that no record reaches 0.
+#[derive(Clone, Copy, Debug)]
+pub struct UnknownOffset(i64);
+
+impl Default for UnknownOffset {
+    fn default() -> Self {
+        Self(-(limits::SINGLE_PARTITION_EVENTS as i64))
+    }
+}
+
+impl UnknownOffset {
+    /// The Java client and franz-go give -1 to every record, and take no other number for unknown.
+    pub(crate) fn of(client_software: &str) -> Self {
+        match client_software {
+            "apache-kafka-java" | "kgo" => Self(-1),
+            _ => Self::default(),
+        }
+    }
+}
 
 /// Orders one connection's record batches, partition by partition.
 #[derive(Default)]
@@ -111,6 +130,7 @@ impl<H: BrokerBackend> Broker<H> {
         map: &ClusterMap,
         request: ProduceRequest,
         produce_order: &mut ProduceOrder,
+        unknown: UnknownOffset,
     ) -> impl Future<Output = ProduceResponse> + use<H> {
         let ProduceRequest { transactional_id, acks, timeout_ms, topic_data, .. } = request;
         let timeout = millis(timeout_ms).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
@@ -122,7 +142,12 @@ impl<H: BrokerBackend> Broker<H> {
         let topics = topic_data.into_iter().map(|topic| {
             let name = self.authorize(Right::Write, &topic.name).map(|()| topic.name.as_str());
             let responses = topic.partition_data.into_iter().map(|data| {
-                self.clone().produce_partition(issue_ticket(name, data.index), data, timeout)
+                self.clone().produce_partition(
+                    issue_ticket(name, data.index),
+                    data,
+                    timeout,
+                    unknown,
+                )
             });
             let responses = join_all(responses);
             let topic_response = TopicProduceResponse::default().with_name(topic.name);
@@ -136,6 +161,7 @@ impl<H: BrokerBackend> Broker<H> {
         ticket: Result<ProduceTicket, KafkaError>,
         data: PartitionProduceData,
         timeout: Duration,
+        unknown: UnknownOffset,
     ) -> PartitionProduceResponse {
         let first = ticket.as_ref().map_or(-1, |ticket| {
             self.backend.retained_offsets(&ticket.topic_partition).start.0 as i64
@@ -152,7 +178,7 @@ impl<H: BrokerBackend> Broker<H> {
         let (code, why) = KafkaError::code_and_message(&appended);
         let offset = match appended {
             Ok(Some(offset)) => offset.0 as i64,
-            Ok(None) => UNKNOWN_OFFSET,
+            Ok(None) => unknown.0,
             Err(_) => -1,
         };
         PartitionProduceResponse::default()

@@ -1,25 +1,38 @@
-//! Finds a record batch from before cluster version 3 among the stored events, since no row has its
-//! offset.
+//! Looks for a record batch from before cluster version 3 among the stored events, since no row has its
+//! offset, and only the last has its digest in the producer's row.
 //!
-//! Events do not name their producer, and nothing that is stored gives the batch's commit time. So the
-//! search answers only if it has seen every event that the stream partition ever had, and the records
-//! are there exactly once. See `journal/bug-311-offset-never-kept.md`.
+//! Events do not name their producer, and nothing that is stored gives the batch's commit time. So:
+//!
+//! - An offset is given only by a search that has seen every event that the stream partition ever had,
+//!   and has found the records exactly once. See `journal/bug-311-offset-never-kept.md`.
+//! - An earlier record batch counts as stored only if its timestamps match too, and as not stored only
+//!   if no event from its time is missing. See `journal/bug-431-old-retry-refused.md`.
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow::{self, Break, Continue};
 
-use kafka_protocol::ResponseError as Code;
-use kore_model::Offset;
+use kore_model::{Event, Offset, Timestamp};
+use kore_records::Record;
 use kore_wire::Start;
+use tokio::time::Instant;
 
 use super::sequence::digest;
-use crate::{Broker, BrokerBackend, TopicPartition};
+use crate::{BrokerBackend, TopicPartition};
 
 const PAGE_BYTES: usize = 256 << 10;
-/// Bounds the work for one retry.
-const PAGES_MAX: usize = 256;
+/// The multiplier of the rolling hash, which is odd and has no pattern.
+const BASE: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// A rolling hash of the digests of the last `len` events. The wanted records are known to be stored, so
-/// a collision can only make them seem to be there twice.
+/// One retry's search, in a replica that has caught up.
+pub struct Search<'a, H> {
+    pub backend: &'a H,
+    pub topic_partition: &'a TopicPartition,
+    pub wanted: &'a [Event],
+    /// The producer must have an answer before it gives up.
+    pub deadline: Instant,
+}
+
+/// A rolling hash of the digests of the last `len` events.
 struct Window {
     len: usize,
     digests: VecDeque<u64>,
@@ -27,55 +40,93 @@ struct Window {
 }
 
 impl Window {
-    fn new(len: usize) -> Self {
-        Self { len, digests: VecDeque::new(), hash: 0 }
+    /// Returns an empty window, and the hash that it will have when it holds these digests.
+    fn for_digests(digests: impl ExactSizeIterator<Item = u64>) -> (Self, Option<u64>) {
+        let len = digests.len();
+        let [empty, mut full] = [(); 2].map(|()| Self { len, digests: VecDeque::new(), hash: 0 });
+        (empty, digests.filter_map(|digest| full.push(digest)).last())
     }
 
     /// Returns the hash, once the window is full.
     fn push(&mut self, digest: u64) -> Option<u64> {
         self.digests.push_back(digest);
-        self.hash = self.hash.rotate_left(1) ^ digest;
+        self.hash = self.hash.wrapping_mul(BASE).wrapping_add(digest);
         if self.digests.len() > self.len {
-            self.hash ^= self.digests.pop_front()?.rotate_left(self.len as u32);
+            let oldest = self.digests.pop_front()?.wrapping_mul(BASE.wrapping_pow(self.len as u32));
+            self.hash = self.hash.wrapping_sub(oldest);
         }
         (self.digests.len() == self.len).then_some(self.hash)
     }
 }
 
-impl<H: BrokerBackend> Broker<H> {
-    /// Returns the offset of the committed events that have these digests, if it can be known.
-    pub(super) async fn find_stored(
-        &self,
-        topic_partition: &TopicPartition,
-        wanted: &[u64],
-    ) -> Result<Option<Offset>, Code> {
-        self.backend.catch_up(topic_partition).await.map_err(|_| Code::NotLeaderOrFollower)?;
-        Ok(self.only_copy(topic_partition, wanted).await)
+impl<H: BrokerBackend> Search<'_, H> {
+    /// The offset of records that are known to be stored, if the events show it.
+    pub async fn only_copy(&self) -> Option<Offset> {
+        let untimed = |event: &Event| digest([event].into_iter());
+        let (mut window, hash) = Window::for_digests(self.wanted.iter().map(untimed));
+        let (mut next, mut found) = (Offset(0), None);
+        let visit = |record: Record| {
+            // Compaction leaves gaps.
+            if record.offset != next {
+                return Break(());
+            }
+            next.0 += 1;
+            let is_copy = window.push(untimed(&record.event)) == hash;
+            if is_copy && found.replace(Offset(next.0 - self.wanted.len() as u64)).is_some() {
+                return Break(());
+            }
+            Continue(())
+        };
+        let end = self.scan(Offset(0), visit).await?;
+        found.filter(|_| next >= end)
     }
 
-    /// A failed read is no error. The events may be lost, and the producer would then never succeed.
-    async fn only_copy(&self, topic_partition: &TopicPartition, wanted: &[u64]) -> Option<Offset> {
-        let (mut whole, mut window) = (Window::new(wanted.len()), Window::new(wanted.len()));
-        let hash = wanted.iter().find_map(|&digest| whole.push(digest))?;
-        let end = self.backend.retained_offsets(topic_partition).end;
-        let (mut next, mut found) = (Offset(0), None);
-        for _ in 0..PAGES_MAX {
-            let page = self.backend.read(topic_partition, Start::Offset(next), PAGE_BYTES).await;
-            for record in page.ok()?.records() {
-                // Compaction leaves gaps.
-                let record = record.ok().filter(|it| it.offset == next)?;
-                next.0 += 1;
-                if window.push(digest([&record.event].into_iter())) == Some(hash)
-                    && found.replace(Offset(next.0 - wanted.len() as u64)).is_some()
-                {
-                    return None;
-                }
+    /// Whether the records are stored with these very timestamps, or `None` if the events do not show it.
+    pub async fn is_stored(&self) -> Option<bool> {
+        let made = self.wanted.first()?.created?;
+        let timed = |event: &Event, created: Timestamp| digest([event].into_iter()) ^ created.0;
+        let digests = self.wanted.iter().map(|it| it.created.map(|created| timed(it, created)));
+        let (mut window, hash) =
+            Window::for_digests(digests.collect::<Option<Vec<_>>>()?.into_iter());
+
+        let start = self.backend.earliest(self.topic_partition).await.ok()?;
+        let from = self.backend.skip_older(self.topic_partition, start, made).await;
+        // Events are deleted from the start, so an older one shows that the records have not been.
+        let mut reaches_back = start == Offset(0) || from > start;
+        let (mut next, mut has_gap, mut is_found) = (from, false, false);
+        let visit = |Record { offset, time, event }| {
+            let created = event.created.unwrap_or(time);
+            reaches_back |= offset == start && created < made;
+            has_gap |= offset != next;
+            next = Offset(offset.0 + 1);
+            is_found = window.push(timed(&event, created)) == hash;
+            if is_found { Break(()) } else { Continue(()) }
+        };
+        let end = self.scan(from, visit).await;
+        let has_seen_all = reaches_back && !has_gap && end.is_some_and(|end| next >= end);
+        (is_found || has_seen_all).then_some(is_found)
+    }
+
+    /// Visits the records from `from` on, and returns the log end offset. Returns `None` if `visit`
+    /// stops it, a read fails, or the deadline passes.
+    async fn scan(
+        &self,
+        mut from: Offset,
+        mut visit: impl FnMut(Record) -> ControlFlow<()>,
+    ) -> Option<Offset> {
+        let end = self.backend.retained_offsets(self.topic_partition).end;
+        while from < end {
+            let page = self.backend.read(self.topic_partition, Start::Offset(from), PAGE_BYTES);
+            let page = page.await.ok().filter(|it| it.next > from)?;
+            for record in page.records() {
+                visit(record.ok()?).continue_value()?;
             }
-            if next >= end {
-                return found;
+            from = page.next;
+            if from < end && Instant::now() > self.deadline {
+                return None;
             }
             tokio::task::yield_now().await;
         }
-        None
+        Some(end)
     }
 }

@@ -31,6 +31,7 @@ use kore_model::{
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::resumption::Gap;
+use super::search::Search;
 use super::{AppendAttempt, first_offset, producer_id};
 use crate::error::KafkaError;
 use crate::{Broker, BrokerBackend, TopicPartition};
@@ -231,6 +232,16 @@ impl ProducerState {
         self.recent.contains(&Some(AppendedBatch { first, count, digest }))
     }
 
+    /// Whether the record batch may be one of the last five though the row does not list it, because
+    /// it was appended before cluster version 3.
+    fn may_omit(self, sequence: ProducerSequence) -> bool {
+        let is_before = |first| sequence.behind(first).is_some_and(|it| it >= sequence.count);
+        match self.recent.iter().flatten().last() {
+            Some(oldest) => self.recent.contains(&None) && is_before(oldest.first),
+            None => self.next_sequence != sequence.end() || self.digest == 0,
+        }
+    }
+
     pub fn encode(self) -> Bytes {
         let mut bytes = self.next_sequence.encode();
         bytes.put_u64(self.digest);
@@ -292,7 +303,7 @@ impl<H: BrokerBackend> Broker<H> {
         }
         let events = batch.events.iter().map(|append| &append.event);
         let duplicates = events.clone().filter(|_| check == SequenceCheck::Duplicate);
-        let duplicates: Vec<_> = duplicates.map(|event| digest([event].into_iter())).collect();
+        let duplicates: Vec<_> = duplicates.cloned().collect();
         let digest = digest(events);
         let mut after = ProducerState::after(state, sequence, digest);
         if map.cluster_version < ClusterVersion::RECENT_RECORD_BATCHES {
@@ -345,10 +356,11 @@ impl<H: BrokerBackend> Broker<H> {
             Response::Final(Err(AbortReason::ConditionFailed { .. }))
             | Response::NotAttempted(NotAttempted::Invalid(Invalid::IdReused)) => {
                 let is_last = state.is_some_and(|it| it.is_last(sequence, digest));
-                if !is_last && !state.is_some_and(|it| it.is_recent(sequence, digest)) {
+                let is_listed = is_last || state.is_some_and(|it| it.is_recent(sequence, digest));
+                if !is_listed && !state.is_some_and(|it| it.may_omit(sequence)) {
                     return Err(not_a_retry());
                 }
-                Box::pin(self.late_offset(attempt, &key, after, &duplicates)).await?
+                Box::pin(self.late_offset(attempt, &key, after, &duplicates, is_listed)).await?
             }
             response => Some(first_offset(response)?),
         };
@@ -358,20 +370,27 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     /// The offset of a duplicate whose request ID has expired. It left the producer's row as `after`,
-    /// and `events` has the digest of each of its events.
+    /// if it is a retry at all. Unless that row lists it, only the stored events can show that.
     async fn late_offset(
         &self,
         &AppendAttempt { topic_partition, timeout, .. }: &AppendAttempt<'_>,
         key: &Key,
         after: ProducerState,
-        events: &[u64],
+        wanted: &[Event],
+        is_listed: bool,
     ) -> Result<Option<Offset>, KafkaError> {
         let offsets = Key { bytes: producer_offsets::key(&key.bytes).into(), ..key.clone() };
         let offsets = self.get(offsets, timeout).await?;
         if let Some(kept) = offsets.and_then(|row| producer_offsets::find(&row, &after.encode())) {
             return Ok(Some(kept));
         }
-        Ok(self.find_stored(topic_partition, events).await?)
+        self.backend.catch_up(topic_partition).await.map_err(|_| Code::NotLeaderOrFollower)?;
+        let deadline = tokio::time::Instant::now() + timeout;
+        let search = Search { backend: &self.backend, topic_partition, wanted, deadline };
+        if !is_listed && !search.is_stored().await.ok_or_else(cannot_tell)? {
+            return Err(not_a_retry());
+        }
+        Ok(search.only_copy().await)
     }
 
     pub(super) async fn get(
@@ -418,6 +437,13 @@ fn may_be_recreated(stream: StreamId, catalog: &Catalog) -> bool {
 fn not_a_retry() -> KafkaError {
     let why = "these sequence numbers have been passed, and these records are no recent retry";
     KafkaError::new(Code::OutOfOrderSequenceNumber, why)
+}
+
+/// A client that is refused numbers the records anew and sends them again. On this error it keeps their
+/// numbers, and in the end reports that their outcome is unknown.
+fn cannot_tell() -> KafkaError {
+    let why = "these sequence numbers have been passed, and nothing shows whether by these records";
+    KafkaError::new(Code::RequestTimedOut, why)
 }
 
 /// The request ID of the batch that moves the producer's row from one sequence number to another.

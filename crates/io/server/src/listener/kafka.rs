@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kore_control::Token;
-use kore_kafka::{Broker, BrokerConfig};
+use kore_kafka::{Broker, BrokerConfig, UnknownOffset};
 use kore_tls::MaybeTlsStream;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::net::{TcpListener, TcpStream};
@@ -90,7 +90,13 @@ impl KafkaListener {
                 } else {
                     let (incoming, outgoing) = socket.into_split();
                     let has_hung_up = |it: &OwnedWriteHalf| sockets::has_hung_up(it.as_ref());
-                    tokio::spawn(broker.clone().serve(incoming, outgoing, has_hung_up, caller));
+                    tokio::spawn(broker.clone().serve(
+                        incoming,
+                        outgoing,
+                        has_hung_up,
+                        caller,
+                        UnknownOffset::default(),
+                    ));
                 }
             }
         }
@@ -106,7 +112,7 @@ async fn serve_secured(
     from: SocketAddr,
 ) {
     let logged_in = node.security.begin_login(from).run(log_in(&node, socket, from)).await;
-    let (socket, principal) = match logged_in {
+    let (socket, (principal, unknown_offset)) = match logged_in {
         Some(Ok(logged_in)) => logged_in,
         Some(Err(error)) if error.kind() == ErrorKind::InvalidData => {
             return node.security.audit_refusal(from, Protocol::Kafka, error);
@@ -118,7 +124,7 @@ async fn serve_secured(
     tokio::select! {
         biased;
         () = node.auth.revocation(&principal) => {}
-        () = broker.serve(incoming, outgoing, |it| sockets::has_hung_up(it.tcp().as_ref()), from) => {}
+        () = broker.serve(incoming, outgoing, |it| sockets::has_hung_up(it.tcp().as_ref()), from, unknown_offset) => {}
     }
 }
 
@@ -126,7 +132,7 @@ async fn log_in(
     node: &Node,
     socket: TcpStream,
     from: SocketAddr,
-) -> io::Result<(MaybeTlsStream, Principal)> {
+) -> io::Result<(MaybeTlsStream, (Principal, UnknownOffset))> {
     let mut socket = node.security.accept(socket).await?;
     let check = async |user: String, password: String| {
         let is_own = Token::from(&*password).user() == Some(&user);
@@ -134,6 +140,6 @@ async fn log_in(
             node.auth.authenticate(is_own.then_some(&password), from, Protocol::Kafka).await?;
         node.auth.count_connection(&principal).and(Ok(principal))
     };
-    let principal = kore_kafka::log_in(&mut socket, check).await?;
-    Ok((socket, principal))
+    let logged_in = kore_kafka::log_in(&mut socket, check).await?;
+    Ok((socket, logged_in))
 }

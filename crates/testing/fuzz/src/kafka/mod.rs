@@ -21,6 +21,6 @@ pub fn run(bytes: &[u8]) {
     let caller = SocketAddr::from((Ipv4Addr::LOCALHOST, 1));
     runtime.block_on(
         Broker::new(RigHost::new(), kore_budget::ClientMemory::new(u64::MAX), Default::default())
-            .serve(bytes, tokio::io::sink(), |_| false, caller),
+            .serve(bytes, tokio::io::sink(), |_| false, caller, Default::default()),
     );
 }

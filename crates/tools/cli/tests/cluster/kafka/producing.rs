@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
-use kafka_protocol::messages::{FindCoordinatorRequest, InitProducerIdRequest, ProduceRequest};
+use kafka_protocol::messages::{
+    ApiVersionsRequest, FindCoordinatorRequest, InitProducerIdRequest, ProduceRequest,
+};
 use kore_local::{Cluster, Options};
 use kore_model::{
     Batch, Event, Header, Key, Offset, PRODUCERS, Retention, StreamPartition, Timestamp, limits,
@@ -266,20 +268,74 @@ async fn a_late_retry_of_a_record_batch_from_before_version_3_gets_its_offset() 
     retry(&kore).await;
 }
 
+/// A client that is told `OUT_OF_ORDER_SEQUENCE_NUMBER` numbers its records anew, and sends them again.
+#[tokio::test]
+async fn a_late_retry_of_an_earlier_record_batch_from_before_version_3_is_not_refused() {
+    let (mut kore, mut wire) = at_version_2(1).await;
+    let nth = |n: i32| ten_at(10 * n, 100 + n as u64);
+    for n in 0..4 {
+        assert_eq!(insist(&mut wire, nth(n)).await, Ok(10 * i64::from(n)));
+    }
+    outlast_the_request_ids(&mut wire).await;
+    let retry = async |wire: &mut Wire| {
+        for n in 0..4 {
+            assert_eq!(insist(wire, nth(n)).await, Ok(10 * i64::from(n)));
+        }
+        // Each has other values or other timestamps than those that were stored.
+        for others in [ten_others(10), ten_at(10, 200)] {
+            assert_eq!(insist(wire, others).await, Err(Code::OutOfOrderSequenceNumber));
+        }
+    };
+    retry(&mut wire).await;
+
+    kore.nodes.options_mut().flags.clear();
+    kore.nodes.restart(0).unwrap();
+    kore.nodes.wait_ready().unwrap();
+    until("the cluster is upgraded", async || kore.run("cluster upgrade --yes").code == 0).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    assert_eq!(insist(&mut wire, nth(4)).await, Ok(42));
+    retry(&mut wire).await;
+
+    wire.call(2, &super::admin::delete_before(15)).await;
+    assert_eq!(wire.produce(0, nth(1)).await, Err(Code::RequestTimedOut));
+    assert!(insist(&mut wire, nth(2)).await.unwrap() < 0);
+    assert_eq!(kore.end(0).await, Offset(52));
+}
+
+/// Appends two events, and waits until their request IDs have expired, and so all earlier ones.
+async fn outlast_the_request_ids(wire: &mut Wire) {
+    let offset = insist(wire, same(0)).await.unwrap();
+    assert_eq!(insist(wire, same(1)).await, Ok(offset + 1));
+    until_offset_is_unknown(wire, 1, offset + 1).await;
+}
+
+#[tokio::test]
+async fn a_late_retry_from_before_version_3_gets_its_offset_in_a_large_partition() {
+    let (_kore, mut wire) = at_version_2(1).await;
+    assert_eq!(insist(&mut wire, ten(0)).await, Ok(0));
+    outlast_the_request_ids(&mut wire).await;
+    let page = batch(&events(["x".repeat(256 << 10)]));
+    for _ in 0..300 {
+        insist(&mut wire, page.clone()).await.unwrap();
+    }
+    until("a search ends in time", async || insist(&mut wire, ten(0)).await == Ok(0)).await;
+}
+
 /// Another producer's copy of the records is all that is left.
 #[tokio::test]
-#[should_panic(expected = "known issue 311")]
-async fn so_does_one_whose_records_have_been_deleted() {
+async fn each_client_is_told_in_its_own_way_that_a_late_retry_has_no_offset() {
     let (_kore, mut wire) = at_version_2(1).await;
     assert_eq!(insist(&mut wire, ten(0)).await, Ok(0));
     assert_eq!(insist(&mut wire, stamped(PRODUCER + 1, 0, 0, &events(0..10))).await, Ok(10));
     let deleted = wire.call(2, &super::admin::delete_before(10)).await;
     assert_eq!(deleted.topics[0].partitions[0].low_watermark, 10);
-    for _ in 0..600 {
-        let offset = insist(&mut wire, ten(0)).await.unwrap();
-        assert!(offset >= 0, "known issue 311: the retry got offset {offset}");
-        assert_eq!(offset, 0);
-        tokio::time::sleep(Duration::from_millis(100)).await;
+    until("the request ID has expired", async || insist(&mut wire, ten(0)).await != Ok(0)).await;
+    // The first adds each record's index to it. The others compare it with -1.
+    let lowest = -(limits::SINGLE_PARTITION_EVENTS as i64);
+    for (software, offset) in [("librdkafka", lowest), ("apache-kafka-java", -1), ("kgo", -1)] {
+        let request = ApiVersionsRequest::default().with_client_software_name(text(software));
+        wire.call(3, &request).await;
+        assert_eq!(insist(&mut wire, ten(0)).await, Ok(offset), "{software}");
     }
 }
 
