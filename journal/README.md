@@ -328,7 +328,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-392-trusted-as-it-starts](bug-392-trusted-as-it-starts.md) | Disks that are trusted as they start overrule nodes that are running. | For two seconds, they wait for every peer. | Fixed. |
 | [bug-393-every-known-peer-is-old](bug-393-every-known-peer-is-old.md) | They still do, if every peer that they know is old too. | Trust counts only two seconds after a start. | Fixed. |
 | [bug-401-trust-answered-too-soon](bug-401-trust-answered-too-soon.md) | `trust-disk` succeeded, and a power cut undid it. | It is answered once its effect is saved. | Fixed. |
-| [bug-400-lone-seed-killed-as-it-grows](bug-400-lone-seed-killed-as-it-grows.md) | A lone seed that was killed as it grew started with unsafe flags. | It checks them again before it is ready. | Fixed. |
+| [bug-400-lone-seed-killed-as-it-grows](bug-400-lone-seed-killed-as-it-grows.md) | A lone seed that was killed as it grew started with unsafe flags. | It counts the members by its whole log. | Fixed. |
 | [bug-206-rival-map-holds-trust-back](bug-206-rival-map-holds-trust-back.md) | Trust waited for ever for a map that the node refused. | It does not wait for a rival map. | Fixed. |
 | [bug-193-lone-node-behind-its-map](bug-193-lone-node-behind-its-map.md) | A lone node acknowledged changes to the map that it never made. | It restores its saved map. | Fixed. |
 | [bug-220-invitations](bug-220-invitations.md) | Invitations took in a stranger at a lost seed's address, and missed the successor of a removed seed. | A member invites at every seed that is no member, and only a node with the same seeds accepts. | Fixed. |

@@ -116,6 +116,15 @@ impl Worker {
         }
     }
 
+    /// How many members the cluster has by all that was replayed, even by what is not known to be
+    /// committed. Only the system worker knows, and only before [`Input::Start`].
+    pub fn replayed_members(&self) -> Option<usize> {
+        match &self.role {
+            Role::System(system) => Some(system.replayed_members()),
+            Role::Shard(_) => None,
+        }
+    }
+
     /// Handles one input. Most of the work that follows from it waits for [`Self::finish`].
     pub fn step(&mut self, now: Now, input: Input, effects: &mut Vec<Effect>) {
         match &input {

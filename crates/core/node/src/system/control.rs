@@ -94,6 +94,14 @@ impl ControlReplica {
         Ok(())
     }
 
+    /// The map once the whole replayed log is applied. A commit index is written only with a later entry,
+    /// so replay may not have applied the last changes.
+    pub fn map_at_end_of_replay(&self) -> ClusterMap {
+        let mut map = self.map.clone();
+        self.replayed.unapplied().filter_map(proposal).for_each(|it| _ = map.apply(it));
+        map
+    }
+
     /// Opens the replica if the map places one on this node, and discards it if not.
     pub fn follow_map(&mut self, cx: &mut Context) {
         match (cx.holds(GroupId::Control), &self.replica) {

@@ -196,6 +196,14 @@ impl SystemWorker {
         }
     }
 
+    /// See [`crate::Worker::replayed_members`].
+    pub fn replayed_members(&self) -> usize {
+        let logged = Some(Arc::new(self.control.map_at_end_of_replay()));
+        let maps = [&logged, &self.next_map, &self.salvaged_map, &self.checkpointed_map];
+        let newest = maps.into_iter().flatten().max_by_key(|it| it.version);
+        newest.expect("one has just been made").nodes().count()
+    }
+
     pub fn step(&mut self, input: Input, cx: &mut Context) {
         if self.running_shards.is_some() && !matches!(input, Input::Status { .. }) {
             return self.step_halted(input, cx);

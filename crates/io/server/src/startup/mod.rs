@@ -41,7 +41,7 @@ use crate::Error;
 use crate::api::{Api, HttpGateway};
 use crate::cluster::node_info::NodeInfo;
 use crate::disk::gauges::ResourceGauges;
-use crate::error::{halt, halt_on_panic};
+use crate::error::halt_on_panic;
 use crate::fanout::Fanout;
 use crate::listener::kafka::KafkaListener;
 use crate::listener::native::NativeListener;
@@ -232,9 +232,9 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
 
     let began = Instant::now();
     let pinned = ServerConfig { data_dir: directory.path().into(), ..options.clone() };
-    threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, &pinned)?;
+    let members = threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, &pinned)?;
     info!(took = ?began.elapsed(), "replayed the log");
-    let (me, members) = (listener.node_info(), node.view.map().nodes().count());
+    let me = listener.node_info();
     if members > 1 && runtimes.peers.block_on(joining::founds_alone(&node.security, &me)) {
         // A node that has just been admitted must take over first, or the cluster is a copy short.
         match is_member {
@@ -291,8 +291,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     runtimes.peers.spawn(joining::register_address(peers, listener.node_info()));
     runtimes.peers.spawn(joining::ask_if_retired(node.clone(), listener.node_info()));
     runtimes.peers.spawn(joining::handle_retirement(node.clone(), listener.node_info()));
-    let was_alone = (is_member && members == 1).then_some(me);
-    runtimes.peers.spawn(announce_when_ready(node.clone(), api, address, kafka_address, was_alone));
+    runtimes.peers.spawn(announce_when_ready(node.clone(), api, address, kafka_address));
     Ok(node)
 }
 
@@ -303,14 +302,7 @@ async fn settle_when_proven(peers: Arc<Peers>) {
     info!("the disk had moved, and its peers have now met it here");
 }
 
-/// `was_alone` describes the node if its replayed map had no other member.
-async fn announce_when_ready(
-    node: Arc<Node>,
-    api: Arc<Api>,
-    address: String,
-    kafka: String,
-    was_alone: Option<NodeInfo>,
-) {
+async fn announce_when_ready(node: Arc<Node>, api: Arc<Api>, address: String, kafka: String) {
     while !node.is_ready()
         || !node.view.map().advertises(node.id, &kafka)
         || node.view.map().node_at(&address) != Some(node.id)
@@ -318,13 +310,6 @@ async fn announce_when_ready(
         || is_taking_over(&node, &api).await
     {
         tokio::time::sleep(READY_POLL).await;
-    }
-    // A crash can come before the log says that the admission of a second member is committed.
-    let members = node.view.map().nodes().count();
-    if let Some(me) = was_alone.filter(|_| members > 1)
-        && joining::founds_alone(&node.security, &me).await
-    {
-        halt(Error::TooFewSeeds { members });
     }
     node.was_ready.store(true, Relaxed);
     info!("ready");

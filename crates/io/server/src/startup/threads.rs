@@ -2,7 +2,7 @@
 //! those for checkpoints and maintenance. They run until the process ends.
 
 use std::io;
-use std::sync::{Arc, Barrier};
+use std::sync::{Arc, Barrier, OnceLock};
 
 use kore_node::{Worker, WorkerId};
 use kore_storage::Wal;
@@ -32,7 +32,8 @@ use crate::{Error, halt};
 /// At most one part in this many of the memory limit is read from beyond damage in the log.
 const SALVAGE_SHARE: u64 = 8;
 
-/// Starts the threads, and returns once every worker has replayed the log.
+/// Starts the threads, and returns once every worker has replayed the log. Returns how many members the
+/// cluster has by that log, since the node's view may not have its map yet.
 pub fn start(
     peers: &Arc<Peers>,
     api: &Arc<Api>,
@@ -40,7 +41,7 @@ pub fn start(
     wal: Wal,
     runtimes: &Runtimes,
     options: &ServerConfig,
-) -> Result<(), Error> {
+) -> Result<usize, Error> {
     let node = &peers.node;
     let flush_queue = Arc::new(FlushQueue::default());
     let space = Arc::new(DiskSpace::new(node.clone()));
@@ -67,6 +68,7 @@ pub fn start(
         checkpointer,
     };
     let replayed = Arc::new(Barrier::new(workers.len() + 1));
+    let members = Arc::new(OnceLock::new());
     let (mut replay, mut salvage) = (ReplayFanout::default(), ReplayFanout::default());
     let pollers: io::Result<Vec<_>> = workers.iter().map(|_| Poller::new()).collect();
     let pollers = pollers.map_err(Error::Thread)?;
@@ -85,13 +87,16 @@ pub fn start(
         );
         let (peers, api, pool) = (peers.clone(), api.clone(), pool.clone());
         let core = id.0.checked_sub(1).and_then(|shard| options.shard_cores.get(shard).copied());
-        let (batches, salvaged, replayed) =
-            (replay.subscribe(), salvage.subscribe(), replayed.clone());
+        let (batches, salvaged, replayed, members) =
+            (replay.subscribe(), salvage.subscribe(), replayed.clone(), members.clone());
         spawn(&name, move || {
             machine::pin_to_cores(core.as_slice());
             driver.load(&mut out);
             batches.for_each(|batch| driver.replay(&batch, &mut out));
             salvaged.for_each(|batch| driver.salvage(&batch));
+            if let Some(count) = driver.replayed_members() {
+                _ = members.set(count);
+            }
             replayed.wait();
             let task = WorkerTask::start(driver, peers.node.inbox(id), &peers, api);
             kore_heap::with_thread_cache(|| EventLoop::new(id.0, poller, pool, out).run(task))
@@ -125,7 +130,7 @@ pub fn start(
         let node = node.clone();
         spawn_background(name, move || task(&node))?;
     }
-    Ok(())
+    Ok(*members.get().expect("the system worker has replayed"))
 }
 
 fn start_gauges(

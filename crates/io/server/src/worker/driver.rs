@@ -112,6 +112,10 @@ impl WorkerDriver {
         chunks.iter().for_each(|(follows_hole, chunk)| self.worker.salvage(*follows_hole, chunk));
     }
 
+    pub fn replayed_members(&self) -> Option<usize> {
+        self.worker.replayed_members()
+    }
+
     pub fn step(&mut self, now: Now, input: Input) {
         if !matches!(&input, Input::Peer { envelope, .. } if !self.has_saved_epochs(envelope)) {
             self.worker.step(now, input, &mut self.effects);

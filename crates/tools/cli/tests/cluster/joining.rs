@@ -1,5 +1,8 @@
 //! Nodes that come late, to clusters of more nodes than a partition has replicas.
 
+use std::fs::File;
+use std::io::Read;
+use std::net::TcpListener;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -370,6 +373,34 @@ async fn a_member_that_could_found_a_cluster_alone_does_not_start() {
     kore.nodes.options_mut().flags.extend(flag);
     kore.nodes.restart(0).unwrap();
     assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
+}
+
+/// It is killed between writing the admission and writing that it is committed. Its Kafka port is then
+/// taken, so it would fail in another way if it opened that before the check.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_it_open_its_ports_if_it_was_killed_as_it_admitted_a_second() {
+    let mut kore = Kore::start(1).await;
+    kore.nodes.options_mut().flags.push("--join-only".into());
+    kore.nodes.options_mut().fsync_delay = Some(Duration::from_millis(500));
+    kore.nodes.restart(0).unwrap();
+    let second = launch_beside(&kore.nodes);
+    let address = second.address(0).as_bytes();
+    let has_admission = |file: std::io::Result<std::fs::DirEntry>| {
+        let mut start = Vec::new();
+        _ = File::open(file.unwrap().path())
+            .and_then(|it| it.take(1 << 20).read_to_end(&mut start));
+        start.windows(address.len()).any(|it| it == address)
+    };
+    let wal = kore.nodes.data_dir(0).join("wal");
+    until("it has logged it", async || wal.read_dir().unwrap().any(has_admission)).await;
+    kore.nodes.kill(0);
+
+    let _taken = TcpListener::bind(kore.nodes.kafka_address(0)).unwrap();
+    kore.nodes.options_mut().flags.pop();
+    kore.nodes.restart(0).unwrap();
+    let refusal = kore.nodes.wait_ready().unwrap_err().to_string();
+    assert!(refusal.contains("start it with --join-only"), "{refusal}");
+    kore.nodes.kill(0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
