@@ -8,6 +8,6 @@
 
 **Fix.** It needs at least one.
 
-**Test.** `neither_a_refusal_nor_silence_shows_that_the_clocks_are_followed`, in `cli/src/cluster/clocks.rs`. It covers bug 315's part too.
+**Test.** `nodes_that_fall_silent_after_the_order_have_not_accepted_the_clocks`, in `cli/src/cluster/clocks.rs`. The test before it covers bug 315's part too.
 
 **Cost.** None.

@@ -51,18 +51,29 @@ pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<()
         Error::NotAttempted(_) => error.into(),
         _ => unknown(error.to_string()),
     })?;
-    let deadline = Instant::now() + ACCEPT_TIMEOUT;
     let states = |status: ClusterStatus| {
         Vec::from_iter(status.members.into_iter().map(|it| it.status.map(|it| it.clocks.state)))
     };
-    while !all_follow(&states(client.status().await)) {
+    if !come_to_follow(async || states(client.status().await), ACCEPT_TIMEOUT).await {
+        let why = "some nodes still do not follow the wall clocks, of which most must agree";
+        return Err(unknown(why.into()));
+    }
+    Ok(output.print(&Accepted { moved_ms: median_ahead_ms })?)
+}
+
+/// Asks the nodes until they follow the wall clocks. Returns whether they did within `timeout`.
+async fn come_to_follow(
+    mut ask: impl AsyncFnMut() -> Vec<Result<ClockState, Error>>,
+    timeout: Duration,
+) -> bool {
+    let deadline = Instant::now() + timeout;
+    while !all_follow(&ask().await) {
         if Instant::now() > deadline {
-            let why = "some nodes still do not follow the wall clocks, of which most must agree";
-            return Err(unknown(why.into()));
+            return false;
         }
         sleep(POLL).await;
     }
-    Ok(output.print(&Accepted { moved_ms: median_ahead_ms })?)
+    true
 }
 
 /// Whether the nodes' answers show that they follow the wall clocks. A node that is down does not count,
@@ -96,13 +107,27 @@ mod tests {
 
     use super::*;
 
+    fn down() -> Result<ClockState, Error> {
+        Err(Error::Unreachable { address: "node-2".into(), why: "silent".into() })
+    }
+
     #[test]
     fn neither_a_refusal_nor_silence_shows_that_the_clocks_are_followed() {
         let busy = || Err(NotAttempted::Busy { retry_after: Duration::ZERO }.into());
-        let down = || Err(Error::Unreachable { address: "node-2".into(), why: "silent".into() });
         assert!(all_follow(&[Ok(ClockState::Following), Ok(ClockState::Unknown), down()]));
         assert!(!all_follow(&[Ok(ClockState::Following), Ok(ClockState::Holding)]));
         assert!(!all_follow(&[Ok(ClockState::Following), busy()]));
         assert!(!all_follow(&[Ok(ClockState::Unknown), down()]));
+    }
+
+    #[tokio::test]
+    async fn nodes_that_fall_silent_after_the_order_have_not_accepted_the_clocks() {
+        assert!(!come_to_follow(async || vec![down(), down(), down()], POLL).await);
+        let mut answers = vec![Ok(ClockState::Following), down(), Ok(ClockState::Holding)];
+        assert!(
+            come_to_follow(async || vec![answers.pop().unwrap(), down()], Duration::from_secs(600))
+                .await
+        );
+        assert!(answers.is_empty(), "it ended before any node had said so");
     }
 }
