@@ -56,6 +56,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a replica that had diverged kept its shared events",
     "a replica that had diverged started over",
     "a replica was discarded",
+    "a leader stamped an entry while a stop was in doubt",
     "a resolve found its intent gone",
     "a ReadIndex had to ask every voter",
     "a slow node was demoted",

@@ -239,7 +239,7 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         *nemesis.inflicted.entry(Fault::LostMajority).or_default() += 1;
         lost_majority::play(&mut world, &mut traffic, &mut rng)?;
     }
-    let doubts = subscriber.times_of("the length of a stop was in doubt");
+    let doubts = subscriber.times_of("a leader stamped an entry while a stop was in doubt");
     let timers =
         timers.map(|timers| timers.judge(&mut world, &doubts)).transpose()?.unwrap_or_default();
     Ok(Report {

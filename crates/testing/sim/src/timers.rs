@@ -49,7 +49,7 @@ impl Timers {
     }
 
     /// Settles every batch, waits for the last timer, and checks the history. Every fault is over.
-    /// `doubts` has the times at which some node doubted the length of a stop.
+    /// `doubts` has the times at which a leader stamped an entry while it doubted the length of a stop.
     pub fn judge(mut self, world: &mut World, doubts: &[Time]) -> Judgement<Summary> {
         let deadline = world.now() + SETTLE_TIMEOUT;
         loop {

@@ -190,6 +190,9 @@ impl Timekeeper {
     pub fn stamp(&self, cx: &Context) -> TimeBounds {
         let (clocks, now) = (clocks(cx), cx.now.instant);
         let time = clocks.cluster.time_at(now);
+        if clocks.stop.is_some() {
+            rare!("a leader stamped an entry while a stop was in doubt");
+        }
         match clocks.stop.filter(|_| !self.may_retime(cx)) {
             // Nothing could move a lifetime later, so it starts after the longest stop.
             Some(stop) => TimeBounds { latest: time.latest + stop.max, ..time },
