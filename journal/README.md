@@ -392,13 +392,16 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-326-leap-taken-for-a-stop](bug-326-leap-taken-for-a-stop.md) | Replicas that were off while the time was set forward expired their keys by the leap. | A log in doubt goes by the same sums. | Fixed. |
 | [bug-327-tie-taken-for-a-leap-back](bug-327-tie-taken-for-a-leap-back.md) | A paused node's vote made a leap back of accepted clocks, and lifetimes ended early. | The leap goes by the furthest clock. | Fixed. |
 | [bug-330-copied-time-outvotes](bug-330-copied-time-outvotes.md) | Machines that took their time from a paused one outvoted those that had run. | A copied time has no vote against a later one. | Fixed. |
-| [bug-331-time-of-a-paused-machine](bug-331-time-of-a-paused-machine.md) | A paused machine's time prevails if its copies restart, or the wall clocks are wrong. | None yet. | Open. |
-| [bug-328-stop-believed-too-soon](bug-328-stop-believed-too-soon.md) | A majority that reboots with wrong clocks overrules the nodes that ran on. | None yet. A wait for every node was worse, and was undone. | Open. |
+| [bug-331-time-of-a-paused-machine](bug-331-time-of-a-paused-machine.md) | A paused machine's time prevails if no other node has run without a break. | Save the reasons to doubt a time, and let a steady time win a tie. | Open in part. |
+| [bug-328-stop-believed-too-soon](bug-328-stop-believed-too-soon.md) | A majority that reboots with wrong clocks overrules the nodes that ran on. | Wait 3 s for them, with no time at all. | Open in part. |
 | [bug-329-abort-of-an-old-id](bug-329-abort-of-an-old-id.md) | While a stop was in doubt, a batch whose ID was too old could get an abort. | It waits, as it would to commit. | Fixed. |
 | [bug-370-tie-that-wrong-clocks-decide](bug-370-tie-that-wrong-clocks-decide.md) | With one node paused and one down, wrong wall clocks let keys outlive their TTLs. | Either wall clock, or the gap between them, can show the pause. | Fixed. |
 | [bug-371-slow-clock-hid-a-second-stop](bug-371-slow-clock-hid-a-second-stop.md) | With a node down, one slow clock hid a second stop, and keys outlived their TTLs. | Either bound of the stop can show it. | Fixed. |
 | [bug-373-pause-at-the-end-of-a-doubt](bug-373-pause-at-the-end-of-a-doubt.md) | Keys outlived their TTLs if a doubt ended just as their paused leader woke. | The leap that ends a doubt is checked for a gap too. | Fixed. |
 | [bug-372-doubt-below-version-3](bug-372-doubt-below-version-3.md) | The fix of 328 let an older cluster show expired keys while a node stayed down. | That fix was undone. | Fixed. |
+| [bug-410-expiry-in-doubt](bug-410-expiry-in-doubt.md) | A row that is put while a stop is in doubt says too early a time. | None is possible. | Open. |
+| [bug-411-bounds-that-swap](bug-411-bounds-that-swap.md) | A clock that was fast and then slow hid a second stop. | Bounds that are apart may hide one. | Fixed. |
+| [bug-412-fast-clock-hid-a-pause](bug-412-fast-clock-hid-a-pause.md) | A fast clock hid a pause at the end of a doubt. | A jump of a peer's clock shows it. | Fixed. |
 | [bug-245-past-the-memory-limit](bug-245-past-the-memory-limit.md) | A follower that was past its memory limit never learned of deletes. | It may load as much as it will free. | Fixed. |
 | [bug-246-needed-but-held](bug-246-needed-but-held.md) | With one link cut, a follower at its disk limit did not help deletes to commit. | It reports the partition as full. | Fixed. |
 | [bug-247-deletes-refused-as-busy](bug-247-deletes-refused-as-busy.md) | Near a memory limit, deletes that freed memory were refused as busy. | What they free counts. | Fixed. |

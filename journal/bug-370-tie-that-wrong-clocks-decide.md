@@ -12,6 +12,6 @@
 **Fix.** A node goes forward on the word of either wall clock. And a pause stops both clocks of a machine, so two wall clocks that are wrong alike still show it by their gap.
 
 **What is left.** If most wall clocks are wrong and the paused machine's is also set on waking, nothing shows the pause. The same readings come from a node whose time is ahead, and following that would end lifetimes early.
-That is part of [bug 331](bug-331-time-of-a-paused-machine.md).
+[Bug 331](bug-331-time-of-a-paused-machine.md) narrows that to a node whose time is not steady.
 
 **Tests.** `a_paused_machine_that_wakes_with_a_fast_wall_clock_prolongs_no_key` and `nor_does_one_that_is_paused_while_all_wall_clocks_are_wrong`, in `sim/tests/clocks.rs`. The fix costs nothing.

@@ -1,7 +1,7 @@
 # A check of every promise
 
 **Independent checkers held the fixes against the 107 promises that the brief and the documents made at `b0ff177b`. Then, 66
-were broken. Now 83 held, 16 are broken by [known issues](../README.md#known-issues), and 8 were narrowed by a fix.**
+were broken. Now 82 held, 17 are broken by [known issues](../README.md#known-issues), and 8 were narrowed by a fix.**
 
 The checkers wrote none of the code that they checked, but for the fix of bug 302, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
 The checks found three new bugs: [300](bug-300-failed-connection-kept.md), [301](bug-301-status-without-the-right.md) and [302](bug-302-connection-evicts-itself.md). All are fixed.
@@ -212,7 +212,7 @@ Files are in `cli/tests/cluster`.
 | 37 | A key's versions only rise. | held | runs; case 42 |
 | 38 | A counter is the sum of its adds, and keeps its bounds. | held | runs |
 | 39 | A key lives for at least its TTL. | **broken**: 162, 328, 331 | runs; cases 58, 59 |
-| 40 | A key goes soon after its TTL. | **broken**: 162, 328, 331 | runs (batches only, with 1.1 s of slack); cases 57, 62, 68 |
+| 40 | A key goes soon after its TTL. | **broken**: 162, 328, 331, 410 | runs (batches only, with 1.1 s of slack); cases 57, 62, 68 |
 | 41 | Wrong wall clocks expire nothing and stop no write. | **broken**: 328, 331 | runs; cases 6, 60 |
 | 42 | After all machines reboot, keys and IDs last no less than they should. | **narrowed**: 61 | runs (short stops, right clocks); cases 58, 60 |
 | 43 | A partition with no majority commits nothing. | held | runs |
@@ -228,7 +228,7 @@ Files are in `cli/tests/cluster`.
 | 53 | A change stream's end covers every acknowledged batch. | held | runs |
 | 54 | A timer fires once and not early, or is cancelled. | **broken**: 162, 328, 331 | runs; cases 57, 68 |
 | 55 | A scan gives each lasting key exactly once. | held | runs |
-| 56 | An export is complete, and an import can be run again. | held | the script; `scans.rs`, which kills nodes during an export, and an import itself |
+| 56 | An export is complete, and an import can be run again. | **broken**: 410 | the script; `scans.rs`, which kills nodes during an export, and an import itself |
 | 57 | A committed offset survives, and no member moves it back. | held | runs; case 79 |
 | 58 | A group's members miss no event. | held | runs; case 73 |
 | 59 | A partition has one owner in a generation. | held | runs; case 78 |

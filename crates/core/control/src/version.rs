@@ -50,7 +50,7 @@ impl ClusterVersion {
     pub const FORGETTING: Self = Self(3);
     /// A sub-batch's chosen ID may have the date of its copy.
     pub const DATED_COPIES: Self = Self(3);
-    /// A node's write-ahead log may hold its machine's last pause.
+    /// A node's write-ahead log may hold its machine's last pause, and its reasons to doubt its time.
     pub const SAVED_PAUSES: Self = Self(3);
     /// A replacement takes its predecessor's place among a group's leaving replicas too.
     pub const REPLACED_WHILE_LEAVING: Self = Self(3);

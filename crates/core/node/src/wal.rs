@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::replica::{EpochGap, LogEntry, TruncationPoint};
-use crate::system::{MarkScope, Pause, SavedTime, StopRecord, WalMark};
+use crate::system::{MarkScope, Pause, SavedStanding, SavedTime, StopRecord, WalMark};
 use crate::{Effect, WalSpan};
 
 /// A disk that has synced nothing for this long is taken to be hung, and its replicas stop taking
@@ -77,6 +77,8 @@ pub(crate) enum WalRecord {
     /// The sums of the time before it. They are zero, and are not written, below
     /// [`kore_control::ClusterVersion::LIFETIMES`].
     Leaps(kore_model::LeapSums),
+    /// The reasons to doubt the time before it. It needs [`kore_control::ClusterVersion::SAVED_PAUSES`].
+    TimeStanding(SavedStanding),
 }
 
 /// Numbers the chunks that one worker has replayed or written, in order.

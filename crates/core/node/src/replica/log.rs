@@ -303,6 +303,7 @@ impl LogStorage {
             | WalRecord::Leaps(_)
             | WalRecord::TimeOrigin(_)
             | WalRecord::Pause(_)
+            | WalRecord::TimeStanding(_)
             | WalRecord::Stop(_) => {}
             WalRecord::Diverged(gap) => *self = Self::after_divergence(gap),
         }

@@ -354,10 +354,16 @@ impl Timekeeper {
         let gap_ms = growth(|stop| stop.min);
         // While a node is down, one wrong clock can be either bound, and so keep a gap out of it.
         let has_max_moved = growth(|stop| stop.max).saturating_abs() > GAP_MIN_MS;
-        let may_be_hidden = stop.is_some() && has_max_moved;
+        // It can even take the right clock's place at the other bound, so that neither moves.
+        let is_apart = |it: StopLength| {
+            it.max < Duration::MAX && millis(it.max.saturating_sub(it.min)) > GAP_MIN_MS
+        };
+        let may_be_hidden = stop.is_some_and(|it| has_max_moved || is_apart(it));
         let by_ms = old.map_or(0, |old| old.by_ms).saturating_add(gap_ms);
         // The doubt may end just as we wake. If an operator ends it, the sums of the leaps show a pause.
-        let may_end_in_pause = stop.is_none() && has_max_moved && self.epoch() == clocks(cx).epoch;
+        // A clock that was fast by as much as the pause keeps it out of the upper bound.
+        let may_have_woken = has_max_moved || clocks(cx).has_peer_jumped;
+        let may_end_in_pause = stop.is_none() && may_have_woken && self.epoch() == clocks(cx).epoch;
         let may_have_gap = self.logged.is_none() || leap.and(stop).is_some() || may_end_in_pause;
         let new = if may_have_gap && (gap_ms > GAP_MIN_MS || may_be_hidden) {
             let (after, through) = (doubt.since, partition.position());
@@ -417,4 +423,32 @@ fn leaps_ms(clocks: &NodeClocks) -> i64 {
 
 fn millis(span: Duration) -> i64 {
     span.as_millis().try_into().unwrap_or(i64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::PartitionId;
+
+    use super::*;
+    use crate::fixture::{NOW, worker_state};
+    use crate::{Now, WorkerId};
+
+    /// A peer has the new epoch, but its machine was paused for 20 s. So the vote is a tie.
+    #[test]
+    fn a_tie_in_the_vote_makes_no_leap_back_of_a_new_epoch() {
+        let (state, mut effects) = (&mut worker_state(WorkerId(1)), Vec::new());
+        let now = Now { wall: Timestamp(1_000_000), ..NOW };
+        let right = NodeClocks::at(now);
+        state.clock = Some(right);
+        let cx = &mut Context { now, state, effects: &mut effects };
+        let partition = Partition::new(PartitionId(0), Duration::from_secs(60));
+        let mut timekeeper = Timekeeper::new(&partition, cx);
+        timekeeper.next_retime(&partition, cx);
+
+        let mut tied = NodeClocks { epoch: 1, ..right };
+        tied.cluster.earliest = ClockReading::new(now.wall.moved(-20_000), now.instant);
+        cx.state.clock = Some(tied);
+        let retime = timekeeper.due_retime(&partition, cx).expect("the epoch is new");
+        assert_eq!((retime.older_ms, retime.newer_ms), (0, 0));
+    }
 }

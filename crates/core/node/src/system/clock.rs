@@ -60,6 +60,8 @@ pub(crate) struct NodeClocks {
     /// Our own wall clock, and when that last jumped forward.
     pub own_wall: ClockReading,
     pub jumped: Instant,
+    /// Whether a peer's wall clock has just jumped forward, as all seem to if our machine was paused.
+    pub has_peer_jumped: bool,
 }
 
 impl NodeClocks {
@@ -111,6 +113,7 @@ impl NodeClocks {
             watched_since: now.wall,
             own_wall: clock.earliest,
             jumped: Instant(0),
+            has_peer_jumped: false,
         }
     }
 }

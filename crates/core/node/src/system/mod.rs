@@ -34,7 +34,7 @@ use kore_partition::rare;
 
 pub(crate) use self::clock::{ClockReading, LEAP_MIN_MS, NodeClocks};
 use self::cluster_time::ClusterTime;
-pub(crate) use self::cluster_time::SavedTime;
+pub(crate) use self::cluster_time::{SavedStanding, SavedTime};
 use self::control::ControlReplica;
 pub(crate) use self::control::encode_control_state;
 use self::failure_detector::FailureDetector;
@@ -78,6 +78,9 @@ pub(crate) struct SystemWorker {
     time: ClusterTime,
     /// The last cluster time that an earlier incarnation left in the WAL.
     saved_time: Option<(SavedTime, LeapSums)>,
+    saved_standing: SavedStanding,
+    /// When an operator asked us to accept the wall clocks, until we have.
+    accept_asked: Option<Instant>,
     pressure: PressureReports,
     failure_detector: FailureDetector,
     gauges: SpeedGauges,
@@ -128,6 +131,8 @@ impl SystemWorker {
             neighbours: Neighbours::default(),
             time: ClusterTime::default(),
             saved_time: None,
+            saved_standing: SavedStanding::default(),
+            accept_asked: None,
             pressure: PressureReports::default(),
             failure_detector: FailureDetector::default(),
             gauges: SpeedGauges::new(config.shards),
@@ -175,11 +180,13 @@ impl SystemWorker {
             }
             WalRecord::MarkScope(scope) => self.previous.replay_scope(*scope),
             WalRecord::Time(time) => {
-                (self.saved_time, self.time.last_pause) = (Some((time, LeapSums::default())), None)
+                (self.saved_time, self.time.last_pause) = (Some((time, LeapSums::default())), None);
+                self.saved_standing = SavedStanding::default();
             }
             WalRecord::Leaps(leaps) => {
                 self.saved_time = self.saved_time.map(|(time, _)| (time, leaps))
             }
+            WalRecord::TimeStanding(standing) => self.saved_standing = standing,
             WalRecord::Pause(pause) => self.time.last_pause = Some(pause),
             WalRecord::TimeOrigin(origin) => self.time.origin = Some(origin),
             WalRecord::Stop(_) => {}
@@ -232,8 +239,8 @@ impl SystemWorker {
                 announce(LocalMessage::DiskEvidence(evidence.into()), cx);
                 self.on_probation = gained_groups(cx.id(), None, &map).collect();
                 let ClusterTime { origin, last_pause, .. } = self.time;
-                self.time =
-                    ClusterTime::restore(self.saved_time, cx.state.config.boot, cx.now.instant);
+                let (boot, now) = (cx.state.config.boot, cx.now.instant);
+                self.time = ClusterTime::restore(self.saved_time, self.saved_standing, boot, now);
                 (self.time.origin, self.time.last_pause) = (origin, last_pause);
                 // Write a mark before any shard writes, so that no incarnation adds to a WAL whose
                 // last mark is another's.
@@ -314,12 +321,7 @@ impl SystemWorker {
             }
             // The operator's command repeats it.
             Input::Rebuild(_) => {}
-            Input::AcceptClocks => {
-                if let Some(walls) = self.neighbours.clocks(cx).and_then(|heard| heard.agreed()) {
-                    let may_retime = cx.state.map.cluster_version >= ClusterVersion::LIFETIMES;
-                    self.time.accept(walls, may_retime, cx.now.instant);
-                }
-            }
+            Input::AcceptClocks => _ = self.accept_asked.get_or_insert(cx.now.instant),
             Input::Local(envelope) => match envelope.0 {
                 LocalMessage::Proven { shard, map_version } => {
                     self.proven[shard.0 - 1] = Some(map_version)
@@ -515,6 +517,7 @@ impl SystemWorker {
                 replica.tick(false, cx);
                 replica.advance_leader_transfer(true);
             });
+            self.accept_clocks(cx);
             self.update_time(cx);
             self.confirm_map(cx);
             self.trust.tick();
@@ -561,9 +564,22 @@ impl SystemWorker {
         }
     }
 
+    /// Obeys an operator's command to accept the wall clocks, if most of them agree.
+    fn accept_clocks(&mut self, cx: &Context) {
+        let Some(asked) = self.accept_asked.take() else { return };
+        let Some(heard) = self.neighbours.clocks(cx) else { return };
+        if self.time.must_delay_accept(&heard, asked, cx.now.instant) {
+            self.accept_asked = Some(asked);
+        } else if let Some(walls) = heard.agreed() {
+            let may_retime = cx.state.map.cluster_version >= ClusterVersion::LIFETIMES;
+            self.time.accept(walls, may_retime, cx.now.instant);
+        }
+    }
+
     /// Updates cluster time. It begins only once the partitions are placed, so that it does not
     /// rest on the first node's clock alone.
     fn update_time(&mut self, cx: &mut Context) {
+        self.time.tick(cx.now.instant);
         let partitions = &cx.state.map.partitions;
         let Some(heard) = self.neighbours.clocks(cx).filter(|_| !partitions.is_empty()) else {
             return;
@@ -643,6 +659,9 @@ impl SystemWorker {
             let may_save = map.cluster_version >= ClusterVersion::SAVED_PAUSES;
             if let Some(pause) = self.time.last_pause.filter(|_| may_save) {
                 cx.state.wal.append(GroupId::Control, &WalRecord::Pause(pause));
+            }
+            if let Some(standing) = self.time.save_standing(cx.now.instant).filter(|_| may_save) {
+                cx.state.wal.append(GroupId::Control, &WalRecord::TimeStanding(standing));
             }
         } else if let Some(origin) = self.time.origin {
             cx.state.wal.append(GroupId::Control, &WalRecord::TimeOrigin(origin));

@@ -18,10 +18,11 @@ use kore_model::{Instant, LeapSums, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::clock::ClockBounds;
-use super::cluster_time::{ClusterTime, PeerClocks, TimeEstimate, TimeReport};
+use super::clock::{ClockBounds, JUMP_MIN};
+use super::cluster_time::{ClusterTime, PeerClocks, TimeEstimate, TimeReport, TimeStanding};
 use super::map_log::{MapDigest, MapLog};
 use super::mark::WalMark;
+use super::pause::CONFIRMATION_TIME;
 use super::slow_node::SpeedReport;
 use crate::Incarnation;
 use crate::context::{Context, Interval};
@@ -48,8 +49,7 @@ pub(crate) struct NodeHeartbeat {
     sent: Instant,
     wall: Timestamp,
     time: Option<(TimeReport, LeapSums)>,
-    /// Whether that time is only a copy of what the sender's peers said.
-    is_time_copied: bool,
+    time_standing: TimeStanding,
     /// The incarnation and `sent` of the last heartbeat that came the other way. They bound how old
     /// this one can be.
     echo: Option<(Incarnation, Instant)>,
@@ -83,6 +83,8 @@ pub(super) struct Neighbours {
     silent_since: Option<Instant>,
     /// When we first had neighbours to hear from.
     placed_since: Option<Instant>,
+    /// When a peer's wall clock last jumped forward against our monotonic clock.
+    peer_jumped: Option<Instant>,
 }
 
 #[derive(Debug, Default)]
@@ -201,10 +203,13 @@ impl Neighbours {
             peer.maps = Interval::default();
         }
         if let Some(after) = sent_after.filter(|&after| now - after <= TRANSIT_MAX) {
-            let is_copy = heartbeat.is_time_copied;
-            let time = heartbeat.time.map(|(time, leaps)| time.read(leaps, is_copy, after, now));
+            let standing = heartbeat.time_standing;
+            let time = heartbeat.time.map(|(time, leaps)| time.read(leaps, standing, after, now));
             let wall = ClockBounds::read(heartbeat.wall, after, now);
-            peer.reading = Some(PeerReading { after, taken: now, wall, time });
+            let last = peer.reading.replace(PeerReading { after, taken: now, wall, time });
+            if last.is_some_and(|last| wall.earliest - last.wall.latest > JUMP_MIN) {
+                self.peer_jumped = Some(now);
+            }
         }
     }
 
@@ -228,7 +233,7 @@ impl Neighbours {
                 sent: now,
                 wall: cx.now.wall,
                 time: time.report(now),
-                is_time_copied: time.is_copy(),
+                time_standing: time.standing(now),
                 echo: recent.map(|theirs| (theirs.mark.incarnation, theirs.sent)),
                 echo_age: peer.last.map_or(0, |(heard, _)| (now - heard).as_micros() as u32),
                 map_version,
@@ -308,6 +313,8 @@ impl Neighbours {
         let voters = self.awaited.len() + 1;
         let majority = ClockBounds::of_majority(readings.clone(), voters);
         Some(PeerClocks {
+            unheard: cx.state.map.nodes().count().saturating_sub(readings.len()),
+            has_peer_jumped: self.peer_jumped.is_some_and(|at| now - at < CONFIRMATION_TIME),
             walls: ClockBounds::agree(readings),
             own_wall: own.earliest,
             majority,
