@@ -178,7 +178,7 @@ Files are in `cli/tests/cluster`.
 | 3 | Offsets only increase, with no gaps, and replays are identical. | held | runs |
 | 4 | Reads and compare-and-set are linearizable for each key. | **broken**: 23 | runs; cases 18, 42 |
 | 5 | No writes without a majority, and a retried ID applies once. | **broken**: 162, 328, 331 | runs; cases 54, 58 |
-| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328, 331 | runs; cases 1, 59 |
+| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328, 331, 413 | runs; cases 1, 59 |
 | 7 | An old or empty disk catches up before it votes or answers. | **broken**: 23, 180 | runs; cases 3, 15, 18, 19 |
 | 8 | What was confirmed as saved is never lost. | **broken**: 23, 180 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
 | 9 | Acknowledged writes survive a power cut of all nodes. | held | runs |
@@ -212,7 +212,7 @@ Files are in `cli/tests/cluster`.
 | 37 | A key's versions only rise. | held | runs; case 42 |
 | 38 | A counter is the sum of its adds, and keeps its bounds. | held | runs |
 | 39 | A key lives for at least its TTL. | **broken**: 162, 328, 331 | runs; cases 58, 59 |
-| 40 | A key goes soon after its TTL. | **broken**: 162, 328, 331, 410 | runs (batches only, with 1.1 s of slack); cases 57, 62, 68 |
+| 40 | A key goes soon after its TTL. | **broken**: 162, 328, 331, 410, 413 | runs (batches only, with 1.1 s of slack); cases 57, 62, 68 |
 | 41 | Wrong wall clocks expire nothing and stop no write. | **broken**: 328, 331 | runs; cases 6, 60 |
 | 42 | After all machines reboot, keys and IDs last no less than they should. | **narrowed**: 61 | runs (short stops, right clocks); cases 58, 60 |
 | 43 | A partition with no majority commits nothing. | held | runs |
