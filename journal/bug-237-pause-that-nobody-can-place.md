@@ -12,7 +12,7 @@ The age of the log's last command settles it [only if nothing was logged since](
 **Fix.** A Retime that moves rows for a pause of over a second names them, as it does [after a second stop](bug-230-two-stops-in-doubt.md). A partition keeps four such ranges of versions,
 so that the rows between two pauses do not wait. It drops a range that has no row left, and joins the oldest two if there is no room.
 
-**Tests.** `a_paused_leader_shows_no_expired_key_though_the_follower_that_checked_it_dies` and `a_key_that_is_put_between_two_pauses_does_not_wait`, in `sim/tests/clocks.rs`.
+**Tests.** `a_paused_leader_shows_no_expired_key_though_the_follower_that_checked_it_dies` and `a_key_that_is_put_between_two_pauses_does_not_wait`, in `sim/tests/clocks_paused.rs`.
 The random test now passes all 1,600 runs with no allowance.
 
 **Cost.** A request that depends on such a key waits if it comes within the pause's length of the key's end, and so does a scan that would show it. That includes the keys that

@@ -8,4 +8,4 @@
 **Cause.** By the fix of [bug 236](bug-236-pause-in-doubt.md), the leap is the new time, less the time and the age of the log's last command. The age had the whole pause. But the leader had its
 new time from a heartbeat that was sent early in the pause. So the leap was too short.
 
-**Test.** `nor_does_it_end_such_a_key_early`, in `sim/tests/clocks.rs`. The fix costs nothing.
+**Test.** `nor_does_it_end_such_a_key_early`, in `sim/tests/clocks_accepted.rs`. The fix costs nothing.

@@ -7,4 +7,4 @@
 
 **Cause.** The woken node had the new epoch from an old heartbeat. Its time made the vote a tie, whose earlier end was behind for 3 s. The new leader took that for a leap back, and moved every lifetime.
 
-**Tests.** `a_paused_node_that_holds_the_time_back_makes_no_leap_back_of_it`, in `sim/tests/clocks.rs`, and the timekeeper's own `a_tie_in_the_vote_makes_no_leap_back_of_a_new_epoch`. The fix costs nothing.
+**Tests.** `a_paused_node_that_holds_the_time_back_makes_no_leap_back_of_it`, in `sim/tests/clocks_accepted.rs`, and the timekeeper's own `a_tie_in_the_vote_makes_no_leap_back_of_a_new_epoch`. The fix costs nothing.

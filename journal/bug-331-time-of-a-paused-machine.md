@@ -19,7 +19,7 @@ It does not if the stop would then be negative, because the clocks have been set
 
 **The clocks were accepted at a machine that had just woken.** Its readings lacked the pause, and the new epoch hid that from every node. A node now reads the clocks after the command, and waits while a peer's time is ahead of its own.
 
-The tests, in `sim/tests/clocks.rs`, are `nor_do_they_set_it_back_if_they_restart_before_the_others_are_heard`, `nor_do_they_shorten_a_lifetime_if_both_restart`, `nor_if_all_wall_clocks_are_slow`,
+The tests, in `sim/tests/clocks_outvoted.rs`, `clocks_after_a_stop.rs` and `clocks_accepted.rs`, are `nor_do_they_set_it_back_if_they_restart_before_the_others_are_heard`, `nor_do_they_shorten_a_lifetime_if_both_restart`, `nor_if_all_wall_clocks_are_slow`,
 `a_paused_machine_does_not_hold_the_time_back_while_the_wall_clocks_are_wrong`, `clocks_that_were_ahead_before_a_short_stop_do_not_prolong_it` and `accepting_the_clocks_at_a_machine_that_has_just_woken_prolongs_no_key`.
 
 **Cost.** A heartbeat is 3 bytes longer. While a node has reason to doubt its time, it logs about 20 bytes more with each. `accept-clocks` takes effect up to 0.5 s later, or 4 s at a node that is behind.

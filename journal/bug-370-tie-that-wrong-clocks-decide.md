@@ -14,4 +14,4 @@
 **What is left.** If most wall clocks are wrong and the paused machine's is also set on waking, nothing shows the pause. The same readings come from a node whose time is ahead, and following that would end lifetimes early.
 [Bug 331](bug-331-time-of-a-paused-machine.md) narrows that to a node whose time is not steady.
 
-**Tests.** `a_paused_machine_that_wakes_with_a_fast_wall_clock_prolongs_no_key` and `nor_does_one_that_is_paused_while_all_wall_clocks_are_wrong`, in `sim/tests/clocks.rs`. The fix costs nothing.
+**Tests.** `a_paused_machine_that_wakes_with_a_fast_wall_clock_prolongs_no_key` and `nor_does_one_that_is_paused_while_all_wall_clocks_are_wrong`, in `sim/tests/clocks_outvoted.rs`. The fix costs nothing.

@@ -11,4 +11,4 @@ A row should be removed soon after the time that it says. An export has the same
 but the key ends at true times that are two minutes apart. To add the stop that the clocks show would be right in the first run. In the second, the key would be removed before the time that it says, which is the worse error.
 A row with no time means a key with no TTL. To hold up every put that has a TTL would stop leases and idempotent Kafka producers until an operator came.
 
-**Test.** `so_does_one_that_is_put_while_a_stop_is_in_doubt`, in `sim/tests/clocks.rs`, is expected to fail.
+**Test.** `so_does_one_that_is_put_while_a_stop_is_in_doubt`, in `sim/tests/clocks_after_a_stop.rs`, is expected to fail.

@@ -12,4 +12,4 @@ in that other case, and so it no longer does.
 **What is left to try.** A machine that suspends itself does measure that time, in `CLOCK_BOOTTIME`, which a node reads only as it starts. A node could move its time forward by what that clock gains, as by a pause that a peer has shown.
 And a flag of `accept-clocks` could let an operator say that the leap is time that has passed.
 
-**Test.** `a_pause_of_all_machines_prolongs_no_key`, in `sim/tests/clocks.rs`, is expected to fail.
+**Test.** `a_pause_of_all_machines_prolongs_no_key`, in `sim/tests/clocks_outvoted.rs`, is expected to fail.

@@ -1,0 +1,274 @@
+//! An operator accepts the wall clocks, while machines are paused or a partition has no leader.
+
+mod leases;
+
+use std::time::Duration;
+
+use kore_model::{Key, PartitionId, Request, Response};
+use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World};
+
+use self::leases::{
+    HOUR_MS, MINUTE, SECOND, accept, an_hour_behind, claim, confirm_lifetimes, has, lasts_a_minute,
+    pause_the_leader, put, restart_all, set_clocks,
+};
+
+/// The clocks differ from cluster time, as they do once they are put right after a wrong founding.
+/// No clock is ever fast here, so that no node says that a time has come which has not.
+#[test]
+fn accepting_the_clocks_changes_no_lifetime() -> Judgement {
+    let nothing: fn(&mut World) -> Judgement = |_| Ok(());
+    let restart = |world: &mut World| restart_all(world, Cluster::kill, Duration::ZERO);
+    let reboot = |world: &mut World| restart_all(world, Cluster::cut_power, Duration::ZERO);
+    for (from_ms, to_ms) in [(-HOUR_MS, 0), (0, -HOUR_MS)] {
+        for (before, after) in [(nothing, nothing), (reboot, nothing), (nothing, restart)] {
+            let mut world = World::new(Shape::plain(3, 2), 0)?;
+            set_clocks(&mut world, 3, from_ms);
+            accept(&mut world)?;
+            let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+            set_clocks(&mut world, 3, to_ms);
+            world.run_for(SECOND)?;
+            before(&mut world)?;
+            accept(&mut world)?;
+            after(&mut world)?;
+            lasts_a_minute(&mut world, made, &answer)?;
+        }
+    }
+    Ok(())
+}
+
+/// No other node can lead, so the leader wakes to a leap that is partly its own pause. It may first log
+/// a sweep by its old time.
+#[test]
+fn accepting_the_clocks_while_a_leader_is_paused_prolongs_no_lifetime() -> Judgement {
+    let cases = [(0, false), (0, true), (-HOUR_MS, false), (-HOUR_MS, true)];
+    for (seed, (error_ms, has_sweep)) in (0..5).flat_map(|seed| cases.map(|case| (seed, case))) {
+        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        set_clocks(&mut world, 7, error_ms);
+        accept_while_the_leader_is_paused(&mut world, has_sweep)?;
+        lasts_a_minute(&mut world, made, &answer)?;
+    }
+    Ok(())
+}
+
+fn accept_while_the_leader_is_paused(world: &mut World, has_sweep: bool) -> Judgement {
+    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    let replicas = world.cluster.map().partitions[0].replicas.clone();
+    let hosts = replicas.iter().map(|&it| world.cluster.host_of(it));
+    let followers = Vec::from_iter(hosts.filter(|&it| it != leader));
+    world.cluster.kill(followers[0]);
+    world.run_for(5 * SECOND)?;
+    if has_sweep {
+        put(world, "brief", SECOND / 1000)?;
+    }
+    world.cluster.pause(leader);
+    world.run_for(15 * SECOND)?;
+    world.cluster.accept_clocks(followers[1]);
+    world.run_for(15 * SECOND)?;
+    world.cluster.resume_machine(leader, 30 * SECOND);
+    Ok(())
+}
+
+/// In some runs the leader logs a sweep as it wakes, so the log's age lacks the pause.
+#[test]
+fn nor_does_it_show_an_expired_key_that_was_put_in_doubt() -> Judgement {
+    for seed in 0..20 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
+        let made = world.now();
+        put(&mut world, "lease", MINUTE)?;
+        put(&mut world, "brief", SECOND / 1000)?;
+        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        world.cluster.pause(leader);
+        world.cluster.kill(HostId((leader.0 + 1) % 3));
+        world.run_for(SECOND)?;
+        world.cluster.accept_clocks(HostId((leader.0 + 2) % 3));
+        world.run_for(29 * SECOND)?;
+        world.cluster.resume_machine(leader, 30 * SECOND);
+        world.run_for(made + MINUTE + 2 * SECOND - world.now())?;
+        let answer = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;
+        assert!(!matches!(answer, Response::Row(Some(_))), "{answer:?}");
+    }
+    Ok(())
+}
+
+/// The leader wakes to old heartbeats, so its new time lacks most of the pause. The log's age does not.
+#[test]
+fn nor_does_it_end_such_a_key_early() -> Judgement {
+    for seed in 0..10 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        world.cluster.pause(leader);
+        world.cluster.kill(HostId((leader.0 + 1) % 3));
+        world.run_for(SECOND)?;
+        world.cluster.accept_clocks(HostId((leader.0 + 2) % 3));
+        world.run_for(4 * SECOND)?;
+        world.cluster.resume_machine(leader, 5 * SECOND);
+        lasts_a_minute(&mut world, made, &answer)?;
+    }
+    Ok(())
+}
+
+/// One replica runs throughout.
+#[test]
+fn setting_the_time_back_while_a_partition_has_no_leader_shows_no_expired_key() -> Judgement {
+    for seed in 0..10 {
+        assert!(!is_shown_after_a_set_back(seed, false, 1)?);
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_if_no_replica_has_measured_the_leap() {
+    assert!(!is_shown_after_a_set_back(0, true, 1).unwrap());
+}
+
+#[test]
+fn nor_if_the_clocks_are_accepted_twice() {
+    assert!(!is_shown_after_a_set_back(0, false, 2).unwrap());
+}
+
+fn is_shown_after_a_set_back(seed: u64, do_all_fail: bool, accepts: u32) -> Judgement<bool> {
+    let mut world = World::new(Shape::plain(7, 1), seed)?;
+    world.run_for(3 * SECOND)?;
+    let made = world.now();
+    put(&mut world, "lease", MINUTE)?;
+    set_clocks(&mut world, 7, -HOUR_MS);
+    let replicas = world.cluster.map().partitions[0].replicas.clone();
+    let hosts = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
+    let other = world.cluster.hosts().find(|it| !hosts.contains(it)).unwrap();
+    world.run_for(SECOND)?;
+    let away = &hosts[usize::from(!do_all_fail)..];
+    away.iter().for_each(|&host| world.cluster.cut_power(host));
+    world.run_for(15 * SECOND)?;
+    for _ in 0..accepts {
+        world.cluster.accept_clocks(other);
+        world.run_for(15 * SECOND / accepts)?;
+    }
+    away.iter().for_each(|&host| world.cluster.start(host));
+    world.run_for(made + MINUTE - 2 * SECOND - world.now())?;
+    let mut get = || world.call(Request::Get(Key::new(TABLE, "lease")), SECOND);
+    assert_ne!(get()?, Response::Row(None), "the key went early");
+    world.run_for(4 * SECOND)?;
+    let answer = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;
+    Ok(matches!(answer, Response::Row(Some(_))))
+}
+
+/// The replicas can learn of the leap only from what the other nodes have saved.
+#[test]
+fn nor_if_the_other_nodes_restart_before_the_replicas_return() -> Judgement {
+    let mut world = World::new(Shape::plain(7, 1), 0)?;
+    world.run_for(3 * SECOND)?;
+    let made = world.now();
+    put(&mut world, "lease", MINUTE)?;
+    set_clocks(&mut world, 7, -HOUR_MS);
+    let replicas = world.cluster.map().partitions[0].replicas.clone();
+    let hosts = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
+    let others = Vec::from_iter(world.cluster.hosts().filter(|it| !hosts.contains(it)));
+    world.run_for(SECOND)?;
+    hosts.iter().for_each(|&host| world.cluster.cut_power(host));
+    world.run_for(15 * SECOND)?;
+    world.cluster.accept_clocks(others[0]);
+    world.run_for(15 * SECOND)?;
+    others.iter().for_each(|&host| world.cluster.kill(host));
+    world.cluster.hosts().for_each(|host| world.cluster.start(host));
+    world.run_for(made + MINUTE - 2 * SECOND - world.now())?;
+    let answer = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;
+    assert_ne!(answer, Response::Row(None), "the key went early");
+    world.run_for(4 * SECOND)?;
+    let answer = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;
+    assert!(!matches!(answer, Response::Row(Some(_))), "{answer:?}");
+    Ok(())
+}
+
+/// The partition's log never hears of the doubt. In one case the wall clocks were ahead before the stop.
+#[test]
+fn a_stop_ages_the_keys_of_a_partition_that_has_no_leader_until_the_clocks_are_accepted()
+-> Judgement {
+    for (seed, error_ms) in (0..6).zip([-HOUR_MS, 0].into_iter().cycle()) {
+        let mut world = an_hour_behind(seed)?;
+        let made = world.now();
+        put(&mut world, "lease", 3 * MINUTE)?;
+        set_clocks(&mut world, 7, error_ms);
+        confirm_lifetimes(&mut world)?;
+        let replicas = world.cluster.map().partitions[0].replicas.clone();
+        let away = Vec::from_iter(replicas[1..].iter().map(|&it| world.cluster.host_of(it)));
+        let others = Vec::from_iter(world.cluster.hosts().filter(|it| !away.contains(it)));
+        world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+        world.run_for(2 * MINUTE)?;
+        others.iter().for_each(|&host| world.cluster.start(host));
+        world.run_for(5 * SECOND)?;
+        world.cluster.accept_clocks(others[0]);
+        world.run_for(5 * SECOND)?;
+        away.iter().for_each(|&host| world.cluster.start(host));
+        world.run_for(made + 3 * MINUTE - 2 * SECOND - world.now())?;
+        assert!(has(&mut world, "lease")?, "the key went early");
+        world.run_for(4 * SECOND)?;
+        assert!(!has(&mut world, "lease")?, "the key outlived its TTL");
+    }
+    Ok(())
+}
+
+/// The replicas hear each other first as they return, so their log has a doubt that the cluster never had.
+#[test]
+fn setting_the_time_forward_while_every_replica_is_off_ends_no_key_early() -> Judgement {
+    for seed in 0..5 {
+        let mut world = an_hour_behind(seed)?;
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        confirm_lifetimes(&mut world)?;
+        let replicas = world.cluster.map().partitions[0].replicas.clone();
+        let away = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
+        let other = world.cluster.hosts().find(|it| !away.contains(it)).unwrap();
+        away.iter().for_each(|&host| world.cluster.cut_power(host));
+        set_clocks(&mut world, 7, 0);
+        world.run_for(15 * SECOND)?;
+        world.cluster.accept_clocks(other);
+        world.run_for(15 * SECOND)?;
+        away.iter().for_each(|&host| world.cluster.start(host));
+        lasts_a_minute(&mut world, made, &answer)?;
+    }
+    Ok(())
+}
+
+/// The woken node has the new epoch from an old heartbeat, and its time makes the vote a tie.
+#[test]
+fn a_paused_node_that_holds_the_time_back_makes_no_leap_back_of_it() -> Judgement {
+    for seed in 0..60 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let [paused, other, down] = [0, 1, 2].map(|it| HostId((leader.0 + seed as usize + it) % 3));
+        world.cluster.pause(paused);
+        world.cluster.kill(down);
+        world.run_for(SECOND / 2)?;
+        world.cluster.accept_clocks(other);
+        world.run_for(20 * SECOND)?;
+        world.cluster.resume_machine(paused, 20 * SECOND + SECOND / 2);
+        world.run_for(made + MINUTE - SECOND - world.now())?;
+        let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?;
+        assert_ne!(lease, Response::Row(None), "the key went early");
+        assert_eq!(world.call(claim(), CALL_TIMEOUT)?, answer, "the ID ran twice");
+    }
+    Ok(())
+}
+
+/// The leader still has its reading of the follower that died as the pause began.
+#[test]
+fn accepting_the_clocks_at_a_machine_that_has_just_woken_prolongs_no_key() -> Judgement {
+    for (seed, delay) in (0..10).zip([Duration::ZERO, SECOND].into_iter().cycle()) {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        confirm_lifetimes(&mut world)?;
+        let leader = pause_the_leader(&mut world, Duration::ZERO)?;
+        world.run_for(delay)?;
+        world.cluster.accept_clocks(leader);
+        lasts_a_minute(&mut world, made, &answer)?;
+    }
+    Ok(())
+}

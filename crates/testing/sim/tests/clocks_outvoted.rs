@@ -1,0 +1,245 @@
+//! A paused machine's time must lose the vote, though the nodes that ran on are few or away.
+
+mod leases;
+
+use kore_model::{Key, Request, Response};
+use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World};
+
+use self::leases::{
+    HOUR_MS, MINUTE, SECOND, accept, claim, confirm_lifetimes, lasts_a_minute, pause_the_leader,
+    put, set_clocks,
+};
+
+/// The nodes that run throughout are heard later than the woken one.
+#[test]
+fn machines_that_take_their_time_from_a_paused_one_do_not_set_the_time_back() -> Judgement {
+    for (seed, nodes) in (0..12).zip([3, 7].into_iter().cycle()) {
+        let mut world = World::new(Shape::plain(nodes, 1), seed)?;
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        confirm_lifetimes(&mut world)?;
+        reboot_beside_a_paused_machine(&mut world, HostId(seed as usize % 3))?;
+        world.run_for(if seed < 6 { SECOND } else { 10 * SECOND })?;
+        world.cluster.network.heal();
+        lasts_a_minute(&mut world, made, &answer)?;
+    }
+    Ok(())
+}
+
+/// The two are a majority of the partition, and commit by the paused one's time. In some runs that one restarts.
+#[test]
+fn nor_do_they_shorten_a_lifetime_that_begins_meanwhile() -> Judgement {
+    for seed in 0..18 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let paused = HostId(seed as usize % 3);
+        reboot_beside_a_paused_machine(&mut world, paused)?;
+        // Trust counts only two seconds after a start.
+        world.run_for(2 * SECOND)?;
+        world.cluster.trust_disk(HostId((paused.0 + 1) % 3));
+        world.run_for(SECOND)?;
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        assert!(matches!(answer, Response::Final(Ok(_))), "{answer:?}");
+        world.run_for(if seed < 6 { SECOND / 2 } else { 6 * SECOND })?;
+        if seed >= 12 {
+            world.cluster.kill(paused);
+            world.cluster.start(paused);
+            world.run_for(6 * SECOND)?;
+        }
+        world.cluster.network.heal();
+        world.run_for(made + MINUTE - SECOND - world.now())?;
+        let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?;
+        assert_ne!(lease, Response::Row(None), "the key went early");
+        assert_eq!(world.call(claim(), CALL_TIMEOUT)?, answer, "the ID ran twice");
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_do_they_set_it_back_if_they_restart_before_the_others_are_heard() {
+    let is_shown = is_shown_after(|world| {
+        reboot_beside_a_paused_machine(world, HostId(0))?;
+        world.run_for(5 * SECOND)?;
+        world.cluster.kill(HostId(1));
+        world.cluster.start(HostId(1));
+        world.run_for(5 * SECOND)?;
+        world.cluster.network.heal();
+        Ok(())
+    });
+    assert!(!is_shown);
+}
+
+#[test]
+fn nor_if_all_wall_clocks_are_slow() {
+    let is_shown = is_shown_after(|world| {
+        set_clocks(world, 3, -HOUR_MS);
+        reboot_beside_a_paused_machine(world, HostId(0))?;
+        world.run_for(10 * SECOND)?;
+        world.cluster.network.heal();
+        Ok(())
+    });
+    assert!(!is_shown);
+}
+
+/// The lifetime is older than the few seconds that a restart always takes for unconfirmed.
+#[test]
+fn nor_do_they_shorten_a_lifetime_if_both_restart() -> Judgement {
+    for seed in 0..6 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let [paused, rebooted] = [0, 1].map(|it| HostId((seed as usize + it) % 3));
+        reboot_beside_a_paused_machine(&mut world, paused)?;
+        world.run_for(2 * SECOND)?;
+        world.cluster.trust_disk(rebooted);
+        world.run_for(SECOND)?;
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        assert!(matches!(answer, Response::Final(Ok(_))), "{answer:?}");
+        world.run_for(10 * SECOND)?;
+        for host in [paused, rebooted] {
+            world.cluster.kill(host);
+            world.cluster.start(host);
+        }
+        world.run_for(6 * SECOND)?;
+        world.cluster.network.heal();
+        world.run_for(made + MINUTE - SECOND - world.now())?;
+        let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?;
+        assert_ne!(lease, Response::Row(None), "the key went early");
+        assert_eq!(world.call(claim(), CALL_TIMEOUT)?, answer, "the ID ran twice");
+    }
+    Ok(())
+}
+
+/// Pauses one machine for 30 s, while enough to make a majority with it are off. Returns as they wake and
+/// boot, cut off from the rest.
+fn reboot_beside_a_paused_machine(world: &mut World, paused: HostId) -> Judgement {
+    let nodes = world.cluster.hosts().count();
+    let hosts = Vec::from_iter((0..nodes).map(|it| HostId((paused.0 + it) % nodes)));
+    let (majority, rest) = hosts.split_at(nodes / 2 + 1);
+    world.cluster.pause(paused);
+    majority[1..].iter().for_each(|&host| world.cluster.cut_power(host));
+    for &other in rest {
+        majority.iter().for_each(|&host| world.cluster.network.cut(host, other));
+    }
+    world.run_for(30 * SECOND)?;
+    world.cluster.resume_machine(paused, 30 * SECOND);
+    majority[1..].iter().for_each(|&host| world.cluster.start(host));
+    Ok(())
+}
+
+/// No wall clock can break the tie between the two nodes that run.
+#[test]
+fn a_paused_machine_does_not_hold_the_time_back_while_the_wall_clocks_are_wrong() {
+    let is_shown = is_shown_after(|world| {
+        pause_the_leader(world, 4 * SECOND)?;
+        set_clocks(world, 3, -HOUR_MS);
+        Ok(())
+    });
+    assert!(!is_shown);
+}
+
+#[test]
+fn nor_while_they_are_slow_by_as_much_as_the_pause() {
+    let is_shown = is_shown_after(|world| {
+        pause_the_leader(world, 4 * SECOND)?;
+        set_clocks(world, 3, -30_000);
+        Ok(())
+    });
+    assert!(!is_shown);
+}
+
+/// No monotonic clock has measured the pause, but two wall clocks of three show it.
+#[test]
+fn machines_that_all_reboot_during_a_pause_prolong_no_key() {
+    let is_shown = is_shown_after(|world| {
+        let (paused, others) = (HostId(0), [HostId(1), HostId(2)]);
+        world.cluster.pause(paused);
+        others.into_iter().for_each(|host| world.cluster.cut_power(host));
+        world.run_for(20 * SECOND)?;
+        world.cluster.resume_machine(paused, 20 * SECOND);
+        others.into_iter().for_each(|host| world.cluster.start(host));
+        Ok(())
+    });
+    assert!(!is_shown);
+}
+
+/// The first machine to boot hears the woken one, and only that.
+#[test]
+#[should_panic(expected = "known issue 331")]
+fn machines_that_boot_in_turn_after_a_pause_prolong_no_key() {
+    let is_shown = is_shown_after(|world| {
+        let (paused, others) = (HostId(0), [HostId(1), HostId(2)]);
+        world.cluster.pause(paused);
+        others.into_iter().for_each(|host| world.cluster.cut_power(host));
+        world.run_for(20 * SECOND)?;
+        world.cluster.resume_machine(paused, 20 * SECOND);
+        others.into_iter().try_for_each(|host| {
+            world.cluster.start(host);
+            world.run_for(2 * SECOND)
+        })
+    });
+    assert!(!is_shown, "known issue 331: it was shown");
+}
+
+#[test]
+#[should_panic(expected = "known issue 413")]
+fn a_pause_of_all_machines_prolongs_no_key() {
+    let is_shown = is_shown_after(|world| {
+        world.cluster.hosts().for_each(|host| world.cluster.pause(host));
+        world.run_for(30 * SECOND)?;
+        world.cluster.hosts().for_each(|host| world.cluster.resume_machine(host, 30 * SECOND));
+        set_clocks(world, 3, 0);
+        accept(world)
+    });
+    assert!(!is_shown, "known issue 413: it was shown");
+}
+
+/// Whether a key that was put before the fault is found 3 s after its TTL.
+fn is_shown_after(fault: fn(&mut World) -> Judgement) -> bool {
+    (0..5).any(|seed| is_shown_in(seed, fault).unwrap())
+}
+
+fn is_shown_in(seed: u64, fault: fn(&mut World) -> Judgement) -> Judgement<bool> {
+    let mut world = World::new(Shape::plain(3, 1), seed)?;
+    put(&mut world, "lease", MINUTE)?;
+    let end = world.now() + MINUTE;
+    confirm_lifetimes(&mut world)?;
+    fault(&mut world)?;
+    world.run_for(end + 3 * SECOND - world.now())?;
+    let answer = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;
+    Ok(matches!(answer, Response::Row(Some(_))))
+}
+
+/// With one node down, only the wall clocks can say which of the other two is right.
+#[test]
+fn a_paused_machine_that_wakes_with_a_fast_wall_clock_prolongs_no_key() -> Judgement {
+    ends_on_time_in_a_tie(|world, paused| world.cluster.set_clock(paused, HOUR_MS), 0)
+}
+
+/// In one case they are slow by as much as the pause, and so agree with the paused node's time.
+#[test]
+fn nor_does_one_that_is_paused_while_all_wall_clocks_are_wrong() -> Judgement {
+    [-HOUR_MS, -20_000, HOUR_MS].into_iter().try_for_each(|it| ends_on_time_in_a_tie(|_, _| (), it))
+}
+
+fn ends_on_time_in_a_tie(on_waking: fn(&mut World, HostId), error_ms: i64) -> Judgement {
+    for seed in 0..9 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        confirm_lifetimes(&mut world)?;
+        set_clocks(&mut world, 3, error_ms);
+        let [paused, down, awake] = [0, 1, 2].map(|it| HostId((seed as usize + it) % 3));
+        world.cluster.kill(down);
+        world.run_for(5 * SECOND)?;
+        world.cluster.pause(paused);
+        world.run_for(20 * SECOND)?;
+        // Its time is then not steady.
+        if seed >= 6 {
+            world.cluster.kill(awake);
+            world.cluster.start(awake);
+        }
+        world.cluster.resume_machine(paused, 20 * SECOND);
+        on_waking(&mut world, paused);
+        lasts_a_minute(&mut world, made, &answer)?;
+    }
+    Ok(())
+}

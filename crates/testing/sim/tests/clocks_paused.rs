@@ -1,0 +1,317 @@
+//! The machines of a partition's replicas are paused, and all their clocks with them.
+
+mod leases;
+
+use std::time::Duration;
+
+use kore_model::{Batch, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response};
+use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World, wall_clock};
+
+use self::leases::{
+    HOUR, HOUR_MS, MINUTE, SECOND, an_hour_behind, claim, has, lasts_a_minute, pause_the_leader,
+    put, set_clocks,
+};
+
+/// With one node down, nobody can replace the paused leader, and it wakes to a batch.
+#[test]
+fn a_paused_machine_shortens_no_lifetime() -> Judgement {
+    for seed in 0..5 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        put(&mut world, "before", 20 * SECOND)?;
+        let leader = pause_the_leader(&mut world, 4 * SECOND)?;
+        let (made, answer) = (world.now(), world.ask(leader, claim(), CALL_TIMEOUT)?);
+        lasts_a_minute(&mut world, made, &answer.unwrap())?;
+        let status = world.cluster[leader].process().unwrap().clocks;
+        assert!(status.own_ahead_ms < -29_000 && !has(&mut world, "before")?);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_paused_leader_that_dies_as_it_wakes_shortens_no_lifetime() -> Judgement {
+    for (seed, notice) in (0..10).flat_map(|seed| [(seed, 4 * SECOND), (seed, Duration::ZERO)]) {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(SECOND)?;
+        let leader = pause_the_leader(&mut world, notice)?;
+        let (woke, answer) = (world.now(), world.ask(leader, claim(), CALL_TIMEOUT)?);
+        assert!(matches!(answer, Some(Response::Final(Ok(_)))), "{answer:?}");
+        world.cluster.kill(leader);
+        world.cluster.hosts().for_each(|host| world.cluster.start(host));
+        world.run_for(woke + MINUTE - 5 * SECOND - world.now())?;
+        assert!(has(&mut world, "lease")?, "the key went early");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_wakes_shows_no_key_that_expired_in_its_pause() -> Judgement {
+    let key = Key::new(TABLE, "before");
+    let id = RequestId::Generated(GeneratedId::new(wall_clock(MINUTE), PartitionId(0), 0));
+    let batch = Batch::new().expect(key.clone(), Expect::Absent).delete(key.clone()).with_id(id);
+    for request in [Request::Get(key), Request::Batch(batch)] {
+        let mut world = World::new(Shape::plain(3, 1), 0)?;
+        put(&mut world, "before", 20 * SECOND)?;
+        let leader = pause_the_leader(&mut world, 4 * SECOND)?;
+        let answer = world.ask(leader, request, CALL_TIMEOUT)?;
+        assert!(matches!(answer, Some(Response::Row(None) | Response::Final(Ok(_)))), "{answer:?}");
+    }
+    Ok(())
+}
+
+/// The follower confirms the leader's old time, so the leader must correct the lifetimes later.
+#[test]
+fn a_leader_that_was_paused_with_its_follower_shortens_no_lifetime() -> Judgement {
+    for seed in 0..5 {
+        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        let (_, made, answer) = claim_at_a_paused_majority(&mut world)?;
+        lasts_a_minute_but_waits(&mut world, made, &answer)?;
+    }
+    Ok(())
+}
+
+/// The next leader is the follower that was paused, or the one that was not. The former may restart
+/// first, before it has learned of its pause.
+#[test]
+fn a_leader_that_was_paused_with_its_follower_and_dies_shortens_no_lifetime() -> Judgement {
+    for (seed, restarts) in (0..25).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        put(&mut world, "before", 80 * SECOND)?;
+        world.run_for(5 * SECOND)?;
+        let ([leader, follower], woke, answer) = claim_at_a_paused_majority(&mut world)?;
+        world.cluster.kill(leader);
+        if restarts {
+            world.cluster.kill(follower);
+            world.cluster.start(follower);
+            world.cluster.start(leader);
+        }
+        lasts_a_minute_but_waits(&mut world, woke, &answer)?;
+        assert!(!has(&mut world, "before")?, "an older key was moved too");
+    }
+    Ok(())
+}
+
+/// The woken nodes go straight to the new clock epoch, so none of them finds the pause.
+#[test]
+fn nor_does_it_if_the_clocks_were_accepted_in_the_pause() -> Judgement {
+    let cases =
+        [0, -HOUR_MS, -2 * HOUR_MS].map(|it| [(it, SECOND / 5), (it, 15 * SECOND)]).concat();
+    for (seed, (error_ms, accepted_after)) in (0..30).zip(cases.into_iter().cycle()) {
+        let mut world = an_hour_behind(seed)?;
+        put(&mut world, "before", 80 * SECOND)?;
+        world.run_for(5 * SECOND)?;
+        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let replicas = world.cluster.map().partitions[0].replicas.clone();
+        let hosts = replicas.iter().map(|&it| world.cluster.host_of(it));
+        let followers = Vec::from_iter(hosts.filter(|&it| it != leader));
+        set_clocks(&mut world, 7, error_ms);
+        world.run_for(SECOND)?;
+        let paused = [leader, followers[0]];
+        paused.into_iter().for_each(|host| world.cluster.pause(host));
+        world.run_for(accepted_after)?;
+        world.cluster.accept_clocks(followers[1]);
+        world.run_for(30 * SECOND - accepted_after)?;
+        paused.into_iter().for_each(|host| world.cluster.resume_machine(host, 30 * SECOND));
+        let (woke, answer) = (world.now(), world.ask(leader, claim(), CALL_TIMEOUT)?);
+        if seed < 24 {
+            world.cluster.kill(leader);
+        }
+        lasts_a_minute_but_waits(&mut world, woke, &answer.unwrap())?;
+        let older = world.call(Request::Get(Key::new(TABLE, "before")), SECOND)?;
+        assert!(!matches!(older, Response::Row(Some(_))), "an older key outlived its TTL");
+    }
+    Ok(())
+}
+
+/// The two that woke are cut off, and go on by their old time.
+#[test]
+fn nor_if_it_dies_long_after_that_pause() -> Judgement {
+    for seed in 0..6 {
+        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        let ([leader, follower], woke) = (pause_a_majority(&mut world)?, world.now());
+        let others =
+            Vec::from_iter(world.cluster.hosts().filter(|&it| it != leader && it != follower));
+        for &other in &others {
+            [leader, follower].into_iter().for_each(|it| world.cluster.network.cut(it, other));
+        }
+        world.cluster.accept_clocks(others[0]);
+        world.run_for(4 * SECOND)?;
+        let (made, answer) = (world.now(), world.ask(leader, claim(), CALL_TIMEOUT)?);
+        world.run_for(woke + 15 * SECOND - world.now())?;
+        let last = Batch::new().put(Key::new(TABLE, "last"), "");
+        let last = last.with_id(RequestId::chosen("last".into(), MINUTE));
+        world.ask(leader, Request::Batch(last), CALL_TIMEOUT)?;
+        world.cluster.kill(leader);
+        world.cluster.network.heal();
+        world.run_for(SECOND)?;
+        world.cluster.start(leader);
+        lasts_a_minute_but_waits(&mut world, made, &answer.unwrap())?;
+    }
+    Ok(())
+}
+
+/// The third replica is away, so nobody can ask the follower before it restarts.
+#[test]
+fn a_follower_that_restarts_remembers_its_pause() -> Judgement {
+    for seed in 0..5 {
+        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        let ([leader, follower], woke, answer) = claim_at_a_paused_majority(&mut world)?;
+        let replicas = world.cluster.map().partitions[0].replicas.clone();
+        let hosts = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
+        hosts.iter().filter(|&&it| it != follower).for_each(|&it| world.cluster.kill(it));
+        world.run_for(10 * SECOND)?;
+        world.cluster.kill(follower);
+        hosts.iter().filter(|&&it| it != leader).for_each(|&it| world.cluster.start(it));
+        lasts_a_minute_but_waits(&mut world, woke, &answer)?;
+    }
+    Ok(())
+}
+
+/// Returns the paused hosts, when they woke, and the leader's answer to the [`claim`].
+fn claim_at_a_paused_majority(world: &mut World) -> Judgement<([HostId; 2], Duration, Response)> {
+    let paused = pause_a_majority(world)?;
+    let (woke, answer) = (world.now(), world.ask(paused[0], claim(), CALL_TIMEOUT)?);
+    Ok((paused, woke, answer.unwrap()))
+}
+
+/// The same for a claim that was made just after a pause of 30 s. It may have been made just before,
+/// for all that the nodes know. So a get may wait for that long, but must not miss the key.
+fn lasts_a_minute_but_waits(world: &mut World, made: Duration, answer: &Response) -> Judgement {
+    assert!(matches!(answer, Response::Final(Ok(_))), "{answer:?}");
+    world.run_for(made + 28 * SECOND - world.now())?;
+    assert!(has(world, "lease")? && world.now() < made + 29 * SECOND, "the key was held up early");
+    world.run_for(made + MINUTE - SECOND - world.now())?;
+    let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?;
+    assert_ne!(lease, Response::Row(None), "the key went early");
+    assert_eq!(world.call(claim(), CALL_TIMEOUT)?, *answer, "the ID ran twice");
+    world.run_for(made + MINUTE + 3 * SECOND - world.now())?;
+    let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?;
+    assert_eq!(lease, Response::Row(None), "the key outlived its TTL");
+    Ok(())
+}
+
+/// The other follower has had the put since before the pause, so its time was right.
+#[test]
+fn one_paused_follower_prolongs_no_lifetime_though_the_leader_dies() -> Judgement {
+    for seed in 0..10 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let follower = HostId((leader.0 + 1 + seed as usize % 2) % 3);
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        world.run_for(SECOND / 20)?;
+        world.cluster.pause(follower);
+        world.cluster.kill(leader);
+        world.run_for(30 * SECOND)?;
+        world.cluster.resume_machine(follower, 30 * SECOND);
+        lasts_a_minute(&mut world, made, &answer)?;
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue 162")]
+fn a_majority_that_was_paused_with_all_its_clocks_shows_no_expired_key() {
+    let is_shown = (0..10).any(|seed| shows_an_expired_key(seed, false).unwrap());
+    assert!(!is_shown, "known issue 162: it was shown");
+}
+
+#[test]
+fn a_majority_whose_wall_clocks_show_its_pause_shows_no_expired_key() -> Judgement {
+    for seed in 0..10 {
+        assert!(!shows_an_expired_key(seed, true)?);
+    }
+    Ok(())
+}
+
+fn shows_an_expired_key(seed: u64, do_walls_run: bool) -> Judgement<bool> {
+    let mut world = World::new(Shape::plain(7, 1), seed)?;
+    put(&mut world, "before", 20 * SECOND)?;
+    let [leader, _] = pause_a_majority(&mut world)?;
+    if do_walls_run {
+        set_clocks(&mut world, 7, 0);
+    }
+    let answer = world.ask(leader, Request::Get(Key::new(TABLE, "before")), CALL_TIMEOUT)?;
+    Ok(matches!(answer, Some(Response::Row(Some(_)))))
+}
+
+/// The pause is of the leader, with a follower down or not, or of a follower that later leads. In the
+/// last case the leader wakes to a sweep, which it logs by its old time.
+#[test]
+fn a_key_that_is_put_just_before_one_machine_is_paused_does_not_outlive_its_ttl() -> Judgement {
+    for (seed, case) in (0..5).flat_map(|seed| (0..4).map(move |case| (seed, case))) {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let follower = HostId((leader.0 + 1) % 3);
+        if case == 0 || case == 3 {
+            world.cluster.kill(follower);
+            world.run_for(SECOND)?;
+        }
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        if case == 3 {
+            put(&mut world, "brief", SECOND / 1000)?;
+        }
+        let paused = if case == 2 { follower } else { leader };
+        world.cluster.pause(paused);
+        world.run_for(30 * SECOND)?;
+        world.cluster.resume_machine(paused, 30 * SECOND);
+        if case == 2 {
+            world.run_for(10 * SECOND)?;
+            world.cluster.kill(leader);
+        }
+        lasts_a_minute(&mut world, made, &answer)?;
+    }
+    Ok(())
+}
+
+/// The leader wakes to a sweep, so the other follower's last command says nothing of the put.
+#[test]
+fn a_paused_leader_shows_no_expired_key_though_the_follower_that_checked_it_dies() -> Judgement {
+    for seed in 0..20 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        put(&mut world, "lease", 20 * SECOND)?;
+        put(&mut world, "brief", SECOND / 1000)?;
+        pause_the_leader(&mut world, Duration::ZERO)?;
+        world.run_for(5 * SECOND)?;
+        let answer = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;
+        assert!(!matches!(answer, Response::Row(Some(_))), "the key outlived its TTL");
+        world.run_for(15 * SECOND)?;
+        assert!(!has(&mut world, "lease")?);
+    }
+    Ok(())
+}
+
+/// Each pause leaves a key in doubt for an hour.
+#[test]
+fn a_key_that_is_put_between_two_pauses_does_not_wait() -> Judgement {
+    let mut world = World::new(Shape::plain(7, 1), 0)?;
+    let put_as_they_wake = |world: &mut World, name: &'static str| {
+        let ([leader, _], id) = (pause_a_majority(world)?, RequestId::chosen(name.into(), HOUR));
+        let batch = Batch::new().put_with_ttl(Key::new(TABLE, name), "", HOUR).with_id(id);
+        world.ask(leader, Request::Batch(batch), CALL_TIMEOUT)?;
+        world.run_for(5 * SECOND)?;
+        set_clocks(world, 7, 0);
+        world.run_for(5 * SECOND)
+    };
+    put_as_they_wake(&mut world, "first")?;
+    let made = world.now();
+    put(&mut world, "between", MINUTE)?;
+    put_as_they_wake(&mut world, "second")?;
+    world.run_for(made + MINUTE - 2 * SECOND - world.now())?;
+    assert!(has(&mut world, "between")? && has(&mut world, "first")? && has(&mut world, "second")?);
+    Ok(())
+}
+
+/// Pauses the machines of the leader and of a follower for 30 s. Returns those two, just woken.
+fn pause_a_majority(world: &mut World) -> Judgement<[HostId; 2]> {
+    world.run_for(3 * SECOND)?;
+    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    let replicas = world.cluster.map().partitions[0].replicas.clone();
+    let follower = replicas.iter().map(|&it| world.cluster.host_of(it)).find(|&it| it != leader);
+    let paused = [leader, follower.unwrap()];
+    paused.into_iter().for_each(|host| world.cluster.pause(host));
+    world.run_for(30 * SECOND)?;
+    paused.into_iter().for_each(|host| world.cluster.resume_machine(host, 30 * SECOND));
+    Ok(paused)
+}

@@ -1,0 +1,157 @@
+//! What the stories of clocks share. They put keys with TTLs, and see how long those last.
+
+#![allow(dead_code, reason = "no file of stories uses all of it")]
+
+use std::time::Duration;
+
+use kore_model::{
+    Batch, ClockState, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response,
+    Timestamp,
+};
+use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wall_clock};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const MINUTE: Duration = Duration::from_secs(60);
+pub const HOUR: Duration = Duration::from_secs(3600);
+pub const HOUR_MS: i64 = 3_600_000;
+pub const MONTH_MS: i64 = 30 * 24 * HOUR_MS;
+
+pub fn accept(world: &mut World) -> Judgement {
+    world.run_for(SECOND)?;
+    world.cluster.accept_clocks(HostId(0));
+    world.run_for(2 * SECOND)?;
+    assert!(are_all(world, ClockState::Following));
+    Ok(())
+}
+
+/// Kills a follower, and after `notice` pauses the leader's machine for 30 s. Returns the leader,
+/// which has just woken.
+pub fn pause_the_leader(world: &mut World, notice: Duration) -> Judgement<HostId> {
+    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    world.cluster.kill(HostId((leader.0 + 1) % 3));
+    world.run_for(notice)?;
+    world.cluster.pause(leader);
+    world.run_for(30 * SECOND)?;
+    world.cluster.resume_machine(leader, 30 * SECOND);
+    Ok(leader)
+}
+
+/// All machines lose power, and the last stays off.
+pub fn reboot_two_of_three(world: &mut World, down: Duration) -> Judgement {
+    world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+    world.run_for(down)?;
+    let back = [HostId(0), HostId(1)];
+    back.into_iter().for_each(|host| world.cluster.start(host));
+    world.run_for(2 * SECOND)?;
+    back.into_iter().for_each(|host| world.cluster.trust_disk(host));
+    world.run_for(5 * SECOND)
+}
+
+/// A new leader logs that the lifetimes so far began by the right time, so their rows never wait.
+pub fn confirm_lifetimes(world: &mut World) -> Judgement {
+    world.run_for(SECOND)?;
+    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    world.cluster.kill(leader);
+    world.cluster.start(leader);
+    world.run_for(8 * SECOND)
+}
+
+/// Seven nodes whose time can be set forward, and still not be ahead of the truth.
+pub fn an_hour_behind(seed: u64) -> Judgement<World> {
+    let mut world = World::new(Shape::plain(7, 1), seed)?;
+    set_clocks(&mut world, 7, -HOUR_MS);
+    world.run_for(3 * SECOND)?;
+    accept(&mut world)?;
+    Ok(world)
+}
+
+pub fn are_all(world: &World, state: ClockState) -> bool {
+    let state_of = |host| world.cluster[host].process().map(|process| process.clocks.state);
+    world.cluster.hosts().all(|host| state_of(host) == Some(state))
+}
+
+/// A key that is put now lives for its TTL, and not much longer.
+pub fn keeps_time(world: &mut World) -> Judgement {
+    put(world, "brief", 2 * SECOND)?;
+    world.run_for(SECOND)?;
+    assert!(has(world, "brief")?);
+    world.run_for(2 * SECOND)?;
+    assert!(!has(world, "brief")?);
+    Ok(())
+}
+
+pub fn with_a_key() -> Judgement<World> {
+    let mut shape = Shape::plain(3, 2);
+    shape.settings.id_window = 60 * SECOND;
+    let mut world = World::new(shape, 0)?;
+    put(&mut world, "before", HOUR)?;
+    world.run_for(SECOND)?;
+    Ok(world)
+}
+
+pub fn set_clocks(world: &mut World, wrong: usize, error_ms: i64) {
+    (0..wrong).for_each(|host| world.cluster.set_clock(HostId(host), error_ms));
+}
+
+pub fn restart_all(world: &mut World, stop: fn(&mut Cluster, HostId), down: Duration) -> Judgement {
+    world.cluster.hosts().for_each(|host| stop(&mut world.cluster, host));
+    world.run_for(down)?;
+    world.cluster.hosts().for_each(|host| world.cluster.start(host));
+    world.run_for(3 * SECOND)
+}
+
+pub fn put(world: &mut World, name: &'static str, ttl: Duration) -> Judgement {
+    put_dated(world, name, ttl, wall_clock(world.now()))
+}
+
+pub fn put_dated(
+    world: &mut World,
+    name: &'static str,
+    ttl: Duration,
+    created: Timestamp,
+) -> Judgement {
+    let random = name.bytes().map(u64::from).sum();
+    let generated_id = GeneratedId::new(created, PartitionId(0), random);
+    let batch = Batch::new().put_with_ttl(Key::new(TABLE, name), name, ttl);
+    let response = world
+        .call(Request::Batch(batch.with_id(RequestId::Generated(generated_id))), CALL_TIMEOUT)?;
+    assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
+    Ok(())
+}
+
+/// Whether a get and a batch both decline to say if the key is there.
+pub fn waits(world: &mut World, name: &'static str) -> Judgement<bool> {
+    let key = Key::new(TABLE, name);
+    let id = RequestId::chosen(world.history.next_id().label(0), HOUR);
+    let batch = Batch::new().expect(key.clone(), Expect::Present).delete(key.clone()).with_id(id);
+    let answers =
+        [world.call(Request::Get(key), SECOND)?, world.call(Request::Batch(batch), SECOND)?];
+    Ok(answers.iter().all(|it| matches!(it, Response::NotAttempted(_) | Response::Unknown(_))))
+}
+
+/// A batch that takes a lease for a minute, under a chosen ID that is kept as long.
+pub fn claim() -> Request {
+    let id = RequestId::chosen("claim".into(), MINUTE);
+    Request::Batch(Batch::new().put_with_ttl(Key::new(TABLE, "lease"), "", MINUTE).with_id(id))
+}
+
+/// The lease and the ID of a [`claim`] that was made at `made` last for their minute, and no more.
+pub fn lasts_a_minute(world: &mut World, made: Duration, answer: &Response) -> Judgement {
+    assert!(matches!(answer, Response::Final(Ok(_))), "{answer:?}");
+    world.run_for(made + MINUTE - SECOND - world.now())?;
+    assert!(has(world, "lease")?, "the key went early");
+    let lease = world.call(Request::Get(Key::new(TABLE, "lease")), CALL_TIMEOUT)?;
+    world.call(claim(), CALL_TIMEOUT)?;
+    let after = world.call(Request::Get(Key::new(TABLE, "lease")), CALL_TIMEOUT)?;
+    assert_eq!(after, lease, "the ID ran twice");
+    world.run_for(4 * SECOND)?;
+    assert!(!has(world, "lease")?, "the key outlived its TTL");
+    Ok(())
+}
+
+pub fn has(world: &mut World, name: &'static str) -> Judgement<bool> {
+    match world.call(Request::Get(Key::new(TABLE, name)), CALL_TIMEOUT)? {
+        Response::Row(row) => Ok(row.is_some()),
+        other => panic!("{other:?}"),
+    }
+}
