@@ -112,3 +112,34 @@ impl TimeReports {
             && followers.all(was_awake)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Now;
+
+    const NOW: Now = Now { instant: Instant(1_000_000), wall: Timestamp(1_000_000) };
+
+    /// The follower may have woken to that epoch, and would then not know of its pause.
+    #[test]
+    fn a_follower_in_another_epoch_confirms_no_time() {
+        let (ours, now) = (NodeClocks::at(NOW), NOW.instant);
+        let confirms = |epoch| {
+            let mut reports = TimeReports::new(now);
+            let theirs = NodeClocks { epoch, ..ours }.follower_time(now);
+            reports.note_answer(NodeId(2), Some(theirs), &ours, now, now);
+            reports.were_right_since(now, NOW.wall, now)
+        };
+        assert_eq!([0, 1].map(confirms), [true, false]);
+    }
+
+    /// The follower has counted 30 s since the last command. Our time still lacks 20 s of that pause.
+    #[test]
+    fn the_logs_age_leaves_out_what_our_time_lacks() {
+        let (theirs, now) = (NodeClocks::at(NOW), NOW.instant);
+        let mut reports = TimeReports::new(now);
+        reports.note_log_age(Duration::from_secs(30), Some(theirs.follower_time(now)), now);
+        let ours = ClockReading::new(NOW.wall.moved(-20_000), now);
+        assert_eq!(reports.log_age_by(0, ours, now), Duration::from_secs(10));
+    }
+}
