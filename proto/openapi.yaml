@@ -82,7 +82,11 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Error" }
         "504": { $ref: "#/components/responses/Unknown" }
-        default: { $ref: "#/components/responses/NotAttempted" }
+        default:
+          description: A mistake in the request or its token. It says nothing about the batch, so `outcome` is `unknown`.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Error" }
   /v1/batch/cancel:
     post:
       operationId: cancelBatch
@@ -104,7 +108,11 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Error" }
         "504": { $ref: "#/components/responses/Unknown" }
-        default: { $ref: "#/components/responses/NotAttempted" }
+        default:
+          description: A mistake in the request or its token. It says nothing about the batch, so `outcome` is `unknown`.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Error" }
   /v1/tables:
     get:
       operationId: listTables

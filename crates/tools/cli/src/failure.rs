@@ -79,6 +79,11 @@ impl Failure {
         Self::new(Kind::NotAttempted, what).advise(effect).advise(remedy(refusal))
     }
 
+    /// For a question about a batch that has failed. Exit code 4 would read as the answer.
+    pub fn unanswered(self) -> Self {
+        Self { outcome: Kind::Unknown, ..self }.advise("This says nothing about the batch.")
+    }
+
     pub fn advise(mut self, sentence: impl Display) -> Self {
         self.advice.push(sentence.to_string());
         self

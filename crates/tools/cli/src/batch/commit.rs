@@ -109,7 +109,7 @@ async fn unknown(client: &Client, batch: &Batch, unknown_outcome: UnknownOutcome
     let failure = Failure::new(Kind::Unknown, unknown_outcome);
     if unknown_outcome == UnknownOutcome::TooOld {
         return failure
-            .advise("This attempt wrote nothing. An earlier one may have committed.")
+            .advise("The batch may have committed, and will not now.")
             .advise("Read the batch's keys to find out, before sending it under a new ID.");
     }
     let map = client.map();
@@ -120,7 +120,9 @@ async fn unknown(client: &Client, batch: &Batch, unknown_outcome: UnknownOutcome
                 format_duration(map.settings.id_window)
             )
         }
-        RequestId::Chosen { .. } => "Rerun with the same --request-id".into(),
+        RequestId::Chosen { .. } => {
+            "Rerun with the same --request-id, while 2 minutes of its --keep are left".into()
+        }
     };
     let failure = failure
         .advise("The batch may or may not have committed.")

@@ -91,7 +91,7 @@ impl Verb {
                 (id.generated().ok_or_else(|| Failure::usage(advice))?, true)
             }
         };
-        let client = connection.open().await?;
+        let client = connection.open().await.map_err(Failure::unanswered)?;
         let found = match is_cancel {
             false => client.inspect(id.clone()).await,
             true => client.cancel(id.clone()).await.map(|outcome| match outcome {
@@ -108,11 +108,11 @@ impl Verb {
             Ok(Inspection::Forgotten) | Err(Error::Unknown(UnknownOutcome::TooOld)) => {
                 forgotten(client.map().settings.id_window)
             }
-            // Exit code 4 would read as "the batch was not attempted".
             Err(error) if error.is_retryable() => Failure::new(Kind::Unknown, error)
-                .advise("This says nothing about the batch. Run the command again.")
+                .unanswered()
+                .advise("Run the command again.")
                 .advise(CHECK_NODES),
-            Err(error) => error.into(),
+            Err(error) => Failure::from(error).unanswered(),
         };
         Err(failure.with_fact("request_id", id.to_string()))
     }

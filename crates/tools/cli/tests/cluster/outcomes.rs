@@ -89,6 +89,9 @@ async fn a_generated_id_is_forgotten_and_never_reported_as_having_no_outcome() {
     .await;
     assert_eq!(kore.client.cancel(id.clone()).await, Err(Error::Unknown(UnknownOutcome::TooOld)));
     kore.run(&format!("batch inspect {id}")).failed(5, &["remembered for 3s"]);
+    // The command's own first copy may be the one that committed, so it must not say that it wrote nothing.
+    kore.run(&format!("table put orders order/1 paid --request-id {id}"))
+        .failed(5, &["may have committed, and will not now"]);
 }
 
 #[tokio::test]
@@ -143,4 +146,23 @@ async fn the_command_and_http_report_the_batch_and_not_the_question() {
     assert_eq!(cancelled.json(409)["reason"], "cancelled");
     assert_eq!(keyed("pay-3").get("/v1/batch/outcome").await.json(409)["reason"], "cancelled");
     assert_eq!(kore.http(1).get("/v1/batch/outcome").await.status, 400);
+}
+
+/// The batch has committed, so "not attempted" would have its caller send it again under a new ID.
+#[tokio::test]
+async fn a_question_that_fails_never_says_that_the_batch_was_not_attempted() {
+    let mut kore = Kore::start_with_http(3).await;
+    kore.client.commit(Batch { id: Some(chosen("pay-1")), ..pay(&kore, "order/1") }).await.unwrap();
+    [0, 1].into_iter().for_each(|node| kore.nodes.kill(node));
+    let keyed = kore.http(2).with("idempotency-key", "pay-1");
+    let answer = keyed.get("/v1/batch/outcome?timeout=2s").await;
+    assert_eq!(answer.json(504)["outcome"], "unknown");
+    let answer = keyed.send("POST", "/v1/batch/cancel?timeout=2s", None).await.unwrap();
+    assert_eq!(answer.json(504)["outcome"], "unknown");
+    assert_eq!(keyed.get("/v1/batch/outcome?timeout=soon").await.json(400)["outcome"], "unknown");
+
+    kore.nodes.kill(2);
+    for command in ["batch inspect pay-1", "batch cancel pay-1 --keep 1h"] {
+        kore.run(command).failed(5, &["says nothing about the batch"]);
+    }
 }

@@ -33,6 +33,18 @@ impl HttpError {
         Self::new(status, "not_attempted", reason, message)
     }
 
+    /// For a question about a batch that has failed. The caller would take "not attempted" for the
+    /// answer, and might send a batch that has committed again under a new ID.
+    pub fn unanswered(mut self) -> Self {
+        if self.body["outcome"] != "not_attempted" {
+            return self;
+        }
+        if self.body["retryable"] == true {
+            self.status = StatusCode::GATEWAY_TIMEOUT;
+        }
+        self.with("outcome", "unknown")
+    }
+
     pub fn with(mut self, field: &str, value: impl serde::Serialize) -> Self {
         self.body[field] = json!(value);
         self

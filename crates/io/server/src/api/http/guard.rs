@@ -30,6 +30,8 @@ use super::{GatewayState, HttpGateway};
 use crate::security::{Principal, Protocol};
 
 const PROBES: [&str; 2] = ["/livez", "/readyz"];
+/// The routes whose responses describe a batch that was sent earlier.
+const QUESTIONS: [&str; 2] = ["/v1/batch/outcome", "/v1/batch/cancel"];
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
@@ -95,6 +97,9 @@ pub async fn authenticate(
         Ok(principal) => {
             request.extensions_mut().insert(principal);
             next.run(request).await
+        }
+        Err(error) if QUESTIONS.contains(&request.uri().path()) => {
+            error.unanswered().into_response()
         }
         Err(error) => error.into_response(),
     };

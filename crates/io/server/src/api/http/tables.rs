@@ -25,7 +25,7 @@ use serde_json::{Value, json};
 
 use super::error::{HttpError, malformed};
 use super::guard::HttpConnection;
-use super::{GatewayState, json_response, rfc3339};
+use super::{GatewayState, HttpGateway, json_response, rfc3339};
 use crate::api::Api;
 use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost};
@@ -75,9 +75,7 @@ pub async fn outcome(
     parameters: Result<Query<BatchParameters>, QueryRejection>,
     headers: HeaderMap,
 ) -> Result<HttpResponse, HttpError> {
-    let (api, id) = (gateway.api()?, required_id(&headers)?);
-    let request = Request::Inspect(id.clone());
-    respond(Some(id), call(api, &principal, request, 0, parameters?.timeout).await?.response)
+    ask(&gateway, &principal, parameters, &headers, Request::Inspect).await
 }
 
 /// Cancels the request ID in the headers. Another site's page cannot send those headers.
@@ -87,9 +85,23 @@ pub async fn cancel(
     parameters: Result<Query<BatchParameters>, QueryRejection>,
     headers: HeaderMap,
 ) -> Result<HttpResponse, HttpError> {
-    let (api, id) = (gateway.api()?, required_id(&headers)?);
-    let request = Request::Cancel(id.clone());
-    respond(Some(id), call(api, &principal, request, 0, parameters?.timeout).await?.response)
+    ask(&gateway, &principal, parameters, &headers, Request::Cancel).await
+}
+
+/// Sends a question about the request ID in the headers.
+async fn ask(
+    gateway: &HttpGateway,
+    principal: &Principal,
+    parameters: Result<Query<BatchParameters>, QueryRejection>,
+    headers: &HeaderMap,
+    question: fn(RequestId) -> Request,
+) -> Result<HttpResponse, HttpError> {
+    let answer = async {
+        let (api, id) = (gateway.api()?, required_id(headers)?);
+        let called = call(api, principal, question(id.clone()), 0, parameters?.timeout).await?;
+        respond(Some(id), called.response)
+    };
+    answer.await.map_err(HttpError::unanswered)
 }
 
 fn required_id(headers: &HeaderMap) -> Result<RequestId, HttpError> {
