@@ -9,12 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::mpsc;
+use futures::future::join_all;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use kore_client::Client;
 use kore_control::{ClusterMap, Permission, Right};
 use kore_model::{Name, NotAttempted, StreamId};
-use kore_wire::{KEEP_ALIVE, Page, PartitionStop, Push, ReadPosition, TailRequest, TailRole};
+use kore_wire::{
+    KEEP_ALIVE, Page, PartitionStop, Push, ReadPosition, Start, TailRequest, TailRole,
+};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
@@ -30,7 +33,8 @@ use crate::shared::node::Node;
 type Pushes = BoxStream<'static, Push>;
 
 impl Fanout {
-    /// Opens a subscription. Its pushes end once every partition has been stopped.
+    /// Opens a subscription. Its pushes end once every partition has been stopped. In the role
+    /// [`TailRole::Any`], it has every event that commits after this returns.
     pub async fn tail(
         self: &Arc<Self>,
         principal: &Principal,
@@ -75,14 +79,17 @@ impl Fanout {
                 Err(why) => stops.push(PartitionStop::new(position.partition, why.into())),
             }
         }
-        let (to_relay, later) = mpsc::unbounded();
-        let (this, relayed_name) = (self.clone(), name.clone());
-        let relayed = stream::iter((!elsewhere.is_empty()).then_some(elsewhere)).chain(later);
-        let relayed = relayed.map(move |from| this.relay_if_room(relayed_name.clone(), id, from));
-        let mut local = LocalSubscription::new(self.clone(), name, id, cursors, role, to_relay);
+        let (to_relay, mut later) = mpsc::unbounded();
+        let mut local =
+            LocalSubscription::new(self.clone(), name.clone(), id, cursors, role, to_relay);
         if !direct {
             local.catch_up().await;
+            elsewhere.extend(later.next().now_or_never().flatten().into_iter().flatten());
+            elsewhere = self.pin_ends(&name, elsewhere, &mut stops).await;
         }
+        let this = self.clone();
+        let relayed = stream::iter((!elsewhere.is_empty()).then_some(elsewhere)).chain(later);
+        let relayed = relayed.map(move |from| this.relay_if_room(name.clone(), id, from));
         let local = stream::unfold(local, async |mut local| Some((local.next().await?, local)));
         let refused = (!stops.is_empty()).then_some(Push { stops, ..Push::default() });
         let served = stream::select(local, relayed.flatten_unordered(None));
@@ -92,6 +99,28 @@ impl Fanout {
         };
         let pushes = keep_alive(throttle(self.node.clone(), principal.clone(), pushes), permit);
         while_allowed(self.node.clone(), principal.clone(), name, from, pushes.map(count).boxed())
+    }
+
+    /// Resolves each [`Start::End`] to an offset, or stops its partition. A relay would do so only after
+    /// the response had begun, and skip the events in between.
+    async fn pin_ends(
+        &self,
+        name: &Name,
+        from: Vec<ReadPosition>,
+        stops: &mut Vec<PartitionStop>,
+    ) -> Vec<ReadPosition> {
+        let (ends, mut pinned): (Vec<_>, Vec<_>) =
+            from.into_iter().partition(|it| it.start == Start::End);
+        let ask = |ReadPosition { partition, .. }| async move {
+            (partition, self.forwarder.client().end_offset(name.clone(), partition).await)
+        };
+        for (partition, end) in join_all(ends.into_iter().map(ask)).await {
+            match end {
+                Ok(end) => pinned.push(ReadPosition { partition, start: Start::Offset(end) }),
+                Err(error) => stops.push(PartitionStop::new(partition, not_attempted(error, None))),
+            }
+        }
+        pinned
     }
 
     /// Relays these partitions, or stops them as busy if that may take too many file descriptors.

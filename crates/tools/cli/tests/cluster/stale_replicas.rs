@@ -248,3 +248,25 @@ async fn a_leader_in_a_later_epoch_confirms_nothing_for_a_follower_of_an_earlier
     // It ends by itself once it hears that it has been removed.
     kore.nodes.kill(STALE);
 }
+
+/// One node has no replica of the partition, and so relays it.
+#[tokio::test]
+async fn a_tail_from_the_end_has_every_event_that_commits_after_its_response_begins() {
+    let mut kore = Kore::start_with_http(4).await;
+    kore.settle().await;
+    for round in 0..40 {
+        let http = kore.http(round % 4);
+        let mut lines = http.lines("/v1/streams/payments/tail").await.unwrap();
+        let events = (0..Kore::PARTITIONS).map(|partition| kore.event_on(partition, round));
+        let batch = events.fold(Batch::new(), |batch, event| batch.append(STREAM, event));
+        kore.client.commit(batch).await.unwrap();
+        let mut starts = 0;
+        while starts < Kore::PARTITIONS {
+            let line = lines.next().await.unwrap();
+            if line["type"] == "start" {
+                assert_eq!(line["offset"], round, "{line}");
+                starts += 1;
+            }
+        }
+    }
+}
