@@ -417,7 +417,7 @@ public final class GroupConsumer implements AutoCloseable {
     try {
       while (!result.isDone()) {
         try {
-          result.complete(fetchStarts(member, generations));
+          result.complete(fetchStarts(member, generations, result));
         } catch (KoreException e) {
           if (!e.isRetryable() && !(e instanceof AbortedException)) {
             throw e;
@@ -435,7 +435,8 @@ public final class GroupConsumer implements AutoCloseable {
    * Fetches the partitions' committed offsets. Where there is none, it commits the configured
    * start. Otherwise the next owner could resolve that start to a later offset, and skip events.
    */
-  private Map<Integer, Long> fetchStarts(String member, Map<Integer, Integer> generations)
+  private Map<Integer, Long> fetchStarts(
+      String member, Map<Integer, Integer> generations, CompletableFuture<?> result)
       throws InterruptedException {
     Map<Integer, Long> committed =
         fetchOffsets(router, config.group, config.stream, generations.keySet(), timeout);
@@ -459,7 +460,10 @@ public final class GroupConsumer implements AutoCloseable {
                       .build());
               committed.put(partition, offset);
             });
-    committer.commit(member, commits);
+    // A newer fetch may have started at offset 0. This commit would then skip events.
+    if (!result.isCancelled()) {
+      committer.commit(member, commits);
+    }
     return committed;
   }
 
