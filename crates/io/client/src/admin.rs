@@ -25,6 +25,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most nodes that are asked at once. A thousand would pass the usual limit on open files, and
 /// on a small machine would time out on our own work.
 const ASKED_AT_ONCE: usize = 256;
+/// The longest wait for the control group, where another map may serve. It allows for an election.
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a node whose map is behind is asked again.
 const MAP_POLL: Duration = Duration::from_millis(20);
 /// How long a trusted node may listen for its peers: two seconds after its start, and two for a response.
@@ -186,26 +188,50 @@ impl Client {
         tokio::time::timeout(self.timeout, catch_up).await.unwrap_or(Err(is_behind))
     }
 
+    /// Like [`Self::latest_map`], but any node's map serves while the control group does not answer.
+    async fn latest_or_any_map(&self) -> Result<Arc<ClusterMap>, Error> {
+        let limit = (self.timeout / 2).min(BARRIER_TIMEOUT);
+        match tokio::time::timeout(limit, self.with_timeout(limit).latest_map()).await {
+            Ok(Ok(map)) => Ok(map),
+            _ => self.describe().await,
+        }
+    }
+
     pub async fn tables(&self) -> Result<Vec<Name>, Error> {
-        Ok(self.describe().await?.catalog.tables.keys().cloned().collect())
+        Ok(self.latest_or_any_map().await?.catalog.tables.keys().cloned().collect())
     }
 
     pub async fn streams(&self) -> Result<BTreeMap<Name, StreamInfo>, Error> {
-        Ok(self.describe().await?.catalog.streams.clone())
+        Ok(self.latest_or_any_map().await?.catalog.streams.clone())
     }
 
-    /// Returns the stream that has this name now.
+    /// Returns the stream that has this name now, with all its partitions. While the control group
+    /// does not answer, it may lack the newest changes.
     pub async fn stream(&self, name: &Name) -> Result<StreamInfo, Error> {
-        if self.describe().await?.catalog.stream(name).is_err() {
-            // That map may be stale. A request for the stream waits until the map is known to be
-            // current.
-            self.end_offset(name.clone(), StreamPartition(0)).await?;
-        }
-        Ok(*self.map().catalog.stream(name)?)
+        self.latest_or_any_map().await?;
+        self.stream_with(name, StreamPartition(0)).await
     }
 
-    /// Returns the latest map: that of the control group's leader, or of any node if there is no
-    /// leader.
+    /// Returns the stream from a map that has this partition of it, and may otherwise be stale.
+    pub(crate) async fn stream_with(
+        &self,
+        name: &Name,
+        partition: StreamPartition,
+    ) -> Result<StreamInfo, Error> {
+        let find = || {
+            let catalog = &self.map().catalog;
+            let stream = *catalog.stream(name)?;
+            catalog.raft_partition(&stream, partition).map(|_| stream)
+        };
+        if find().is_err() {
+            // A request for the partition waits until the map is known to be current.
+            self.end_offset(name.clone(), partition).await?;
+        }
+        Ok(find()?)
+    }
+
+    /// Returns the map of the control group's leader, or of any node if this client knows of no
+    /// leader. So it may be stale, unlike [`Self::latest_map`].
     pub async fn describe(&self) -> Result<Arc<ClusterMap>, Error> {
         match self.driver.run(ClientTask::Refresh, self.timeout).await {
             Response::Changed { .. } => Ok(self.map()),

@@ -21,9 +21,7 @@ impl Client {
     /// Returns one page, whose events are its [`Page::records`]. The call may take the fetch's
     /// `wait` in addition to the timeout. For continuous reading, [`Self::tail`] is cheaper.
     pub async fn fetch(&self, fetch: Fetch) -> Result<Page, Error> {
-        if raft_partition(&self.map(), &fetch).is_err() {
-            self.stream(&fetch.stream).await?;
-        }
+        self.stream_with(&fetch.stream, fetch.from.partition).await?;
         let partition = raft_partition(&self.map(), &fetch)?;
         let page = timeout(self.timeout.saturating_add(fetch.wait), self.fetch_anywhere(&fetch));
         page.await.map_err(|_| NotAttempted::Unavailable { partition: Some(partition) })?
@@ -49,7 +47,10 @@ impl Client {
                 let asked = self.fetch_from(node, Fetch { stream_id, ..fetch.clone() });
                 match timeout(fetch.wait.saturating_add(attempt_timeout), asked).await {
                     Ok(Some(Ok(page))) => return Ok(page),
-                    Ok(Some(Err(NotAttempted::Invalid(Invalid::UnknownStream(_))))) => {}
+                    // Our map has both, so the replica's may be stale.
+                    Ok(Some(Err(NotAttempted::Invalid(
+                        Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. },
+                    )))) => {}
                     Ok(Some(Err(NotAttempted::Invalid(invalid)))) => return Err(invalid.into()),
                     Ok(Some(Err(_retryable))) => {}
                     Ok(None) | Err(_) => self.driver.with(|dispatcher| dispatcher.suspect(node)),

@@ -102,7 +102,8 @@ impl ConsumerBuilder {
 
     /// Joins the group.
     pub async fn join(self) -> Result<Consumer, Error> {
-        self.client.stream(&self.subscription.stream).await?;
+        self.client.describe().await?;
+        self.client.stream_with(&self.subscription.stream, StreamPartition(0)).await?;
         Consumer::join(self).await
     }
 

@@ -94,7 +94,8 @@ impl ConsumerBuilder {
             let why = "a stream cannot be its own dead-letter stream";
             return Err(Invalid::Malformed(why.into()).into());
         }
-        self.client.stream(&policy.dead_letters).await?;
+        self.client.describe().await?;
+        self.client.stream_with(&policy.dead_letters, StreamPartition(0)).await?;
         let consumer = Self { auto_commit_interval: None, ..self }.join().await?;
         Ok(Processor {
             consumer,

@@ -77,16 +77,10 @@ impl Client {
         from: Vec<ReadPosition>,
         is_whole: bool,
     ) -> Result<Pages, Error> {
-        let mut stream = self.stream(&name).await?;
-        if let Some(last) =
-            from.iter().map(|it| it.partition).max().filter(|it| it.0 >= stream.partitions)
-        {
-            // The map may be stale. A request for the partition waits until it is known to be current.
-            self.end_offset(name.clone(), last).await?;
-            let map = self.map();
-            stream = *map.catalog.stream(&name)?;
-            map.catalog.raft_partition(&stream, last)?;
-        }
+        // A consumer comes here at every rewind, so this does not wait for the control group.
+        self.describe().await?;
+        let last = from.iter().map(|it| it.partition).max().unwrap_or_default();
+        let stream = self.stream_with(&name, last).await?;
         let pinned: Vec<_> = from.into_iter().map(|from| self.pin_end(&name, from)).collect();
         let from = try_join_all(pinned).await?;
         let (reader, pushes) = queue::new();

@@ -1,12 +1,14 @@
 //! Readers of a whole stream miss nothing in the partitions that it gains.
 
+use std::time::Duration;
+
 use futures::StreamExt;
 use kore_client::{Start, StreamChange};
 use kore_model::{Append, Batch, Event, Offset, Retention, StreamPartition};
 use kore_wire::pb;
 
 use crate::groups::{GROUP, poll_until_it_holds, take};
-use crate::support::{Kore, soon, until};
+use crate::support::{Kore, TEST_TIMEOUT, soon, until};
 
 const GROWS: &str = "grows";
 
@@ -120,7 +122,7 @@ async fn a_node_waits_for_a_partition_that_a_reader_has_heard_of_first() {
             Push::try_from(pushes.message().await.unwrap().unwrap()).unwrap()
         };
         let add = async {
-            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
             add_with_event(&kore, partition).await;
         };
         if tokio::join!(first_push, add).0.stops.is_empty() {
@@ -149,7 +151,7 @@ async fn a_node_that_is_behind_does_not_call_a_new_partition_unknown() {
         let request = pb::group_request::Request::ResetOffsets(pb::CommittedOffsets { offsets });
         let reset = pb::GroupRequest { group: GROUP.into(), options: None, request: Some(request) };
         let thaw = async {
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
             kore.nodes.thaw(node);
         };
         let (tail, reset, ()) =
@@ -194,4 +196,48 @@ async fn a_coordinator_does_not_call_a_partition_unknown_on_the_word_of_its_own_
     until("a reset works", async || reset(&kore, survivor, 0).await.contains("Done")).await;
     let reply = reset(&kore, survivor, 1).await;
     assert!(reply.contains("Unavailable"), "{reply}");
+}
+
+/// The control group's leader is cut off. A new client asks it first, and it knows of no other.
+#[tokio::test]
+async fn a_client_that_first_meets_a_stale_node_misses_no_partition() {
+    use kore_client::{Client, Fetch};
+    use kore_control::GroupId;
+    use kore_local::network;
+
+    if !network::is_enclosed() {
+        let Some(mut this_program) = network::enclosure() else {
+            return eprintln!("skipped, as network namespaces are not allowed");
+        };
+        let name = "added_partitions::a_client_that_first_meets_a_stale_node_misses_no_partition";
+        return assert!(this_program.args(["--exact", name]).status().unwrap().success());
+    }
+    let hosts = network::build(3).unwrap();
+    let mut kore = Kore::start_with(kore_local::Options { hosts, ..Kore::options(3) }).await;
+    kore.client.create_stream(GROWS, Some(1), Retention::default()).await.unwrap();
+    kore.settle().await;
+    let map = kore.client.describe().await.unwrap();
+    let address = map.members[&map.likely_leader(GroupId::Control).unwrap()].address.clone();
+    let stale = kore.nodes.node_at(&address).unwrap();
+    network::isolate(stale, 3).unwrap();
+    add_with_event(&kore, 1).await;
+    kore.client.create_table("new").await.unwrap();
+    until("it knows no leader", async || {
+        let replicas = kore.client.node_status(&address).await.unwrap().replicas;
+        replicas.iter().any(|it| it.group == GroupId::Control && it.leader.is_none())
+    })
+    .await;
+
+    let connect = async || Client::builder().timeout(TEST_TIMEOUT).connect([&address]).await;
+    let offsets = connect().await.unwrap().reset_group(GROUP, GROWS, Start::End).await.unwrap();
+    assert_eq!(offsets.get(&StreamPartition(1)), Some(&Offset(1)));
+    let fetch = Fetch::new(GROWS, StreamPartition(1), Start::OLDEST);
+    assert_eq!(connect().await.unwrap().fetch(fetch.clone()).await.unwrap().end, Offset(1));
+    assert_eq!(connect().await.unwrap().streams().await.unwrap()[GROWS].partitions, 2);
+    assert!(connect().await.unwrap().tables().await.unwrap().contains(&"new".into()));
+
+    // Now the stale replica is the only one that answers.
+    (0..3).filter(|&node| node != stale).for_each(|node| kore.nodes.kill(node));
+    let error = kore.client.with_timeout(Duration::from_secs(2)).fetch(fetch).await.unwrap_err();
+    assert!(error.is_retryable(), "{error}");
 }
