@@ -72,8 +72,11 @@ impl Client {
         target: &Name,
     ) -> Result<(), Error> {
         let Ok(polled) = timeout(POLL_TIMEOUT, consumer.poll_events()).await else { return Ok(()) };
-        let (letters, later): (Vec<_>, Vec<_>) =
-            polled?.into_iter().partition(|it| it.record.offset < ends[&it.partition]);
+        // A partition that was added meanwhile has no end.
+        let is_due = |it: &ConsumerRecord| {
+            ends.get(&it.partition).is_some_and(|&end| it.record.offset < end)
+        };
+        let (letters, later): (Vec<_>, Vec<_>) = polled?.into_iter().partition(is_due);
         let mut rest = &letters[..];
         while !rest.is_empty() {
             // One more event of the largest size still leaves room for the offsets.

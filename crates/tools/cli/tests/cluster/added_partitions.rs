@@ -8,7 +8,7 @@ use kore_model::{Append, Batch, Event, Offset, Retention, StreamPartition};
 use kore_wire::pb;
 
 use crate::groups::{GROUP, poll_until_it_holds, take};
-use crate::support::{Kore, TEST_TIMEOUT, soon, until};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, soon, until};
 
 const GROWS: &str = "grows";
 
@@ -240,4 +240,43 @@ async fn a_client_that_first_meets_a_stale_node_misses_no_partition() {
     (0..3).filter(|&node| node != stale).for_each(|node| kore.nodes.kill(node));
     let error = kore.client.with_timeout(Duration::from_secs(2)).fetch(fetch).await.unwrap_err();
     assert!(error.is_retryable(), "{error}");
+}
+
+#[tokio::test]
+async fn a_replay_leaves_the_letters_of_a_new_partition_for_the_next() {
+    let kore = Kore::start(1).await;
+    kore.client.create_stream(GROWS, Some(1), Retention::default()).await.unwrap();
+    let letter = kore_client::DeadLetter {
+        stream: "original".into(),
+        partition: StreamPartition(0),
+        offset: Offset(0),
+        group: GROUP.into(),
+        attempts: 1,
+        error: String::new(),
+        event: Some(Event::new("key", "value")),
+    };
+    let append = async |partition, count| {
+        let partition = Some(StreamPartition(partition));
+        let events =
+            vec![Append { stream: GROWS.into(), partition, event: letter.encode() }; count];
+        kore.client.commit(Batch { events, ..Batch::new() }).await.unwrap();
+    };
+    for _ in 0..5 {
+        append(0, 1000).await;
+    }
+    let replay = || kore.client.replay_dead_letters(GROUP.into(), GROWS.into(), STREAM.into());
+    // The first replay stands still from its first commit until it has been given the new partition.
+    let mut first = std::pin::pin!(replay());
+    while kore.client.committed_offsets(GROUP).await.unwrap().is_empty() {
+        assert!(futures::poll!(&mut first).is_pending());
+    }
+    let change = StreamChange { partitions: Some(2), ..StreamChange::default() };
+    kore.client.alter_stream(GROWS, change).await.unwrap();
+    append(1, 1).await;
+    until("it has both partitions", async || {
+        let members = kore.client.describe_group(GROUP).await.unwrap().description.members;
+        members.iter().any(|it| it.partitions.len() == 2)
+    })
+    .await;
+    assert_eq!((soon(first).await, soon(replay()).await), (Ok(5000), Ok(1)));
 }
