@@ -83,7 +83,15 @@ func (c *Client) change(ctx context.Context, change *korepb.AlterClusterRequest)
 // stream looks a stream up in the latest map, because a cached one could have a stream that has been
 // dropped and created again. The cached map serves while the control group has no quorum.
 func (c *Client) stream(ctx context.Context, name string) (*korepb.StreamInfo, error) {
+	return c.streamWith(ctx, name, 0)
+}
+
+// streamWith is like stream, but the cached map serves only if it has this partition.
+func (c *Client) streamWith(ctx context.Context, name string, partition uint32) (*korepb.StreamInfo, error) {
 	cached := c.router.clusterMap.Load().streams[name]
+	if partition >= cached.GetPartitions() {
+		cached = nil
+	}
 	barrier, cancel := ctx, context.CancelFunc(func() {})
 	if cached != nil {
 		barrier, cancel = context.WithTimeout(ctx, silenceTimeout)

@@ -99,6 +99,7 @@ func (n *scriptedNode) next(call *korepb.Call) step {
 			Map: &korepb.ClusterMap{
 				Version: 1, Settings: &korepb.ClusterSettings{Partitions: 1}, Control: placement, Partitions: []*korepb.Placement{placement},
 				Members: []*korepb.Member{{Node: 1, Address: n.listener.Addr().String()}},
+				Streams: []*korepb.StreamInfo{{Name: "s", Id: 1, Partitions: 1}},
 			},
 		}}}}
 	}
@@ -264,5 +265,12 @@ func TestALaterCopysDateTrailsThePresentUntilItCouldOutliveTheID(t *testing.T) {
 	}
 	if got := laterDateMs(1001, 900_000, time.Minute); got != 1000 {
 		t.Errorf("the date of a short-lived ID is %d", got)
+	}
+}
+
+func TestATailCallsNoPartitionUnknownByAMapThatMayBeStale(t *testing.T) {
+	client, _ := connectScripted(t, time.Second, busy)
+	if _, err := client.TailFrom(t.Context(), "s", map[uint32]Start{1: Oldest()}); !IsRetryable(err) {
+		t.Fatal(err)
 	}
 }

@@ -80,7 +80,7 @@ func (c *Client) TailFrom(ctx context.Context, stream string, from map[uint32]St
 	if len(from) == 0 {
 		return nil, invalid(Malformed, "a tail needs a partition")
 	}
-	info, err := c.stream(ctx, stream)
+	info, err := c.streamWith(ctx, stream, slices.Max(slices.Collect(maps.Keys(from))))
 	if err != nil {
 		return nil, err
 	}

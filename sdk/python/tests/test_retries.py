@@ -46,6 +46,8 @@ async def scripted(
                         dates.append(call.options.date_ms)
                     batches.append(call.batch)
                     response = next(responses)
+                elif call.HasField("alter_cluster"):
+                    response = next(responses)
                 if response is None:
                     break
                 response.correlation_id = call.correlation_id
@@ -56,6 +58,7 @@ async def scripted(
     address, one = f"127.0.0.1:{server.sockets[0].getsockname()[1]}", {"replicas": [1]}
     view = {"node": 1, "leaders": [{"partition": 0, "leader": 1, "term": 1}]}
     map = {"version": 1, "members": [{"node": 1, "address": address}], "control": one, "partitions": [one]}
+    map["streams"] = [{"name": "s", "id": 1, "partitions": 1}]
     async with server, await kore.AsyncClient.connect(kore.Config(servers=[address], timeout=60)) as client:
         yield client, batches
 
@@ -135,3 +138,14 @@ def test_a_token_needs_tls() -> None:
 def test_a_later_copys_date_trails_the_present_until_it_could_outlive_the_id() -> None:
     assert [later_date_ms(1000, now, 600) for now in (61_000, 200_000, 900_000)] == [1000, 139_999, 480_999]
     assert later_date_ms(1001, 900_000, 60) == 1000
+
+
+def test_a_tail_calls_no_partition_unknown_by_a_map_that_may_be_stale() -> None:
+    async def run() -> None:
+        for_long = CallResponse(not_attempted={"busy": {"retry_after_ms": 600_000}})
+        async with scripted(repeat(for_long)) as (client, _):
+            with pytest.raises(kore.NotAttemptedError) as refusal:
+                await client.tail("s", {1: kore.Start.OLDEST})
+            assert refusal.value.retryable
+
+    asyncio.run(run())

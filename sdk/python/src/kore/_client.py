@@ -148,7 +148,7 @@ class AsyncClient:
 
     async def tail(self, stream: str, start: Start | Mapping[int, Start] = Start.OLDEST) -> AsyncTail:
         """Reads all the stream's partitions and any that it gains, or the given ones, each from its own start."""
-        info = await self._requests.stream(stream)
+        info = await self._requests.stream(stream, 0 if isinstance(start, Start) else max(start, default=0))
         starts = dict.fromkeys(range(info.partitions), start) if isinstance(start, Start) else start
         if not starts or not all(0 <= it < info.partitions for it in starts):
             raise NotAttemptedError(Reason.UNKNOWN_PARTITION, f"{stream} has {info.partitions} partitions")

@@ -94,12 +94,14 @@ class Requests(Caller):
             raise unexpected_response()
         return response.end_offset
 
-    async def stream(self, name: str) -> StreamInfo:
+    async def stream(self, name: str, partition: int = 0) -> StreamInfo:
         """Uses the latest map, because the stream may have been dropped and created again.
 
-        The cached map serves while the control group has no quorum.
+        The cached map serves while the control group has no quorum, if it has this partition.
         """
         cached = self.router.map.streams.get(name)
+        if cached is not None and partition >= cached.partitions:
+            cached = None
         try:
             return (await self.latest_map(self.timeout if cached is None else SILENCE_TIMEOUT)).stream(name)
         except KoreError as error:

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.kore.proto.v1.AlterClusterRequest;
 import dev.kore.proto.v1.StreamInfo;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -257,7 +258,8 @@ public final class KoreClient implements AutoCloseable {
     if (from.isEmpty()) {
       throw new IllegalArgumentException("a tail needs a partition");
     }
-    return tail(Metadata.stream(router, stream, timeout), from, false);
+    int last = Collections.max(from.keySet());
+    return tail(Metadata.stream(router, stream, last, timeout), from, false);
   }
 
   private Tail tail(StreamInfo stream, Map<Integer, Start> from, boolean isWhole) {

@@ -42,7 +42,15 @@ final class Metadata extends Call<Long> {
    * dropped and created again. The cached map serves while the control group has no quorum.
    */
   static StreamInfo stream(Router router, String name, long timeout) {
+    return stream(router, name, 0, timeout);
+  }
+
+  /** The same, but the cached map serves only if it has this partition. */
+  static StreamInfo stream(Router router, String name, int partition, long timeout) {
     StreamInfo cached = router.map.streams.get(name);
+    if (cached != null && partition >= cached.getPartitions()) {
+      cached = null;
+    }
     ClusterMap latest;
     try {
       latest =

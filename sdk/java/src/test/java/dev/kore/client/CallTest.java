@@ -10,6 +10,7 @@ import dev.kore.proto.v1.ClusterDescription;
 import dev.kore.proto.v1.Invalid;
 import dev.kore.proto.v1.NotAttempted;
 import dev.kore.proto.v1.Placement;
+import dev.kore.proto.v1.StreamInfo;
 import dev.kore.proto.v1.Unit;
 import dev.kore.proto.v1.UnknownOutcome;
 import java.io.DataInputStream;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -101,6 +103,7 @@ class CallTest {
             .setVersion(1)
             .setControl(placement)
             .addPartitions(placement)
+            .addStreams(StreamInfo.newBuilder().setName("s").setId(1).setPartitions(1))
             .addMembers(
                 dev.kore.proto.v1.Member.newBuilder()
                     .setNode(1)
@@ -224,6 +227,15 @@ class CallTest {
     assertTrue(
         assertThrows(UnknownOutcomeException.class, () -> client.commit(batch)).id().isPresent());
     assertTrue(Thread.interrupted());
+  }
+
+  @Test
+  void aTailCallsNoPartitionUnknownByAMapThatMayBeStale() {
+    var forLong = NotAttempted.Busy.newBuilder().setRetryAfterMs(600_000);
+    respondWith(
+        CallResponse.newBuilder().setNotAttempted(NotAttempted.newBuilder().setBusy(forLong)));
+    var from = Map.of(1, Start.OLDEST);
+    assertTrue(assertThrows(KoreException.class, () -> client.tail("s", from)).isRetryable());
   }
 
   @Test
