@@ -163,6 +163,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-009-reads-during-a-move](bug-009-reads-during-a-move.md) | Tails stalled and fetches failed during a move. | Leaving replicas hand their readers on, and new ones read from peers. | Fixed. |
 | [bug-010-damaged-spare-segment](bug-010-damaged-spare-segment.md) | A flipped bit in an unused segment of the log stopped the node. | Make the segment again. | Fixed. |
 | [bug-450-failed-sync-left-in-the-cache](bug-450-failed-sync-left-in-the-cache.md) | After a failed sync, the next process trusted bytes that were only in the page cache. | Recovery reads them from the device. | Fixed. |
+| [bug-451-foreign-log](bug-451-foreign-log.md) | A node replayed another cluster's log, and took its map. | An empty file in `wal/` names the cluster. | Fixed. |
 | [bug-011-look-up-by-time](bug-011-look-up-by-time.md) | A look-up by time in a compacted stream gave earlier events. | Pass over record batches with no events. | Fixed. |
 | [bug-012-backfill-races-a-close](bug-012-backfill-races-a-close.md) | A backfill that raced the closing of a segment panicked. | Check the segment again under the lock. | Fixed. |
 | [bug-013-failed-restore](bug-013-failed-restore.md) | Nodes started from a restore that had failed early, and founded an empty cluster. | Mark the directory first. | Fixed. |

@@ -169,6 +169,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
                 &membership.map,
             ));
             checked.map_err(Error::IdentityMismatch)?;
+            Wal::claim(&*disk, membership.map.cluster.0)?;
             (membership, Wal::open(disk.clone(), wal_config(options))?)
         }
         None => {
@@ -178,7 +179,9 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
             let wal = open_empty_log(&disk, options)?;
             identity.save(&*disk)?;
             runtimes.peers.spawn(listener.clone().accept(tcp_listener));
-            (runtimes.peers.block_on(join(&listener, &directory, options))?, wal)
+            let membership = runtimes.peers.block_on(join(&listener, &directory, options))?;
+            Wal::claim(&*disk, membership.map.cluster.0)?;
+            (membership, wal)
         }
     };
     info!(node = %id, cluster = %map.cluster, %address, "starting");

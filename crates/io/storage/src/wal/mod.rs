@@ -13,6 +13,7 @@ mod block;
 mod flush;
 mod layout;
 mod manifest;
+mod owner;
 mod reader;
 mod recovery;
 mod salvage;

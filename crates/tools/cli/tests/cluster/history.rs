@@ -350,6 +350,26 @@ async fn a_node_refuses_to_start_with_a_file_of_another_cluster() {
 }
 
 #[tokio::test]
+async fn a_node_refuses_to_start_with_the_log_of_another_cluster() {
+    let (mut ours, mut other) = (Kore::start(1).await, Kore::start(1).await);
+    ours.nodes.stop(0);
+    other.nodes.stop(0);
+    let [wal, foreign] = [&ours, &other].map(|it| it.nodes.data_dir(0).join("wal"));
+    let aside = foreign.with_extension("aside");
+    fs::rename(&wal, &aside).unwrap();
+    fs::rename(&foreign, &wal).unwrap();
+    ours.nodes.restart(0).unwrap();
+    assert!(ours.nodes.await_end(0).is_some_and(|status| !status.success()));
+    let log = fs::read_to_string(ours.nodes.log_file(0)).unwrap();
+    assert!(log.contains("wal/ belongs to another cluster"), "{log}");
+
+    fs::rename(&wal, &foreign).unwrap();
+    fs::rename(&aside, &wal).unwrap();
+    ours.nodes.restart(0).unwrap();
+    write(&ours, STREAM, 0..5).await;
+}
+
+#[tokio::test]
 async fn events_that_no_replica_has_are_named_and_can_be_passed() {
     let (mut kore, store) = (Kore::start(1).await, tempfile::tempdir().unwrap());
     write(&kore, STREAM, 0..5).await;
