@@ -9,16 +9,16 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_commit::BatchPlan;
+use kore_commit::{BatchPlan, Message};
 use kore_model::changes::{Change, ChangeKind};
 use kore_model::{
-    AbortReason, Batch, Collection, Condition, Expect, FinalOutcome, FoundState, GeneratedId, Key,
-    Mutation, NotAttempted, PRODUCERS, PartitionId, RequestId, Response, StreamId, Timestamp,
-    WriteResult,
+    AbortReason, Batch, Collection, Condition, CopyDate, Expect, FinalOutcome, FoundState,
+    GeneratedId, Key, Mutation, NotAttempted, PRODUCERS, PartitionId, RequestId, Response,
+    StreamId, Timestamp, UnknownOutcome, WriteResult, limits,
 };
 use kore_partition::{
-    AddLocking, ApplyOutput, ApplyPosition, CheckpointLoader, DecideResult, EntryBuilder,
-    LocalRead, Partition, PartitionCommand, Retime, TimeBounds,
+    AddLocking, ApplyOutput, ApplyPosition, CheckpointLoader, DecideResult, EntryBuilder, LateRows,
+    LocalRead, Partition, PartitionCommand, Retime, StopLength, TimeBasis, TimeBounds, TimeDoubt,
 };
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -31,9 +31,12 @@ use crate::notation::{self, CATALOG, STREAM, TABLE};
 
 const SEEDS: u64 = 200;
 const STEPS: usize = 1500;
+/// A chosen ID that is kept this briefly has a date.
+const BRIEF: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// The keys that the serial order judges. Those with a TTL are apart, since they expire at any time.
 const KEYS: [&str; 6] = ["a@0", "b@1", "c@1", "d@2", "watched@2", "watched@3"];
+const LARGE: [&str; 3] = ["large@1", "larger@1", "large@3"];
 const TIMERS: [&str; 3] = ["watched-timer@0", "watched-lease@0", "watched-timer@3"];
 
 type Values = BTreeMap<Key, Bytes>;
@@ -46,6 +49,9 @@ struct Call {
     /// Its place in the serial order.
     committed: Option<usize>,
     outcome: Option<FinalOutcome>,
+    date: Option<CopyDate>,
+    /// Whether a caller has been told that it will not commit now.
+    is_too_old: bool,
 }
 
 /// A replica that applies its leader's log, and restarts from its checkpoints.
@@ -106,14 +112,25 @@ impl Run {
         match self.rng.random_range(0..1000) {
             0..25 => {
                 let (batch, began) = (self.new_batch(), self.history.len() - 1);
-                self.calls.push(Call { batch, began, committed: None, outcome: None });
+                let is_brief = |id: &_| matches!(id, RequestId::Chosen { keep: BRIEF, .. });
+                let date = batch.id.as_ref().is_some_and(is_brief);
+                let date = date.then(|| CopyDate::new(0, self.cluster.time()));
+                let (committed, outcome) = (None, None);
+                self.calls.push(Call { batch, began, committed, outcome, date, is_too_old: false });
                 self.send(self.calls.len() - 1, escrow, true);
             }
             25..40 if !self.calls.is_empty() => {
                 let call = self.rng.random_range(0..self.calls.len());
-                self.send(call, escrow, true);
+                if self.calls[call].batch.id.is_some() {
+                    self.send(call, escrow, true);
+                }
             }
-            40..43 if !self.calls.is_empty() => {
+            40..43
+                if self
+                    .calls
+                    .last()
+                    .is_some_and(|it| it.batch.id.is_some() && it.date.is_none()) =>
+            {
                 let call = self.calls.len() - 1;
                 let id = self.calls[call].batch.id.as_ref().unwrap();
                 let plan = BatchPlan::cancel(&CATALOG, id).unwrap();
@@ -123,7 +140,8 @@ impl Run {
             47..50 if self.cluster.leaders.contains_key(&LeaderId::Deposed(at)) => {
                 self.cluster.resign(at)
             }
-            50..75 => {
+            50 if self.rng.random_bool(0.3) => self.cluster.now += ID_WINDOW * 9 / 10,
+            51..75 => {
                 self.cluster.now += Duration::from_millis(self.rng.random_range(0..150));
                 let leader = self.any_leader(at);
                 self.cluster.tick(leader);
@@ -136,7 +154,12 @@ impl Run {
             95..98 => {
                 let now = self.cluster.time();
                 let (time, since) = (TimeBounds { earliest: now, latest: now }, ApplyPosition(20));
-                let (basis, newer_ms) = (Default::default(), self.rng.random_range(0..500));
+                let stop = StopLength { min: Duration::ZERO, max: Duration::from_millis(300) };
+                let doubt = self.rng.random_bool(0.3).then_some(TimeDoubt { since, stop });
+                let late = LateRows { after: ApplyPosition(10), through: since, by_ms: 200 };
+                let late = self.rng.random_bool(0.3).then_some(late).into_iter().collect();
+                let basis = TimeBasis { doubt, late, ..TimeBasis::default() };
+                let newer_ms = self.rng.random_range(0..500);
                 let retime = Retime { basis, time, since, older_ms: 0, newer_ms };
                 self.cluster.propose(at, PartitionCommand::Retime(retime.into()));
             }
@@ -154,7 +177,12 @@ impl Run {
                     self.network.swap_remove(self.rng.random_range(0..self.network.len()));
                 self.network.extend(self.rng.random_bool(0.05).then(|| envelope.clone()));
                 let leader = self.any_leader(envelope.to);
-                if self.rng.random_bool(0.97) {
+                if let Envelope { from, to, message: Message::Prepare { attempt, .. } } = envelope
+                    && self.rng.random_bool(0.05)
+                {
+                    let message = Message::NoRoom { attempt };
+                    self.network.push(Envelope { from: to, to: from, message });
+                } else if self.rng.random_bool(0.97) {
                     self.cluster.deliver(leader, envelope);
                 }
             }
@@ -165,6 +193,18 @@ impl Run {
     fn new_batch(&mut self) -> Batch {
         let rng = &mut self.rng;
         let mut parts = Vec::new();
+        if rng.random_bool(0.1) {
+            let reads = KEYS.iter().chain(&LARGE).filter(|_| rng.random_bool(0.6));
+            let reads = reads.chain(&KEYS[..1]).map(|key| format!("read {key}"));
+            return notation::batch(&Vec::from_iter(reads).join(",")).unwrap();
+        }
+        for key in LARGE {
+            match rng.random_range(0..8) {
+                0 => parts.push(format!("put {key} {}", "0".repeat(1 << rng.random_range(12..17)))),
+                1 | 2 => parts.push(format!("read {key}")),
+                _ => {}
+            }
+        }
         for key in KEYS.choose_multiple(rng, 3).take(rng.random_range(1..=3)) {
             let (value, delta) = (rng.random_range(0..4), rng.random_range(-3..=3));
             let bound = ["floor 0", "ceiling 3"].choose(rng).unwrap();
@@ -207,13 +247,16 @@ impl Run {
             true => {
                 RequestId::Generated(GeneratedId::new(self.cluster.time(), id_at, number as u64))
             }
-            false => RequestId::chosen(number.to_string().into(), Duration::from_secs(3600)),
+            false => {
+                let keep = if rng.random_bool(0.5) { BRIEF } else { Duration::from_secs(3600) };
+                RequestId::chosen(number.to_string().into(), keep)
+            }
         })
     }
 
     fn send(&mut self, call: usize, escrow: AddLocking, is_faulty: bool) {
-        let plan =
-            BatchPlan::with_options(&CATALOG, &self.calls[call].batch, escrow, None).unwrap();
+        let Call { batch, date, .. } = &self.calls[call];
+        let plan = BatchPlan::with_options(&CATALOG, batch, escrow, *date).unwrap();
         let other = PartitionId(self.rng.random_range(0..PARTITIONS));
         let to = if is_faulty && plan.can_be_coordinated_by(other) { other } else { plan.home() };
         let leader = if is_faulty { self.any_leader(to) } else { LeaderId::Leader(to) };
@@ -311,8 +354,9 @@ impl Run {
 
     fn run_serially(&mut self, call: usize) {
         let mut values = self.values().clone();
-        let Call { batch, committed, outcome, .. } = &mut self.calls[call];
+        let Call { batch, committed, outcome, is_too_old, .. } = &mut self.calls[call];
         assert_eq!(committed.replace(self.history.len()), None, "applied twice: {batch:?}");
+        assert!(!*is_too_old, "it committed after it was too old: {batch:?}");
         assert_eq!(*outcome, None, "it committed after its abort: {batch:?}");
         assert!(batch.conditions.iter().all(|it| holds(it, &values)), "{batch:?} on {values:?}");
         for write in batch.writes.iter().filter(|it| is_judged(&it.key)) {
@@ -336,6 +380,9 @@ impl Run {
                 ClusterOutput::Replied(call, Response::Final(outcome)) => {
                     self.check_outcome(&self.calls[call], &outcome);
                     assert_eq!(*self.calls[call].outcome.get_or_insert(outcome.clone()), outcome);
+                }
+                ClusterOutput::Replied(call, Response::Unknown(UnknownOutcome::TooOld)) => {
+                    self.calls[call].is_too_old = true
                 }
                 ClusterOutput::Replied(..) | ClusterOutput::Published(..) => {}
             }
@@ -378,6 +425,14 @@ impl Run {
                 !add.bounds().contains(&(current + add.delta))
                     && ever(&|values| number(values.get(&write.key)) == *current)
             }
+            Err(AbortReason::ReadsTooLarge) => {
+                let most = |key| {
+                    self.history[*began..].iter().filter_map(|it| it.get(key)).map(Bytes::len).max()
+                };
+                batch.id.is_some()
+                    && batch.reads.iter().filter_map(most).sum::<usize>()
+                        > limits::STORED_OUTCOME_BYTES
+            }
             Err(reason) => matches!(reason, AbortReason::Cancelled | AbortReason::Dropped),
         };
         assert!(is_true, "{batch:?} got {outcome:?} in {:?}", &self.history[*began..]);
@@ -385,14 +440,21 @@ impl Run {
 
     /// Ends the faults, and sends each batch again that has no outcome.
     fn settle(&mut self) {
+        let (now, since) = (self.cluster.time(), ApplyPosition(0));
+        let time = TimeBounds { earliest: now, latest: now };
+        let known = Retime { basis: TimeBasis::default(), time, since, older_ms: 0, newer_ms: 0 };
+        partitions()
+            .for_each(|at| self.cluster.propose(at, PartitionCommand::Retime(known.into())));
         self.run_without_faults();
         for call in 0..self.calls.len() {
-            if self.calls[call].outcome.is_none() {
+            if self.calls[call].outcome.is_none() && self.calls[call].batch.id.is_some() {
                 self.send(call, AddLocking::Shared, false);
             }
         }
         self.run_without_faults();
-        self.calls.iter().for_each(|it| assert!(it.outcome.is_some(), "{:?} starved", it.batch));
+        for Call { batch, outcome, is_too_old, .. } in &self.calls {
+            assert!(outcome.is_some() || *is_too_old || batch.id.is_none(), "{batch:?} starved");
+        }
         for at in partitions() {
             self.checkpoint(at);
             let stats = self.cluster.leader(at).partition.stats();
@@ -409,7 +471,9 @@ impl Run {
                 for envelope in std::mem::take(&mut self.network) {
                     self.cluster.deliver(LeaderId::Leader(envelope.to), envelope);
                 }
-                partitions().for_each(|at| self.commit(at));
+                for at in partitions() {
+                    (0..self.cluster.leader(at).tail.len()).for_each(|_| self.commit(at));
+                }
             }
         }
     }
@@ -463,7 +527,7 @@ fn key_of(word: &str) -> Key {
 }
 
 fn is_judged(key: &Key) -> bool {
-    KEYS.iter().any(|word| key.bytes.ends_with(format!("/{word}").as_bytes()))
+    KEYS.iter().chain(&LARGE).any(|word| key.bytes.ends_with(format!("/{word}").as_bytes()))
 }
 
 fn holds(condition: &Condition, values: &Values) -> bool {
