@@ -50,7 +50,7 @@ pub enum AddLocking {
     /// Every add locks its key as a put does.
     Exclusive,
     /// Unbounded adds share their locks only with each other, and hold them as a put does. Other adds
-    /// lock exclusively. It needs cluster version 3.
+    /// lock exclusively, as do those whose batch reads or checks the counter. It needs cluster version 3.
     Held,
 }
 
@@ -111,7 +111,13 @@ impl Lock {
             locks.extend(Self::of_bounds(part));
         }
         locks.sort_unstable_by_key(|lock| (lock.target, Reverse(lock.mode)));
-        locks.dedup_by(|it, kept| it == kept || *kept == Self { mode: LockMode::Replace, ..*it });
+        locks.dedup_by(|it, kept| {
+            // An add commutes with others only if its batch does not look at the counter.
+            if it.target == kept.target && matches!(kept.mode, LockMode::HeldAdd(_)) {
+                kept.mode = LockMode::Replace;
+            }
+            it == kept || *kept == Self { mode: LockMode::Replace, ..*it }
+        });
         locks
     }
 

@@ -480,19 +480,15 @@ impl Run {
 
     /// Checks the order of the events and of the changes.
     fn check_order(&self) {
-        let commutes = |mutation: &Mutation| match mutation {
-            Mutation::Add(add) => !add.is_bounded(),
-            other => matches!(other, Mutation::Escrow(_)),
-        };
         for events in self.events.values() {
             for (nth, first) in events.iter().map(|&it| &self.calls[it]).enumerate() {
                 let later = events[nth..].iter().map(|&it| &self.calls[it]);
                 for second in later.filter(|it| it.committed < first.committed) {
-                    for write in &first.batch.writes {
-                        let other = second.batch.writes.iter().find(|it| it.key == write.key);
-                        let both_commute = |it| commutes(it) && commutes(&write.mutation);
-                        let is_free = other.is_none_or(|it| both_commute(&it.mutation));
-                        assert!(is_free, "{:?} overtook {:?}", first.batch, second.batch);
+                    let (first, second) = (&first.batch, &second.batch);
+                    for key in first.writes.iter().map(|write| &write.key) {
+                        let is_shared = second.writes.iter().any(|it| it.key == *key);
+                        let is_free = !is_shared || only_adds(first, key) && only_adds(second, key);
+                        assert!(is_free, "{first:?} overtook {second:?}");
                     }
                 }
             }
@@ -528,6 +524,16 @@ fn key_of(word: &str) -> Key {
 
 fn is_judged(key: &Key) -> bool {
     KEYS.iter().chain(&LARGE).any(|word| key.bytes.ends_with(format!("/{word}").as_bytes()))
+}
+
+/// Whether the batch adds to the key with a lock that others may share, and does not look at it.
+fn only_adds(batch: &Batch, key: &Key) -> bool {
+    let shares = |mutation: &Mutation| match mutation {
+        Mutation::Add(add) => !add.is_bounded(),
+        other => matches!(other, Mutation::Escrow(_)),
+    };
+    batch.keys().filter(|it| *it == key).count() == 1
+        && batch.writes.iter().any(|it| it.key == *key && shares(&it.mutation))
 }
 
 fn holds(condition: &Condition, values: &Values) -> bool {
