@@ -16,11 +16,12 @@ voter that still took the original for the latest process.
 The responses that end the two probations share a sender. If it answered the clone first, it passes the epoch on. If it answered the new replica first, the clone must get its map, and so waits for that replica. This is
 argued, and not model-checked. It needs the clone to know that [its disk may be a copy](bug-132-original-after-its-clone.md).
 
-That left out the replicas that have a log: see bugs [380](bug-380-old-disk-forgets-a-clone.md) and [381](bug-381-kept-replica-misses-a-clone.md).
+That left out the replicas that have a log: see bugs [380](bug-380-old-disk-forgets-a-clone.md) and [381](bug-381-kept-replica-misses-a-clone.md). The fix of [bug 420](bug-420-passed-over-and-kept.md)
+has replaced the first rule and the third.
 
 To pass every epoch on to every node was not built. Each restart would then make all nodes write to their disks.
 
-**Tests.** In `sim/tests/identity.rs`, one for each rule: `nor_does_a_learner_that_the_clone_has_not_met`, `a_later_replica_forms_no_majority_with_the_original_of_a_clone` and
+**Tests.** In `sim/tests/identity.rs`: `nor_does_a_learner_that_the_clone_has_not_met`, `a_later_replica_forms_no_majority_with_the_original_of_a_clone` and
 `nor_does_one_that_the_clones_map_did_not_name`. On real processes, `a_new_replica_saves_the_epoch_of_a_holder_that_it_has_not_met`.
 
-**Cost.** A field in `RecoveryResponse`. A new replica may need one more request, which is a tenth of a second. A node whose disk has moved to another machine stays on probation in a partition while that is moving to a node that is down.
+**Cost.** A field in `RecoveryResponse`. A new replica may need one more request, which is a tenth of a second.

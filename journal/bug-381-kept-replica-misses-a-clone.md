@@ -9,7 +9,7 @@ original. The move was then undone. One claim had two winners: one at A and the 
 
 **Fix.** Every new voter is first a learner, and must take an append or a snapshot as one. The fast path comes only after that. This is argued, and not model-checked.
 
-The other two rules of bug 282 stay. They cover a learner that had caught up before the clone began, and then gets none of these messages. Their tests would now pass without them, so their mutants remove this rule too. Likewise two mutants of `would_know` now also remove the passing on of epochs.
+That left out a replica that never ceased to vote, and a learner that had caught up. The fix of [bug 420](bug-420-passed-over-and-kept.md) has replaced this one.
 
 **Rejected.** If a clone waited for the leaving replicas, a dead one would keep it on probation, and the move could never finish.
 

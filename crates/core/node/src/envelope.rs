@@ -171,8 +171,8 @@ impl Envelope {
         }
     }
 
-    /// Adds the epochs that this node has accepted, if the envelope is to tell them to a learner or to
-    /// a replica on probation. A driver calls it before it sends the envelope.
+    /// Adds the epochs that this node has accepted, if the envelope is of a kind that passes them on.
+    /// A driver calls it before it sends the envelope.
     pub fn set_holder_epochs(&mut self, accepted: impl Fn(NodeId) -> Option<Epoch>) {
         let holders = match &mut self.body {
             PeerMessage::Replica(replica::Message::RecoveryResponse(it)) => &mut it.holders,

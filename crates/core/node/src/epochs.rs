@@ -7,10 +7,10 @@
 //!
 //! This is enough because of probation. A clone takes no part in a group until every other replica
 //! has answered it, and each of those has by then fenced the original for good. The original can
-//! come back only by restarting, which puts it on probation too. A replica that comes later or
-//! returns may never meet the clone, and an old disk may have forgotten it. So every learner and every
-//! replica on probation saves the epochs that its peers have accepted: see
-//! [`crate::Envelope::holder_epochs`].
+//! come back only by restarting, which puts it on probation too. A replica that comes later or was
+//! leaving may never meet the clone, and an old disk may have forgotten it. So votes, changes of
+//! membership and the responses of probation carry the epochs that their senders have accepted: see
+//! [`crate::Envelope::holder_epochs`]. Every later leader has thus fenced the original.
 //!
 //! A complete disk lets a restarted node go on without hearing every replica. But the disk may be
 //! the original's, while a clone did the work. So a node also keeps the epoch that it

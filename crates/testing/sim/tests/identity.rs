@@ -14,6 +14,9 @@ const C: HostId = HostId(2);
 const D: HostId = HostId(3);
 const E: HostId = HostId(4);
 const F: HostId = HostId(5);
+const G: HostId = HostId(6);
+const H: HostId = HostId(7);
+const I: HostId = HostId(8);
 const P0: GroupId = GroupId::Partition(PartitionId(0));
 const A_WHILE: Duration = Duration::from_secs(5);
 
@@ -179,26 +182,18 @@ fn nor_does_a_learner_that_the_clone_has_not_met() -> Judgement {
 /// No later response to I arrives.
 #[test]
 fn nor_does_one_that_the_clones_map_did_not_name() -> Judgement {
-    let (g, i) = (HostId(6), HostId(8));
-    let mut world = World::new(Shape::plain(9, 1), 0)?;
-    commit(&mut world, "before")?;
-    start_move(&mut world, [6, 7, 8])?;
-    world.run_for(A_WHILE)?;
-    finish_move(&mut world)?;
-    world.run_for(A_WHILE)?;
-
+    let mut world = a_partition_apart_from_the_control_group()?;
     let is_map = |it: &Packet| it.envelope.is_broadcast() && (6..=8).contains(&it.to.0);
     let is_news = |it: &Packet| it.to.0 == 9 && it.envelope.holder_epochs().next().is_some();
-    let unless = |is_lost| if is_lost { Delivery::Drop } else { Delivery::Pass };
-    world.cluster.network.intercept(move |it| unless(is_map(it)));
+    lose(&mut world, is_map);
     start_move(&mut world, [6, 7, 9])?;
     world.run_for(A_WHILE)?;
-    world.cluster.network.intercept(move |it| unless(is_map(it) || is_news(it)));
-    clone_for_all_but(&mut world, i, g);
+    lose(&mut world, move |it| is_map(it) || is_news(it));
+    clone_for_all_but(&mut world, I, G);
     world.run_for(A_WHILE)?;
-    world.cluster.network.intercept(move |it| unless(is_news(it)));
+    lose(&mut world, is_news);
     world.run_for(A_WHILE)?;
-    has_one_winner_at_most(world, i, g)
+    has_one_winner_at_most(world, I, G)
 }
 
 /// C no longer votes, so B's clone does not wait for it. The move is then undone.
@@ -213,6 +208,122 @@ fn nor_does_a_leaving_replica_that_is_kept_after_all() -> Judgement {
     start_move(&mut world, [1, 2, 3])?;
     world.run_for(A_WHILE)?;
     has_one_winner_at_most(world, C, B)
+}
+
+/// Without these E never catches up, but it answers I.
+fn is_for_e(packet: &Packet) -> bool {
+    packet.envelope.group() == P0 && packet.to.0 == 5 && packet.from.0 != 9
+}
+
+/// The move that takes the partition from H waits for E. I's clone passes over H.
+fn a_clone_that_has_passed_over_a_voter() -> Judgement<World> {
+    let mut world = a_partition_apart_from_the_control_group()?;
+    lose(&mut world, is_for_e);
+    start_move(&mut world, [6, 5, 9])?;
+    world.run_for(A_WHILE)?;
+    clone_for_all_but(&mut world, H, I);
+    world.run_for(A_WHILE)?;
+    Ok(world)
+}
+
+/// H never ceases to vote, so it is never a learner.
+#[test]
+fn nor_does_a_leaving_voter_that_is_kept() -> Judgement {
+    let mut world = a_clone_that_has_passed_over_a_voter()?;
+    start_move(&mut world, [6, 8, 9])?;
+    world.run_for(A_WHILE)?;
+    has_one_winner_at_most(world, H, I)
+}
+
+/// H misses so much that it is sent no entry with a change of membership.
+#[test]
+fn nor_if_that_voter_catches_up_from_a_snapshot() -> Judgement {
+    let mut world = a_clone_that_has_passed_over_a_voter()?;
+    lose(&mut world, |it| it.envelope.group() == P0 && it.to.0 == 8);
+    start_move(&mut world, [6, 8, 9])?;
+    world.run_for(A_WHILE)?;
+    for _ in 0..30 {
+        let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
+        let put = Batch::new().with_id(id).put(Key::new(TABLE, "large"), vec![0; 10_000]);
+        world.ask(F, Request::Batch(put), A_WHILE)?;
+    }
+    world.run_for(A_WHILE)?;
+    lose(&mut world, |_| false);
+    world.run_for(A_WHILE)?;
+    has_one_winner_at_most(world, H, I)
+}
+
+/// H makes the change of membership itself, so no leader sends it one.
+#[test]
+fn nor_if_that_voter_comes_to_lead() -> Judgement {
+    let mut world = a_clone_that_has_passed_over_a_voter()?;
+    start_move(&mut world, [8, 5, 9])?;
+    world.expect("H leads", |world| world.cluster.leaders(P0) == [H])?;
+    start_move(&mut world, [8, 6, 9])?;
+    world.run_for(A_WHILE)?;
+    has_one_winner_at_most(world, H, I)
+}
+
+/// Its voters are F, G and H, none of which is in the control group.
+fn a_partition_apart_from_the_control_group() -> Judgement<World> {
+    let shape = Shape { segment_bytes: 4096, log_bytes: 64 << 10, ..Shape::plain(9, 1) };
+    let mut world = World::new(shape, 0)?;
+    commit(&mut world, "before")?;
+    start_move(&mut world, [6, 7, 8])?;
+    world.run_for(A_WHILE)?;
+    finish_move(&mut world)?;
+    world.run_for(A_WHILE)?;
+    Ok(world)
+}
+
+fn lose(world: &mut World, is_lost: impl Fn(&Packet) -> bool + 'static) {
+    let rule = move |it: &Packet| if is_lost(it) { Delivery::Drop } else { Delivery::Pass };
+    world.cluster.network.intercept(rule);
+}
+
+/// D has caught up, and is leaving by a map that the voters lack. It misses all that is sent to it
+/// until it is a voter.
+#[test]
+fn nor_does_a_leaving_learner_that_is_kept() -> Judgement {
+    let mut world = a_partition_apart_from_the_control_group()?;
+    world.cluster.kill(E);
+    start_move(&mut world, [5, 4, 9])?;
+    world.run_for(A_WHILE)?;
+    lose(&mut world, |it| it.envelope.is_broadcast() && (6..=8).contains(&it.to.0));
+    start_move(&mut world, [6, 7, 8])?;
+    world.run_for(A_WHILE)?;
+    clone_for_all_but(&mut world, D, I);
+    world.run_for(A_WHILE)?;
+    start_move(&mut world, [5, 4, 9])?;
+
+    let is_news = |it: &Packet| it.to.0 == 4 && it.envelope.holder_epochs().next().is_some();
+    lose(&mut world, move |it| is_news(it) || it.envelope.is_broadcast() && it.to.0 > 5);
+    world.cluster.start(E);
+    world.run_for(A_WHILE)?;
+    lose(&mut world, |_| false);
+    world.run_for(A_WHILE)?;
+    has_one_winner_at_most(world, D, I)
+}
+
+/// G's map does not name I when that is cloned. H is then elected by G alone.
+#[test]
+fn nor_does_a_leader_whose_voter_had_an_old_map() -> Judgement {
+    let mut world = a_partition_apart_from_the_control_group()?;
+    let is_map = |it: &Packet| it.envelope.is_broadcast() && it.to.0 == 7;
+    lose(&mut world, move |it| is_map(it) || is_for_e(it));
+    start_move(&mut world, [6, 5, 9])?;
+    world.run_for(A_WHILE)?;
+    clone_for_all_but(&mut world, H, I);
+    world.run_for(A_WHILE)?;
+    // G misses an entry, so that it cannot win.
+    lose(&mut world, move |it| is_map(it) || is_for_e(it) || (it.from.0, it.to.0) == (6, 7));
+    commit(&mut world, "cloned")?;
+    world.cluster.kill(F);
+    world.expect("H leads", |world| world.cluster.leaders(P0) == [H])?;
+    start_move(&mut world, [8, 7, 9])?;
+    lose(&mut world, |_| false);
+    world.run_for(2 * A_WHILE)?;
+    has_one_winner_at_most(world, H, I)
 }
 
 /// B's clone has long caught up when C goes back to a disk that has not met it.

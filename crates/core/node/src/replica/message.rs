@@ -77,8 +77,8 @@ pub(crate) struct RaftMessage {
     pub(super) eligibility: Eligibility,
     /// The sender's term history, if it leads and its log has an [epoch gap](super::EpochGap).
     pub(super) term_history: TermHistory,
-    /// The holders and [their epochs](crate::Envelope::holder_epochs), if the message is an append or
-    /// a snapshot for a learner.
+    /// The holders and [their epochs](crate::Envelope::holder_epochs), if the message is a vote, or has
+    /// a snapshot or a change of membership.
     pub holders: Box<[(NodeId, Option<Epoch>)]>,
 }
 

@@ -51,7 +51,7 @@ use kore_control::GroupId;
 use kore_model::{LogEnd, LogIndex, NodeId, Term};
 use kore_partition::EpochStart;
 use kore_partition::rare;
-use raft::eraftpb::{self, MessageType};
+use raft::eraftpb::{self, EntryType, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
 
 pub(crate) use self::divergence::EpochGap;
@@ -602,9 +602,10 @@ impl RaftGroup {
             let term_history = if as_leader { self.term_history() } else { Default::default() };
             let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
             let is_needed = message.msg_type == MessageType::MsgHeartbeat && self.needs(to, cx);
-            // A learner that kept its log has had no probation in which to hear of a clone.
-            let names_holders = (is_snapshot || message.msg_type == MessageType::MsgAppend)
-                && self.membership().learners.contains(&to);
+            // Whoever comes to lead, or learns of new voters, may never have met a clone.
+            let names_holders = is_snapshot
+                || message.msg_type == MessageType::MsgRequestVoteResponse
+                || message.entries.iter().any(|it| it.entry_type == EntryType::EntryConfChangeV2);
             let mut message = RaftMessage::new(message, self.eligibility(cx), term_history);
             if names_holders {
                 message.holders = cx.holders(self.group).map(|node| (node, None)).collect();

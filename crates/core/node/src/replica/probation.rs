@@ -18,8 +18,7 @@
 //!   One whose volume is late is passed over, unless our disk [may be a copy](crate::DiskLocation) whose
 //!   original could go on with it.
 //! - Those that show a leader to be the latest, whose log has all that ever committed. So a node that
-//!   is leaving the group, which may be dead, need not respond. One that is coming must, if our disk
-//!   may be a copy.
+//!   is leaving the group, which may be dead, need not respond.
 //! - Those of a quorum, if the [disk is complete](super::complete_disk).
 //!
 //! This is safe while only a minority has lost data. If a majority is known to have, the replica
@@ -240,8 +239,8 @@ impl RaftGroup {
         cx: &Context,
     ) {
         self.note_arrival(response.arrival);
-        // A peer that has yet to hear of us could go on to let a clone pass us over.
-        let knows_us = self.last_log_id() != LogId::default()
+        // A peer that has yet to hear of us would not pass our epoch on with its votes.
+        let knows_us = !cx.state.config.may_have_original
             || response.holders.iter().any(|&(node, _)| node == cx.id());
         if let Some(probation) = &mut self.probation
             && response.map_version <= cx.state.map.version
@@ -319,7 +318,7 @@ impl RaftGroup {
                 && self.unplaced_members(probation, cx).is_empty()
                 && self.quorum_of_the_original(probation, cx).is_empty()
         };
-        (recovery.has_found_latest_leader(cx.id()) && self.has_fenced_original(probation, cx))
+        recovery.has_found_latest_leader(cx.id())
             || ((has_heard_all() || self.is_excused(probation, cx))
                 && self.majority_with_data_loss(probation, cx).is_empty())
     }
@@ -359,14 +358,6 @@ impl RaftGroup {
             .filter(|&it| !cx.is_holder(it, self.group) && !cx.state.map.is_retired(it))
             .filter(|it| probation.without_replica.get(it) != Some(&cx.state.map.version))
             .collect()
-    }
-
-    /// False if our disk may be a copy, and a replica that is to be a voter has not responded. That
-    /// one could form a quorum with the original.
-    fn has_fenced_original(&self, probation: &Probation, cx: &Context) -> bool {
-        let is_staying =
-            |node| cx.state.map.placement(self.group).is_none_or(|it| it.replicas.contains(&node));
-        !cx.state.config.may_have_original || !probation.recovery.unanswered().any(is_staying)
     }
 
     /// The voters that we would pass over, if our disk may be a copy and its original could form a
