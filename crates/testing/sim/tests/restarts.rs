@@ -172,6 +172,40 @@ fn a_peer_that_has_joined_since_does_not_excuse_an_original() -> Judgement {
     it_is_paid_once_all_are_back(world)
 }
 
+/// A copy of B could have run and committed with A, unseen by C's present process.
+#[test]
+fn a_complete_disk_waits_if_its_only_peer_has_restarted_and_got_ahead() -> Judgement {
+    let mut world = an_order_that_is_pending(Shape::plain(3, 1), 0)?;
+    world.cluster.kill(B);
+    commit(&mut world, "paid")?;
+    world.run_for(A_MOMENT)?;
+    world.cluster.kill(C);
+    world.cluster.start(C);
+    world.run_for(A_WHILE)?;
+    b_waits_for_a(world, C)
+}
+
+/// D has run throughout, but a copy of B need not have met it.
+#[test]
+fn it_waits_too_if_that_peer_has_become_a_voter_since() -> Judgement {
+    let mut world = an_order_that_is_pending(Shape::plain(5, 1), 0)?;
+    world.cluster.kill(B);
+    commit(&mut world, "paid")?;
+    start_move(&mut world, &[A, B, D])?;
+    wait_for_voters_at(&mut world, &[A, B, D], &[A, D])?;
+    world.cluster.cut_power(C);
+    b_waits_for_a(world, D)
+}
+
+fn b_waits_for_a(mut world: World, peer: HostId) -> Judgement {
+    world.cluster.cut_power(A);
+    boot(&mut world, B)?;
+    world.run_for(A_WHILE)?;
+    assert!(!replica(&mut world, peer).on_probation);
+    assert!(replica(&mut world, B).waiting_for.contains(&node(A)));
+    it_is_paid_once_all_are_back(world)
+}
+
 /// B's disk is complete, so B and C are a majority that has forgotten nothing.
 #[test]
 fn a_complete_replica_does_not_wait_for_an_entry_that_only_a_dead_node_has() {
@@ -541,7 +575,11 @@ fn wait_for_leader(world: &mut World, host: HostId) -> Judgement {
 }
 
 fn wait_for_voters(world: &mut World, hosts: &[HostId]) -> Judgement {
-    let voters: Vec<_> = hosts.iter().copied().map(node).collect();
+    wait_for_voters_at(world, hosts, hosts)
+}
+
+fn wait_for_voters_at(world: &mut World, voters: &[HostId], hosts: &[HostId]) -> Judgement {
+    let voters: Vec<_> = voters.iter().copied().map(node).collect();
     let has_them = |it: LocalReplicaStatus| {
         it.group == P0 && it.voters == voters && it.learners.is_empty() && !it.on_probation
     };
