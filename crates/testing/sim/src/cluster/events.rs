@@ -106,7 +106,7 @@ impl Cluster {
             }
         }
         for (of, start) in gaps {
-            self.first_gaps.entry(of).and_modify(|it| *it = start.min(*it)).or_insert(start);
+            self.first_gaps.entry(of).or_insert(start);
         }
     }
 

@@ -53,7 +53,7 @@ pub struct Cluster {
     /// The partitions that lost every whole copy of their events. The operator deletes up to the end
     /// of any gap that nobody can fill.
     pub(crate) without_whole_copy: Vec<PartitionId>,
-    /// The lowest offset of any such gap.
+    /// Where the first such gap to be found began. Deleting up to it makes others, for new replicas.
     pub(crate) first_gaps: BTreeMap<(StreamId, PartitionId), Offset>,
     /// When a process last started on a host that had lost power. No stop so far was longer.
     pub(crate) last_reboot: Time,
