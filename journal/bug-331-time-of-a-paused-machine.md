@@ -1,6 +1,6 @@
 # Bug 331: a paused machine's time can prevail
 
-**This is open in part. A paused machine can still leave cluster time behind by its pause, if no other node has run without a break since before it. Older keys then outlive their TTLs by that much. Nothing is left to try.**
+**This is open in part. A paused machine can still leave cluster time behind by its pause, if no other node has run without a break since before it. Older keys then outlive their TTLs by that much. One narrow case has a fix left to try.**
 
 ## What is fixed
 
@@ -34,9 +34,14 @@ In each case, the nodes read the same clocks and get the same messages as in a s
 | All other machines reboot during the pause, and hear the woken one first. | Nothing is paused, and they boot with fast clocks: see [bug 328](bug-328-stop-believed-too-soon.md). |
 | Some do, and the nodes that ran on stay away. The wall clocks of the rebooted ones are slow by just as much as the pause. | Nothing is paused, every clock is right, and the other nodes have failed. |
 | The only other node that runs has restarted or stalled during the pause. The wall clocks are off by over 10 s, and [their gap](bug-370-tie-that-wrong-clocks-decide.md) does not show the pause. | That node's monotonic clock has leapt forward. |
-| The clocks are accepted at the woken machine while it is still cut off, or it is paused just as it accepts them. | Nothing is paused, and the other nodes fail or are slow. |
+| The machine is paused just as it accepts the clocks, before another node hears of that. | Nothing is paused, and the other nodes fail or are slow. |
 
 To go by the later time would end lifetimes early in the second run, which cannot be undone. To wait would stop every key that has a TTL until an operator came, after faults as common as a reboot.
 So lifetimes end by the earlier time. If a majority has gone by that, and a node with the right time later prevails, the lifetimes that began meanwhile end early. Those nodes have no sign of a pause, as in [bug 162](bug-162-paused-majority.md).
+
+## What is left to try
+
+A node that hears no answer within 0.5 s still accepts the clocks by its readings of the last 3 s. It then has the new epoch alone. If it has just woken, or is paused before another node hears it, that epoch overrules the right time.
+Random faults met this in 3 runs of 800. The node could require a majority of fresh readings. Three stories of `accept-clocks` rely on old readings, and would need new scripts.
 
 The test of what remains is `machines_that_boot_in_turn_after_a_pause_prolong_no_key`, which is expected to fail.
