@@ -1,10 +1,10 @@
 # A check of every promise
 
 **Independent checkers held the fixes against the 107 promises that the brief and the documents made at `b0ff177b`. Then, 66
-were broken. Now 82 held, 17 are broken by [known issues](../README.md#known-issues), and 8 were narrowed by a fix.**
+were broken. Now 81 held, 18 are broken by [known issues](../README.md#known-issues), and 8 were narrowed by a fix.**
 
-The checkers wrote none of the code that they checked, but for the fix of bug 302, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
-The checks found three new bugs: [300](bug-300-failed-connection-kept.md), [301](bug-301-status-without-the-right.md) and [302](bug-302-connection-evicts-itself.md). All are fixed.
+The checkers wrote none of the code that they checked, but for the fixes of bugs 302 and 470, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
+The checks found four new bugs. [300](bug-300-failed-connection-kept.md), [301](bug-301-status-without-the-right.md) and [302](bug-302-connection-evicts-itself.md) are fixed, and [470](bug-470-events-aged-by-a-stop.md) is in part.
 
 ## How it checks
 
@@ -122,6 +122,7 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `cc71c7fc` | 3874 | 3 | `recover`, then 360 s | 43 | 157 | 967,446 | 195,327 | passed |
 | `cc71c7fc` | 3875 | 4 | 360 s | 42 | 204 | 769,613 | 129,093 | **failed**: a disk that the check left full |
 | `cc71c7fc` | 3876 | 5 | 360 s, 5 replicas, 32 partitions | 44 | 223 | 905,268 | 150,266 | passed |
+| `cc71c7fc` | 3875 | 4 | 360 s, with that fault of the check mended | 54 | 219 | 1,101,797 | 196,054 | **failed**: bug 470 |
 
 The two plants that run 2709 missed were no violations in so short a history.
 
@@ -140,7 +141,9 @@ ended likewise, and nothing in Kore sends that signal. The run went on, and brok
 
 **Run 3875 failed by a fault of the checker's too.** It had filled some disks with a file, and deleted that without a sync. A power cut a second later brought the file back on two nodes.
 Both said at their start that their disks were full, and had room again at the instant when the check next deleted the file. With a third node away, three partitions had no majority
-with room until then. The status said so, and no other rule was broken.
+with room until then. The status said so, and no other rule was broken. The check now syncs.
+
+**That seed then found bug 470.** Two nodes of four that had lost power stamped some events and TTLs by the time at which they had stopped. Retention deleted those events early.
 
 **Runs 2737, 2743 and 3721 met a loss that they cause on purpose.** Just after `trust-disk` on an old disk, a drop was told that its table was unknown, or a creation that it existed.
 Twelve short runs, 3801 to 3806 at `00db6aa8` and 3811 to 3816 at `85c4f230`, used a copy of the check that has many more names and notes when each was made.
@@ -173,14 +176,14 @@ Files are in `cli/tests/cluster`.
 
 | | promise | verdict | checked by |
 |--:|---|---|---|
-| 1 | An acknowledged write is never lost while a majority survives. | **broken**: 23 | runs; cases 1, 5, 15, 18, 71 |
+| 1 | An acknowledged write is never lost while a majority survives. | **broken**: 23, 470 | runs; cases 1, 5, 15, 18, 71 |
 | 2 | A reader sees all of a batch or none. | held | runs |
 | 3 | Offsets only increase, with no gaps, and replays are identical. | held | runs |
 | 4 | Reads and compare-and-set are linearizable for each key. | **broken**: 23 | runs; cases 18, 42 |
 | 5 | No writes without a majority, and a retried ID applies once. | **broken**: 162, 328, 331 | runs; cases 54, 58 |
-| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328, 331, 413 | runs; cases 1, 59 |
+| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328, 331, 413, 470 | runs; cases 1, 59 |
 | 7 | An old or empty disk catches up before it votes or answers. | **broken**: 23, 180 | runs; cases 3, 15, 18, 19 |
-| 8 | What was confirmed as saved is never lost. | **broken**: 23, 180 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
+| 8 | What was confirmed as saved is never lost. | **broken**: 23, 180, 470 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
 | 9 | Acknowledged writes survive a power cut of all nodes. | held | runs |
 | 10 | Whatever was read or delivered is durable. | held | runs |
 | 11 | A replica that has forgotten cannot undo history. | **broken**: 23 | runs; cases 15, 18, 19, 22 |
@@ -202,7 +205,7 @@ Files are in `cli/tests/cluster`.
 | 27 | An acknowledged event comes ahead of any sent later. | held | runs; case 56 |
 | 28 | The end offset is linearizable. | held | runs |
 | 29 | Folding the events gives the table. | held | runs |
-| 30 | Replicas keep what retention asks for, and a dropped offset is an error. | held | runs (by age only); case 1; `retention_by_bytes_keeps_the_limit_and_little_more_even_on_a_full_disk` |
+| 30 | Replicas keep what retention asks for, and a dropped offset is an error. | **broken**: 470 | runs (by age only); case 1; `retention_by_bytes_keeps_the_limit_and_little_more_even_on_a_full_disk` |
 | 31 | A tail resumes at exactly the next offset. | held | runs (not its speed); cases 2, 9, 73 |
 | 32 | A read from a time gives the first event at or after it. | held | runs; case 3 |
 | 33 | Keys and events are placed as documented. | held | runs |

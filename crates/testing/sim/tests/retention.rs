@@ -73,6 +73,47 @@ fn settings_change_while_nodes_restart_are_cut_off_and_are_replaced() -> Judgeme
     Ok(())
 }
 
+#[test]
+fn an_event_is_not_aged_by_a_stop_that_ended_just_before_it() -> Judgement {
+    for stop in [20 * SECOND, 60 * SECOND] {
+        assert!(outlasts_a_reboot_of_its_replicas(stop, 2 * SECOND)?, "after {stop:?}");
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue 470")]
+fn nor_if_the_nodes_that_ran_on_are_heard_late() {
+    let is_kept = outlasts_a_reboot_of_its_replicas(60 * SECOND, 6 * SECOND).unwrap();
+    assert!(is_kept, "known issue 470: the event was deleted early");
+}
+
+/// The partition's three machines are off for `stop`. Two others run on, and are cut off from them
+/// for the first `silence` after that.
+fn outlasts_a_reboot_of_its_replicas(stop: Duration, silence: Duration) -> Judgement<bool> {
+    let mut story = Story::with_nodes(5, 0)?;
+    story.set(TRIMMED, Retention { age: 18 * SECOND, ..SHORT })?;
+    let world = &mut story.world;
+    let holders = world.cluster.map().partitions[0].holders();
+    let replicas = Vec::from_iter(holders.map(|node| world.cluster.host_of(node)));
+    replicas.iter().for_each(|&host| world.cluster.cut_power(host));
+    world.run_for(stop)?;
+    let others = world.cluster.hosts().filter(|host| !replicas.contains(host));
+    others.for_each(|host| world.cluster.isolate(host));
+    replicas.iter().for_each(|&host| world.cluster.start(host));
+
+    let label = world.history.next_id().label(0);
+    let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+    let append = world.history.begin(Request::Batch(batch.append(TRIMMED, Event::new("", label))));
+    world.begin_call(0, append, 6 * CALL_TIMEOUT);
+    world.run_for(silence)?;
+    world.cluster.network.heal();
+    world.run_for(8 * SECOND)?;
+    assert!(matches!(world.history.last_answer(append), Some(Response::Final(Ok(_)))));
+    let id = story.id(TRIMMED);
+    Ok(replicas.iter().all(|&host| story.world.cluster.first_stored(host, id) == Offset(0)))
+}
+
 struct Story {
     world: World,
     streams: BTreeMap<&'static str, Stream>,
@@ -88,8 +129,12 @@ struct Stream {
 
 impl Story {
     fn new(seed: u64) -> Judgement<Self> {
+        Self::with_nodes(3, seed)
+    }
+
+    fn with_nodes(nodes: u32, seed: u64) -> Judgement<Self> {
         // The log is small, so that a replica which is away needs a snapshot and a backfill.
-        let shape = Shape { log_bytes: 16 << 10, segment_bytes: 4096, ..Shape::plain(3, 1) };
+        let shape = Shape { log_bytes: 16 << 10, segment_bytes: 4096, ..Shape::plain(nodes, 1) };
         let mut story = Self { world: World::new(shape, seed)?, streams: BTreeMap::new() };
         for name in [TRIMMED, LATEST] {
             let retention = Retention::FOR_EVER;
