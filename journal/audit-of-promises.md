@@ -48,8 +48,8 @@ versions. The checker first holds both to what was sent and to a final scan, and
 | The outage ends with the accident. | The cluster is healthy within 90 s, with no operator, and no node has panicked. After a clean stop, every partition serves while another node is still dead. | New addresses; drains; storms of thirty overlapping faults |
 | Nobody gets more than their rights. | A user with one right cannot read, write, or see or cancel another's ID. | all, with `--secured` |
 
-**Not attacked here:** consumer groups, Kafka's consumers, HTTP, backups, compaction, drops, wrong clocks, flipped bits, full disks,
-overload, a lone seed, `trust-disk` on one disk, `recover`, adding nodes, how long a failover takes, and the brief's scale. The
+**Not attacked here:** consumer groups, Kafka's consumers, HTTP, backups, compaction, drops, most clocks being wrong, full disks,
+overload, a lone seed, `trust-disk` on a disk that forgot, `recover`, adding nodes, how long a failover takes, and the brief's scale. The
 only table has a change stream. The raw client and the Kafka producer have no TLS, so they are left out of secured runs.
 
 ## The requests and faults behind later bugs
@@ -62,11 +62,15 @@ the last release that had them. Half of the traps now also reboot the machine th
 | 1 | `raise-retention` cuts a replica off while retention is raised, and then restarts the replicas in turn. | A replica had dropped all 100 events. |
 | 2 | `large-batches` sends one partition 33 MB at once, and then empties a replica. | **Not shown,** in one short run. |
 | 3 | Single replicas are asked all the time where a partition ends. | Thousands of ends were behind a receipt. |
+| 10, 14 | `damage` flips a bit in one of a node's files, and deletes another or all its checkpoints. | **Not shown,** in one short run. |
 | 15 | `late-volume-trap` restores a copy from a clean stop, whose successor had passed over a late volume. | A replica never came to have the events that the others had. |
 | 18 | `refused-ports-trap` has a replica refused by its peers, and then sets the old-disk trap. | **Not shown,** in two short runs. It uses a firewall, and the bug first showed behind a proxy. |
 | 19 | `deleted-log-trap` deletes a node's log while disks are always trusted. | Batches were lost and torn. |
+| 33 | `old-disk-from-ahead` restores a disk from a time when its clock was an hour ahead. | The node stopped, and stayed down. |
 | 71 | An idempotent Kafka producer gives up on record batches, and uses their sequence numbers again. | Dozens of acknowledged records were lost in each run. |
 | 73 | `add-partitions` grows a stream under a tail. | The tail missed the new partitions. |
+
+`trust-sound-disks` also reboots every machine, keeps one away, and trusts the others' disks.
 
 With the fixes, none of these broke a promise: see [the check of every promise](check-of-promises.md#the-repositorys-own-audit).
 

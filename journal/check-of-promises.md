@@ -270,7 +270,7 @@ Files are in `cli/tests/cluster`.
 | 92 | A dead node's replicas are rebuilt, and a removed node cannot return. | held | runs (removal only); case 36; `membership.rs` |
 | 93 | On SIGTERM a node transfers its leaders and exits with 0. | held | runs (exit code only); `a_rolling_restart_lets_no_error_reach_a_caller` |
 | 94 | The status tells the truth, and gives no harmful advice. | held | runs; cases 30, 45, 70, 90; the script |
-| 95 | A rolling upgrade or a rollback loses nothing. | **narrowed**: protocol 5 | only `upgrades.rs` |
+| 95 | A rolling upgrade or a rollback loses nothing. | **narrowed**: protocol 5 | `upgrades.rs`; one run of [the audit](#the-repositorys-own-audit) |
 | 96 | Kore works at Tollgate's size. | **broken**: see the README | not run again |
 | 97 | A backup is the cluster at one instant. | held | runs; case 4 |
 | 98 | A restore keeps the promises, and gives out no version again. | held | runs; cases 6, 13, 42 |
@@ -340,6 +340,9 @@ Both also check the order of a key's adds in a change stream, and chosen IDs tha
 
 ## The repository's own audit
 
-[The audit](audit-of-promises.md#the-requests-and-faults-behind-later-bugs) now has the requests and faults behind eight of the fixed bugs, and lists what it still lacks.
+[The audit](audit-of-promises.md#the-requests-and-faults-behind-later-bugs) now has the requests and faults behind eleven of the fixed bugs, and lists what it still lacks.
 It passed six runs at `85c4f230` and later, one of them secured and one with power cuts. Two more failed by faults of its own: its files were on two file systems,
-and it gave a stream more partitions than the cluster had.
+and it gave a stream more partitions than the cluster had. At `cc71c7fc` it passed two short runs of its three newest faults, after one that did not start because its files were again on two file systems.
+
+It also ran once through an upgrade. Five nodes began with `b0ff177b`, were all killed 19 times, had `cc71c7fc` from the third time on, and went to cluster version 3. None of its 2,795 batches broke a promise.
+Its other streams showed bugs 3 and 71, as they do on `b0ff177b` alone. The cases that it printed were from before the upgrade, and the rest were not dated.
