@@ -123,6 +123,7 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `cc71c7fc` | 3875 | 4 | 360 s | 42 | 204 | 769,613 | 129,093 | **failed**: a disk that the check left full |
 | `cc71c7fc` | 3876 | 5 | 360 s, 5 replicas, 32 partitions | 44 | 223 | 905,268 | 150,266 | passed |
 | `cc71c7fc` | 3875 | 4 | 360 s, with that fault of the check mended | 54 | 219 | 1,101,797 | 196,054 | **failed**: bug 470 |
+| `b0a4a26a` with 470's fix | 4700 | 4 | 360 s | 58 | 246 | 1,111,873 | 202,354 | passed |
 
 The two plants that run 2709 missed were no violations in so short a history.
 
