@@ -1,6 +1,6 @@
 # A late retry of a record batch from before cluster version 3 got a negative offset
 
-**The node now finds such a record batch among the stored events. Where they do not show its offset, the client is told that the records are stored and that it has no offset.**
+**The node now finds such a record batch among the stored events. The bug stays open where they do not show it, since nothing else that is stored does.**
 
 ## How it showed
 
@@ -18,7 +18,7 @@ The node looks for the records among all the events of the stream partition. The
 
 The search goes on for as long as the request may take, which is up to 5 s. At first it stopped at 64 MiB.
 
-## Where no offset can be given
+## What is open
 
 Events do not name their producer. So the search gives no answer in these cases, and no other search could:
 
@@ -38,7 +38,15 @@ Kafka has the same state, a duplicate whose offset the broker no longer has, and
 
 So a connection whose `ApiVersions` request names the Java client or franz-go gets -1, and any other gets -65,536. No client is shown an offset that a record could have, and none sends the records again.
 
+A record batch that was not the producer's last is [known only by its records and their timestamps](bug-431-old-retry-refused.md). That leaves two more cases:
+
+- **Its records may be gone.** A success could lose them, and a refusal could double them. So the retry times out until the producer gives up, which franz-go by default never does.
+  Restart such a producer within a day: once its row has expired, the records are stored again.
+- **Other records come under its sequence numbers**, because the producer has given up on it. If an exact copy of those is stored, timestamps included, they are acknowledged with that copy's offset.
+
 ## The tests
+
+`a_late_retry_gets_its_offset_though_its_records_have_been_deleted` and `other_records_are_no_duplicate_though_another_producer_has_stored_the_same` are expected to fail. These pass:
 
 `a_late_retry_of_a_record_batch_from_before_version_3_gets_its_offset`, `a_late_retry_from_before_version_3_gets_its_offset_in_a_large_partition` and
 `each_client_is_told_in_its_own_way_that_a_late_retry_has_no_offset`, in `cli/tests/cluster/kafka/producing.rs`. They wait for the request ID to expire at cluster version 2.

@@ -21,4 +21,6 @@ KafkaJS gives a retry new timestamps, so it is refused as before. It fails the `
 
 **Test.** `a_late_retry_of_an_earlier_record_batch_from_before_version_3_is_not_refused`, in `cli/tests/cluster/kafka/producing.rs`. In the case above, all three clients now store each record once, and get its offset.
 
+**Review.** An independent review found bugs [485](bug-485-missing-records-taken-for-never-stored.md) and [486](bug-486-skipped-record-batch-acknowledged.md) in this fix.
+
 **Cost.** Such a retry reads the events since its records were made.

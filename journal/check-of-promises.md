@@ -1,7 +1,7 @@
 # A check of every promise
 
 **Independent checkers held the fixes against the 107 promises that the brief and the documents made at `b0ff177b`. Then, 66
-were broken. Now 81 held, 18 are broken by [known issues](../README.md#known-issues), and 8 were narrowed by a fix.**
+were broken. Now 81 held, 20 are broken by [known issues](../README.md#known-issues), and 6 were narrowed by a fix.**
 
 The checkers wrote none of the code that they checked, but for the fixes of bugs 302 and 470, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
 The checks found four new bugs. [300](bug-300-failed-connection-kept.md), [301](bug-301-status-without-the-right.md) and [302](bug-302-connection-evicts-itself.md) are fixed, and [470](bug-470-events-aged-by-a-stop.md) is in part.
@@ -222,7 +222,7 @@ Files are in `cli/tests/cluster`.
 | 43 | A partition with no majority commits nothing. | held | runs |
 | 44 | A call returns by its deadline. | held | runs |
 | 45 | A request ID applies at most once, by any route. | **broken**: 162, 328, 331 | runs; cases 54, 58 |
-| 46 | Every retry gets the first final outcome. | **narrowed**: 311 | runs |
+| 46 | Every retry gets the first final outcome. | **broken**: 311 | runs |
 | 47 | "Aborted" is final, and "not attempted" is certain. | held | runs |
 | 48 | An ID is remembered for its window or its time to keep. | **broken**: 162, 328, 331 | runs |
 | 49 | One ID cannot serve two batches. | held | runs |
@@ -240,7 +240,7 @@ Files are in `cli/tests/cluster`.
 | 61 | Each event has its effects or its dead letter, once. | held | the script (replay only); `dead_letters.rs`, which kills nodes, members and replays |
 | 62 | A group's lag comes to zero, and dead members are replaced. | held | runs (lag only); case 80; `groups.rs` |
 | 63 | A group with members cannot be reset or deleted. | held | the script; `groups.rs` and `kafka/groups.rs`; `groups.rs` in the simulator |
-| 64 | What a Kafka producer has had acknowledged is committed. | **narrowed**: 311 | runs; case 71 |
+| 64 | What a Kafka producer has had acknowledged is committed. | **broken**: 311 | runs; case 71 |
 | 65 | An idempotent producer's records are appended once, in order. | held | runs; case 75 |
 | 66 | Kafka's and native consumers see the same events. | held | runs (franz-go, no null or empty fields); `an_event_comes_through_unchanged_in_every_version_and_at_every_replica` |
 | 67 | Kafka's latest, earliest and timed offsets are exact. | held | runs |
@@ -291,7 +291,6 @@ Files are in `cli/tests/cluster`.
   out again, with a chance of one in 65,536. Its rows are never served as the new table's.
 - **42.** After all machines were off for over 30 s, an operator must accept the clocks, and keys that may have expired wait. If all
   machines are suspended together, that time counts towards no lifetime.
-- **46 and 64.** A late retry of a Kafka record batch from before cluster version 3 may succeed with no offset, as it always did at `b0ff177b`. That release never stored it.
 - **81.** A secured cluster whose control group has no quorum soon serves only root. A partition with no majority holds up batches
   on the keys of a committed batch that has an event there.
 - **83.** A restart beside a dead node waits if the machine has lost its flush record, if the remaining peer has restarted and got

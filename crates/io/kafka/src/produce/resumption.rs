@@ -106,8 +106,8 @@ impl<H: BrokerBackend> Broker<H> {
         gap: Gap,
         timeout: Duration,
     ) -> Result<ProducerState, KafkaError> {
-        let (key, state) =
-            (ResumePoint::key(producer), ProducerState::before(gap.state, gap.sequence));
+        let key = ResumePoint::key(producer);
+        let state = ProducerState::after_gap(gap.state, gap.sequence, &self.backend.map());
         let old = self.get(key.clone(), timeout).await?;
         let decoded = old.clone().and_then(ResumePoint::decode);
         let point = gap.next_point(decoded, producer_id::second(self.backend.now()))?;

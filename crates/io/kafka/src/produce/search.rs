@@ -7,9 +7,12 @@
 //!   and has found the records exactly once. See `journal/bug-311-offset-never-kept.md`.
 //! - An earlier record batch counts as stored only if its timestamps match too, and as not stored only
 //!   if no event from its time is missing. See `journal/bug-431-old-retry-refused.md`.
+//! - Producers' timestamps are in no order, so they do not show which events are missing. See
+//!   `journal/bug-485-missing-records-taken-for-never-stored.md`.
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};
+use std::time::Duration;
 
 use kore_model::{Event, Offset, Timestamp};
 use kore_records::Record;
@@ -17,9 +20,12 @@ use kore_wire::Start;
 use tokio::time::Instant;
 
 use super::sequence::digest;
+use crate::topic_partition::Topic;
 use crate::{BrokerBackend, TopicPartition};
 
 const PAGE_BYTES: usize = 256 << 10;
+/// How far a record's timestamp is taken to be ahead of its commit time at most. Kafka allows as much.
+const TIMESTAMP_LEAD_MAX: Duration = Duration::from_secs(3600);
 /// The multiplier of the rolling hash, which is odd and has no pattern.
 const BASE: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -91,20 +97,34 @@ impl<H: BrokerBackend> Search<'_, H> {
 
         let start = self.backend.earliest(self.topic_partition).await.ok()?;
         let from = self.backend.skip_older(self.topic_partition, start, made).await;
-        // Events are deleted from the start, so an older one shows that the records have not been.
-        let mut reaches_back = start == Offset(0) || from > start;
         let (mut next, mut has_gap, mut is_found) = (from, false, false);
         let visit = |Record { offset, time, event }| {
             let created = event.created.unwrap_or(time);
-            reaches_back |= offset == start && created < made;
             has_gap |= offset != next;
             next = Offset(offset.0 + 1);
             is_found = window.push(timed(&event, created)) == hash;
             if is_found { Break(()) } else { Continue(()) }
         };
         let end = self.scan(from, visit).await;
-        let has_seen_all = reaches_back && !has_gap && end.is_some_and(|end| next >= end);
-        (is_found || has_seen_all).then_some(is_found)
+        if is_found {
+            return Some(true);
+        }
+        // The index does not show what compaction has removed from the part that was skipped.
+        let map = self.backend.map();
+        let retention = Topic::named(&map, &self.topic_partition.name).ok()?.stream.retention;
+        has_gap |= from > start && retention.compaction.is_some();
+        let has_seen_all = !has_gap && next >= end? && self.reaches_back(start, made).await?;
+        has_seen_all.then_some(false)
+    }
+
+    /// Whether all that has been deleted, which is before `start`, is older than a record made then.
+    async fn reaches_back(&self, start: Offset, made: Timestamp) -> Option<bool> {
+        if start == Offset(0) {
+            return Some(true);
+        }
+        let page = self.backend.read(self.topic_partition, Start::Offset(start), 1).await.ok()?;
+        let first = page.records().next()?.ok()?;
+        Some(first.time + TIMESTAMP_LEAD_MAX < made.min(self.backend.now()))
     }
 
     /// Visits the records from `from` on, and returns the log end offset. Returns `None` if `visit`

@@ -211,6 +211,20 @@ impl ProducerState {
         Self { next_sequence: sequence.start(), digest: 0, recent }
     }
 
+    /// The state in which the producer continues here after a gap. The row must not seem to
+    /// [omit](Self::may_omit) what was skipped, so if it lists nothing, it gets an empty record batch.
+    pub fn after_gap(old: Option<Self>, sequence: ProducerSequence, map: &ClusterMap) -> Self {
+        let mut state = Self::before(old, sequence);
+        if map.cluster_version >= ClusterVersion::RECENT_RECORD_BATCHES {
+            state.recent[0].get_or_insert(AppendedBatch {
+                first: sequence.first,
+                count: 0,
+                digest: 0,
+            });
+        }
+        state
+    }
+
     /// The state once this record batch has been appended.
     fn after(old: Option<Self>, sequence: ProducerSequence, digest: u64) -> Self {
         let mut recent = Self::before(old, sequence).recent;
@@ -237,6 +251,7 @@ impl ProducerState {
     fn may_omit(self, sequence: ProducerSequence) -> bool {
         let is_before = |first| sequence.behind(first).is_some_and(|it| it >= sequence.count);
         match self.recent.iter().flatten().last() {
+            Some(AppendedBatch { count: 0, .. }) => false,
             Some(oldest) => self.recent.contains(&None) && is_before(oldest.first),
             None => self.next_sequence != sequence.end() || self.digest == 0,
         }

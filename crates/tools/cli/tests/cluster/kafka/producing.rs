@@ -302,6 +302,43 @@ async fn a_late_retry_of_an_earlier_record_batch_from_before_version_3_is_not_re
     assert_eq!(kore.end(0).await, Offset(52));
 }
 
+/// Timestamps are the producers' own, so an older event may come after the records.
+#[tokio::test]
+async fn nor_is_it_refused_if_its_records_are_deleted_and_older_ones_are_left() {
+    let (_kore, mut wire) = at_version_2(1).await;
+    assert_eq!(insist(&mut wire, ten_at(0, 200)).await, Ok(0));
+    assert_eq!(insist(&mut wire, ten_at(10, 100)).await, Ok(10));
+    outlast_the_request_ids(&mut wire).await;
+    wire.call(2, &super::admin::delete_before(10)).await;
+    assert_eq!(wire.produce(0, ten_at(0, 200)).await, Err(Code::RequestTimedOut));
+}
+
+#[tokio::test]
+async fn nor_if_they_are_compacted_away_and_older_ones_are_left() {
+    let (_kore, mut wire) = at_version_2(1).await;
+    assert_eq!(insist(&mut wire, ten_at(0, 2 * LONG_AGO)).await, Ok(0));
+    assert_eq!(insist(&mut wire, ten_at(10, 100)).await, Ok(10));
+    outlast_the_request_ids(&mut wire).await;
+    let configs = [(0, "cleanup.policy", "compact"), (0, "max.compaction.lag.ms", "1000")];
+    wire.call(1, &super::admin::edit(STREAM, &configs)).await;
+    until("they are compacted away", async || {
+        let answer = wire.produce(0, ten_at(0, 2 * LONG_AGO)).await;
+        assert_ne!(answer, Err(Code::OutOfOrderSequenceNumber));
+        answer == Err(Code::RequestTimedOut)
+    })
+    .await;
+}
+
+/// Its row lists nothing before the gap, as if that were from before cluster version 3.
+#[tokio::test]
+async fn a_record_batch_that_was_skipped_is_not_taken_for_a_later_one_with_the_same_records() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let nth = |n| stamped(PRODUCER, 0, n, &events(["same"]));
+    assert_eq!(insist(&mut wire, nth(1)).await, Ok(0));
+    assert_eq!(insist(&mut wire, nth(0)).await, Err(Code::OutOfOrderSequenceNumber));
+}
+
 /// Appends two events, and waits until their request IDs have expired, and so all earlier ones.
 async fn outlast_the_request_ids(wire: &mut Wire) {
     let offset = insist(wire, same(0)).await.unwrap();
@@ -321,15 +358,29 @@ async fn a_late_retry_from_before_version_3_gets_its_offset_in_a_large_partition
     until("a search ends in time", async || insist(&mut wire, ten(0)).await == Ok(0)).await;
 }
 
-/// Another producer's copy of the records is all that is left.
-#[tokio::test]
-async fn each_client_is_told_in_its_own_way_that_a_late_retry_has_no_offset() {
-    let (_kore, mut wire) = at_version_2(1).await;
+/// Another producer's copy of the first ten records is all that is left, and their request ID is gone.
+async fn with_first_copy_deleted() -> (Kore, Wire) {
+    let (kore, mut wire) = at_version_2(1).await;
     assert_eq!(insist(&mut wire, ten(0)).await, Ok(0));
     assert_eq!(insist(&mut wire, stamped(PRODUCER + 1, 0, 0, &events(0..10))).await, Ok(10));
     let deleted = wire.call(2, &super::admin::delete_before(10)).await;
     assert_eq!(deleted.topics[0].partitions[0].low_watermark, 10);
     until("the request ID has expired", async || insist(&mut wire, ten(0)).await != Ok(0)).await;
+    (kore, wire)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 311")]
+async fn a_late_retry_gets_its_offset_though_its_records_have_been_deleted() {
+    let (_kore, mut wire) = with_first_copy_deleted().await;
+    let offset = insist(&mut wire, ten(0)).await.unwrap();
+    assert!(offset >= 0, "known issue 311: the retry got offset {offset}");
+    assert_eq!(offset, 0);
+}
+
+#[tokio::test]
+async fn each_client_is_told_in_its_own_way_that_a_late_retry_has_no_offset() {
+    let (_kore, mut wire) = with_first_copy_deleted().await;
     // The first adds each record's index to it. The others compare it with -1.
     let lowest = -(limits::SINGLE_PARTITION_EVENTS as i64);
     for (software, offset) in [("librdkafka", lowest), ("apache-kafka-java", -1), ("kgo", -1)] {
@@ -337,6 +388,17 @@ async fn each_client_is_told_in_its_own_way_that_a_late_retry_has_no_offset() {
         wire.call(3, &request).await;
         assert_eq!(insist(&mut wire, ten(0)).await, Ok(offset), "{software}");
     }
+}
+
+/// The producer gave up on its first record batch, and uses a number of that for another record.
+#[tokio::test]
+#[should_panic(expected = "known issue 311")]
+async fn other_records_are_no_duplicate_though_another_producer_has_stored_the_same() {
+    let (_kore, mut wire) = at_version_2(1).await;
+    assert_eq!(insist(&mut wire, ten(0)).await, Ok(0));
+    assert_eq!(insist(&mut wire, same(0)).await, Ok(10));
+    let answer = insist(&mut wire, stamped(PRODUCER, 0, 0, &events(["same"]))).await;
+    assert!(answer.is_err(), "known issue 311: it was not stored, and got {answer:?}");
 }
 
 /// A client that gives up on a record batch, which has committed, may use its numbers again.
