@@ -172,6 +172,24 @@ fn a_peer_that_has_joined_since_does_not_excuse_an_original() -> Judgement {
     it_is_paid_once_all_are_back(world)
 }
 
+/// C misses the maps that take the partition away and give it back, so it keeps its first replica.
+#[test]
+fn a_replica_that_has_yet_to_learn_that_it_left_does_not_vote_again() -> Judgement {
+    let mut world = an_order_that_is_pending(Shape::plain(5, 1), 0)?;
+    world.cluster.network.intercept(|packet| {
+        let envelope = &packet.envelope;
+        let is_map = envelope.group() == GroupId::Control && !envelope.is_heartbeat();
+        if is_map && packet.to == node(C) { Delivery::Drop } else { Delivery::Pass }
+    });
+    start_move(&mut world, &[A, B, D])?;
+    world = finish_only(world)?;
+    start_move(&mut world, &[A, B, C])?;
+    commit(&mut world, "paid")?;
+    world.run_for(A_WHILE)?;
+    assert_eq!(replica(&mut world, A).learners, [node(C)], "C may yet discard its replica");
+    it_is_paid_once_all_are_back(world)
+}
+
 /// A copy of B could have run and committed with A, unseen by C's present process.
 #[test]
 fn a_complete_disk_waits_if_its_only_peer_has_restarted_and_got_ahead() -> Judgement {

@@ -157,6 +157,17 @@ impl RaftGroup {
             && !self.restoring_peers.contains_key(&follower)
     }
 
+    /// The group's count of moves, by our map.
+    pub(super) fn moves(&self, cx: &Context) -> u32 {
+        cx.state.map.placement(self.group).map_or(0, |placement| placement.moves)
+    }
+
+    /// Whether the learner's map has the present move. Otherwise it may still run the replica of an
+    /// earlier stay, and discard that when it learns that the stay has ended.
+    pub(super) fn knows_of_move(&self, learner: NodeId, cx: &Context) -> bool {
+        self.peer_moves.get(&learner).is_some_and(|&moves| moves >= self.moves(cx))
+    }
+
     /// The highest index that every follower has matched, leaving out retired nodes.
     pub(super) fn replicated(&self, cx: &Context) -> u64 {
         let followers = self.raft.prs().iter().filter(|_| self.is_leader());
@@ -170,12 +181,13 @@ impl RaftGroup {
         // If the membership names a node that our map lacks, then our map is stale.
         let mut members = membership.voters.iter().chain(&membership.learners);
         let is_current = members.all(|node| cx.state.map.members.contains_key(node));
+        let is_ready = |learner| self.is_caught_up(learner) && self.knows_of_move(learner, cx);
         if is_current
             && self.can_propose()
             // A lone voter leads before its term is synced, and after a crash it leads that term again.
             && self.established_term().is_some()
             && !self.raft.has_pending_conf()
-            && let Some(next) = membership.step(cx.replicas(self.group), |it| self.is_caught_up(it))
+            && let Some(next) = membership.step(cx.replicas(self.group), is_ready)
             // A leader never removes itself. It transfers leadership, and the new leader removes
             // it.
             && next.has_voter(cx.id())

@@ -73,6 +73,8 @@ pub(crate) struct RaftMessage {
     /// Whether the leader has no quorum without the receiver, if the message is a heartbeat.
     pub(super) is_needed: bool,
     pub(super) room: Room,
+    /// The group's count of moves, by the sender's map.
+    pub(super) moves: u32,
     /// How well the sender could lead.
     pub(super) eligibility: Eligibility,
     /// The sender's term history, if it leads and its log has an [epoch gap](super::EpochGap).
@@ -234,6 +236,7 @@ impl RaftMessage {
             snapshot_bytes: 0,
             is_needed: false,
             room: Room::BelowLimits,
+            moves: 0,
             eligibility,
             term_history,
             holders: Box::default(),

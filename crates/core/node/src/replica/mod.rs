@@ -121,6 +121,8 @@ pub(crate) struct RaftGroup {
     readable_from: u64,
     restoring_peers: BTreeMap<NodeId, RestoringPeer>,
     peers_at_limit: BTreeMap<NodeId, Room>,
+    /// The count of moves in each peer's last message. See [`Self::knows_of_move`].
+    peer_moves: BTreeMap<NodeId, u32>,
     /// The last entry in the group's state. See [`Self::set_state_log_id`].
     state_log_id: LogId,
     /// The membership and the term history in the group's state. See [`Self::note_loaded_state`].
@@ -223,6 +225,7 @@ impl RaftGroup {
             readable_from: 0,
             restoring_peers: BTreeMap::new(),
             peers_at_limit: BTreeMap::new(),
+            peer_moves: BTreeMap::new(),
             state_log_id: LogId::default(),
             state_membership: None,
             state_history: TermHistory::default(),
@@ -303,6 +306,7 @@ impl RaftGroup {
             Message::Raft(message) => {
                 self.note_eligibility(from, message.eligibility, cx);
                 self.note_room(from, message.room);
+                self.peer_moves.insert(from, message.moves);
                 let is_needed = message.is_needed;
                 let message = message.into_raft(from, cx.id());
                 if message.msg_type == MessageType::MsgHeartbeat && message.term >= self.raft.term {
@@ -429,7 +433,7 @@ impl RaftGroup {
             torn_batches: 0,
             records: 0,
             bytes_in_flight: 0,
-            moves: cx.state.map.placement(self.group).map_or(0, |placement| placement.moves),
+            moves: self.moves(cx),
             requests: 0,
             recovery: self.recovery_status(cx),
         }
@@ -610,6 +614,7 @@ impl RaftGroup {
             if names_holders {
                 message.holders = cx.holders(self.group).map(|node| (node, None)).collect();
             }
+            message.moves = self.moves(cx);
             message.snapshot_bytes = if is_snapshot { self.state_bytes } else { 0 };
             (message.is_needed, message.room) = (is_needed, self.room(cx));
             self.send(to, Message::Raft(message.into()), cx);
