@@ -441,4 +441,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-442-partitions-by-a-stale-map](bug-442-partitions-by-a-stale-map.md) | The Rust client and the command missed a stream's new partitions, by a stale node's map. | They send a barrier first. | Fixed. |
 | [bug-444-replay-meets-a-new-partition](bug-444-replay-meets-a-new-partition.md) | A replay of dead letters panicked if their stream gained a partition. | Those letters are left for the next replay. | Fixed. |
 | [bug-445-tail-denies-a-new-partition](bug-445-tail-denies-a-new-partition.md) | In Go, Java and Python, a tail could call a new partition unknown. | It waits for the latest map. | Fixed. |
+| [bug-490-counted-without-the-control-group](bug-490-counted-without-the-control-group.md) | Without the control group, a reset or a fetch missed partitions, and lists were stale. | They need the latest map. | Fixed. |
 | [bug-461-checked-add-overtaken](bug-461-checked-add-overtaken.md) | The event of an add overtook that of an earlier one, which had checked the counter. | Such an add locks as a put does. | Fixed. |

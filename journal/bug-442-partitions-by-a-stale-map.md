@@ -7,9 +7,9 @@ and reported success. `kore stream fetch` and `kore stream end` count partitions
 
 **Cause.** A client takes any node's map while it knows of no leader, and it learned from the stale node alone that there was none.
 
-**Fix.** Those calls wait for the barrier, for half of the timeout and at most 5 s. Only then does any map serve, so that healthy partitions can be read without the control group.
+**Fix.** Those calls wait for the barrier. At first they took any map after 5 s, which was [bug 490](bug-490-counted-without-the-control-group.md).
 A fetch confirms an unknown partition as other requests do, and passes over a replica that lacks it. Consumers send no barrier, because their coordinator counts the partitions.
 
 **Tests.** `added_partitions::a_client_that_first_meets_a_stale_node_misses_no_partition`.
 
-**Cost.** Each such call, and each tail of a whole stream, adds an entry to the control group's log. While that group is down, they take up to 5 s longer.
+**Cost.** Each such call, and each tail of a whole stream, adds an entry to the control group's log.

@@ -116,7 +116,7 @@ paths:
   /v1/tables:
     get:
       operationId: listTables
-      summary: The tables that the caller may read, as far as this node knows.
+      summary: The tables that the caller may read. It needs the control group.
       responses:
         "200":
           description: In order of their names.
@@ -222,7 +222,7 @@ paths:
   /v1/streams:
     get:
       operationId: listStreams
-      summary: The streams that the caller may read, as far as this node knows.
+      summary: The streams that the caller may read. It needs the control group.
       responses:
         "200":
           description: In order of their names.

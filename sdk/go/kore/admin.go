@@ -62,9 +62,9 @@ func (c *Client) DropStream(ctx context.Context, name string) error {
 	return c.change(ctx, &korepb.AlterClusterRequest{Change: &korepb.AlterClusterRequest_DropStream{DropStream: name}})
 }
 
-// Partitions returns how many partitions the stream has.
+// Partitions returns how many partitions the stream has. It needs the control group.
 func (c *Client) Partitions(ctx context.Context, stream string) (uint32, error) {
-	info, err := c.stream(ctx, stream)
+	info, err := c.streamWith(ctx, stream, everyPartition)
 	return info.GetPartitions(), err
 }
 
@@ -85,6 +85,9 @@ func (c *Client) change(ctx context.Context, change *korepb.AlterClusterRequest)
 func (c *Client) stream(ctx context.Context, name string) (*korepb.StreamInfo, error) {
 	return c.streamWith(ctx, name, 0)
 }
+
+// everyPartition asks streamWith for all of a stream's partitions, which no cached map is sure to have.
+const everyPartition = ^uint32(0)
 
 // streamWith is like stream, but the cached map serves only if it has this partition.
 func (c *Client) streamWith(ctx context.Context, name string, partition uint32) (*korepb.StreamInfo, error) {

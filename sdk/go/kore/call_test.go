@@ -268,6 +268,16 @@ func TestALaterCopysDateTrailsThePresentUntilItCouldOutliveTheID(t *testing.T) {
 	}
 }
 
+func TestPartitionsAreNotCountedByAMapThatMayBeStale(t *testing.T) {
+	client, _ := connectScripted(t, time.Second, busy)
+	if count, err := client.Partitions(t.Context(), "s"); !IsRetryable(err) {
+		t.Error(count, err)
+	}
+	if _, err := client.Tail(t.Context(), "s", AtTime(time.Now())); !IsRetryable(err) {
+		t.Error(err)
+	}
+}
+
 func TestATailCallsNoPartitionUnknownByAMapThatMayBeStale(t *testing.T) {
 	client, _ := connectScripted(t, time.Second, busy)
 	if _, err := client.TailFrom(t.Context(), "s", map[uint32]Start{1: Oldest()}); !IsRetryable(err) {

@@ -62,9 +62,14 @@ type Tail struct {
 }
 
 // Tail reads every partition of the stream, and any that it gains from their first events. The context
-// bounds only the opening.
+// bounds only the opening, which needs the control group unless the start is [Oldest].
 func (c *Client) Tail(ctx context.Context, stream string, start Start) (*Tail, error) {
-	info, err := c.stream(ctx, stream)
+	// A partition that a stale map lacks would be taken for a new one, and read from its first event.
+	needed := everyPartition
+	if start == Oldest() {
+		needed = 0
+	}
+	info, err := c.streamWith(ctx, stream, needed)
 	if err != nil {
 		return nil, err
 	}

@@ -149,3 +149,15 @@ def test_a_tail_calls_no_partition_unknown_by_a_map_that_may_be_stale() -> None:
             assert refusal.value.retryable
 
     asyncio.run(run())
+
+
+def test_partitions_are_not_counted_by_a_map_that_may_be_stale() -> None:
+    async def run() -> None:
+        for_long = CallResponse(not_attempted={"busy": {"retry_after_ms": 600_000}})
+        async with scripted(repeat(for_long)) as (client, _):
+            with pytest.raises(kore.NotAttemptedError):
+                await client.partitions("s")
+            with pytest.raises(kore.NotAttemptedError):
+                await client.tail("s", kore.Start.at_offset(1))
+
+    asyncio.run(run())

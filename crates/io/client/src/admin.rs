@@ -174,8 +174,12 @@ impl Client {
     /// Returns a map that has every change acknowledged so far. It needs the control group.
     pub async fn latest_map(&self) -> Result<Arc<ClusterMap>, Error> {
         let proposal = MetadataProposal { token: 0, change: MetadataChange::Barrier };
+        let deadline = tokio::time::Instant::now() + self.timeout;
+        let unavailable = Error::NotAttempted(NotAttempted::Unavailable { partition: None });
         let version = match self.alter_cluster(proposal, self.timeout).await {
             Response::Changed { map_version } => map_version,
+            // A barrier changes nothing, so it does not matter whether it ran.
+            Response::Unknown(_) => return Err(unavailable),
             other => return Err(Error::from_unexpected(other)),
         };
         let catch_up = async {
@@ -184,32 +188,31 @@ impl Client {
             }
             Ok(self.map())
         };
-        let is_behind = Error::NotAttempted(NotAttempted::Unavailable { partition: None });
-        tokio::time::timeout(self.timeout, catch_up).await.unwrap_or(Err(is_behind))
+        tokio::time::timeout_at(deadline, catch_up).await.unwrap_or(Err(unavailable))
     }
 
     /// Like [`Self::latest_map`], but any node's map serves while the control group does not answer.
-    async fn latest_or_any_map(&self) -> Result<Arc<ClusterMap>, Error> {
+    pub(crate) async fn latest_or_any_map(&self) -> Result<Arc<ClusterMap>, Error> {
         let limit = (self.timeout / 2).min(BARRIER_TIMEOUT);
-        match tokio::time::timeout(limit, self.with_timeout(limit).latest_map()).await {
-            Ok(Ok(map)) => Ok(map),
-            _ => self.describe().await,
+        match self.with_timeout(limit).latest_map().await {
+            Ok(map) => Ok(map),
+            Err(_) => self.describe().await,
         }
     }
 
+    /// Lists the tables. It needs the control group.
     pub async fn tables(&self) -> Result<Vec<Name>, Error> {
-        Ok(self.latest_or_any_map().await?.catalog.tables.keys().cloned().collect())
+        Ok(self.latest_map().await?.catalog.tables.keys().cloned().collect())
     }
 
+    /// Lists the streams. It needs the control group.
     pub async fn streams(&self) -> Result<BTreeMap<Name, StreamInfo>, Error> {
-        Ok(self.latest_or_any_map().await?.catalog.streams.clone())
+        Ok(self.latest_map().await?.catalog.streams.clone())
     }
 
-    /// Returns the stream that has this name now, with all its partitions. While the control group
-    /// does not answer, it may lack the newest changes.
+    /// Returns the stream that has this name now, with all its partitions. It needs the control group.
     pub async fn stream(&self, name: &Name) -> Result<StreamInfo, Error> {
-        self.latest_or_any_map().await?;
-        self.stream_with(name, StreamPartition(0)).await
+        Ok(*self.latest_map().await?.catalog.stream(name)?)
     }
 
     /// Returns the stream from a map that has this partition of it, and may otherwise be stale.

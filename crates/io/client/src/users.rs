@@ -74,7 +74,7 @@ impl Client {
         })
     }
 
-    /// Returns all users except `root`. They come from the control group's leader, if it responds.
+    /// Returns all users except `root`. It needs the control group.
     pub async fn users(&self) -> Result<BTreeMap<Name, User>, Error> {
         let map = self.describe().await?;
         let mut failure = NotAttempted::Unavailable { partition: None }.into();

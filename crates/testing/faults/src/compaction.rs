@@ -150,7 +150,8 @@ impl Test {
 
     /// Keeps deleting all but the last few events, and returns the start offset that this leaves.
     async fn trim(&self) -> Result<Offset> {
-        let (stream, map) = (self.client.stream(&TRIMMED.into()).await?, self.client.map());
+        let find = || async { Ok(self.client.stream(&TRIMMED.into()).await?) };
+        let (stream, map) = (wait::until("the stream is found", find).await?, self.client.map());
         let mut keys = (0_u32..).map(|n| n.to_string());
         let key = keys.find(|key| map.catalog.partition_of_key(key.as_bytes()) == stream.first);
         let (key, mut start) = (key.expect("some key hashes there"), Offset(0));

@@ -149,7 +149,7 @@ impl Verb {
                 names::Change { outcome: "dropped", kind: "table", name }.report(result, output)
             }
             Self::List => {
-                let catalog = &connection.open().await?.describe().await?.catalog;
+                let catalog = &connection.open().await?.latest_map().await?.catalog;
                 let with_stream = |(name, id): (&Name, _)| {
                     Some((name.clone(), catalog.change_stream_of(id)?.clone()))
                 };

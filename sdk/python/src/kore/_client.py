@@ -147,8 +147,17 @@ class AsyncClient:
         return TableSize(rows, stored_bytes)
 
     async def tail(self, stream: str, start: Start | Mapping[int, Start] = Start.OLDEST) -> AsyncTail:
-        """Reads all the stream's partitions and any that it gains, or the given ones, each from its own start."""
-        info = await self._requests.stream(stream, 0 if isinstance(start, Start) else max(start, default=0))
+        """Reads all the stream's partitions and any that it gains, or the given ones, each from its own start.
+
+        Opening a tail of all partitions needs the control group, unless the start is `Start.OLDEST`.
+        """
+        if not isinstance(start, Start):
+            info = await self._requests.stream(stream, max(start, default=0))
+        elif start == Start.OLDEST:
+            info = await self._requests.stream(stream)
+        else:
+            # A partition that a stale map lacks would be taken for a new one, and read from its first event.
+            info = (await self._requests.latest_map(self._requests.timeout)).stream(stream)
         starts = dict.fromkeys(range(info.partitions), start) if isinstance(start, Start) else start
         if not starts or not all(0 <= it < info.partitions for it in starts):
             raise NotAttemptedError(Reason.UNKNOWN_PARTITION, f"{stream} has {info.partitions} partitions")
@@ -213,8 +222,8 @@ class AsyncClient:
         await self._alter(AlterClusterRequest(drop_stream=name))
 
     async def partitions(self, stream: str) -> int:
-        """How many partitions the stream has."""
-        return (await self._requests.stream(stream)).partitions
+        """How many partitions the stream has. It needs the control group."""
+        return (await self._requests.latest_map(self._requests.timeout)).stream(stream).partitions
 
     async def _alter(self, change: AlterClusterRequest, exist_ok: bool = False) -> None:
         try:

@@ -12,7 +12,7 @@ use std::task::{Context, Poll, ready};
 
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt};
-use kore_model::{Name, StreamPartition};
+use kore_model::{Name, StreamInfo, StreamPartition};
 use kore_records::Record;
 use kore_wire::{Page, PageRecords, ReadPosition, Start};
 
@@ -46,9 +46,17 @@ pub struct Pages {
 impl Client {
     /// Tails all the stream's partitions, and any that it gains from their first events. From
     /// [`Start::End`], it delivers every event that commits after this returns.
+    ///
+    /// Unless it starts at [`Start::OLDEST`], opening it needs the control group. It would take a
+    /// partition that a stale map lacks for a new one, and deliver events from before its start.
     pub async fn tail(&self, stream: impl Into<Name>, start: Start) -> Result<Tail, Error> {
         let name = stream.into();
-        let partitions = self.stream(&name).await?.partitions;
+        let StreamInfo { partitions, .. } = if start == Start::OLDEST {
+            self.latest_or_any_map().await?;
+            self.stream_with(&name, StreamPartition(0)).await?
+        } else {
+            self.stream(&name).await?
+        };
         let all = (0..partitions).map(|p| ReadPosition { partition: StreamPartition(p), start });
         Ok(Tail { pages: Some(self.open_tail(name, all.collect(), true).await?), current: None })
     }

@@ -198,7 +198,7 @@ impl Kore for GrpcService {
     }
 
     async fn list_users(&self, _: Request<pb::Unit>) -> Reply<pb::UserList> {
-        reply(BTreeMap::clone(&self.0.node.view.map().users))
+        reply(BTreeMap::clone(&self.0.node.current_map().await.map_err(to_status)?.users))
     }
 
     async fn describe(

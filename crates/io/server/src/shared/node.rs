@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
+use std::time::Duration;
 
 use kore_control::{ClusterMap, ClusterVersion, GroupId};
 use kore_model::{Instant, Invalid, NodeId, NotAttempted, PartitionId, Response, Term};
@@ -24,6 +25,10 @@ use crate::os::clock;
 use crate::security::{Authorizer, Security};
 use crate::shared::flush_record::FlushRecordFile;
 use crate::{Error, halt};
+
+/// How long [`Node::current_map`] waits. It allows for an election in the control group.
+const CURRENT_MAP_TIMEOUT: Duration = Duration::from_secs(4);
+const CURRENT_MAP_PAUSE_MAX: Duration = Duration::from_millis(100);
 
 /// A running node, as the threads around its workers see it: their inboxes, its stores, and its
 /// view of the cluster.
@@ -149,6 +154,22 @@ impl Node {
     /// the answer. The question may be lost, so repeat it.
     pub fn check_map(&self) {
         self.inbox(WorkerId::SYSTEM).post([Input::CheckMap { asked: clock::instant() }]);
+    }
+
+    /// Returns a map that has every change acknowledged so far. It needs the control group, but
+    /// writes nothing.
+    pub async fn current_map(&self) -> Result<Arc<ClusterMap>, NotAttempted> {
+        let began = clock::instant();
+        let mut pause = Duration::from_millis(1);
+        while clock::instant() - began < CURRENT_MAP_TIMEOUT {
+            self.check_map();
+            tokio::time::sleep(pause).await;
+            if let Some(map) = self.view.map_current_at(began) {
+                return Ok(map);
+            }
+            pause = (2 * pause).min(CURRENT_MAP_PAUSE_MAX);
+        }
+        Err(NotAttempted::Unavailable { partition: None })
     }
 
     pub fn inbox(&self, worker: WorkerId) -> &'static Inbox {

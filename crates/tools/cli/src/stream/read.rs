@@ -46,10 +46,13 @@ pub struct Reading {
 
 impl Selection {
     pub async fn partitions(&self, client: &Client) -> Result<Vec<StreamPartition>, Error> {
+        // A partition that is named can be read without the control group.
+        if let Some(partition) = self.partition {
+            return Ok(vec![StreamPartition(partition)]);
+        }
         let stream = client.stream(&self.stream).await?;
-        let of_key = self.partition_of.as_ref().map(|key| stream.partition_of_key(&key.0));
-        Ok(match self.partition.map(StreamPartition).or(of_key) {
-            Some(partition) => vec![partition],
+        Ok(match &self.partition_of {
+            Some(key) => vec![stream.partition_of_key(&key.0)],
             None => (0..stream.partitions).map(StreamPartition).collect(),
         })
     }

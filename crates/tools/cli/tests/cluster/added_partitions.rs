@@ -280,3 +280,81 @@ async fn a_replay_leaves_the_letters_of_a_new_partition_for_the_next() {
     .await;
     assert_eq!((soon(first).await, soon(replay()).await), (Ok(5000), Ok(1)));
 }
+
+/// Each node leads its own partitions, whatever becomes of the control group.
+async fn with_one_replica() -> Kore {
+    let flags = vec!["--replicas=1".into()];
+    Kore::start_with(kore_local::Options { reserves_http: true, flags, ..Kore::options(3) }).await
+}
+
+/// The only node that is up has missed a new partition, and cannot find that out.
+#[tokio::test]
+async fn nothing_is_counted_or_listed_by_a_map_that_may_be_stale() {
+    let mut kore = with_one_replica().await;
+    kore.client.create_stream(GROWS, Some(1), Retention::default()).await.unwrap();
+    kore.settle().await;
+    kore.nodes.stop(2).unwrap();
+    let change = StreamChange { partitions: Some(2), ..StreamChange::default() };
+    kore.client.with_timeout(TEST_TIMEOUT).alter_stream(GROWS, change).await.unwrap();
+    kore.nodes.kill_all();
+    kore.nodes.restart(2).unwrap();
+    let builder = || kore_client::Client::builder().timeout(Duration::from_secs(1));
+    let connect = async || builder().connect([kore.nodes.address(2)]).await;
+    until("it is up", async || connect().await.is_ok()).await;
+
+    let (client, http) = (soon(connect()).await.unwrap(), kore.http(2));
+    let (streams, tables) = tokio::join!(http.get("/v1/streams"), http.get("/v1/tables"));
+    let (streams, tables) = (streams.json(503), tables.json(503));
+    assert!(streams["retryable"] == true && tables["retryable"] == true, "{streams} {tables}");
+    let since = Start::Time(kore_model::Timestamp(1));
+    for result in [
+        client.stream(&GROWS.into()).await.map(drop),
+        client.streams().await.map(drop),
+        client.tables().await.map(drop),
+        client.users().await.map(drop),
+        client.tail(GROWS, since).await.map(drop),
+    ] {
+        assert!(result.unwrap_err().is_retryable());
+    }
+    for line in ["stream list", "table list"] {
+        kore.run(&format!("{line} --timeout=1s")).failed(4, &[]);
+    }
+}
+
+#[tokio::test]
+async fn only_a_reader_that_must_know_every_partition_needs_the_control_group() {
+    let mut kore = with_one_replica().await;
+    kore.settle().await;
+    let map = kore.client.describe().await.unwrap();
+    let is_on_last = |partition| {
+        let replicas = &map.placement(kore_control::GroupId::from(partition)).unwrap().replicas;
+        map.members[&replicas[0]].address == kore.nodes.address(2)
+    };
+    // Streams begin on different partitions, and so do groups.
+    let mut names = (0..100).map(|n| format!("name-{n}"));
+    let stream = loop {
+        let name = names.next().unwrap();
+        kore.client.create_stream(&*name, Some(1), Retention::default()).await.unwrap();
+        if is_on_last(kore.client.stream(&name.as_str().into()).await.unwrap().first) {
+            break name;
+        }
+    };
+    let group = names.find(|it| is_on_last(map.catalog.partition_of_key(it.as_bytes()))).unwrap();
+    kore.client.append(&*stream, Event::new("key", "paid")).await.unwrap();
+    (0..2).for_each(|node| kore.nodes.kill(node));
+
+    assert!(kore.run(&format!("stream fetch {stream} --partition 0")).text().contains("paid"));
+    assert!(kore.run(&format!("stream tail {stream} --partition 0 --from 0 --limit 1")).code == 0);
+    let mut tail = kore.client.tail(&*stream, Start::OLDEST).await.unwrap();
+    assert_eq!(soon(tail.next()).await.unwrap().unwrap().record.offset, Offset(0));
+    let (http, path) = (kore.http(2), format!("/v1/streams/{stream}/tail"));
+    for query in ["partitions=0", "partitions=*", "from=oldest"] {
+        let mut lines = http.lines(&format!("{path}?{query}")).await.unwrap();
+        assert_eq!(lines.next().await.unwrap()["type"], "start");
+    }
+
+    let hasty = kore.client.with_timeout(Duration::from_secs(1));
+    assert!(hasty.reset_group(&*group, &*stream, Start::End).await.unwrap_err().is_retryable());
+    kore.run(&format!("stream fetch {stream} --timeout=1s")).failed(4, &[]);
+    assert_eq!(http.lines(&path).await.map(drop).ok(), None);
+}

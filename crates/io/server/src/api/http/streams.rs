@@ -91,14 +91,14 @@ struct TailEncoder {
     has_ended: bool,
 }
 
-/// Lists the streams that the caller may read, according to this node's map.
+/// Lists the streams that the caller may read.
 pub async fn list(
     State(gateway): GatewayState,
     Extension(principal): Extension<Principal>,
 ) -> Result<Response, HttpError> {
     let api = gateway.api()?;
     api.node.auth.charge(&principal, 0)?;
-    let (map, mut streams) = (api.node.view.map(), Vec::new());
+    let (map, mut streams) = (api.node.current_map().await?, Vec::new());
     for (name, stream) in &map.catalog.streams {
         if api.node.auth.allows(&principal, Permission::stream(Right::Read, name)) {
             streams.push(json!({ "name": name, "partitions": stream.partitions }));
@@ -146,7 +146,12 @@ pub async fn tail(
     let (api, Path(name), Query(parameters)) = (gateway.api()?.clone(), path?, parameters?);
     // Authorize first, or the response would tell any caller whether the stream exists.
     api.node.auth.authorize(&principal, Permission::stream(Right::Read, &name))?;
-    let last = parameters.positions(1)?.last().expect("a tail has a partition").partition;
+    let ReadPosition { partition: last, start } =
+        *parameters.positions(1)?.last().expect("a tail has a partition");
+    // A partition that a stale map lacks would be taken for a new one, and read from its first event.
+    if parameters.partitions.is_none() && start != Start::OLDEST {
+        api.node.current_map().await?;
+    }
     let find = |map: &Arc<ClusterMap>| {
         let stream = *map.catalog.stream(&name)?;
         map.catalog.raft_partition(&stream, last).map(|_| stream)

@@ -144,14 +144,14 @@ pub async fn get(
     }
 }
 
-/// Lists the tables that the caller may read, according to this node's map.
+/// Lists the tables that the caller may read.
 pub async fn list(
     State(gateway): GatewayState,
     Extension(principal): Extension<Principal>,
 ) -> Result<HttpResponse, HttpError> {
     let api = gateway.api()?;
     api.node.auth.charge(&principal, 0)?;
-    let map = api.node.view.map();
+    let map = api.node.current_map().await?;
     let names = map.catalog.tables.keys();
     let readable =
         names.filter(|name| api.node.auth.allows(&principal, Permission::table(Right::Read, name)));

@@ -237,14 +237,19 @@ public final class KoreClient implements AutoCloseable {
     return Query.endOffset(router, stream, partition).start(timeout, executor);
   }
 
-  /** Returns how many partitions the stream has. */
+  /** Returns how many partitions the stream has. It needs the control group. */
   public int partitions(String stream) {
-    return Metadata.stream(router, stream, timeout).getPartitions();
+    return Metadata.stream(router, stream, Metadata.EVERY_PARTITION, timeout).getPartitions();
   }
 
-  /** Reads every partition of the stream, and any that it gains from their first events. */
+  /**
+   * Reads every partition of the stream, and any that it gains from their first events. Opening it
+   * needs the control group, unless the start is {@link Start#OLDEST}.
+   */
   public Tail tail(String stream, Start start) {
-    StreamInfo info = Metadata.stream(router, stream, timeout);
+    // A partition that a stale map lacks would be taken for new, and read from its first event.
+    int needed = start == Start.OLDEST ? 0 : Metadata.EVERY_PARTITION;
+    StreamInfo info = Metadata.stream(router, stream, needed, timeout);
     return tail(
         info,
         IntStream.range(0, info.getPartitions())

@@ -9,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** One change of the cluster's metadata. Its result is the version of the map that has it. */
 final class Metadata extends Call<Long> {
+  /** Stands for all of a stream's partitions, which no cached map is sure to have. */
+  static final int EVERY_PARTITION = Integer.MAX_VALUE;
+
   private final AlterClusterRequest.Builder change;
 
   private Metadata(Router router, AlterClusterRequest.Builder change) {

@@ -230,6 +230,17 @@ class CallTest {
   }
 
   @Test
+  void partitionsAreNotCountedByAMapThatMayBeStale() {
+    var forLong = NotAttempted.Busy.newBuilder().setRetryAfterMs(600_000);
+    var busy =
+        CallResponse.newBuilder().setNotAttempted(NotAttempted.newBuilder().setBusy(forLong));
+    respondWith(busy, busy);
+    assertTrue(assertThrows(KoreException.class, () -> client.partitions("s")).isRetryable());
+    var start = Start.atOffset(1);
+    assertTrue(assertThrows(KoreException.class, () -> client.tail("s", start)).isRetryable());
+  }
+
+  @Test
   void aTailCallsNoPartitionUnknownByAMapThatMayBeStale() {
     var forLong = NotAttempted.Busy.newBuilder().setRetryAfterMs(600_000);
     respondWith(
