@@ -421,6 +421,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-285-needed-unnoticed](bug-285-needed-unnoticed.md) | A leader did not notice that it needed its follower at the disk limit. | It goes by the answers to its heartbeats. | Fixed. |
 | [bug-286-trickle-holds-writes](bug-286-trickle-holds-writes.md) | A transfer that slowed to a trickle held up a partition's writes. | It must keep half of its last rate. | Fixed. |
 | [bug-287-waits-for-memory-unsaid](bug-287-waits-for-memory-unsaid.md) | The status did not say that a follower waited for memory. | It says so. | Fixed. |
+| [bug-475-keys-in-doubt-unsaid](bug-475-keys-in-doubt-unsaid.md) | The status did not say that keys waited in a doubt. | It names their partitions. | Fixed. |
+| [bug-476-accepted-with-no-leader](bug-476-accepted-with-no-leader.md) | Timers fire late if the clocks are accepted while their partition has no leader. | None yet. | Open. |
+| [bug-477-new-table-with-a-lost-number](bug-477-new-table-with-a-lost-number.md) | A new table can be refused because a lost one had its number. | None yet. | Open. |
+| [bug-478-no-room-for-the-log](bug-478-no-room-for-the-log.md) | A replica with no room for its log does not help to serve reads. | None yet. | Open. |
+| [bug-479-two-states-past-the-limit](bug-479-two-states-past-the-limit.md) | A follower passes its memory limit while it holds two states. | None yet. | Open. |
 | [bug-301-status-without-the-right](bug-301-status-without-the-right.md) | The status called a sound cluster down if its user lacked the right. | Fail with the refusal. | Fixed. |
 | [bug-302-connection-evicts-itself](bug-302-connection-evicts-itself.md) | A connection that asked for too much at once got nothing, however often it tried. | Only the calls that do not fit are refused. | Fixed. |
 | [bug-315-status-over-quota](bug-315-status-over-quota.md) | The status called a sound cluster down if its user was over a quota. | Fail with the refusal. | Fixed. |

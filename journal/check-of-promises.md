@@ -1,7 +1,7 @@
 # A check of every promise
 
 **Independent checkers held the fixes against the 107 promises that the brief and the documents made at `b0ff177b`. Then, 66
-were broken. Now 81 held, 20 are broken by [known issues](../README.md#known-issues), and 6 were narrowed by a fix.**
+were broken. Now 81 held, 21 are broken by [known issues](../README.md#known-issues), and 5 were narrowed by a fix.**
 
 The checkers wrote none of the code that they checked, but for the fixes of bugs 302 and 470, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
 The checks found four new bugs. [300](bug-300-failed-connection-kept.md), [301](bug-301-status-without-the-right.md) and [302](bug-302-connection-evicts-itself.md) are fixed, and [470](bug-470-events-aged-by-a-stop.md) is in part.
@@ -142,7 +142,12 @@ ended likewise, and nothing in Kore sends that signal. The run went on, and brok
 
 **Run 3875 failed by a fault of the checker's too.** It had filled some disks with a file, and deleted that without a sync. A power cut a second later brought the file back on two nodes.
 Both said at their start that their disks were full, and had room again at the instant when the check next deleted the file. With a third node away, three partitions had no majority
-with room until then. The status said so, and no other rule was broken. The check now syncs.
+with room until then. The status said so, and no other rule was broken. The check now syncs. That reads waited too is [bug 478](bug-478-no-room-for-the-log.md).
+
+Somebody who did not write that change has checked it. The check was wrong, and Kore was not: the broken rule asks for commits, which need a majority with room, and the check believed that it had made room.
+On a bare ext4 file system, a file that is deleted without a sync does come back after the same kind of power cut. The change touches no rule, limit, seed or workload.
+**But it is not quite as strict.** It syncs the whole file system, which also saves what Kore has left unsynced, so a power cut just after a full disk could no longer show a missing sync.
+A sync of the file's directory alone is enough. In the same trial that kept the file away, and still lost another file's unsynced write. The runs before 3875 did not have the change.
 
 **That seed then found bug 470.** Two nodes of four that had lost power stamped some events and TTLs by the time at which they had stopped. Retention deleted those events early.
 
@@ -216,7 +221,7 @@ Files are in `cli/tests/cluster`.
 | 37 | A key's versions only rise. | held | runs; case 42 |
 | 38 | A counter is the sum of its adds, and keeps its bounds. | held | runs |
 | 39 | A key lives for at least its TTL. | **broken**: 162, 328, 331 | runs; cases 58, 59 |
-| 40 | A key goes soon after its TTL. | **broken**: 162, 328, 331, 410, 413 | runs (batches only, with 1.1 s of slack); cases 57, 62, 68 |
+| 40 | A key goes soon after its TTL. | **broken**: 162, 328, 331, 410, 413, 476 | runs (batches only, with 1.1 s of slack); cases 57, 62, 68 |
 | 41 | Wrong wall clocks expire nothing and stop no write. | **broken**: 328, 331 | runs; cases 6, 60 |
 | 42 | After all machines reboot, keys and IDs last no less than they should. | **narrowed**: 61 | runs (short stops, right clocks); cases 58, 60 |
 | 43 | A partition with no majority commits nothing. | held | runs |
@@ -230,7 +235,7 @@ Files are in `cli/tests/cluster`.
 | 51 | Over gRPC, only a committed batch has the status OK. | held | runs |
 | 52 | A change stream has each change once, in order. | held | runs; case 56 |
 | 53 | A change stream's end covers every acknowledged batch. | held | runs |
-| 54 | A timer fires once and not early, or is cancelled. | **broken**: 162, 328, 331 | runs; cases 57, 68 |
+| 54 | A timer fires once and not early, or is cancelled. | **broken**: 162, 328, 331, 476 | runs; cases 57, 68 |
 | 55 | A scan gives each lasting key exactly once. | held | runs |
 | 56 | An export is complete, and an import can be run again. | **broken**: 410 | the script; `scans.rs`, which kills nodes during an export, and an import itself |
 | 57 | A committed offset survives, and no member moves it back. | held | runs; case 79 |
@@ -262,7 +267,7 @@ Files are in `cli/tests/cluster`.
 | 83 | A node that restarts while another is down serves again. | **narrowed**: 15, 18, 130 | runs; cases 28, 29 |
 | 84 | Late volumes retire no needed member, and real disks are taken back. | **broken**: 31 | runs; cases 20, 30, 31 |
 | 85 | Of two live copies of a node, only one takes part. | held | runs (clones only); the fault suite's `swapped-addresses` |
-| 86 | A full disk stops no node and no majority with room. | **narrowed**: 92 | runs; cases 82, 83 |
+| 86 | A full disk stops no node and no majority with room. | **broken**: 478 | runs; cases 82, 83 |
 | 87 | Overload is refused, and no batch starves. | held; run 3818 broke it until 302 was fixed | runs (a flood); case 65 |
 | 88 | No client takes a node past its memory limit. | held in those cases | runs (no hostile client); cases 92, 96, 97; `memory.rs` |
 | 89 | No input, fault or disk makes a node panic. | held | runs (faults only, no hostile input); cases 10, 40, 91, 98 |
@@ -287,38 +292,24 @@ Files are in `cli/tests/cluster`.
 
 ## What was narrowed
 
-- **15.** After `trust-disk`, a group that is moving waits for most of its new replicas, or for `recover`. A lost table's number can be given
-  out again, with a chance of one in 65,536. Its rows are never served as the new table's.
+- **15.** After `trust-disk`, a group that is moving waits for most of its new replicas, or for `recover`.
 - **42.** After all machines were off for over 30 s, an operator must accept the clocks, and keys that may have expired wait. If all
   machines are suspended together, that time counts towards no lifetime.
 - **81.** A secured cluster whose control group has no quorum soon serves only root. A partition with no majority holds up batches
   on the keys of a committed batch that has an event there.
 - **83.** A restart beside a dead node waits if the machine has lost its flush record, if the remaining peer has restarted and got
   ahead, or if the group's members have changed. A clean stop no longer spares it the first of these waits.
-- **86.** Near a limit, reads with a request ID and deletes with a chosen one are refused, since their outcomes take room.
 - **91.** A lone seed takes no second node until it is restarted with `--join-only`.
 - **95.** The upgrade from `b0ff177b` cannot be rolling.
 
 Some of the broken promises were narrowed too:
 
 - **40 and 54.** If nobody can say whether a key was put before a pause or a stop, or after it, requests for it wait and its timer is late (bugs 230 and 237).
-  The same follows if the clocks are accepted while its partition has no leader (bug 320).
 - **45, 46 and 48.** To free a full node, an operator can give up chosen IDs, or the reads in their outcomes (bug 154).
+- **86.** Near a limit, reads with a request ID and deletes with a chosen one are refused, since their outcomes take room.
 
 Each is the cost of a fix for a lost write, a wrong answer or a node that ran out of memory. None stands in place of a fix.
 One such sentence was added, for a slow disk during `trust-disk`. It became [bug 216](bug-216-trust-during-a-move-loses-later-writes.md), and was taken out with its fix.
-
-## Limits that code could still lift
-
-The other limits in [the guarantees](../docs/guarantees.md#what-is-not-promised) are known issues, or follow from what a node can know. These do not. None gives a wrong answer.
-
-- The status does not show that a key waits because its end is in doubt.
-- `recover` does not list a finished batch that is now partly lost. It could if partitions kept a record of every batch.
-- A replica can pass `--disk-limit` or `--memory-limit` to catch up. To hold it to them would stop the deletes that make room.
-- A node whose disk hangs does not talk with a peer that has restarted.
-- `accept-clocks` does not wait until every partition has a leader, so some timers can fire late.
-- After `trust-disk`, a lost table's number can be given out again, with a chance of one in 65,536. Wider numbers would need a new format.
-- A node whose file system has no room for its log takes no part, even in reads. That matters only if another replica is away.
 
 ## Checks that had been loosened
 

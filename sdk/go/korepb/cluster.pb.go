@@ -2049,9 +2049,11 @@ type ReplicaStatus struct {
 	// time can tear one, and not every tear is found.
 	TornBatches uint64 `protobuf:"varint,23,opt,name=torn_batches,json=tornBatches,proto3" json:"torn_batches,omitempty"`
 	// The replica is behind, and its node has no memory for what it would have to load.
-	LacksMemory   bool `protobuf:"varint,24,opt,name=lacks_memory,json=lacksMemory,proto3" json:"lacks_memory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksMemory bool `protobuf:"varint,24,opt,name=lacks_memory,json=lacksMemory,proto3" json:"lacks_memory,omitempty"`
+	// On a leader: some keys may have expired in a pause or a stop, so requests for them wait.
+	HasKeysInDoubt bool `protobuf:"varint,25,opt,name=has_keys_in_doubt,json=hasKeysInDoubt,proto3" json:"has_keys_in_doubt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -2255,6 +2257,13 @@ func (x *ReplicaStatus) GetTornBatches() uint64 {
 func (x *ReplicaStatus) GetLacksMemory() bool {
 	if x != nil {
 		return x.LacksMemory
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetHasKeysInDoubt() bool {
+	if x != nil {
+		return x.HasKeysInDoubt
 	}
 	return false
 }
@@ -2889,7 +2898,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\rResourceUsage\x12\x12\n" +
 	"\x04used\x18\x01 \x01(\x04R\x04used\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x17\n" +
-	"\ais_near\x18\x03 \x01(\bR\x06isNear\"\xda\x06\n" +
+	"\ais_near\x18\x03 \x01(\bR\x06isNear\"\x85\a\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x01R\x06leader\x88\x01\x01\x12\x12\n" +
@@ -2920,7 +2929,8 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x0elagging_voters\x18\x16 \x03(\rR\rlaggingVoters\x123\n" +
 	"\brecovery\x18\x1e \x01(\v2\x17.kore.v1.RecoveryStatusR\brecovery\x12!\n" +
 	"\ftorn_batches\x18\x17 \x01(\x04R\vtornBatches\x12!\n" +
-	"\flacks_memory\x18\x18 \x01(\bR\vlacksMemoryB\f\n" +
+	"\flacks_memory\x18\x18 \x01(\bR\vlacksMemory\x12)\n" +
+	"\x11has_keys_in_doubt\x18\x19 \x01(\bR\x0ehasKeysInDoubtB\f\n" +
 	"\n" +
 	"_partitionB\t\n" +
 	"\a_leaderB\x13\n" +

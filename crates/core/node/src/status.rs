@@ -72,6 +72,8 @@ pub struct LocalReplicaStatus {
     pub on_probation: bool,
     /// The replica is behind, and its node has no memory for what it would have to load.
     pub lacks_memory: bool,
+    /// If it leads: some keys may have expired in a pause or a stop, so requests for them wait.
+    pub has_keys_in_doubt: bool,
     /// The replica leads, and takes requests.
     pub serving: bool,
     /// If it leads: the voters that have not answered it for a second.

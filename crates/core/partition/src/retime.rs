@@ -160,6 +160,21 @@ impl Partition {
         ranges.into_iter().filter(has_rows).collect()
     }
 
+    /// From the earliest end that a late row may have, to the latest. If the log names any range of
+    /// such rows, it reads every row that has a TTL.
+    pub fn span_of_late_ends(&self) -> Option<TimeBounds> {
+        let late = self.time_basis()?.late;
+        late.total()?;
+        let ends = self.tables.values().flat_map(Table::expiries).filter_map(|(end, version)| {
+            let by_ms = i64::try_from(late.of(version)?.as_millis()).unwrap_or(i64::MAX);
+            (by_ms > 0).then(|| TimeBounds { earliest: end.moved(-by_ms), latest: end })
+        });
+        ends.reduce(|a, b| TimeBounds {
+            earliest: a.earliest.min(b.earliest),
+            latest: a.latest.max(b.latest),
+        })
+    }
+
     /// The version for a put or a delete.
     pub(crate) fn next_version(&mut self) -> Version {
         self.next_version_keeping(None)

@@ -111,6 +111,8 @@ pub enum ProblemCause {
     },
     /// The groups have intents that have been unresolved for too long.
     Undecided,
+    /// Some keys may have expired in a pause or a stop, and requests for them wait.
+    KeysInDoubt,
     /// The node's replicas are fetching a snapshot.
     Restoring {
         node: NodeId,
@@ -153,6 +155,7 @@ impl Problem {
         !matches!(
             self.cause,
             ProblemCause::TornBatches
+                | ProblemCause::KeysInDoubt
                 | Draining { .. }
                 | Moving
                 | NoRedundancy
@@ -293,6 +296,10 @@ impl Display for Problem {
             ProblemCause::Undecided => {
                 write!(f, "Undecided batches hold keys in {groups}.\n  ")?;
                 write!(f, "They settle by themselves once their home partitions have a majority.")
+            }
+            ProblemCause::KeysInDoubt => {
+                writeln!(f, "Some keys may have expired in a pause or a stop, in {groups}.")?;
+                write!(f, "  Requests for them wait until their TTLs have surely ended.")
             }
             ProblemCause::CatchingUp { node } => {
                 write!(f, "Node {node} is catching up in {groups}.")

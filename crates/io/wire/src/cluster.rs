@@ -114,6 +114,8 @@ pub struct ReplicaStatus {
     pub on_probation: bool,
     /// The replica is behind, and its node has no memory for what it would have to load.
     pub lacks_memory: bool,
+    /// On a leader: some keys may have expired in a pause or a stop, so requests for them wait.
+    pub has_keys_in_doubt: bool,
     /// The replica is the leader, and accepts requests.
     pub serving: bool,
     /// On a leader: the voters that have not responded for a second.
@@ -485,6 +487,7 @@ impl From<ReplicaStatus> for pb::ReplicaStatus {
             restoring: replica.restoring,
             on_probation: replica.on_probation,
             lacks_memory: replica.lacks_memory,
+            has_keys_in_doubt: replica.has_keys_in_doubt,
             serving: replica.serving,
             silent_voters: node_numbers(&replica.silent_voters),
             lagging_voters: node_numbers(&replica.lagging_voters),
@@ -517,6 +520,7 @@ impl From<pb::ReplicaStatus> for ReplicaStatus {
             restoring: replica.restoring,
             on_probation: replica.on_probation,
             lacks_memory: replica.lacks_memory,
+            has_keys_in_doubt: replica.has_keys_in_doubt,
             serving: replica.serving,
             silent_voters: nodes(replica.silent_voters),
             lagging_voters: nodes(replica.lagging_voters),

@@ -272,3 +272,33 @@ fn accepting_the_clocks_at_a_machine_that_has_just_woken_prolongs_no_key() -> Ju
     }
     Ok(())
 }
+
+/// The clocks are right, and no machine is paused.
+#[test]
+#[should_panic(expected = "known issue 476")]
+fn accepting_the_clocks_while_a_partition_has_no_leader_delays_no_expiry() {
+    assert!(expires_in_time_after_an_outage(false).unwrap());
+    assert!(expires_in_time_after_an_outage(true).unwrap(), "known issue 476: it is late");
+}
+
+fn expires_in_time_after_an_outage(is_accepted: bool) -> Judgement<bool> {
+    let mut world = World::new(Shape::plain(7, 1), 0)?;
+    world.run_for(3 * SECOND)?;
+    let end = world.now() + MINUTE;
+    put(&mut world, "lease", MINUTE)?;
+    let replicas = world.cluster.map().partitions[0].replicas.clone();
+    let hosts = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
+    let other = world.cluster.hosts().find(|it| !hosts.contains(it)).unwrap();
+    world.run_for(SECOND)?;
+    hosts.iter().for_each(|&host| world.cluster.cut_power(host));
+    world.run_for(10 * SECOND)?;
+    if is_accepted {
+        world.cluster.accept_clocks(other);
+    }
+    world.run_for(10 * SECOND)?;
+    hosts.iter().for_each(|&host| world.cluster.start(host));
+    world.run_for(end + 3 * SECOND - world.now())?;
+    let answer = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;
+    assert!(!matches!(answer, Response::Row(Some(_))), "the key outlived its TTL");
+    Ok(answer == Response::Row(None))
+}

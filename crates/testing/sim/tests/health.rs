@@ -1,5 +1,7 @@
 //! Healthy means that every partition can commit, and that any one node can be stopped now.
 
+mod leases;
+
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, NodeState};
@@ -8,6 +10,8 @@ use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::WorkerStatus;
 use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World, wall_clock};
 use kore_wire::{NodeStatus, ReplicaStatus, pb};
+
+use self::leases::{MINUTE, SECOND};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
@@ -81,6 +85,34 @@ fn a_node_that_is_stopping_shows() -> Judgement {
     world.cluster.begin_stopping(C);
     world.run_for(Duration::from_millis(50))?;
     assert_eq!(causes(&mut world), [ProblemCause::Stopping { node: node(&world, C) }]);
+    Ok(())
+}
+
+/// The follower that checked the leader's time dies, so nobody can say whether the key was put before
+/// the leader's pause of 30 s.
+#[test]
+fn a_key_whose_end_is_in_doubt_shows_while_it_waits() -> Judgement {
+    let mut have_waited = false;
+    for seed in 0..10 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        leases::put(&mut world, "lease", MINUTE)?;
+        leases::put(&mut world, "brief", SECOND / 1000)?;
+        let end = world.now() + MINUTE;
+        leases::pause_the_leader(&mut world, Duration::ZERO)?;
+        world.run_for(5 * SECOND)?;
+        leases::set_clocks(&mut world, 3, 0);
+        world.cluster.hosts().for_each(|host| world.cluster.start(host));
+        for at in [end - 5 * SECOND, end + 5 * SECOND, end + 35 * SECOND] {
+            world.run_for(at - world.now())?;
+            let is_shown = causes(&mut world).contains(&ProblemCause::KeysInDoubt);
+            assert!(health(&mut world).is_healthy());
+            let answer = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;
+            assert_eq!(is_shown, !matches!(answer, Response::Row(_)), "{answer:?} at {at:?}");
+            have_waited |= is_shown;
+        }
+    }
+    assert!(have_waited);
     Ok(())
 }
 
@@ -224,6 +256,7 @@ fn status(world: &mut World, host: HostId) -> NodeStatus {
         restoring: it.restoring,
         on_probation: it.on_probation,
         lacks_memory: it.lacks_memory,
+        has_keys_in_doubt: it.has_keys_in_doubt,
         serving: it.serving,
         silent_voters: it.silent_voters,
         lagging_voters: it.lagging_voters,

@@ -35,6 +35,27 @@ fn only_a_plain_delete_stores_an_outcome() -> Judgement {
     Ok(())
 }
 
+/// One replica is down, and another restarts on a file system that has no byte left.
+#[test]
+#[should_panic(expected = "known issue 478")]
+fn a_replica_with_no_room_for_its_log_still_helps_to_serve_reads() {
+    assert!(is_read_after_a_restart(false).unwrap());
+    assert!(is_read_after_a_restart(true).unwrap(), "known issue 478: the get waited");
+}
+
+fn is_read_after_a_restart(is_full: bool) -> Judgement<bool> {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    world.run_for(Duration::from_secs(10))?;
+    let (full, down) = (HostId(1), HostId(2));
+    world.cluster.kill(down);
+    world.run_for(Duration::from_secs(5))?;
+    world.cluster.kill(full);
+    world.cluster.start(full);
+    world.cluster[full].disk.set_full(is_full);
+    world.run_for(Duration::from_secs(10))?;
+    Ok(world.call(Request::Get(key()), CALL_TIMEOUT)? == Response::Row(None))
+}
+
 /// The IDs are on every partition, so some are away from the batch's home.
 #[test]
 fn a_retry_gets_its_outcome() -> Judgement {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kore_commit::{BatchPlan, HeldReads, Message, ReadBudget, TxnAction, TxnContext, TxnLeader};
 use kore_control::{ClusterMap, ClusterVersion, GroupId};
-use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Response, Term};
+use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Response, Term, Timestamp};
 use kore_partition::{
     ApplyOutput, Collection, EntryBuilder, IdLifetime, Partition, PartitionCommand, TimeBounds,
 };
@@ -150,6 +150,10 @@ impl LeaderState {
 
     pub fn bytes_in_flight(&self) -> usize {
         self.txn_leader.bytes_in_flight()
+    }
+
+    pub fn has_keys_in_doubt(&self, partition: &Partition, now: Timestamp) -> bool {
+        self.time.has_keys_in_doubt(partition, now)
     }
 
     pub fn held_reads(&self, partition: &Partition) -> HeldReads {

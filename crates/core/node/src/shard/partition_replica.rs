@@ -358,6 +358,8 @@ impl PartitionReplica {
             bytes_in_flight: self.bytes_in_flight().unwrap_or(0) as u64,
             requests: self.requests,
             serving: self.leader_state.is_some(),
+            has_keys_in_doubt: (self.leader_state.as_ref().zip(now))
+                .is_some_and(|(leader, now)| leader.has_keys_in_doubt(partition, now)),
             ..status
         }
     }

@@ -18,6 +18,7 @@
 //!
 //! See `journal/bug-058-leaps-of-cluster-time.md`.
 
+use std::cell::Cell;
 use std::mem::take;
 use std::time::Duration;
 
@@ -62,6 +63,8 @@ pub(super) struct Timekeeper {
     is_leap_bounded: bool,
     /// What the answers of a quorum have shown to be due.
     correction: Option<Correction>,
+    /// [`Partition::span_of_late_ends`], which reads many rows, with the basis that it was found for.
+    late_ends: Cell<(TimeBasis, Option<TimeBounds>)>,
 }
 
 /// The lifetimes after a position are to move by this much.
@@ -102,6 +105,7 @@ impl Timekeeper {
             must_ask: inherited.is_some(),
             is_leap_bounded: false,
             correction: None,
+            late_ends: Cell::default(),
         }
     }
 
@@ -208,6 +212,18 @@ impl Timekeeper {
             now = Timestamp(u64::MAX);
         }
         ReadTime { now, basis: basis.unwrap_or_default() }
+    }
+
+    /// Whether some late rows may have expired by `now`, and cannot yet be deleted. A stop in doubt does
+    /// not count, because the status of the clocks shows it.
+    pub fn has_keys_in_doubt(&self, partition: &Partition, now: Timestamp) -> bool {
+        let Some(basis) = partition.time_basis().filter(|it| it.doubt.is_none()) else {
+            return false;
+        };
+        if self.late_ends.get().0 != basis {
+            self.late_ends.set((basis, partition.span_of_late_ends()));
+        }
+        self.late_ends.get().1.is_some_and(|ends| (ends.earliest..ends.latest).contains(&now))
     }
 
     /// Returns the command that must be logged before any other, if there is one.

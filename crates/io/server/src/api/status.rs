@@ -74,6 +74,7 @@ fn replica_status(
         restoring: replica.restoring,
         on_probation: replica.on_probation,
         lacks_memory: replica.lacks_memory,
+        has_keys_in_doubt: replica.has_keys_in_doubt,
         serving: replica.serving,
         silent_voters: replica.silent_voters,
         lagging_voters: replica.lagging_voters,
