@@ -374,6 +374,7 @@ impl Run {
     }
 
     fn take_outputs(&mut self) {
+        let now = self.cluster.time();
         for output in std::mem::take(&mut self.cluster.outputs) {
             match output {
                 ClusterOutput::Sent(envelope) => self.network.push(envelope),
@@ -382,7 +383,13 @@ impl Run {
                     assert_eq!(*self.calls[call].outcome.get_or_insert(outcome.clone()), outcome);
                 }
                 ClusterOutput::Replied(call, Response::Unknown(UnknownOutcome::TooOld)) => {
-                    self.calls[call].is_too_old = true
+                    let Call { batch, date, is_too_old, .. } = &mut self.calls[call];
+                    let may_be = match &batch.id {
+                        Some(RequestId::Generated(id)) => now >= id.created() + ID_WINDOW,
+                        _ => date.is_some(),
+                    };
+                    assert!(may_be, "{batch:?} is too old at {now:?}");
+                    *is_too_old = true
                 }
                 ClusterOutput::Replied(..) | ClusterOutput::Published(..) => {}
             }
@@ -447,13 +454,16 @@ impl Run {
             .for_each(|at| self.cluster.propose(at, PartitionCommand::Retime(known.into())));
         self.run_without_faults();
         for call in 0..self.calls.len() {
-            if self.calls[call].outcome.is_none() && self.calls[call].batch.id.is_some() {
+            let Call { batch, committed, outcome, .. } = &mut self.calls[call];
+            if outcome.is_none() {
+                // A batch that only reads has no ID, and so runs again.
+                committed.take_if(|_| batch.id.is_none());
                 self.send(call, AddLocking::Shared, false);
             }
         }
         self.run_without_faults();
         for Call { batch, outcome, is_too_old, .. } in &self.calls {
-            assert!(outcome.is_some() || *is_too_old || batch.id.is_none(), "{batch:?} starved");
+            assert!(outcome.is_some() || *is_too_old, "{batch:?} starved");
         }
         for at in partitions() {
             self.checkpoint(at);
