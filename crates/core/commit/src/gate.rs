@@ -12,7 +12,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use hashbrown::HashMap;
-use kore_model::{PartitionId, Term};
+use kore_model::{AbortReason, PartitionId, Term};
 use kore_partition::{Attempt, Decide, DecideResult, PartitionCommand, SessionId, Unordered, rare};
 
 use crate::{Message, TxnContext};
@@ -95,6 +95,10 @@ impl DecideGate {
         let is_ours = (attempt.home, attempt.term) == (cx.partition.id(), self.term)
             && !decide.participants.iter().any(|participant| participant.has_events);
         let has_room = self.deciding < DECIDING_MAX;
+        // The coordinator may have been deposed, and have a map from before the name was made again.
+        // After a few conflicts it sends its caller here.
+        let meets_drop = matches!(decide.votes, Err(AbortReason::Dropped))
+            || cx.partition.has_dropped_part_of(&decide.sub_batch);
         let Some(remote) = self.remote(attempt).filter(|_| is_ours) else {
             return rare!("a remote Decide outlived its session");
         };
@@ -102,7 +106,7 @@ impl DecideGate {
             return rare!("a remote Decide was repeated");
         }
         remote.raise_floor(floor);
-        if has_room && remote.is_open(attempt.sequence) {
+        if has_room && !meets_drop && remote.is_open(attempt.sequence) {
             remote.deciding.push_back(attempt);
             self.deciding += 1;
             cx.propose(PartitionCommand::Decide(decide));

@@ -304,6 +304,12 @@ impl BatchPlan {
         }
     }
 
+    /// Whether it uses a table or stream whose drop is in this partition's log.
+    pub fn uses_dropped(&self, partition: &Partition) -> bool {
+        let mut all = self.away.iter().chain([&self.own]);
+        all.any(|it| partition.has_dropped_part_of(&self.sub_batch(it)))
+    }
+
     pub fn home(&self) -> PartitionId {
         self.own.partition
     }

@@ -4,8 +4,8 @@ use kore_commit::BatchPlan;
 use kore_control::{ClusterMap, ClusterVersion, GroupId, MetadataProposal};
 use kore_model::forgetting::ForgetOrder;
 use kore_model::{
-    Batch, CopyDate, CutRequest, Invalid, Mutation, Name, PartitionId, Request, Scan, StreamId,
-    TableId, limits,
+    Batch, CopyDate, CutRequest, Invalid, Mutation, PartitionId, Request, Scan, StreamId, TableId,
+    limits,
 };
 use kore_partition::{AddLocking, RequestIdPart, RowKey};
 
@@ -48,14 +48,13 @@ pub(crate) enum JobBody {
     Cut(CutRequest),
 }
 
-/// What a read looks up. The name is kept for the error, in case the table or stream has been
-/// dropped.
+/// What a read looks up.
 #[derive(Debug)]
 pub(crate) enum ReadQuery {
-    Row(Name, RowKey),
-    EndOffset(Name, StreamId),
+    Row(RowKey),
+    EndOffset(StreamId),
     /// The end of the events that have been published. It does not wait for undecided batches.
-    PublishedEnd(Name, StreamId),
+    PublishedEnd(StreamId),
     /// The offset before which events have been deleted on request.
     StartOffset(StreamId),
     Outcome(RequestIdPart),
@@ -68,8 +67,9 @@ impl JobBody {
         size_of::<Self>()
             + match self {
                 Self::Batch(plan) => plan.bytes(),
-                Self::Read(ReadQuery::Row(_, key))
-                | Self::UnconfirmedRead(ReadQuery::Row(_, key)) => key.bytes.len(),
+                Self::Read(ReadQuery::Row(key)) | Self::UnconfirmedRead(ReadQuery::Row(key)) => {
+                    key.bytes.len()
+                }
                 Self::Read(ReadQuery::Scan(_, scan)) => scan.prefix.len() + scan.cursor.len(),
                 Self::Read(_)
                 | Self::UnconfirmedRead(_)
@@ -112,10 +112,10 @@ impl Job {
                 limits::check_key(key)?;
                 let bytes = key.qualified().unwrap_or_else(|| key.bytes.clone());
                 let row = RowKey { table: catalog.table(&key.table)?, bytes };
-                (catalog.route(request)?, JobBody::Read(ReadQuery::Row(key.table.clone(), row)))
+                (catalog.route(request)?, JobBody::Read(ReadQuery::Row(row)))
             }
             Request::EndOffset { stream, .. } => {
-                let query = ReadQuery::EndOffset(stream.clone(), catalog.stream(stream)?.id);
+                let query = ReadQuery::EndOffset(catalog.stream(stream)?.id);
                 (catalog.route(request)?, JobBody::Read(query))
             }
             Request::Inspect(id) => {
@@ -167,8 +167,8 @@ impl Job {
 
     /// Asks the leader how far a replica must have come to serve readers. The read is linearizable,
     /// and fails if the stream with this ID has been dropped.
-    pub fn published_end(partition: PartitionId, name: Name, stream: StreamId) -> Self {
-        let body = JobBody::Read(ReadQuery::PublishedEnd(name, stream));
+    pub fn published_end(partition: PartitionId, stream: StreamId) -> Self {
+        let body = JobBody::Read(ReadQuery::PublishedEnd(stream));
         Self { group: partition.into(), body, is_from_coordinator: false }
     }
 

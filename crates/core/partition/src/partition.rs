@@ -21,7 +21,7 @@ use crate::tears::TearDetector;
 use crate::unload::LoadedSize;
 use crate::{
     ApplyOutput, ApplyPosition, Attempt, Collection, Duplicate, EpochStart, KeyRef, RequestIdPart,
-    TimeBounds, TxnRecord, Unordered, rare,
+    SubBatch, TimeBounds, TxnRecord, Unordered, Vote, rare,
 };
 
 /// The replicated state of one partition. It changes only by applying committed entries.
@@ -203,6 +203,20 @@ impl Partition {
     /// Whether the log has had a [`crate::PartitionCommand::Drop`] for it, so that no later batch can use it.
     pub fn has_dropped(&self, collection: Collection) -> bool {
         self.dropped.contains(&collection)
+    }
+
+    /// Whether the sub-batch, which may be for any partition, uses something that this one has dropped.
+    pub fn has_dropped_part_of(&self, sub_batch: &SubBatch) -> bool {
+        !self.dropped.is_empty()
+            && sub_batch.open().parts().any(|(_, part)| self.has_dropped(part.collection()))
+    }
+
+    /// Whether a batch that uses it has this partition's vote, and so may commit even after its drop.
+    pub fn has_vote_on(&self, collection: Collection) -> bool {
+        self.intents.all.values().any(|intent| {
+            matches!(intent.state, IntentState::Voted(Vote::Yes { .. }))
+                && intent.sub_batch.open().parts().any(|(_, part)| part.collection() == collection)
+        })
     }
 
     /// The size of the rows and request IDs, which is about that of a full checkpoint.

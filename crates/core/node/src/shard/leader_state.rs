@@ -116,6 +116,8 @@ impl LeaderState {
             }
             JobBody::Batch(plan) => match cx
                 .refusal_for_limits(&plan)
+                // The plan's map is from before the drop, and the name may have been made again since.
+                .or_else(|| plan.uses_dropped(partition).then_some(BUSY))
                 .or_else(|| (!self.receipts.admit(&plan, partition, cx)).then_some(BUSY))
             {
                 // A retry adds nothing, and must get its outcome. Only home looks that up.
@@ -140,7 +142,7 @@ impl LeaderState {
             JobBody::UnconfirmedRead(query) => {
                 // A client cannot check our time, so a row with a TTL needs our own round.
                 let is_unconfirmed =
-                    !matches!(&query, ReadQuery::Row(_, key) if partition.has_ttl(key.into()));
+                    !matches!(&query, ReadQuery::Row(key) if partition.has_ttl(key.into()));
                 self.reads.push(PendingRead { caller, query, deadline, is_unconfirmed })
             }
             JobBody::Term | JobBody::Cut(_) => unreachable!("the shard answers it, whoever leads"),
@@ -271,10 +273,12 @@ impl LeaderState {
         let dropped = (partition.collections())
             .filter(|&it| partition.has_dropped(it) || (agrees && is_dropped(it, map)));
         // Drop even a collection that has no data here, so that it never gets any.
-        let (logged, unlogged): (Vec<_>, Vec<_>) =
+        let (mut logged, unlogged): (Vec<_>, Vec<_>) =
             map.pending_drops().partition(|&it| partition.has_dropped(it));
         let commands = dropped.chain(unlogged).map(PartitionCommand::Drop);
         self.actions.extend(commands.map(TxnAction::Propose));
+        // The report lets the drop be acknowledged, after which no batch may commit to the name.
+        logged.retain(|&it| !partition.has_vote_on(it));
         if !logged.is_empty() && self.drop_report_timer.is_due(cx.now.instant, DROP_REPORT_PERIOD) {
             let highest = partition.highest_number();
             for node in cx.replicas(GroupId::Control).to_vec() {

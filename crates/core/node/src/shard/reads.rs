@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use kore_commit::BatchPlan;
-use kore_model::{Instant, Invalid, LogIndex, NotAttempted, Response, UnknownOutcome};
+use kore_model::{Instant, LogIndex, NotAttempted, Response, UnknownOutcome};
 use kore_partition::{ApplyPosition, Duplicate, LocalRead, Partition, ReadTime, rare};
 
 use super::leader_state::BUSY;
@@ -141,24 +141,19 @@ impl ReadQueue {
         }
         let (mut locking, mut blocked) = (Vec::new(), 0);
         self.waiting.retain(|(began, PendingRead { caller, query, deadline, is_unconfirmed })| {
-            let (lookup, dropped): (_, fn(_) -> _) = match query {
-                ReadQuery::Row(_, key) => {
-                    (partition.get(key, *began, time).map(Response::Row), Invalid::UnknownTable)
+            let lookup = match query {
+                ReadQuery::Row(key) => partition.get(key, *began, time).map(Response::Row),
+                ReadQuery::EndOffset(stream) => {
+                    partition.end_offset(*stream, *began).map(Response::Offset)
                 }
-                ReadQuery::EndOffset(_, stream) => {
-                    let lookup = partition.end_offset(*stream, *began);
-                    (lookup.map(Response::Offset), Invalid::UnknownStream)
-                }
-                ReadQuery::PublishedEnd(_, stream) => {
-                    (partition.published_end(*stream).map(Response::Offset), Invalid::UnknownStream)
+                ReadQuery::PublishedEnd(stream) => {
+                    partition.published_end(*stream).map(Response::Offset)
                 }
                 ReadQuery::StartOffset(stream) => {
                     let start = partition.start_offset(*stream).unwrap_or_default();
-                    (LocalRead::Found(Response::Offset(start)), Invalid::UnknownStream)
+                    LocalRead::Found(Response::Offset(start))
                 }
-                ReadQuery::Outcome(id) => {
-                    (partition.outcome(*id, *began).map(inspection), Invalid::UnknownTable)
-                }
+                ReadQuery::Outcome(id) => partition.outcome(*id, *began).map(inspection),
                 ReadQuery::Scan(..) => unreachable!("scans have a queue of their own"),
             };
             match (lookup, query) {
@@ -166,16 +161,9 @@ impl ReadQueue {
                     cx.reply(*caller, Response::Unconfirmed(raft.unconfirmed_read(row, cx).into()));
                 }
                 (LocalRead::Found(response), _) => cx.reply(*caller, response),
-                (
-                    LocalRead::Dropped,
-                    ReadQuery::Row(name, _)
-                    | ReadQuery::EndOffset(name, _)
-                    | ReadQuery::PublishedEnd(name, _),
-                ) => {
-                    cx.refuse(*caller, dropped(name.clone()).into());
-                }
-                (LocalRead::Dropped, _) => unreachable!("only tables and streams are dropped"),
-                (LocalRead::Lock, ReadQuery::Row(_, key)) => {
+                // The name may have been made again since the map that resolved it.
+                (LocalRead::Dropped, _) => cx.refuse(*caller, BUSY),
+                (LocalRead::Lock, ReadQuery::Row(key)) => {
                     rare!("a get met pending adds or an expired row, and locked");
                     locking.push((
                         *caller,

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kore_model::{Instant, Invalid, NotAttempted, Resource, Response, TableId};
+use kore_model::{Instant, NotAttempted, Resource, Response, TableId};
 use kore_partition::{ApplyPosition, LocalRead, Partition, ReadTime, TimeBasis};
 
 use super::leader_state::BUSY;
@@ -115,9 +115,8 @@ impl Scanner {
                         }
                     }
                 }
-                LocalRead::Dropped => {
-                    cx.refuse(*caller, Invalid::UnknownTable(scan.table.clone()).into());
-                }
+                // The name may have been made again since the map that resolved it.
+                LocalRead::Dropped => cx.refuse(*caller, BUSY),
                 LocalRead::Wait | LocalRead::Lock => return true,
             }
             false

@@ -85,7 +85,7 @@ impl Fanout {
         let (partition, deadline) = (cursor.raft_partition, clock::instant() + CATCH_UP_TIMEOUT);
         let run = |job| self.node.run(job, RequestCost::of(0), deadline);
         let start = run(Job::start_offset(partition, cursor.stream));
-        let end = run(Job::published_end(partition, cursor.name.clone(), cursor.stream));
+        let end = run(Job::published_end(partition, cursor.stream));
         match tokio::join!(start, end) {
             _ if self.epoch(cursor) != Some(epoch_of_term(term)) => None,
             (Response::Offset(start), Response::Offset(end)) => Some(start.min(end)..end),
