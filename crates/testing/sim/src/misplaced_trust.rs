@@ -74,7 +74,11 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
         }
     }
     world.converge()?;
-    later.check(world, rng)
+    later.check(world, rng)?;
+    // Otherwise a command that hangs would only be repeated.
+    world.expect("each trust-disk succeeds", |world| {
+        hosts.iter().filter_map(|&it| world.cluster[it].process()).all(|it| !it.is_trust_unanswered)
+    })
 }
 
 fn trust(world: &mut World, hosts: &[HostId]) {
