@@ -283,6 +283,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-431-old-retry-refused](bug-431-old-retry-refused.md) | A late Kafka retry from before cluster version 3 was refused, and the Java client stored it again. | Look for its records first. | Fixed. |
 | [bug-485-missing-records-taken-for-never-stored](bug-485-missing-records-taken-for-never-stored.md) | It was still refused if its records were gone and older timestamps were left. | Judge what is missing by commit times. | Fixed. |
 | [bug-486-skipped-record-batch-acknowledged](bug-486-skipped-record-batch-acknowledged.md) | A skipped Kafka record batch was acknowledged with a later one's offset. | The producer's row marks the gap. | Fixed. |
+| [bug-487-new-topic-denied](bug-487-new-topic-denied.md) | A cut-off node denied a new topic, and librdkafka skipped its events. | Deny only by the latest map. | Fixed. |
 | [bug-291-offset-of-another-copy](bug-291-offset-of-another-copy.md) | A late Kafka retry got the offset of another producer's records. | Search all events, or give no offset. | Fixed. |
 | [bug-312-backfill-across-a-recovery](bug-312-backfill-across-a-recovery.md) | A peer's late answer could fill a hole with events that a recovery had lost. | A hole counts only in the epoch in which it was found. | Fixed. |
 | [bug-313-backfill-across-a-truncation](bug-313-backfill-across-a-truncation.md) | A backfill could store lost events just after their offsets were truncated. | A truncation voids its log's holes. | Fixed. |

@@ -15,7 +15,7 @@ use kore_model::{Offset, Request, Response, Timestamp};
 use kore_wire::Start;
 
 use crate::error::KafkaError;
-use crate::topic_partition::partitions_of;
+use crate::topic_partition::{Denial, has_topics, partitions_of};
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 const LATEST: i64 = -1;
@@ -33,12 +33,12 @@ type FoundOffset = Option<(Offset, Option<Timestamp>)>;
 impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn list_offsets(&self, request: ListOffsetsRequest) -> ListOffsetsResponse {
         let asked = request.topics.iter().map(partitions_of!(partitions, partition_index));
-        let map = self.map_with_topics(asked).await;
+        let (map, denial) = self.map_to_deny_by(|map| has_topics(map, asked)).await;
         let mut topics = Vec::new();
         for topic in request.topics {
             let name = self.authorize(Right::Read, &topic.name).map(|()| topic.name.as_str());
             let responses =
-                topic.partitions.into_iter().map(|it| self.list_partition(&map, name, it));
+                topic.partitions.into_iter().map(|it| self.list_partition(&map, denial, name, it));
             let responses = stream::iter(responses).buffered(CONCURRENT_LOOKUPS).collect().await;
             let topic_response = ListOffsetsTopicResponse::default().with_name(topic.name);
             topics.push(topic_response.with_partitions(responses));
@@ -65,6 +65,7 @@ impl<H: BrokerBackend> Broker<H> {
     async fn list_partition(
         &self,
         map: &ClusterMap,
+        denial: Denial,
         topic: Result<&str, Code>,
         asked: ListOffsetsPartition,
     ) -> ListOffsetsPartitionResponse {
@@ -76,7 +77,7 @@ impl<H: BrokerBackend> Broker<H> {
                 .with_offset(offset.0 as i64)
                 .with_timestamp(time.map_or(-1, |it| it.0 as i64)),
             Ok(None) => response,
-            Err(code) => response.with_error_code(code.code()),
+            Err(code) => response.with_error_code(denial.code(code).code()),
         }
     }
 

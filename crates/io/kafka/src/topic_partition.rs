@@ -91,8 +91,17 @@ impl<H: BrokerBackend> Broker<H> {
         &self,
         suffices: impl FnOnce(&ClusterMap) -> bool,
     ) -> Arc<ClusterMap> {
+        self.map_to_deny_by(suffices).await.0
+    }
+
+    /// The same, with whether the map shows that what it lacks does not exist.
+    pub(crate) async fn map_to_deny_by(
+        &self,
+        suffices: impl FnOnce(&ClusterMap) -> bool,
+    ) -> (Arc<ClusterMap>, Denial) {
         let map = self.backend.map();
-        if suffices(&map) { map } else { self.backend.latest_map().await.unwrap_or(map) }
+        let latest = if suffices(&map) { None } else { self.backend.latest_map().await };
+        latest.map_or((map, Denial::Unsure), |latest| (latest, Denial::Sure))
     }
 
     pub(crate) fn authorize(&self, right: Right, topic: &str) -> Result<(), Code> {
@@ -121,13 +130,37 @@ impl<H: BrokerBackend> Broker<H> {
     /// created through another node.
     pub(crate) async fn map_with_topics(
         &self,
-        mut topics: impl Iterator<Item = (&TopicName, impl Iterator<Item = i32>)>,
+        topics: impl Iterator<Item = (&TopicName, impl Iterator<Item = i32>)>,
     ) -> Arc<ClusterMap> {
-        self.map_satisfying(|map| {
-            topics
-                .all(|(name, all)| TopicPartition::find(map, name, all.max().unwrap_or(0)).is_ok())
-        })
-        .await
+        self.map_satisfying(|map| has_topics(map, topics)).await
+    }
+}
+
+/// Whether the map has all these topics and partitions.
+pub fn has_topics<'a>(
+    map: &ClusterMap,
+    mut topics: impl Iterator<Item = (&'a TopicName, impl Iterator<Item = i32>)>,
+) -> bool {
+    topics.all(|(name, all)| TopicPartition::find(map, name, all.max().unwrap_or(0)).is_ok())
+}
+
+/// Whether a map is recent enough to tell a consumer that a topic or a partition does not exist.
+#[derive(Clone, Copy)]
+pub enum Denial {
+    Sure,
+    Unsure,
+}
+
+impl Denial {
+    /// An unsure node sends the consumer elsewhere. If librdkafka asks for an offset and is told that the
+    /// topic is unknown, it jumps to where `auto.offset.reset` says.
+    pub fn code(self, code: Code) -> Code {
+        match (self, code) {
+            (Self::Unsure, Code::UnknownTopicOrPartition | Code::UnknownTopicId) => {
+                Code::NotLeaderOrFollower
+            }
+            _ => code,
+        }
     }
 }
 

@@ -83,14 +83,14 @@ impl<H: BrokerBackend> FetchSession<H> {
                 topic.is_ok_and(|topic| topic.topic_partition(last).is_ok())
             })
         };
-        let map = broker.map_satisfying(has_all).await;
+        let (map, denial) = broker.map_to_deny_by(has_all).await;
         let is_valid = self.partitions.refresh(&broker.backend, &map, changes);
         let id_and_epoch = self.id_and_epoch.take().filter(|_| is_valid);
         let session_not_found = || FetchResponse::failed(Code::FetchSessionIdNotFound).encode(head);
         if !is_full && id_and_epoch != Some((request.session_id, request.session_epoch)) {
             return session_not_found();
         }
-        let mut responses = self.partitions.update(broker, &map, &request, is_full)?;
+        let mut responses = self.partitions.update(broker, &map, denial, &request, is_full)?;
         // A session cannot hold an unknown partition, so a client that names one must keep sending
         // full fetches.
         let has_unknown_partitions = !responses.is_empty();

@@ -13,7 +13,7 @@ use super::partition::{FetchContext, FetchPartition, SessionPartition};
 use super::response::{PartitionResponse, TopicRef};
 use crate::error::CloseReason;
 use crate::session_budget::SessionClaim;
-use crate::topic_partition::Topic;
+use crate::topic_partition::{Denial, Topic};
 use crate::{Broker, BrokerBackend, PartitionWatcher, TopicPartition};
 
 /// How often every partition is read again, so that clients learn what retention has deleted.
@@ -88,6 +88,7 @@ impl<H: BrokerBackend> PartitionSet<H> {
         &mut self,
         broker: &Broker<H>,
         map: &ClusterMap,
+        denial: Denial,
         request: &FetchRequest,
         is_full: bool,
     ) -> Result<Vec<PartitionResponse>, CloseReason> {
@@ -113,6 +114,8 @@ impl<H: BrokerBackend> PartitionSet<H> {
             let topic = topic.and_then(|it| broker.authorize(Right::Read, it.name).and(Ok(it)));
             for it in &asked.partitions {
                 let requested = FetchPartition::new(it.fetch_offset, it.partition_max_bytes);
+                // No map has a negative partition.
+                let denial = if it.partition < 0 { Denial::Sure } else { denial };
                 match topic.and_then(|topic| topic.topic_partition(it.partition)) {
                     Ok(topic_partition) => match self.find(&topic_partition) {
                         Some(partition) => partition.set_request(requested),
@@ -126,7 +129,7 @@ impl<H: BrokerBackend> PartitionSet<H> {
                     Err(code) => unknown_partitions.push(PartitionResponse::failed(
                         topic_ref.clone(),
                         it.partition,
-                        code,
+                        denial.code(code),
                     )),
                 }
             }

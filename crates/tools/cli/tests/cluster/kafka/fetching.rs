@@ -165,6 +165,27 @@ async fn a_client_is_sent_to_its_own_rack_and_away_from_a_node_that_is_cut_off()
     .await;
 }
 
+/// librdkafka would give up the offset that it was asked to start from.
+#[tokio::test]
+async fn a_node_that_is_cut_off_does_not_deny_a_topic_that_may_be_new() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let partitions = vec![ListOffsetsPartition::default().with_timestamp(-2)];
+    let topic = ListOffsetsTopic::default().with_name(text("new")).with_partitions(partitions);
+    let list = ListOffsetsRequest::default().with_topics(vec![topic]);
+    let mut fetch = fetch(&[(0, 0)]).with_max_wait_ms(0);
+    fetch.topics[0].topic = text("new");
+    let mut answers = async || {
+        let listed = wire.call(6, &list).await.topics[0].partitions[0].error_code;
+        [listed, wire.fetch(&fetch).await[0].error_code].map(result)
+    };
+    until("it denies it", async || answers().await == [Err(Code::UnknownTopicOrPartition); 2])
+        .await;
+    [1, 2].into_iter().for_each(|node| kore.nodes.freeze(node));
+    until("it is unsure", async || answers().await == [Err(Code::NotLeaderOrFollower); 2]).await;
+}
+
 #[tokio::test]
 async fn a_former_leader_sends_its_client_to_look_again_and_serves_it_if_it_stays() {
     let mut kore = Kore::start(3).await;
