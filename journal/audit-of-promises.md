@@ -48,7 +48,7 @@ versions. The checker first holds both to what was sent and to a final scan, and
 | The outage ends with the accident. | The cluster is healthy within 90 s, with no operator, and no node has panicked. After a clean stop, every partition serves while another node is still dead. | New addresses; drains; storms of thirty overlapping faults |
 | Nobody gets more than their rights. | A user with one right cannot read, write, or see or cancel another's ID. | all, with `--secured` |
 
-**Not attacked here:** consumer groups, Kafka's consumers, HTTP, backups, compaction, drops, most clocks being wrong, full disks,
+**Not attacked here:** consumer groups, Kafka's consumers, HTTP, restoring a backup, compaction, drops, most clocks being wrong, most disks being full,
 overload, a lone seed, `trust-disk` on a disk that forgot, `recover`, adding nodes, how long a failover takes, and the brief's scale. The
 only table has a change stream. The raw client and the Kafka producer have no TLS, so they are left out of secured runs.
 
@@ -71,6 +71,8 @@ the last release that had them. Half of the traps now also reboot the machine th
 | 73 | `add-partitions` grows a stream under a tail. | The tail missed the new partitions. |
 
 `trust-sound-disks` also reboots every machine, keeps one away, and trusts the others' disks.
+`full-disk` fills one node's file system to the last byte and restarts the node on it, while every partition must serve. `backup` takes a backup under load, and an incremental one while a node is dead.
+Only `kore backup verify` judges those, so their contents are not held against the history. Neither fault has been run against `b0ff177b`.
 
 With the fixes, none of these broke a promise: see [the check of every promise](check-of-promises.md#the-repositorys-own-audit).
 

@@ -68,6 +68,10 @@ pub enum Fault {
     Damage,
     /// Reboots every machine. One stays away, and the operator rightly trusts the others' disks.
     TrustSoundDisks,
+    /// Fills a node's file system to the last byte, and restarts the node on it.
+    FullDisk,
+    /// Takes a backup under load, and an incremental one while a node is dead, and verifies both.
+    Backup,
 }
 
 impl Fault {
@@ -75,7 +79,7 @@ impl Fault {
         use Fault::*;
         self.is_a_trap()
             || matches!(self, OldDisk | OldDiskFromAhead | EmptyDisk | Damage | LargeBatches)
-            || matches!(self, Clone | CloneAcrossCut | DiskStorm)
+            || matches!(self, Clone | CloneAcrossCut | DiskStorm | FullDisk)
     }
 
     fn is_a_trap(self) -> bool {
@@ -201,6 +205,8 @@ impl Stage<'_> {
                 self.cluster.replace_disk(a, Some(&old))?;
             }
             Fault::Damage => self.damage(a)?,
+            Fault::FullDisk => self.fill_disk(a).await?,
+            Fault::Backup => self.back_up(a).await?,
             Fault::TrustSoundDisks => {
                 self.cluster.kill(hosts);
                 hosts.iter().try_for_each(|it| self.cluster.reboot(*it))?;
@@ -293,6 +299,44 @@ impl Stage<'_> {
         bytes[at] ^= 1;
         fs::write(disk.join(flipped), bytes)?;
         shell(&format!("rm -r {:?}", disk.join(deleted))).map(drop)
+    }
+
+    /// The node's directory is on a file system of its own meanwhile, in memory.
+    async fn fill_disk(&mut self, host: usize) -> Result<()> {
+        let (disk, copy) = (self.cluster.disk(host), self.cluster.dir.join("old-disk"));
+        self.cluster.kill(&[host]);
+        self.cluster.snapshot(host, &copy)?;
+        let used: u64 = shell(&format!("du -sm {copy:?} | cut -f1"))?.parse()?;
+        let size = 2 * used + 256;
+        shell(&format!("mount -t tmpfs -o size={size}m none {disk:?}; cp -a {copy:?}/. {disk:?}"))?;
+        self.cluster.start(host)?;
+        await_health(self.admin).await?;
+        for _ in 0..2 {
+            shell(&format!("cat /dev/zero >> {disk:?}/ballast || true"))?;
+            self.wait(2000..4000).await;
+            self.await_service().await.context("beside a full disk")?;
+            ensure!(self.cluster.is_running(host), "host {host} stopped for its full disk");
+            self.cluster.kill(&[host]);
+            self.cluster.start(host)?;
+        }
+        fs::remove_file(disk.join("ballast"))?;
+        await_health(self.admin).await.context("once the disk had room")?;
+        self.cluster.kill(&[host]);
+        self.cluster.snapshot(host, &copy)?;
+        shell(&format!("umount {disk:?}"))?;
+        self.cluster.replace_disk(host, Some(&copy))
+    }
+
+    async fn back_up(&mut self, victim: usize) -> Result<()> {
+        let store = self.cluster.dir.join("backups");
+        let verify = format!("{:?} backup verify {store:?}", self.cluster.kore);
+        self.cluster.command(&format!("backup create {store:?}"))?;
+        shell(&verify)?;
+        self.cluster.kill(&[victim]);
+        self.await_service().await?;
+        self.cluster.command(&format!("backup create {store:?} --incremental"))?;
+        shell(&verify)?;
+        Ok(fs::remove_dir_all(store)?)
     }
 
     /// Returns the stream's name, and the hosts that hold its first partition.
