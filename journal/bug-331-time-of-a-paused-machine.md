@@ -36,6 +36,8 @@ In each case, the nodes read the same clocks and get the same messages as in a s
 | The only other node that runs has restarted or stalled during the pause. The wall clocks are off by over 10 s, and [their gap](bug-370-tie-that-wrong-clocks-decide.md) does not show the pause. | That node's monotonic clock has leapt forward. |
 | The machine is paused just as it accepts the clocks, before another node hears of that. | Nothing is paused, and the other nodes fail or are slow. |
 
+If the woken machine's wall clock is corrected, the second run of the first row is one in which that clock jumps forward with the others.
+
 To go by the later time would end lifetimes early in the second run, which cannot be undone. To wait would stop every key that has a TTL until an operator came, after faults as common as a reboot.
 So lifetimes end by the earlier time. If a majority has gone by that, and a node with the right time later prevails, the lifetimes that began meanwhile end early. Those nodes have no sign of a pause, as in [bug 162](bug-162-paused-majority.md).
 

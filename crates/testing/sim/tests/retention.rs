@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use kore_control::{MetadataChange, StreamChange};
 use kore_model::{
-    Batch, Compaction, Event, Header, Offset, PartitionId, Request, RequestId, Response, Retention,
-    StreamId,
+    Batch, Compaction, Event, GeneratedId, Header, Offset, PartitionId, Request, RequestId,
+    Response, Retention, StreamId,
 };
-use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, SimRng, Time, World};
+use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, SimRng, Time, World, wall_clock};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The first is cut by age or by size, and the second is compacted.
@@ -112,6 +112,43 @@ fn outlasts_a_reboot_of_its_replicas(stop: Duration, silence: Duration) -> Judge
     assert!(matches!(world.history.last_answer(append), Some(Response::Final(Ok(_)))));
     let id = story.id(TRIMMED);
     Ok(replicas.iter().all(|&host| story.world.cluster.first_stored(host, id) == Offset(0)))
+}
+
+#[test]
+fn an_event_is_not_aged_by_a_pause_of_its_leader() -> Judgement {
+    for seed in 0..6 {
+        assert!(outlasts_a_pause_of_its_leader(seed, 2 * SECOND)?, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue 495")]
+fn nor_if_a_follower_fails_as_the_pause_begins() {
+    let is_kept = (0..6).all(|seed| outlasts_a_pause_of_its_leader(seed, Duration::ZERO).unwrap());
+    assert!(is_kept, "known issue 495: the event was deleted early");
+}
+
+/// A follower fails `notice` before the pause, so nobody replaces the leader. The event comes just as that wakes.
+fn outlasts_a_pause_of_its_leader(seed: u64, notice: Duration) -> Judgement<bool> {
+    let mut story = Story::new(seed)?;
+    story.set(TRIMMED, Retention { age: 18 * SECOND, ..SHORT })?;
+    let world = &mut story.world;
+    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    let [down, awake] = [1, 2].map(|it| HostId((leader.0 + it) % 3));
+    world.cluster.kill(down);
+    world.run_for(notice)?;
+    world.cluster.pause(leader);
+    world.run_for(30 * SECOND)?;
+    world.cluster.resume_machine(leader, 30 * SECOND);
+
+    let event = Event::new("", world.history.next_id().label(0));
+    let id = GeneratedId::new(wall_clock(world.now()), PartitionId(0), 0);
+    let batch = Batch::new().with_id(RequestId::Generated(id)).append(TRIMMED, event);
+    let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
+    assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
+    world.run_for(8 * SECOND)?;
+    Ok(story.world.cluster.first_stored(awake, story.id(TRIMMED)) == Offset(0))
 }
 
 struct Story {

@@ -1,7 +1,7 @@
 //! Tracks which voters are keeping up with the leader: what Kafka calls the in-sync replicas.
 //!
-//! Only status, speed and [limits](super::room) depend on this, never safety. The library's `Progress` has no age, so on
-//! an idle partition it shows a follower that was cut off an hour ago as fully caught up.
+//! Status, speed, [limits](super::room) and the check of an entry's time depend on this, never the log's safety.
+//! The library's `Progress` has no age, so on an idle partition it shows a follower that was cut off an hour ago as fully caught up.
 //!
 //! See `journal/health.md`.
 
@@ -61,6 +61,13 @@ impl RaftGroup {
         let is_recent = |&answered: &Instant| cx.now.instant - answered <= WINDOW;
         let is_silent = |voter: &NodeId| !self.in_sync.answered.get(voter).is_some_and(is_recent);
         self.voters_led().filter(|&voter| voter != cx.id()).filter(is_silent).collect()
+    }
+
+    /// Whether too few of the other voters have answered lately to elect a leader without us.
+    pub fn is_irreplaceable(&self, cx: &Context) -> bool {
+        let silent = self.silent_voters(cx);
+        let others = self.voters_led().filter(|it| *it != cx.id() && !silent.contains(it));
+        !self.membership().has_quorum(&Vec::from_iter(others))
     }
 
     /// The voters that have yet to sync what our log held one to two windows ago. It is empty

@@ -222,6 +222,7 @@ impl LeaderState {
     pub fn flush_lingering(
         &mut self,
         partition: &Partition,
+        raft: &RaftGroup,
         routes: &mut LeaderRoutes,
         cx: &mut Context,
     ) {
@@ -231,7 +232,7 @@ impl LeaderState {
             partition,
             actions: &mut self.actions,
         });
-        self.run_actions(partition, routes, cx);
+        self.run_actions(partition, raft, routes, cx);
         self.entries.stop_lingering(now);
         self.paused_until = now;
     }
@@ -347,9 +348,12 @@ impl LeaderState {
     pub fn run_actions(
         &mut self,
         partition: &Partition,
+        raft: &RaftGroup,
         routes: &mut LeaderRoutes,
         cx: &mut Context,
     ) {
+        // We would then lead on after a pause, and retention would take our events for that much older.
+        let is_irreplaceable = !self.actions.is_empty() && raft.is_irreplaceable(cx);
         for action in self.actions.drain(..) {
             if let TxnAction::Propose(PartitionCommand::Decide(decide)) = &action
                 && !decide.participants.is_empty()
@@ -357,7 +361,8 @@ impl LeaderState {
                 self.hot_detector.count();
             }
             // Our machine may have been paused, and only a follower can tell.
-            if matches!(&action, TxnAction::Propose(command) if partition.needs_time(command)) {
+            if matches!(&action, TxnAction::Propose(it) if is_irreplaceable || partition.needs_time(it))
+            {
                 self.entries.wait_for(self.reads.want_round());
             }
             run_action(
