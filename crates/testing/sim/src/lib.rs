@@ -41,7 +41,7 @@ pub use oracle::{CopyId, History, Judgement, OperationId, Violation};
 pub use rng::SimRng;
 pub use run::{
     Report, run, run_with_backups, run_with_compaction, run_with_little_memory, run_with_recovery,
-    run_with_timers,
+    run_with_timers, run_with_timers_in_doubt,
 };
 pub use schedule::{Time, wall_clock};
 pub use shape::Shape;

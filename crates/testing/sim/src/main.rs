@@ -32,6 +32,9 @@ struct Args {
     /// Add timers, a change stream, scans and inspections to the workload
     #[arg(long)]
     timers: bool,
+    /// Set the first timers while a stop is in doubt
+    #[arg(long, requires = "timers")]
+    doubt: bool,
     /// Add a compacted stream to every run
     #[arg(long, conflicts_with = "timers")]
     compaction: bool,
@@ -62,6 +65,7 @@ fn main() -> ExitCode {
         _ if args.backups => (kore_sim::run_with_backups, " --backups"),
         _ if args.recovery => (kore_sim::run_with_recovery, " --recovery"),
         _ if args.memory => (kore_sim::run_with_little_memory, " --memory"),
+        true if args.doubt => (kore_sim::run_with_timers_in_doubt, " --timers --doubt"),
         true => (kore_sim::run_with_timers, " --timers"),
         false if args.compaction => (kore_sim::run_with_compaction, " --compaction"),
         false => (kore_sim::run, ""),

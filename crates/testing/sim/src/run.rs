@@ -38,6 +38,8 @@ const LOST_MAJORITY_PERCENT: u32 = 30;
 enum Extra {
     Nothing,
     Timers,
+    /// The same, after a stop that is in doubt for a while.
+    TimersInDoubt,
     Compaction,
     /// A short phase of faults, and then always `trust-disk` or `recover`.
     Recovery,
@@ -89,6 +91,11 @@ pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
 /// Like [`run`], and with clients of a table that has a change stream as well.
 pub fn run_with_timers(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     run_traced(trace, |subscriber| simulate(seed, Extra::Timers, subscriber))
+}
+
+/// Like [`run_with_timers`], but the first timers are set while a stop is in doubt.
+pub fn run_with_timers_in_doubt(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_traced(trace, |subscriber| simulate(seed, Extra::TimersInDoubt, subscriber))
 }
 
 /// Like [`run`], and with a writer of a compacted stream as well.
@@ -155,7 +162,11 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         SimRng::new(seed.rotate_left(16) ^ 2).percent(IDENTITY_FAULTS_PERCENT);
     let mut world = World::new(shape, rng.bits())?;
     info!("{shape:?}");
-    let mut timers = (extra == Extra::Timers).then(|| Timers::new(seed, &mut world)).transpose()?;
+    let has_timers = matches!(extra, Extra::Timers | Extra::TimersInDoubt);
+    let mut timers = has_timers.then(|| Timers::new(seed, &mut world)).transpose()?;
+    if let Some(timers) = timers.as_mut().filter(|_| extra == Extra::TimersInDoubt) {
+        timers.run_through_a_doubt(&mut world)?;
+    }
     let mut traffic = Traffic::new(rng.fork(), shape.settings.id_window);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     let mut group_rng = SimRng::new(seed.rotate_left(32) ^ 1);
@@ -212,7 +223,7 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     let is_lone = world.cluster.map().nodes().count() == 1 || world.cluster.hosts().count() == 1;
     if (is_lone && recovers)
         || (world.cluster.map().nodes().count() > 1
-            && extra != Extra::Timers
+            && !has_timers
             && rng.percent(if recovers { 50 } else { MISPLACED_TRUST_PERCENT }))
     {
         *nemesis.inflicted.entry(Fault::MisplacedTrust).or_default() += 1;
@@ -233,7 +244,7 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
             *nemesis.inflicted.entry(fault).or_default() += count;
         }
     } else if world.cluster.hosts().count() > 1
-        && extra != Extra::Timers
+        && !has_timers
         && (recovers || rng.percent(LOST_MAJORITY_PERCENT))
     {
         *nemesis.inflicted.entry(Fault::LostMajority).or_default() += 1;

@@ -18,6 +18,9 @@ const TABLE: &str = "timers";
 const STREAM: &str = "timer-changes";
 /// The longest TTL is a second. This also covers the wait for a corrected clock to be trusted.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
+const SECOND: Duration = Duration::from_secs(1);
+/// Rebooted nodes do not believe their wall clocks about a stop of this length.
+const LONG_STOP: Duration = Duration::from_secs(35);
 const POLL: Duration = Duration::from_millis(100);
 
 pub struct Timers {
@@ -46,6 +49,34 @@ impl Timers {
             self.next = world.now() + self.rng.micros(100..300_000);
             world.set_timer(self.next);
         }
+    }
+
+    /// Most machines are off for so long that they doubt the stop, and timers are set in that doubt.
+    /// It ends when they hear the nodes that ran on, or at an operator's word if none did.
+    pub fn run_through_a_doubt(&mut self, world: &mut World) -> Judgement {
+        self.run_for(2 * SECOND, world)?;
+        let hosts = Vec::from_iter(world.cluster.hosts());
+        let (off, on) = hosts.split_at(self.rng.pick(&[hosts.len(), hosts.len() / 2 + 1]));
+        off.iter().for_each(|&host| world.cluster.cut_power(host));
+        on.iter().for_each(|&host| world.cluster.isolate(host));
+        world.run_for(LONG_STOP)?;
+        off.iter().for_each(|&host| world.cluster.start(host));
+        let span = self.rng.millis(5000..9000);
+        self.run_for(span, world)?;
+        world.cluster.network.heal();
+        if on.is_empty() {
+            world.cluster.accept_clocks(self.rng.pick(off));
+        }
+        self.run_for(3 * SECOND, world)
+    }
+
+    fn run_for(&mut self, span: Duration, world: &mut World) -> Judgement {
+        let end = world.now() + span;
+        while world.now() < end {
+            world.step()?;
+            self.act(world);
+        }
+        Ok(())
     }
 
     /// Settles every batch, waits for the last timer, and checks the history. Every fault is over.

@@ -28,6 +28,17 @@ fn changes_fold_to_the_table_and_each_timer_fires_once_or_is_cancelled() {
     assert!(report.timers_fired > 0 && report.timers_cancelled > 0, "{report:?}");
 }
 
+/// Rebooted nodes wait for the time, so the usual faults seldom last long enough for a doubt.
+#[test]
+fn so_does_each_that_is_set_while_a_stop_is_in_doubt() {
+    let run = |seed| match kore_sim::run_with_timers_in_doubt(seed, None) {
+        Ok(report) => report,
+        Err(why) => panic!("cargo xtask sim --seed {seed} --timers --doubt --trace\n{why}"),
+    };
+    let report = (0..20).into_par_iter().map(run).reduce(Default::default, kore_sim::Report::merge);
+    assert!(report.rare_paths["a leader stamped an entry while a stop was in doubt"] >= 10);
+}
+
 #[test]
 fn a_fixed_set_passes_with_a_compacted_stream() {
     let failure = |seed| {
