@@ -124,6 +124,7 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `cc71c7fc` | 3876 | 5 | 360 s, 5 replicas, 32 partitions | 44 | 223 | 905,268 | 150,266 | passed |
 | `cc71c7fc` | 3875 | 4 | 360 s, with that fault of the check mended | 54 | 219 | 1,101,797 | 196,054 | **failed**: bug 470 |
 | `b0a4a26a` with 470's fix | 4700 | 4 | 360 s | 58 | 246 | 1,111,873 | 202,354 | passed |
+| `1a4cf719` | 4211 | 4 | 360 s | 38 | 144 | 1,172,286 | 224,642 | **failed**: the check miscounted a majority |
 
 The two plants that run 2709 missed were no violations in so short a history.
 
@@ -150,6 +151,10 @@ On a bare ext4 file system, a file that is deleted without a sync does come back
 A sync of the file's directory alone is enough. In the same trial that kept the file away, and still lost another file's unsynced write. The runs before 3875 did not have the change.
 
 **That seed then found bug 470.** Two nodes of four that had lost power stamped some events and TTLs by the time at which they had stopped. Retention deleted those events early.
+
+**Run 4211 failed by a third fault of the checker's.** It cut off two nodes of four, and expected three partitions to go on. It counts the nodes that a partition is moving to, and not its voters.
+Those partitions had begun to move 0.4 s before, so both nodes still voted in them. The two other nodes logged that there was no majority, and the moves ended 0.3 s after the cut did.
+The fix of [bug 421](bug-421-voter-discards-by-an-old-map.md) had not delayed them. In 100 simulated moves, the new voter came after the same 0.4 to 0.7 s with it and without it.
 
 **Runs 2737, 2743 and 3721 met a loss that they cause on purpose.** Just after `trust-disk` on an old disk, a drop was told that its table was unknown, or a creation that it existed.
 Twelve short runs, 3801 to 3806 at `00db6aa8` and 3811 to 3816 at `85c4f230`, used a copy of the check that has many more names and notes when each was made.
