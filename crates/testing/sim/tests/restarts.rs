@@ -190,6 +190,30 @@ fn a_replica_that_has_yet_to_learn_that_it_left_does_not_vote_again() -> Judgeme
     it_is_paid_once_all_are_back(world)
 }
 
+/// A's copy is from before the move, and its machine has rebooted, so it leads with no doubt.
+#[test]
+fn a_move_ends_though_its_learner_has_committed_what_an_old_disk_lacks() {
+    for_each_seed(|seed| {
+        let mut shape = Shape::plain(3, 1);
+        shape.settings.replicas = 1;
+        let mut world = an_order_that_is_pending(shape, seed)?;
+        let copy = world.cluster.copy_disk(A);
+        commit(&mut world, "due")?;
+        start_move(&mut world, &[B])?;
+        world.expect("B has committed some entries", |world| {
+            world.cluster.status(B).iter().any(|it| it.group == P0 && it.applied_index.0 > 0)
+        })?;
+        world.accept_loss();
+        world.cluster.cut_power(A);
+        world.cluster.put_back(A, &copy);
+        world.cluster.isolate(A);
+        world.cluster.start(A);
+        wait_for_leader(&mut world, A)?;
+        world.cluster.network.heal();
+        finish_only(world)?.converge()
+    });
+}
+
 /// A copy of B could have run and committed with A, unseen by C's present process.
 #[test]
 fn a_complete_disk_waits_if_its_only_peer_has_restarted_and_got_ahead() -> Judgement {
