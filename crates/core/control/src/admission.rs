@@ -4,7 +4,7 @@
 //! mounted yet. The cluster cannot tell which, so a replacement must be harmless in both cases:
 //!
 //! - The old member is retired only if every group that it holds has a leader, and a majority of
-//!   complete replicas, without it.
+//!   complete replicas, without it. In joint consensus, that holds for both sets of voters.
 //! - Below cluster version 3, it is not retired while a group is moving away from it.
 //! - If the old disk comes back, it replaces its replacement under the same rule. If it comes back
 //!   at another address, it joins there with no replicas.
@@ -79,8 +79,10 @@ impl ClusterMap {
         for (group, placement) in self.groups().filter(|(_, it)| it.is_held_by(old)) {
             let report = |node: &NodeId| reports.get(node)?.get(&group);
             let is_complete = |node: &&NodeId| report(node).is_some_and(|it| it.is_complete);
-            let has_majority = |leader: &ReplicaReport| {
-                leader.voters.iter().filter(is_complete).count() > leader.voters.len() / 2
+            let is_majority =
+                |voters: &[NodeId]| voters.iter().filter(is_complete).count() > voters.len() / 2;
+            let has_majority = |ReplicaReport { voters, incoming_voters, .. }: &ReplicaReport| {
+                is_majority(voters) && (incoming_voters.is_empty() || is_majority(incoming_voters))
             };
             let replica_reports = placement.holders().filter_map(|node| report(&node));
             if !replica_reports.filter(|it| it.leads).any(has_majority) {
@@ -187,6 +189,7 @@ mod tests {
                     leads: nth == 0,
                     moves: placement.moves,
                     voters: placement.replicas.clone(),
+                    incoming_voters: Vec::new(),
                     has_learners: false,
                     is_complete: true,
                     requests: 0,

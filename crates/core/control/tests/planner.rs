@@ -111,6 +111,7 @@ impl Fleet {
                     leads,
                     moves: placement.moves,
                     voters: placement.replicas.clone(),
+                    incoming_voters: Vec::new(),
                     has_learners: false,
                     is_complete: !self.slow.contains(&node),
                     requests: *requests,

@@ -59,6 +59,7 @@ fn reports(map: &ClusterMap) -> ReplicaReports {
                 leads: node == placement.replicas[0],
                 moves: placement.moves,
                 voters: placement.replicas.clone(),
+                incoming_voters: Vec::new(),
                 has_learners: false,
                 is_complete: true,
                 requests: 0,

@@ -169,6 +169,7 @@ impl NodeStatus {
             is_demoted: self.slowness.is_some(),
             requests: replica.requests,
             voters: replica.voters,
+            incoming_voters: replica.recovery.incoming_voters,
         };
         self.replicas.into_iter().map(|replica| (replica.group, condition(replica))).collect()
     }

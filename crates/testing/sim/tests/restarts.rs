@@ -214,6 +214,44 @@ fn a_move_ends_though_its_learner_has_committed_what_an_old_disk_lacks() {
     });
 }
 
+/// A has no quorum without B, though B is not yet among the voters that it reports.
+#[test]
+fn a_node_whose_volume_is_late_is_not_retired_while_joint_consensus_needs_it() {
+    for_each_seed(|seed| {
+        let mut world = a_lone_replica_that_starts_to_move(seed)?;
+        world.expect("the voters are changing", |world| {
+            !replica(world, A).recovery.incoming_voters.is_empty()
+        })?;
+        world.cluster.unmount(B);
+        world.cluster.start(B);
+        world.run_for(A_WHILE)?;
+        world.cluster.mount(B);
+        it_is_paid_once_all_are_back(world)
+    });
+}
+
+/// B has caught up. Its replacement is admitted, but reaches A's map only after a moment.
+#[test]
+fn nor_is_it_made_a_voter_while_it_is_being_retired() {
+    for_each_seed(|seed| {
+        let mut world = a_lone_replica_that_starts_to_move(seed)?;
+        let is_learner = |it: &LocalReplicaStatus| it.group == P0 && !it.learners.is_empty();
+        world.expect("B is a learner", |world| world.cluster.status(B).iter().any(is_learner))?;
+        world.run_for(Duration::from_millis(20))?;
+        world.cluster.network.intercept(|packet| match packet.envelope.group() {
+            GroupId::Control => Delivery::Drop,
+            _ => Delivery::Pass,
+        });
+        world.cluster.wipe_disk(B);
+        world.cluster.start(B);
+        world.run_for(Duration::from_millis(250))?;
+        world.cluster.network.heal();
+        world.run_for(A_WHILE)?;
+        assert_eq!(status(&mut world)?, "paid");
+        Ok(())
+    });
+}
+
 /// A copy of B could have run and committed with A, unseen by C's present process.
 #[test]
 fn a_complete_disk_waits_if_its_only_peer_has_restarted_and_got_ahead() -> Judgement {
@@ -574,6 +612,16 @@ fn a_large_partition_that_has_moved(seed: u64) -> Judgement<World> {
     world = finish_only(world)?;
     commit(&mut world, "paid")?;
     world.run_for(A_WHILE)?;
+    Ok(world)
+}
+
+/// It is going from A to B.
+fn a_lone_replica_that_starts_to_move(seed: u64) -> Judgement<World> {
+    let mut shape = Shape::plain(3, 1);
+    shape.settings.replicas = 1;
+    let mut world = an_order_that_is_pending(shape, seed)?;
+    commit(&mut world, "paid")?;
+    start_move(&mut world, &[B])?;
     Ok(world)
 }
 

@@ -36,6 +36,8 @@ pub struct ReplicaReport {
     /// The group's [`crate::Placement::moves`] in the node's copy of the map.
     pub moves: u32,
     pub voters: Vec<NodeId>,
+    /// In joint consensus, the voters that the group is changing to. It needs a majority of them too.
+    pub incoming_voters: Vec<NodeId>,
     pub has_learners: bool,
     /// It takes part in Raft, and has all of the group's state and events on its own disk.
     pub is_complete: bool,

@@ -77,6 +77,8 @@ impl RaftGroup {
     /// Starts a fast election if the peer, whose process has ended, was our leader. Returns whether
     /// it was.
     pub fn note_peer_down(&mut self, peer: NodeId, cx: &Context) -> bool {
+        // As a learner, it must speak again before it is promoted. An empty disk may replace it first.
+        self.peer_moves.remove(&peer);
         let led = self.leader() == Some(peer);
         if led {
             rare!("a follower saw its leader's process end");

@@ -106,6 +106,7 @@ impl Cluster {
             // As if the load were heavy enough to be worth balancing.
             requests: replica.requests * 1000,
             voters: replica.voters,
+            incoming_voters: replica.recovery.incoming_voters,
         };
         answers.then(|| self.status(host).into_iter().map(|it| (it.group, report(it))).collect())
     }
