@@ -14,6 +14,8 @@ volumes were then mounted at once, and nothing was served. The status advised `k
   until the volume has come. The systemd unit already waited for its volume.
 - If a replacement does not answer, the status asks who is at its address. If that is the member which it had replaced, the status says so, and advises
   unmounting the volumes and then mounting them one at a time. It no longer mentions `recover` for those groups.
+  With one replica, a single replacement is a majority of any partition that has moved to it, so the status also advises a drain. Of 6,000 random runs with late volumes, 93 hid an only replica.
+  All served again once the volume was unmounted. In the 61 that had enough nodes for a drain, the volume was then mounted with nothing lost.
 
 **Why the rest cannot be fixed.** A volume that a script mounts leaves no sign that tells it from one that has failed.
 Take two runs. In the first, B and C lose their disks in turn. In the second, their directories are only away. The nodes see the same in both, so B' and C' are admitted in both, since a lost

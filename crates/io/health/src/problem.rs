@@ -188,7 +188,8 @@ impl Display for Problem {
                     f,
                     "  Stop what runs in their place, unmount its volume, and start it again."
                 )?;
-                write!(f, "  Once the cluster is healthy, mount the volumes one at a time.")
+                writeln!(f, "  Once the cluster is healthy, mount the volumes one at a time.")?;
+                write!(f, "  If partitions have only one replica, drain each such node first.")
             }
             ProblemCause::Hidden { node, by, address } => {
                 writeln!(f, "Node {node} had replaced node {by}, which runs at {address} again.")?;
