@@ -11,6 +11,7 @@
 //!   faults.
 //! - `oracle` checks the recorded history against Kore's guarantees.
 //! - `backup` is a second kind of run, which takes backups and restores them.
+//! - `moves` is a third, in which a host forgets while a partition moves.
 
 mod backup;
 mod cluster;
@@ -19,6 +20,7 @@ mod keyed_writer;
 mod later_writes;
 pub mod lost_majority;
 mod misplaced_trust;
+mod moves;
 mod nemesis;
 mod oracle;
 mod rng;
@@ -40,8 +42,8 @@ pub use nemesis::Fault;
 pub use oracle::{CopyId, History, Judgement, OperationId, Violation};
 pub use rng::SimRng;
 pub use run::{
-    Report, run, run_with_backups, run_with_compaction, run_with_little_memory, run_with_recovery,
-    run_with_timers, run_with_timers_in_doubt,
+    Report, run, run_with_backups, run_with_compaction, run_with_little_memory, run_with_moves,
+    run_with_recovery, run_with_timers, run_with_timers_in_doubt,
 };
 pub use schedule::{Time, wall_clock};
 pub use shape::Shape;

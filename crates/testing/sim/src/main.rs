@@ -50,6 +50,9 @@ struct Args {
     /// The same, on machines that keep running out of memory
     #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery"])]
     memory: bool,
+    /// Move one partition again and again, while a host forgets
+    #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery", "memory"])]
+    moves: bool,
 }
 
 fn main() -> ExitCode {
@@ -66,6 +69,7 @@ fn main() -> ExitCode {
         _ if args.recovery => (kore_sim::run_with_recovery, " --recovery"),
         _ if args.memory => (kore_sim::run_with_little_memory, " --memory"),
         true if args.doubt => (kore_sim::run_with_timers_in_doubt, " --timers --doubt"),
+        _ if args.moves => (kore_sim::run_with_moves, " --moves"),
         true => (kore_sim::run_with_timers, " --timers"),
         false if args.compaction => (kore_sim::run_with_compaction, " --compaction"),
         false => (kore_sim::run, ""),

@@ -118,6 +118,11 @@ pub fn run_with_backups(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     run_traced(trace, |_| crate::backup::simulate(seed))
 }
 
+/// Like [`run`], for a run in which a host forgets while one partition moves again and again.
+pub fn run_with_moves(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_traced(trace, |_| crate::moves::simulate(seed))
+}
+
 fn run_traced(
     trace: Option<Level>,
     simulate: impl FnOnce(&TraceSubscriber) -> Judgement<Report>,

@@ -60,6 +60,16 @@ fn a_fixed_set_passes_on_machines_that_run_out_of_memory() {
 }
 
 #[test]
+fn a_fixed_set_passes_with_a_host_that_forgets_amid_moves() {
+    let failure = |seed| {
+        let violation = kore_sim::run_with_moves(seed, None).err()?;
+        Some(format!("cargo xtask sim --seed {seed} --moves --trace\n{violation}"))
+    };
+    let failures: Vec<String> = (0..FIXED / 2).into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").par_lines().filter(|line| !line.starts_with('#'));
     pass(lines.flat_map_iter(str::split_whitespace).map(|seed| seed.parse().expect("a seed")));
