@@ -125,6 +125,7 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `cc71c7fc` | 3875 | 4 | 360 s, with that fault of the check mended | 54 | 219 | 1,101,797 | 196,054 | **failed**: bug 470 |
 | `b0a4a26a` with 470's fix | 4700 | 4 | 360 s | 58 | 246 | 1,111,873 | 202,354 | passed |
 | `1a4cf719` | 4211 | 4 | 360 s | 38 | 144 | 1,172,286 | 224,642 | **failed**: the check miscounted a majority |
+| `8cb85351` with the fixes of 422 and 423 | 4221 | 5 | 360 s | 43 | 199 | 807,012 | 136,585 | passed |
 
 The two plants that run 2709 missed were no violations in so short a history.
 
