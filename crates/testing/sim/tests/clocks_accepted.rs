@@ -70,6 +70,14 @@ fn accept_while_the_leader_is_paused(world: &mut World, has_sweep: bool) -> Judg
     Ok(())
 }
 
+/// The host reads the clock of the third node, and waits a moment more for the one that is `down`.
+/// So it accepts the clocks just after this returns, even if that third is paused now.
+fn begin_to_accept(world: &mut World, host: HostId, down: HostId) -> Judgement {
+    world.cluster.kill(down);
+    world.cluster.accept_clocks(host);
+    world.run_for(SECOND * 2 / 5)
+}
+
 /// In some runs the leader logs a sweep as it wakes, so the log's age lacks the pause.
 #[test]
 fn nor_does_it_show_an_expired_key_that_was_put_in_doubt() -> Judgement {
@@ -79,13 +87,11 @@ fn nor_does_it_show_an_expired_key_that_was_put_in_doubt() -> Judgement {
         restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
         let made = world.now();
         put(&mut world, "lease", MINUTE)?;
-        put(&mut world, "brief", SECOND / 1000)?;
         let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        begin_to_accept(&mut world, HostId((leader.0 + 2) % 3), HostId((leader.0 + 1) % 3))?;
+        put(&mut world, "brief", SECOND / 1000)?;
         world.cluster.pause(leader);
-        world.cluster.kill(HostId((leader.0 + 1) % 3));
-        world.run_for(SECOND)?;
-        world.cluster.accept_clocks(HostId((leader.0 + 2) % 3));
-        world.run_for(29 * SECOND)?;
+        world.run_for(30 * SECOND)?;
         world.cluster.resume_machine(leader, 30 * SECOND);
         world.run_for(made + MINUTE + 2 * SECOND - world.now())?;
         let answer = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;
@@ -103,11 +109,9 @@ fn nor_does_it_end_such_a_key_early() -> Judgement {
         restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        begin_to_accept(&mut world, HostId((leader.0 + 2) % 3), HostId((leader.0 + 1) % 3))?;
         world.cluster.pause(leader);
-        world.cluster.kill(HostId((leader.0 + 1) % 3));
-        world.run_for(SECOND)?;
-        world.cluster.accept_clocks(HostId((leader.0 + 2) % 3));
-        world.run_for(4 * SECOND)?;
+        world.run_for(5 * SECOND)?;
         world.cluster.resume_machine(leader, 5 * SECOND);
         lasts_a_minute(&mut world, made, &answer)?;
     }
@@ -244,11 +248,9 @@ fn a_paused_node_that_holds_the_time_back_makes_no_leap_back_of_it() -> Judgemen
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         let leader = world.cluster.leaders(PartitionId(0).into())[0];
         let [paused, other, down] = [0, 1, 2].map(|it| HostId((leader.0 + seed as usize + it) % 3));
+        begin_to_accept(&mut world, other, down)?;
         world.cluster.pause(paused);
-        world.cluster.kill(down);
-        world.run_for(SECOND / 2)?;
-        world.cluster.accept_clocks(other);
-        world.run_for(20 * SECOND)?;
+        world.run_for(20 * SECOND + SECOND / 2)?;
         world.cluster.resume_machine(paused, 20 * SECOND + SECOND / 2);
         world.run_for(made + MINUTE - SECOND - world.now())?;
         let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?;
