@@ -1,6 +1,6 @@
 # Bug 331: a paused machine's time can prevail
 
-**This is open in part. A paused machine can still leave cluster time behind by its pause, if no other node has run without a break since before it. Older keys then outlive their TTLs by that much. One narrow case has a fix left to try.**
+**This is open in part. A paused machine can still leave cluster time behind by its pause, if no other node has run without a break since before it. Older keys then outlive their TTLs by that much. No fix is left to try.**
 
 ## What is fixed
 
@@ -18,11 +18,15 @@ and a chosen ID could run twice. So it could after the wall clocks had jumped fo
 It does not if the stop would then be negative, because the clocks have been set back.
 
 **The clocks were accepted at a machine that had just woken.** Its readings lacked the pause, and the new epoch hid that from every node. A node now reads the clocks after the command, and waits while a peer's time is ahead of its own.
+If it was cut off, it still went by its old readings after 0.5 s, and its epoch later overruled the right time. Random faults met that in 3 runs of 800. Now only readings from after the command count.
+If no majority of those agrees within 4 s, the node changes nothing, and the command says so.
 
 The tests, in `sim/tests/clocks_outvoted.rs`, `clocks_after_a_stop.rs` and `clocks_accepted.rs`, are `nor_do_they_set_it_back_if_they_restart_before_the_others_are_heard`, `nor_do_they_shorten_a_lifetime_if_both_restart`, `nor_if_all_wall_clocks_are_slow`,
-`a_paused_machine_does_not_hold_the_time_back_while_the_wall_clocks_are_wrong`, `clocks_that_were_ahead_before_a_short_stop_do_not_prolong_it` and `accepting_the_clocks_at_a_machine_that_has_just_woken_prolongs_no_key`.
+`a_paused_machine_does_not_hold_the_time_back_while_the_wall_clocks_are_wrong`, `clocks_that_were_ahead_before_a_short_stop_do_not_prolong_it`, and `accepting_the_clocks_at_a_machine_that_has_just_woken_prolongs_no_key` with the two after it.
+On real processes, `a_node_that_cannot_read_most_clocks_says_that_it_has_not_accepted_them`. Three stories accepted the clocks after two nodes of three had failed. They now give the command a moment before the second fails,
+and any story fails if a node refuses clocks that it was meant to accept.
 
-**Cost.** A heartbeat is 3 bytes longer. While a node has reason to doubt its time, it logs about 20 bytes more with each. `accept-clocks` takes effect up to 0.5 s later, or 4 s at a node that is behind.
+**Cost.** A heartbeat is 3 bytes longer. While a node has reason to doubt its time, it logs about 20 bytes more with each. `accept-clocks` takes effect up to 0.5 s later, or 4 s at a node that is behind, and needs a majority that is in touch.
 If fast clocks are put right during a short stop that is longer than their error, the stop now seems shorter by that error, so older keys end late. No node can tell that from clocks that stayed fast, where the keys used to end early.
 
 ## What cannot be fixed
@@ -40,10 +44,5 @@ If the woken machine's wall clock is corrected, the second run of the first row 
 
 To go by the later time would end lifetimes early in the second run, which cannot be undone. To wait would stop every key that has a TTL until an operator came, after faults as common as a reboot.
 So lifetimes end by the earlier time. If a majority has gone by that, and a node with the right time later prevails, the lifetimes that began meanwhile end early. Those nodes have no sign of a pause, as in [bug 162](bug-162-paused-majority.md).
-
-## What is left to try
-
-A node that hears no answer within 0.5 s still accepts the clocks by its readings of the last 3 s. It then has the new epoch alone. If it has just woken, or is paused before another node hears it, that epoch overrules the right time.
-Random faults met this in 3 runs of 800. The node could require a majority of fresh readings. Three stories of `accept-clocks` rely on old readings, and would need new scripts.
 
 The test of what remains is `machines_that_boot_in_turn_after_a_pause_prolong_no_key`, which is expected to fail.

@@ -109,7 +109,7 @@ const file_kore_v1_kore_proto_rawDesc = "" +
 	"\n" +
 	"\x12kore/v1/kore.proto\x12\akore.v1\x1a\x16kore/v1/activity.proto\x1a\x13kore/v1/batch.proto\x1a\x12kore/v1/call.proto\x1a\x15kore/v1/cluster.proto\x1a\x13kore/v1/group.proto\x1a\x16kore/v1/recovery.proto\x1a\x14kore/v1/stream.proto\x1a\x12kore/v1/user.proto\"#\n" +
 	"\rBackupMessage\x12\x12\n" +
-	"\x04body\x18\x01 \x01(\fR\x04body2\xa4\t\n" +
+	"\x04body\x18\x01 \x01(\fR\x04body2\xb4\t\n" +
 	"\x04Kore\x125\n" +
 	"\x05Batch\x12\x15.kore.v1.BatchRequest\x1a\x15.kore.v1.CallResponse\x121\n" +
 	"\x03Get\x12\x13.kore.v1.GetRequest\x1a\x15.kore.v1.CallResponse\x12=\n" +
@@ -129,8 +129,8 @@ const file_kore_v1_kore_proto_rawDesc = "" +
 	"\n" +
 	"NodeStatus\x12\r.kore.v1.Unit\x1a\x13.kore.v1.NodeStatus\x124\n" +
 	"\fNodeActivity\x12\r.kore.v1.Unit\x1a\x15.kore.v1.NodeActivity\x125\n" +
-	"\tTrustDisk\x12\x19.kore.v1.TrustDiskRequest\x1a\r.kore.v1.Unit\x12,\n" +
-	"\fAcceptClocks\x12\r.kore.v1.Unit\x1a\r.kore.v1.Unit\x121\n" +
+	"\tTrustDisk\x12\x19.kore.v1.TrustDiskRequest\x1a\r.kore.v1.Unit\x12<\n" +
+	"\fAcceptClocks\x12\r.kore.v1.Unit\x1a\x1d.kore.v1.AcceptClocksResponse\x121\n" +
 	"\aRebuild\x12\x17.kore.v1.RebuildRequest\x1a\r.kore.v1.Unit\x12F\n" +
 	"\rListUnsettled\x12\x1d.kore.v1.ListUnsettledRequest\x1a\x16.kore.v1.UnsettledList\x128\n" +
 	"\x06Backup\x12\x16.kore.v1.BackupMessage\x1a\x16.kore.v1.BackupMessageB@\n" +
@@ -177,7 +177,8 @@ var file_kore_v1_kore_proto_goTypes = []any{
 	(*ClusterDescription)(nil),   // 24: kore.v1.ClusterDescription
 	(*NodeStatus)(nil),           // 25: kore.v1.NodeStatus
 	(*NodeActivity)(nil),         // 26: kore.v1.NodeActivity
-	(*UnsettledList)(nil),        // 27: kore.v1.UnsettledList
+	(*AcceptClocksResponse)(nil), // 27: kore.v1.AcceptClocksResponse
+	(*UnsettledList)(nil),        // 28: kore.v1.UnsettledList
 }
 var file_kore_v1_kore_proto_depIdxs = []int32{
 	1,  // 0: kore.v1.Kore.Batch:input_type -> kore.v1.BatchRequest
@@ -218,9 +219,9 @@ var file_kore_v1_kore_proto_depIdxs = []int32{
 	25, // 35: kore.v1.Kore.NodeStatus:output_type -> kore.v1.NodeStatus
 	26, // 36: kore.v1.Kore.NodeActivity:output_type -> kore.v1.NodeActivity
 	13, // 37: kore.v1.Kore.TrustDisk:output_type -> kore.v1.Unit
-	13, // 38: kore.v1.Kore.AcceptClocks:output_type -> kore.v1.Unit
+	27, // 38: kore.v1.Kore.AcceptClocks:output_type -> kore.v1.AcceptClocksResponse
 	13, // 39: kore.v1.Kore.Rebuild:output_type -> kore.v1.Unit
-	27, // 40: kore.v1.Kore.ListUnsettled:output_type -> kore.v1.UnsettledList
+	28, // 40: kore.v1.Kore.ListUnsettled:output_type -> kore.v1.UnsettledList
 	0,  // 41: kore.v1.Kore.Backup:output_type -> kore.v1.BackupMessage
 	21, // [21:42] is the sub-list for method output_type
 	0,  // [0:21] is the sub-list for method input_type

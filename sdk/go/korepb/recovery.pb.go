@@ -204,6 +204,52 @@ func (x *TrustDiskRequest) GetOriginalIsGone() bool {
 	return false
 }
 
+// What a node has done about `AcceptClocks`.
+type AcceptClocksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nothing was changed, because the node could not read a majority of clocks that agree.
+	Refused       bool `protobuf:"varint,1,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptClocksResponse) Reset() {
+	*x = AcceptClocksResponse{}
+	mi := &file_kore_v1_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptClocksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptClocksResponse) ProtoMessage() {}
+
+func (x *AcceptClocksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptClocksResponse.ProtoReflect.Descriptor instead.
+func (*AcceptClocksResponse) Descriptor() ([]byte, []int) {
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AcceptClocksResponse) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
 // Tells a replica to go on as its group's only voter. It is ignored if the replica knows of a
 // leader, or if its term or the group's `Placement.moves` differs.
 type RebuildOrder struct {
@@ -222,7 +268,7 @@ type RebuildOrder struct {
 
 func (x *RebuildOrder) Reset() {
 	*x = RebuildOrder{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[3]
+	mi := &file_kore_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +280,7 @@ func (x *RebuildOrder) String() string {
 func (*RebuildOrder) ProtoMessage() {}
 
 func (x *RebuildOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[3]
+	mi := &file_kore_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +293,7 @@ func (x *RebuildOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildOrder.ProtoReflect.Descriptor instead.
 func (*RebuildOrder) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RebuildOrder) GetPartition() uint32 {
@@ -295,7 +341,7 @@ type ListUnsettledRequest struct {
 
 func (x *ListUnsettledRequest) Reset() {
 	*x = ListUnsettledRequest{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[4]
+	mi := &file_kore_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +353,7 @@ func (x *ListUnsettledRequest) String() string {
 func (*ListUnsettledRequest) ProtoMessage() {}
 
 func (x *ListUnsettledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[4]
+	mi := &file_kore_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +366,7 @@ func (x *ListUnsettledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnsettledRequest.ProtoReflect.Descriptor instead.
 func (*ListUnsettledRequest) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListUnsettledRequest) GetRebuilt() []uint32 {
@@ -339,7 +385,7 @@ type UnsettledList struct {
 
 func (x *UnsettledList) Reset() {
 	*x = UnsettledList{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[5]
+	mi := &file_kore_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +397,7 @@ func (x *UnsettledList) String() string {
 func (*UnsettledList) ProtoMessage() {}
 
 func (x *UnsettledList) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[5]
+	mi := &file_kore_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +410,7 @@ func (x *UnsettledList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsettledList.ProtoReflect.Descriptor instead.
 func (*UnsettledList) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UnsettledList) GetParts() []*UnsettledPart {
@@ -392,7 +438,7 @@ type UnsettledPart struct {
 
 func (x *UnsettledPart) Reset() {
 	*x = UnsettledPart{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[6]
+	mi := &file_kore_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +450,7 @@ func (x *UnsettledPart) String() string {
 func (*UnsettledPart) ProtoMessage() {}
 
 func (x *UnsettledPart) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[6]
+	mi := &file_kore_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +463,7 @@ func (x *UnsettledPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsettledPart.ProtoReflect.Descriptor instead.
 func (*UnsettledPart) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnsettledPart) GetBatch() string {
@@ -472,7 +518,7 @@ type UnsettledPart_Write struct {
 
 func (x *UnsettledPart_Write) Reset() {
 	*x = UnsettledPart_Write{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[7]
+	mi := &file_kore_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +530,7 @@ func (x *UnsettledPart_Write) String() string {
 func (*UnsettledPart_Write) ProtoMessage() {}
 
 func (x *UnsettledPart_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[7]
+	mi := &file_kore_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +543,7 @@ func (x *UnsettledPart_Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsettledPart_Write.ProtoReflect.Descriptor instead.
 func (*UnsettledPart_Write) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{6, 0}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *UnsettledPart_Write) GetTable() uint32 {
@@ -524,7 +570,7 @@ type UnsettledPart_Event struct {
 
 func (x *UnsettledPart_Event) Reset() {
 	*x = UnsettledPart_Event{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[8]
+	mi := &file_kore_v1_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +582,7 @@ func (x *UnsettledPart_Event) String() string {
 func (*UnsettledPart_Event) ProtoMessage() {}
 
 func (x *UnsettledPart_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[8]
+	mi := &file_kore_v1_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +595,7 @@ func (x *UnsettledPart_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsettledPart_Event.ProtoReflect.Descriptor instead.
 func (*UnsettledPart_Event) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{6, 1}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{7, 1}
 }
 
 func (x *UnsettledPart_Event) GetStream() uint32 {
@@ -582,7 +628,9 @@ const file_kore_v1_recovery_proto_rawDesc = "" +
 	"\x0eRebuildRequest\x12-\n" +
 	"\x06orders\x18\x01 \x03(\v2\x15.kore.v1.RebuildOrderR\x06orders\"<\n" +
 	"\x10TrustDiskRequest\x12(\n" +
-	"\x10original_is_gone\x18\x01 \x01(\bR\x0eoriginalIsGone\"\x9e\x01\n" +
+	"\x10original_is_gone\x18\x01 \x01(\bR\x0eoriginalIsGone\"0\n" +
+	"\x14AcceptClocksResponse\x12\x18\n" +
+	"\arefused\x18\x01 \x01(\bR\arefused\"\x9e\x01\n" +
 	"\fRebuildOrder\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -622,23 +670,24 @@ func file_kore_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_kore_v1_recovery_proto_rawDescData
 }
 
-var file_kore_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_kore_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_kore_v1_recovery_proto_goTypes = []any{
 	(*RecoveryStatus)(nil),       // 0: kore.v1.RecoveryStatus
 	(*RebuildRequest)(nil),       // 1: kore.v1.RebuildRequest
 	(*TrustDiskRequest)(nil),     // 2: kore.v1.TrustDiskRequest
-	(*RebuildOrder)(nil),         // 3: kore.v1.RebuildOrder
-	(*ListUnsettledRequest)(nil), // 4: kore.v1.ListUnsettledRequest
-	(*UnsettledList)(nil),        // 5: kore.v1.UnsettledList
-	(*UnsettledPart)(nil),        // 6: kore.v1.UnsettledPart
-	(*UnsettledPart_Write)(nil),  // 7: kore.v1.UnsettledPart.Write
-	(*UnsettledPart_Event)(nil),  // 8: kore.v1.UnsettledPart.Event
+	(*AcceptClocksResponse)(nil), // 3: kore.v1.AcceptClocksResponse
+	(*RebuildOrder)(nil),         // 4: kore.v1.RebuildOrder
+	(*ListUnsettledRequest)(nil), // 5: kore.v1.ListUnsettledRequest
+	(*UnsettledList)(nil),        // 6: kore.v1.UnsettledList
+	(*UnsettledPart)(nil),        // 7: kore.v1.UnsettledPart
+	(*UnsettledPart_Write)(nil),  // 8: kore.v1.UnsettledPart.Write
+	(*UnsettledPart_Event)(nil),  // 9: kore.v1.UnsettledPart.Event
 }
 var file_kore_v1_recovery_proto_depIdxs = []int32{
-	3, // 0: kore.v1.RebuildRequest.orders:type_name -> kore.v1.RebuildOrder
-	6, // 1: kore.v1.UnsettledList.parts:type_name -> kore.v1.UnsettledPart
-	7, // 2: kore.v1.UnsettledPart.writes:type_name -> kore.v1.UnsettledPart.Write
-	8, // 3: kore.v1.UnsettledPart.events:type_name -> kore.v1.UnsettledPart.Event
+	4, // 0: kore.v1.RebuildRequest.orders:type_name -> kore.v1.RebuildOrder
+	7, // 1: kore.v1.UnsettledList.parts:type_name -> kore.v1.UnsettledPart
+	8, // 2: kore.v1.UnsettledPart.writes:type_name -> kore.v1.UnsettledPart.Write
+	9, // 3: kore.v1.UnsettledPart.events:type_name -> kore.v1.UnsettledPart.Event
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -651,14 +700,14 @@ func file_kore_v1_recovery_proto_init() {
 	if File_kore_v1_recovery_proto != nil {
 		return
 	}
-	file_kore_v1_recovery_proto_msgTypes[3].OneofWrappers = []any{}
+	file_kore_v1_recovery_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_recovery_proto_rawDesc), len(file_kore_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

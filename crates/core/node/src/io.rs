@@ -145,8 +145,8 @@ pub enum Input {
     /// Asks a shard for the batches that depend on these partitions, which are to be rebuilt or have
     /// just been. Gets one [`Effect::Status`] at once.
     ListUnsettled { caller: Caller, rebuilt: Arc<BTreeSet<PartitionId>> },
-    /// Tells the system worker that an operator declares the wall clocks to be right. A node that
-    /// cannot compare its clock with a peer's ignores it.
+    /// Tells the system worker that an operator declares the wall clocks to be right. It gets an
+    /// [`Effect::ClocksJudged`].
     AcceptClocks,
     /// Has the system worker ask the control group whether the node's map is current. `asked` must
     /// have passed. The answer is an [`Effect::MapCurrent`], or none at all, so repeat the question.
@@ -410,6 +410,11 @@ pub enum Effect {
     /// Answers every [`Input::TrustDisk`] so far. The WAL has the end of each probation that needed
     /// nothing more.
     Trusted,
+    /// Answers every [`Input::AcceptClocks`] so far. Nothing has changed unless most clocks could be
+    /// read within a few seconds of the command, and agreed.
+    ClocksJudged {
+        are_accepted: bool,
+    },
     /// Answers [`Input::Stop`].
     Stopped,
 }

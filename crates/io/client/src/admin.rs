@@ -29,6 +29,8 @@ const ASKED_AT_ONCE: usize = 256;
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a node whose map is behind is asked again.
 const MAP_POLL: Duration = Duration::from_millis(20);
+/// How long a node may wait to read its neighbours' clocks, before it accepts them.
+const ACCEPT_DELAY_MAX: Duration = Duration::from_secs(4);
 /// How long a trusted node may listen for its peers: two seconds after its start, and two for a response.
 const TRUST_DELAY_MAX: Duration = Duration::from_secs(4);
 
@@ -314,13 +316,13 @@ impl Client {
 
     /// Tells the node to set cluster time to the wall clocks, and to tell the other nodes. Lifetimes
     /// keep their length, except that a stop of all machines now counts.
-    pub async fn accept_clocks(&self, node: NodeId) -> Result<(), Error> {
-        GrpcClient::ask(
-            self.driver.member(&self.map(), node),
-            self.timeout,
-            GrpcClient::accept_clocks,
-        )
-        .await
+    ///
+    /// Returns whether it did. It changes nothing unless it can read a majority of clocks that agree.
+    /// It may try for four seconds, so this waits that much longer than the client's timeout.
+    pub async fn accept_clocks(&self, node: NodeId) -> Result<bool, Error> {
+        let timeout = self.timeout.saturating_add(ACCEPT_DELAY_MAX);
+        let node = self.driver.member(&self.map(), node);
+        GrpcClient::ask(node, timeout, GrpcClient::accept_clocks).await
     }
 
     /// Declares that the node's disk is not an old copy. If it is one, acknowledged writes can be

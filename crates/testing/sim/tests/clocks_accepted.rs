@@ -4,12 +4,12 @@ mod leases;
 
 use std::time::Duration;
 
-use kore_model::{Key, PartitionId, Request, Response};
+use kore_model::{ClockState, Key, PartitionId, Request, Response};
 use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World};
 
 use self::leases::{
-    HOUR_MS, MINUTE, SECOND, accept, an_hour_behind, claim, confirm_lifetimes, has, lasts_a_minute,
-    pause_the_leader, put, restart_all, set_clocks,
+    HOUR_MS, MINUTE, SECOND, accept, an_hour_behind, are_all, claim, confirm_lifetimes, has,
+    lasts_a_minute, pause_the_leader, put, restart_all, set_clocks,
 };
 
 /// The clocks differ from cluster time, as they do once they are put right after a wrong founding.
@@ -269,8 +269,44 @@ fn accepting_the_clocks_at_a_machine_that_has_just_woken_prolongs_no_key() -> Ju
         confirm_lifetimes(&mut world)?;
         let leader = pause_the_leader(&mut world, Duration::ZERO)?;
         world.run_for(delay)?;
+        world.cluster.try_to_accept_clocks(leader);
+        lasts_a_minute(&mut world, made, &answer)?;
+    }
+    Ok(())
+}
+
+/// The clocks agree, but the woken node's time has yet to make up its pause.
+#[test]
+fn nor_if_its_wall_clock_is_put_right_as_it_wakes() -> Judgement {
+    for seed in 0..10 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        confirm_lifetimes(&mut world)?;
+        let leader = pause_the_leader(&mut world, 5 * SECOND)?;
+        world.cluster.set_clock(leader, 0);
         world.cluster.accept_clocks(leader);
         lasts_a_minute(&mut world, made, &answer)?;
+    }
+    Ok(())
+}
+
+/// All its readings are from before its pause, and so they agree with its own clock.
+#[test]
+fn nor_if_it_wakes_cut_off() -> Judgement {
+    for (seed, cut_for) in (0..6).zip([2 * SECOND, 6 * SECOND].into_iter().cycle()) {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        confirm_lifetimes(&mut world)?;
+        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        world.cluster.network.cut(leader, HostId((leader.0 + 2) % 3));
+        pause_the_leader(&mut world, SECOND / 5)?;
+        world.cluster.try_to_accept_clocks(leader);
+        world.run_for(cut_for)?;
+        world.cluster.network.heal();
+        world.run_for(2 * SECOND)?;
+        world.cluster.hosts().for_each(|host| world.cluster.start(host));
+        lasts_a_minute(&mut world, made, &answer)?;
+        assert!(are_all(&world, ClockState::Following), "the time was set back by the pause");
     }
     Ok(())
 }

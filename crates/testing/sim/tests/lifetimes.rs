@@ -55,7 +55,7 @@ fn run(seed: u64) -> Judgement {
                 world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
                 world.run_for(span)?;
             }
-            _ => world.cluster.accept_clocks(one),
+            _ => world.cluster.try_to_accept_clocks(one),
         }
         world.cluster.hosts().for_each(|host| world.cluster.start(host));
         world.run_for(3 * SECOND)?;

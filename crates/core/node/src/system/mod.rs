@@ -564,16 +564,23 @@ impl SystemWorker {
         }
     }
 
-    /// Obeys an operator's command to accept the wall clocks, if most of them agree.
-    fn accept_clocks(&mut self, cx: &Context) {
-        let Some(asked) = self.accept_asked.take() else { return };
-        let Some(heard) = self.neighbours.clocks(cx) else { return };
-        if self.time.must_delay_accept(&heard, asked, cx.now.instant) {
-            self.accept_asked = Some(asked);
-        } else if let Some(walls) = heard.agreed() {
-            let may_retime = cx.state.map.cluster_version >= ClusterVersion::LIFETIMES;
-            self.time.accept(walls, may_retime, cx.now.instant);
+    /// Obeys an operator's command to accept the wall clocks, if most of them have been read since and
+    /// agree. Older readings may be from before a pause of our machine, or of peers that we have lost.
+    fn accept_clocks(&mut self, cx: &mut Context) {
+        let Some(asked) = self.accept_asked else { return };
+        let (heard, now) = (self.neighbours.clocks(cx), cx.now.instant);
+        let walls = self.neighbours.clocks_since(asked, cx).and_then(|fresh| fresh.agreed());
+        if heard.is_some_and(|heard| self.time.must_delay_accept(&heard, asked, now))
+            || walls.is_none() && now - asked < CONFIRMATION_TIME
+        {
+            return;
         }
+        if let Some(walls) = walls {
+            let may_retime = cx.state.map.cluster_version >= ClusterVersion::LIFETIMES;
+            self.time.accept(walls, may_retime, now);
+        }
+        self.accept_asked = None;
+        cx.effects.push(Effect::ClocksJudged { are_accepted: walls.is_some() });
     }
 
     /// Updates cluster time. It begins only once the partitions are placed, so that it does not

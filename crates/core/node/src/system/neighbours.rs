@@ -299,8 +299,14 @@ impl Neighbours {
     /// The recent readings of our neighbours' clocks. It is `None` while we wait for some and
     /// have heard from none.
     pub fn clocks(&self, cx: &Context) -> Option<PeerClocks> {
+        self.clocks_since(Instant(0), cx)
+    }
+
+    /// The same, of only those readings that were made since this instant.
+    pub fn clocks_since(&self, since: Instant, cx: &Context) -> Option<PeerClocks> {
         let now = cx.now.instant;
-        let reading = |peer: &Peer| peer.reading.filter(|it| now - it.taken < PEER_TIMEOUT);
+        let is_recent = |it: &PeerReading| it.after >= since && now - it.taken < PEER_TIMEOUT;
+        let reading = |peer: &Peer| peer.reading.filter(is_recent);
         let recent = self.peers.values().filter_map(reading);
         let mut readings: Vec<_> = recent.clone().map(|it| it.wall).collect();
         if readings.is_empty() && !self.awaited.is_empty() {

@@ -154,9 +154,9 @@ impl GrpcClient {
         self.received(list)
     }
 
-    pub async fn accept_clocks(mut self) -> Result<(), Error> {
-        let done = self.grpc.accept_clocks(pb::Unit {}).await;
-        self.received(done).map(|pb::Unit {}| ())
+    pub async fn accept_clocks(mut self) -> Result<bool, Error> {
+        let response = self.grpc.accept_clocks(pb::Unit {}).await;
+        self.received(response).map(|it| !it.refused)
     }
 
     pub async fn backup(mut self, body: Bytes) -> Result<Bytes, Error> {

@@ -251,13 +251,17 @@ impl Kore for GrpcService {
         reply(pb::UnsettledList { parts })
     }
 
-    async fn accept_clocks(&self, request: Request<pb::Unit>) -> Reply<pb::Unit> {
+    async fn accept_clocks(&self, request: Request<pb::Unit>) -> Reply<pb::AcceptClocksResponse> {
+        let mut is_accepted = self.0.node.clocks_accepted.subscribe();
         self.audited_action(&request, "accept clocks", || {
             let ahead_ms = self.0.node.view.clocks().median_ahead_ms;
             warn!(ahead_ms, "an operator declares that the wall clocks are right");
             self.0.node.inbox(WorkerId::SYSTEM).post([Input::AcceptClocks]);
         })
-        .await
+        .await?;
+        is_accepted.changed().await.expect("the node has the sender");
+        let refused = !*is_accepted.borrow();
+        reply(pb::AcceptClocksResponse { refused })
     }
 
     async fn backup(&self, request: Request<pb::BackupMessage>) -> Reply<pb::BackupMessage> {

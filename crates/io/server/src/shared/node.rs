@@ -63,6 +63,8 @@ pub struct Node {
     pub proven: Notify,
     /// Notified at each [`kore_node::Effect::Trusted`].
     pub trusted: Notify,
+    /// Gets each [`kore_node::Effect::ClocksJudged`].
+    pub clocks_accepted: watch::Sender<bool>,
     /// See [`kore_node::DiskLocation::has_moved`].
     pub has_moved: AtomicBool,
     pub flush_record: Option<Arc<FlushRecordFile>>,
@@ -106,6 +108,7 @@ impl Node {
             stopped: Notify::new(),
             proven: Notify::new(),
             trusted: Notify::new(),
+            clocks_accepted: watch::Sender::new(false),
             has_moved: false.into(),
             flush_record: None,
             network_delay: NetworkDelay::default(),

@@ -324,6 +324,9 @@ impl WorkerDriver {
             Effect::Hot(partition) => node.hot_partitions.announce(partition),
             Effect::Proven => node.proven.notify_one(),
             Effect::Trusted => node.trusted.notify_waiters(),
+            Effect::ClocksJudged { are_accepted } => {
+                _ = node.clocks_accepted.send_replace(are_accepted)
+            }
             Effect::Stopped => node.stopped.notify_one(),
             Effect::Repaired => self.disks.flush_queue.forget_damage(),
         }

@@ -47,6 +47,7 @@ pub struct Process {
     /// The last date for copies that it gave, and when by its machine's monotonic clock.
     date: Option<(CopyDate, Time)>,
     pub(super) time_origin: Option<kore_model::TimeOrigin>,
+    must_accept_clocks: bool,
     pub(super) log: Log,
     pub(super) checkpointer: Checkpointer,
     pub(super) events: EventStore,
@@ -250,8 +251,15 @@ impl Cluster {
         self.post(host, WorkerId::SYSTEM, Input::TrustDisk);
     }
 
-    /// An operator declares that the wall clocks are right.
+    /// An operator declares that the wall clocks are right. The run fails if the node refuses.
     pub fn accept_clocks(&mut self, host: HostId) {
+        self.try_to_accept_clocks(host);
+        self.running(host).must_accept_clocks = true;
+    }
+
+    /// The same, if the node may refuse.
+    pub fn try_to_accept_clocks(&mut self, host: HostId) {
+        self.running(host).must_accept_clocks = false;
         self.post(host, WorkerId::SYSTEM, Input::AcceptClocks);
     }
 
@@ -330,6 +338,7 @@ impl Cluster {
             time: None,
             date: None,
             time_origin: None,
+            must_accept_clocks: false,
             log,
             checkpointer,
             events: events::open(&self[host].events_disk),
@@ -503,6 +512,12 @@ impl Cluster {
                     if !progress.is_empty() {
                         self.post(host, WorkerId::SYSTEM, Input::Compaction { to, progress });
                     }
+                }
+                Effect::ClocksJudged { are_accepted } => {
+                    assert!(
+                        are_accepted || !process.must_accept_clocks,
+                        "{host} refused the clocks"
+                    );
                 }
                 Effect::ShortOfMemory(..) => {}
                 Effect::MapCurrent { as_of } => self.carry_out_deletions(host, as_of),

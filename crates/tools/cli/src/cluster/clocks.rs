@@ -47,10 +47,16 @@ pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<()
             .advise("The clocks may or may not have been accepted. It is safe to repeat this.")
             .advise(CHECK_NODES)
     };
-    client.accept_clocks(node).await.map_err(|error| match error {
+    let is_accepted = client.accept_clocks(node).await.map_err(|error| match error {
         Error::NotAttempted(_) => error.into(),
         _ => unknown(error.to_string()),
     })?;
+    if !is_accepted {
+        let why = format!("node {node} cannot read a majority of clocks that agree");
+        return Err(Failure::new(Kind::NotAttempted, why)
+            .advise("Nothing was changed. Correct the wrong clocks, or wait until more nodes are in touch.")
+            .advise(CHECK_NODES));
+    }
     let states = |status: ClusterStatus| {
         Vec::from_iter(status.members.into_iter().map(|it| it.status.map(|it| it.clocks.state)))
     };

@@ -118,6 +118,17 @@ async fn writes_and_expiry_go_on_after_the_time_is_set_back() {
     lease_ends(&kore).await;
 }
 
+#[tokio::test]
+async fn a_node_that_cannot_read_most_clocks_says_that_it_has_not_accepted_them() {
+    let mut kore = Kore::start_with(Kore::options(3)).await;
+    until_all_are(&kore, ClockState::Following).await;
+    let status = kore.client.status().await;
+    let first = status.members.iter().find(|it| it.address == kore.nodes.address(0)).unwrap().node;
+    assert!(kore.client.accept_clocks(first).await.unwrap());
+    (1..3).for_each(|node| kore.nodes.kill(node));
+    assert!(!kore.client.accept_clocks(first).await.unwrap());
+}
+
 async fn lease_ends(kore: &Kore) {
     kore.run(&format!("table put {TABLE} lease held --ttl 1s")).text();
     until("the lease has expired", async || kore.value(&key("lease")).await.is_none()).await;

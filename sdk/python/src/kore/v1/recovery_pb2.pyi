@@ -33,6 +33,12 @@ class TrustDiskRequest(_message.Message):
     original_is_gone: bool
     def __init__(self, original_is_gone: bool = ...) -> None: ...
 
+class AcceptClocksResponse(_message.Message):
+    __slots__ = ("refused",)
+    REFUSED_FIELD_NUMBER: _ClassVar[int]
+    refused: bool
+    def __init__(self, refused: bool = ...) -> None: ...
+
 class RebuildOrder(_message.Message):
     __slots__ = ("partition", "term", "moves", "map_version", "lost")
     PARTITION_FIELD_NUMBER: _ClassVar[int]
