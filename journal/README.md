@@ -403,7 +403,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-371-slow-clock-hid-a-second-stop](bug-371-slow-clock-hid-a-second-stop.md) | With a node down, one slow clock hid a second stop, and keys outlived their TTLs. | Either bound of the stop can show it. | Fixed. |
 | [bug-373-pause-at-the-end-of-a-doubt](bug-373-pause-at-the-end-of-a-doubt.md) | Keys outlived their TTLs if a doubt ended just as their paused leader woke. | The leap that ends a doubt is checked for a gap too. | Fixed. |
 | [bug-372-doubt-below-version-3](bug-372-doubt-below-version-3.md) | The fix of 328 let an older cluster show expired keys while a node stayed down. | That fix was undone. | Fixed. |
-| [bug-410-expiry-in-doubt](bug-410-expiry-in-doubt.md) | A row that is put while a stop is in doubt says too early a time. | None is possible. | Open. |
+| [bug-410-expiry-in-doubt](bug-410-expiry-in-doubt.md) | A row that is put while a stop is in doubt says too early a time. | A scan says so, and an export fails. No more is possible. | Open in part. |
 | [bug-411-bounds-that-swap](bug-411-bounds-that-swap.md) | A clock that was fast and then slow hid a second stop. | Bounds that are apart may hide one. | Fixed. |
 | [bug-412-fast-clock-hid-a-pause](bug-412-fast-clock-hid-a-pause.md) | A fast clock hid a pause at the end of a doubt. | A jump of a peer's clock shows it. | Fixed. |
 | [bug-413-all-machines-paused](bug-413-all-machines-paused.md) | A pause of all machines together counts towards no lifetime. | None yet. | Open. |

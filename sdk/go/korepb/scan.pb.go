@@ -195,9 +195,13 @@ type ScanPage struct {
 	// Where the next page begins.
 	Cursor []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The partition has no more rows that match.
-	Done          bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Done bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	// The times at which these rows expire may be far from the true ones, because the length of a stop
+	// is in doubt, or cluster time is not following the wall clocks. The keys still live for their
+	// TTLs. Do not copy them by those times, or the copies may end early.
+	ExpiriesInDoubt bool `protobuf:"varint,6,opt,name=expiries_in_doubt,json=expiriesInDoubt,proto3" json:"expiries_in_doubt,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ScanPage) Reset() {
@@ -261,6 +265,13 @@ func (x *ScanPage) GetCursor() []byte {
 func (x *ScanPage) GetDone() bool {
 	if x != nil {
 		return x.Done
+	}
+	return false
+}
+
+func (x *ScanPage) GetExpiriesInDoubt() bool {
+	if x != nil {
+		return x.ExpiriesInDoubt
 	}
 	return false
 }
@@ -353,13 +364,14 @@ const file_kore_v1_scan_proto_rawDesc = "" +
 	"\vDETAIL_ROWS\x10\x00\x12\x0f\n" +
 	"\vDETAIL_KEYS\x10\x01\x12\x10\n" +
 	"\fDETAIL_COUNT\x10\x02B\x0e\n" +
-	"\f_routing_key\"\x98\x01\n" +
+	"\f_routing_key\"\xc4\x01\n" +
 	"\bScanPage\x12'\n" +
 	"\x04rows\x18\x01 \x03(\v2\x13.kore.v1.ScannedRowR\x04rows\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x12\n" +
-	"\x04done\x18\x05 \x01(\bR\x04done\"\x95\x01\n" +
+	"\x04done\x18\x05 \x01(\bR\x04done\x12*\n" +
+	"\x11expiries_in_doubt\x18\x06 \x01(\bR\x0fexpiriesInDoubt\"\x95\x01\n" +
 	"\n" +
 	"ScannedRow\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12$\n" +

@@ -45,6 +45,9 @@ pub struct ScanPage {
     pub cursor: Bytes,
     /// Whether the partition has no more rows that match.
     pub is_done: bool,
+    /// Whether the times at which these rows expire may be far from the true ones, because a stop is
+    /// in doubt or cluster time is not following the wall clocks. A copy by those times could end early.
+    pub are_expiries_in_doubt: bool,
 }
 
 /// A row with its key.

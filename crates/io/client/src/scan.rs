@@ -34,6 +34,8 @@ pub struct TablePage {
     pub rows: Vec<ScannedRow>,
     /// It is `None` after the last page. A page that is short, or even empty, need not be the last.
     pub next: Option<ScanCursor>,
+    /// See [`ScanPage::are_expiries_in_doubt`].
+    pub are_expiries_in_doubt: bool,
 }
 
 /// How many rows a scan matches, and how much memory they take on one replica.
@@ -46,13 +48,14 @@ pub struct TableSize {
 impl Client {
     /// Reads every row that the scan matches, on all partitions. A key that exists throughout comes
     /// exactly once. The scan is not a snapshot, and keys are in order only within a partition.
+    /// To copy rows with their TTLs, use [`Self::scan_page`], which says if those times are in doubt.
     pub fn scan(&self, scan: Scan) -> impl Stream<Item = Result<ScannedRow, Error>> + use<> {
         let client = self.clone();
         let pages = stream::try_unfold(Some(ScanCursor::default()), move |cursor| {
             let (client, scan) = (client.clone(), scan.clone());
             async move {
                 let Some(cursor) = cursor else { return Ok::<_, Error>(None) };
-                let TablePage { rows, next } = client.scan_page(&scan, cursor).await?;
+                let TablePage { rows, next, .. } = client.scan_page(&scan, cursor).await?;
                 Ok(Some((stream::iter(rows).map(Ok), next)))
             }
         });
@@ -68,16 +71,18 @@ impl Client {
             false => cursor,
         };
         let (mut rows, mut bytes, mut width) = (Vec::new(), 0, 1);
+        let mut are_expiries_in_doubt = false;
         while at.partition.0 < partitions.end {
             let room = scan.rows_max() - rows.len();
             if room == 0 || bytes >= limits::SCAN_BYTES || began.elapsed() > self.timeout / 2 {
-                return Ok(TablePage { rows, next: Some(at) });
+                return Ok(TablePage { rows, next: Some(at), are_expiries_in_doubt });
             }
             let later = (at.partition.0 + 1..partitions.end).map(ScanCursor::start_of);
             let cursors = [at.clone()].into_iter().chain(later).take(width);
             let pages = cursors.map(|from| self.scan_partition(from.apply_to(scan, room)));
             width = WIDTH_MAX.min(2 * width);
             for page in try_join_all(pages).await? {
+                are_expiries_in_doubt |= page.are_expiries_in_doubt;
                 let is_long = !page.is_done && !page.rows.is_empty();
                 let is_finished = at.advance(page, scan, &mut rows, &mut bytes);
                 width = if is_long { 1 } else { width };
@@ -86,7 +91,7 @@ impl Client {
                 }
             }
         }
-        Ok(TablePage { rows, next: None })
+        Ok(TablePage { rows, next: None, are_expiries_in_doubt })
     }
 
     /// Counts the rows that the scan matches. With no prefix and no routing key, this reads no rows.

@@ -33,8 +33,16 @@ impl TryFrom<pb::Scan> for Scan {
 }
 
 impl From<ScanPage> for pb::ScanPage {
-    fn from(ScanPage { rows, count, stored_bytes, cursor, is_done }: ScanPage) -> Self {
-        Self { rows: each(rows), count, stored_bytes, cursor, done: is_done }
+    fn from(page: ScanPage) -> Self {
+        let ScanPage { rows, count, stored_bytes, cursor, is_done, are_expiries_in_doubt } = page;
+        Self {
+            rows: each(rows),
+            count,
+            stored_bytes,
+            cursor,
+            done: is_done,
+            expiries_in_doubt: are_expiries_in_doubt,
+        }
     }
 }
 
@@ -42,8 +50,15 @@ impl TryFrom<pb::ScanPage> for ScanPage {
     type Error = Invalid;
 
     fn try_from(page: pb::ScanPage) -> Result<Self, Invalid> {
-        let pb::ScanPage { rows, count, stored_bytes, cursor, done } = page;
-        Ok(Self { rows: try_each(rows)?, count, stored_bytes, cursor, is_done: done })
+        let pb::ScanPage { rows, count, stored_bytes, cursor, done, expiries_in_doubt } = page;
+        Ok(Self {
+            rows: try_each(rows)?,
+            count,
+            stored_bytes,
+            cursor,
+            is_done: done,
+            are_expiries_in_doubt: expiries_in_doubt,
+        })
     }
 }
 

@@ -146,8 +146,14 @@ fn responses() -> Vec<CallResponse> {
     ]);
     let (key, routing_key) = ("k".into(), Some("m".into()));
     let rows = vec![kore_model::ScannedRow { key, routing_key, row: row.clone(), value_bytes: 4 }];
-    let page =
-        kore_model::ScanPage { rows, count: 1, stored_bytes: 9, cursor: "k".into(), is_done: true };
+    let page = kore_model::ScanPage {
+        rows,
+        count: 1,
+        stored_bytes: 9,
+        cursor: "k".into(),
+        is_done: true,
+        are_expiries_in_doubt: true,
+    };
     let successes = [
         Response::Scanned(page.into()),
         Response::NoOutcome,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kore_control::ClusterVersion;
 use kore_model::{
-    Batch, ClockState, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response,
+    Batch, ClockState, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response, Scan,
 };
 use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wall_clock};
 
@@ -245,6 +245,30 @@ fn so_does_one_that_is_put_while_a_stop_is_in_doubt() {
     restart_all(&mut world, Cluster::cut_power, 2 * MINUTE).unwrap();
     let error = expiry_error(&mut world).unwrap();
     assert!(error < SECOND, "known issue 410: the row is early by {error:?}");
+}
+
+/// An export goes by this. The leader is asked at every moment while the doubt ends.
+#[test]
+fn a_scan_says_so_if_its_rows_expire_by_a_time_in_doubt() -> Judgement {
+    for seed in 0..5 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
+        let end = wall_clock(world.now() + MINUTE);
+        put(&mut world, "lease", MINUTE)?;
+        let (asked, mut doubts) = (world.now(), Vec::new());
+        world.cluster.accept_clocks(HostId(0));
+        while world.now() < asked + 2 * SECOND {
+            let scan = Request::Scan(Scan::new(TABLE).into());
+            let Response::Scanned(page) = world.call(scan, CALL_TIMEOUT)? else { continue };
+            let is_early = end - page.rows[0].row.expires.unwrap() > SECOND;
+            assert!(page.are_expiries_in_doubt || !is_early, "{page:?}");
+            doubts.push(page.are_expiries_in_doubt);
+        }
+        doubts.dedup();
+        assert_eq!(doubts, [true, false]);
+    }
+    Ok(())
 }
 
 /// Puts a key as soon as that succeeds, and returns how much earlier than its end it says that it expires.

@@ -102,7 +102,11 @@ impl Scanner {
                     cx.state.scan_budget.spent += PAGE_STEPS + steps;
                     self.last_scans.insert(*table, now);
                     match page {
-                        Some(page) => cx.reply(*caller, Response::Scanned(page.into())),
+                        Some(mut page) => {
+                            page.are_expiries_in_doubt = is_time_in_doubt(partition, cx)
+                                && page.rows.iter().any(|it| it.row.expires.is_some());
+                            cx.reply(*caller, Response::Scanned(page.into()))
+                        }
                         // Leave room for the scans of other rows.
                         None if blocked.is_none() && blocked_count >= SCANS_MAX / 2 => {
                             cx.refuse(*caller, BUSY)
@@ -136,4 +140,13 @@ impl Scanner {
             !is_gone
         });
     }
+}
+
+/// Whether the times in the partition's rows may be far from the true ones. Our node may know better
+/// already, but the rows move only with the log's basis.
+fn is_time_in_doubt(partition: &Partition, cx: &Context) -> bool {
+    cx.state.clock.is_none_or(|clocks| {
+        let is_stale = |basis: TimeBasis| basis.doubt.is_some() || basis.epoch != clocks.epoch;
+        !clocks.is_following() || partition.time_basis().is_some_and(is_stale)
+    })
 }

@@ -4,16 +4,14 @@ mod import;
 
 use std::fmt;
 use std::path::PathBuf;
-use std::pin::pin;
 
-use futures::TryStreamExt;
-use kore_client::{ScanCursor, TablePage, TableSize};
+use kore_client::{Client, ScanCursor, TablePage, TableSize};
 use kore_model::{Name, Scan, ScanDetail, ScannedRow, Version, limits};
 use serde::Serialize;
 
 use crate::connection::Connection;
 use crate::data::JsonBytes;
-use crate::failure::Failure;
+use crate::failure::{Failure, Kind};
 use crate::output::{Output, Time, columns, count, note, or_dash};
 
 #[derive(clap::Subcommand)]
@@ -99,7 +97,7 @@ impl Verb {
                 let mut cursor = Some(cursor.unwrap_or_default());
                 while let Some(from) = cursor.take_if(|_| lines.len() < limit as usize) {
                     let scan = Scan { limit: limit - lines.len() as u32, ..scan.clone() };
-                    let TablePage { rows, next } = client.scan_page(&scan, from).await?;
+                    let TablePage { rows, next, .. } = client.scan_page(&scan, from).await?;
                     lines.extend(rows.into_iter().map(|row| Line::new(row, !keys_only)));
                     cursor = next;
                 }
@@ -114,22 +112,32 @@ impl Verb {
                 let TableSize { rows, stored_bytes } = client.count(&rows.into_scan()).await?;
                 Ok(output.print(&Size { rows, stored_bytes })?)
             }
-            Self::Export(rows) => {
-                let (mut rows, mut exported) = (pin!(client.scan(rows.into_scan())), 0);
-                let cut_short = |error| Failure::from(error).advise("The export is incomplete.");
-                // A failure is not printed on stdout, where an import would meet it as a row.
-                while let Some(row) =
-                    rows.try_next().await.map_err(|error| cut_short(error).after_result())?
-                {
-                    Output { json: true }.print(&Line::new(row, true))?;
-                    exported += 1;
-                }
-                note(format!("Exported {}.", count(exported, "row")));
-                Ok(())
-            }
+            // A failure is not printed on stdout, where an import would meet it as a row.
+            Self::Export(rows) => export(&client, &rows.into_scan())
+                .await
+                .map_err(|failure| failure.advise("The export is incomplete.").after_result()),
             Self::Import { table, file } => import::run(&client, table, &file, output).await,
         }
     }
+}
+
+async fn export(client: &Client, scan: &Scan) -> Result<(), Failure> {
+    let (mut cursor, mut exported) = (Some(ScanCursor::default()), 0);
+    while let Some(from) = cursor {
+        let TablePage { rows, next, are_expiries_in_doubt } = client.scan_page(scan, from).await?;
+        if are_expiries_in_doubt {
+            let why =
+                "cluster time is in doubt, so an import could end the rows that have a TTL early";
+            return Err(Failure::new(Kind::NotAttempted, why)
+                .advise("Correct the clocks, or accept them: see `kore cluster status`."));
+        }
+        (cursor, exported) = (next, exported + rows.len());
+        for row in rows {
+            Output { json: true }.print(&Line::new(row, true))?;
+        }
+    }
+    note(format!("Exported {}.", count(exported, "row")));
+    Ok(())
 }
 
 impl Selection {

@@ -107,6 +107,26 @@ async fn clocks_that_have_jumped_count_only_once_an_operator_accepts_them() {
     assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
 }
 
+/// By the true time, the row says that it expired an hour ago.
+#[tokio::test]
+async fn a_row_is_not_exported_with_a_time_by_which_an_import_would_end_it() {
+    let Some((clock, kore)) = WallClock::found(-2 * HOUR).await else { return };
+    kore.run(&format!("table put {TABLE} lease held --ttl 1h")).text();
+    kore.run(&format!("table put {TABLE} order paid")).text();
+    clock.set(0);
+    until_all_are(&kore, ClockState::Holding).await;
+    kore.run(&format!("table export {TABLE} --prefix order")).text();
+    let export = format!("table export {TABLE} --prefix lease");
+    kore.run(&export).failed(4, &["in doubt", "incomplete"]);
+
+    kore.run("cluster accept-clocks --yes").text();
+    let rows = kore.run(&export);
+    kore.run("table create copy").text();
+    kore.feed("table import copy -", rows.text().as_bytes()).text();
+    lease_ends(&kore).await;
+    kore.run("table get copy lease").text();
+}
+
 #[tokio::test]
 async fn writes_and_expiry_go_on_after_the_time_is_set_back() {
     let Some((clock, kore)) = WallClock::found(HOUR).await else { return };

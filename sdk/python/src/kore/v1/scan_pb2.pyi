@@ -34,18 +34,20 @@ class Scan(_message.Message):
     def __init__(self, table: _Optional[str] = ..., partition: _Optional[int] = ..., prefix: _Optional[bytes] = ..., routing_key: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., limit: _Optional[int] = ..., detail: _Optional[_Union[Scan.Detail, str]] = ...) -> None: ...
 
 class ScanPage(_message.Message):
-    __slots__ = ("rows", "count", "stored_bytes", "cursor", "done")
+    __slots__ = ("rows", "count", "stored_bytes", "cursor", "done", "expiries_in_doubt")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     DONE_FIELD_NUMBER: _ClassVar[int]
+    EXPIRIES_IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[ScannedRow]
     count: int
     stored_bytes: int
     cursor: bytes
     done: bool
-    def __init__(self, rows: _Optional[_Iterable[_Union[ScannedRow, _Mapping]]] = ..., count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., cursor: _Optional[bytes] = ..., done: bool = ...) -> None: ...
+    expiries_in_doubt: bool
+    def __init__(self, rows: _Optional[_Iterable[_Union[ScannedRow, _Mapping]]] = ..., count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., cursor: _Optional[bytes] = ..., done: bool = ..., expiries_in_doubt: bool = ...) -> None: ...
 
 class ScannedRow(_message.Message):
     __slots__ = ("key", "routing_key", "row", "value_bytes")

@@ -51,9 +51,14 @@ pub async fn page(
     let (api, Path(table), Query(parameters)) = (gateway.api()?, table?, parameters?);
     let (client, scan, _permit) = admit(api, &principal, table, &parameters)?;
     let cursor = parameters.cursor()?;
-    let TablePage { rows, next } = client.scan_page(&scan, cursor).await.map_err(failure)?;
+    let TablePage { rows, next, are_expiries_in_doubt } =
+        client.scan_page(&scan, cursor).await.map_err(failure)?;
     let rows: Vec<_> = rows.into_iter().map(|it| row(it, parameters.keys_only)).collect();
-    Ok(json_response(&json!({ "rows": rows, "cursor": next.map(|it| it.to_string()) })))
+    let mut page = json!({ "rows": rows, "cursor": next.map(|it| it.to_string()) });
+    if are_expiries_in_doubt {
+        page["expiries_in_doubt"] = true.into();
+    }
+    Ok(json_response(&page))
 }
 
 pub async fn count(
