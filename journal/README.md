@@ -406,7 +406,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-410-expiry-in-doubt](bug-410-expiry-in-doubt.md) | A row that is put while a stop is in doubt says too early a time. | A scan says so, and an export fails. No more is possible. | Open in part. |
 | [bug-411-bounds-that-swap](bug-411-bounds-that-swap.md) | A clock that was fast and then slow hid a second stop. | Bounds that are apart may hide one. | Fixed. |
 | [bug-412-fast-clock-hid-a-pause](bug-412-fast-clock-hid-a-pause.md) | A fast clock hid a pause at the end of a doubt. | A jump of a peer's clock shows it. | Fixed. |
-| [bug-413-all-machines-paused](bug-413-all-machines-paused.md) | A pause of all machines together counts towards no lifetime. | None yet. | Open. |
+| [bug-413-all-machines-paused](bug-413-all-machines-paused.md) | A pause of all machines together counts towards no lifetime. | Count a suspension, and let an operator say that there was a pause. | Open in part. |
 | [bug-470-events-aged-by-a-stop](bug-470-events-aged-by-a-stop.md) | An event that is stamped just after a reboot is aged by the stop before it. | Rebooted nodes wait for the time after a long stop too. | Open if the nodes that ran on are heard late. |
 | [bug-495-events-aged-by-a-pause](bug-495-events-aged-by-a-pause.md) | An event that is stamped just after a pause is aged by that pause. | A leader that nobody could replace checks its time before every entry. | Open if a follower fails just then, or is the one that is paused. |
 | [bug-245-past-the-memory-limit](bug-245-past-the-memory-limit.md) | A follower that was past its memory limit never learned of deletes. | It may load as much as it will free. | Fixed. |

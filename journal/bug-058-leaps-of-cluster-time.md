@@ -20,7 +20,7 @@ The tests are `accepting_the_clocks_changes_no_lifetime` in the simulator, and
 `clocks_that_have_jumped_count_only_once_an_operator_accepts_them` on real processes, which used to require the early expiry.
 
 A leap rewrites every row that has a TTL, in one step. A change stream has no event for that. The time for which all machines were
-suspended together now counts towards no lifetime, as it cannot be told from slow clocks. Retime needs cluster version 3.
+paused together cannot be told from slow clocks, which is [bug 413](bug-413-all-machines-paused.md). Retime needs cluster version 3.
 
 **Review.** An independent review read the fixes of bugs 58 to 62 and 70 together, and checked that [a restore](bug-006-restore-forgets-time.md) keeps the clock
 epoch and the skipped time. It saw `one_paused_peer_does_not_set_the_time_back` fail by the old rule. It fixed [bug 160](bug-160-woken-leader.md), and found bugs

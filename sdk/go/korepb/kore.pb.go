@@ -109,7 +109,7 @@ const file_kore_v1_kore_proto_rawDesc = "" +
 	"\n" +
 	"\x12kore/v1/kore.proto\x12\akore.v1\x1a\x16kore/v1/activity.proto\x1a\x13kore/v1/batch.proto\x1a\x12kore/v1/call.proto\x1a\x15kore/v1/cluster.proto\x1a\x13kore/v1/group.proto\x1a\x16kore/v1/recovery.proto\x1a\x14kore/v1/stream.proto\x1a\x12kore/v1/user.proto\"#\n" +
 	"\rBackupMessage\x12\x12\n" +
-	"\x04body\x18\x01 \x01(\fR\x04body2\xb4\t\n" +
+	"\x04body\x18\x01 \x01(\fR\x04body2\xc3\t\n" +
 	"\x04Kore\x125\n" +
 	"\x05Batch\x12\x15.kore.v1.BatchRequest\x1a\x15.kore.v1.CallResponse\x121\n" +
 	"\x03Get\x12\x13.kore.v1.GetRequest\x1a\x15.kore.v1.CallResponse\x12=\n" +
@@ -129,8 +129,8 @@ const file_kore_v1_kore_proto_rawDesc = "" +
 	"\n" +
 	"NodeStatus\x12\r.kore.v1.Unit\x1a\x13.kore.v1.NodeStatus\x124\n" +
 	"\fNodeActivity\x12\r.kore.v1.Unit\x1a\x15.kore.v1.NodeActivity\x125\n" +
-	"\tTrustDisk\x12\x19.kore.v1.TrustDiskRequest\x1a\r.kore.v1.Unit\x12<\n" +
-	"\fAcceptClocks\x12\r.kore.v1.Unit\x1a\x1d.kore.v1.AcceptClocksResponse\x121\n" +
+	"\tTrustDisk\x12\x19.kore.v1.TrustDiskRequest\x1a\r.kore.v1.Unit\x12K\n" +
+	"\fAcceptClocks\x12\x1c.kore.v1.AcceptClocksRequest\x1a\x1d.kore.v1.AcceptClocksResponse\x121\n" +
 	"\aRebuild\x12\x17.kore.v1.RebuildRequest\x1a\r.kore.v1.Unit\x12F\n" +
 	"\rListUnsettled\x12\x1d.kore.v1.ListUnsettledRequest\x1a\x16.kore.v1.UnsettledList\x128\n" +
 	"\x06Backup\x12\x16.kore.v1.BackupMessage\x1a\x16.kore.v1.BackupMessageB@\n" +
@@ -166,19 +166,20 @@ var file_kore_v1_kore_proto_goTypes = []any{
 	(*Unit)(nil),                 // 13: kore.v1.Unit
 	(*DescribeRequest)(nil),      // 14: kore.v1.DescribeRequest
 	(*TrustDiskRequest)(nil),     // 15: kore.v1.TrustDiskRequest
-	(*RebuildRequest)(nil),       // 16: kore.v1.RebuildRequest
-	(*ListUnsettledRequest)(nil), // 17: kore.v1.ListUnsettledRequest
-	(*CallResponse)(nil),         // 18: kore.v1.CallResponse
-	(*FetchResponse)(nil),        // 19: kore.v1.FetchResponse
-	(*Push)(nil),                 // 20: kore.v1.Push
-	(*GroupResponse)(nil),        // 21: kore.v1.GroupResponse
-	(*GroupList)(nil),            // 22: kore.v1.GroupList
-	(*UserList)(nil),             // 23: kore.v1.UserList
-	(*ClusterDescription)(nil),   // 24: kore.v1.ClusterDescription
-	(*NodeStatus)(nil),           // 25: kore.v1.NodeStatus
-	(*NodeActivity)(nil),         // 26: kore.v1.NodeActivity
-	(*AcceptClocksResponse)(nil), // 27: kore.v1.AcceptClocksResponse
-	(*UnsettledList)(nil),        // 28: kore.v1.UnsettledList
+	(*AcceptClocksRequest)(nil),  // 16: kore.v1.AcceptClocksRequest
+	(*RebuildRequest)(nil),       // 17: kore.v1.RebuildRequest
+	(*ListUnsettledRequest)(nil), // 18: kore.v1.ListUnsettledRequest
+	(*CallResponse)(nil),         // 19: kore.v1.CallResponse
+	(*FetchResponse)(nil),        // 20: kore.v1.FetchResponse
+	(*Push)(nil),                 // 21: kore.v1.Push
+	(*GroupResponse)(nil),        // 22: kore.v1.GroupResponse
+	(*GroupList)(nil),            // 23: kore.v1.GroupList
+	(*UserList)(nil),             // 24: kore.v1.UserList
+	(*ClusterDescription)(nil),   // 25: kore.v1.ClusterDescription
+	(*NodeStatus)(nil),           // 26: kore.v1.NodeStatus
+	(*NodeActivity)(nil),         // 27: kore.v1.NodeActivity
+	(*AcceptClocksResponse)(nil), // 28: kore.v1.AcceptClocksResponse
+	(*UnsettledList)(nil),        // 29: kore.v1.UnsettledList
 }
 var file_kore_v1_kore_proto_depIdxs = []int32{
 	1,  // 0: kore.v1.Kore.Batch:input_type -> kore.v1.BatchRequest
@@ -198,30 +199,30 @@ var file_kore_v1_kore_proto_depIdxs = []int32{
 	13, // 14: kore.v1.Kore.NodeStatus:input_type -> kore.v1.Unit
 	13, // 15: kore.v1.Kore.NodeActivity:input_type -> kore.v1.Unit
 	15, // 16: kore.v1.Kore.TrustDisk:input_type -> kore.v1.TrustDiskRequest
-	13, // 17: kore.v1.Kore.AcceptClocks:input_type -> kore.v1.Unit
-	16, // 18: kore.v1.Kore.Rebuild:input_type -> kore.v1.RebuildRequest
-	17, // 19: kore.v1.Kore.ListUnsettled:input_type -> kore.v1.ListUnsettledRequest
+	16, // 17: kore.v1.Kore.AcceptClocks:input_type -> kore.v1.AcceptClocksRequest
+	17, // 18: kore.v1.Kore.Rebuild:input_type -> kore.v1.RebuildRequest
+	18, // 19: kore.v1.Kore.ListUnsettled:input_type -> kore.v1.ListUnsettledRequest
 	0,  // 20: kore.v1.Kore.Backup:input_type -> kore.v1.BackupMessage
-	18, // 21: kore.v1.Kore.Batch:output_type -> kore.v1.CallResponse
-	18, // 22: kore.v1.Kore.Get:output_type -> kore.v1.CallResponse
-	18, // 23: kore.v1.Kore.EndOffset:output_type -> kore.v1.CallResponse
-	18, // 24: kore.v1.Kore.Inspect:output_type -> kore.v1.CallResponse
-	18, // 25: kore.v1.Kore.Cancel:output_type -> kore.v1.CallResponse
-	18, // 26: kore.v1.Kore.Scan:output_type -> kore.v1.CallResponse
-	18, // 27: kore.v1.Kore.Pipeline:output_type -> kore.v1.CallResponse
-	19, // 28: kore.v1.Kore.Fetch:output_type -> kore.v1.FetchResponse
-	20, // 29: kore.v1.Kore.Tail:output_type -> kore.v1.Push
-	21, // 30: kore.v1.Kore.Group:output_type -> kore.v1.GroupResponse
-	22, // 31: kore.v1.Kore.ListGroups:output_type -> kore.v1.GroupList
-	18, // 32: kore.v1.Kore.AlterCluster:output_type -> kore.v1.CallResponse
-	23, // 33: kore.v1.Kore.ListUsers:output_type -> kore.v1.UserList
-	24, // 34: kore.v1.Kore.Describe:output_type -> kore.v1.ClusterDescription
-	25, // 35: kore.v1.Kore.NodeStatus:output_type -> kore.v1.NodeStatus
-	26, // 36: kore.v1.Kore.NodeActivity:output_type -> kore.v1.NodeActivity
+	19, // 21: kore.v1.Kore.Batch:output_type -> kore.v1.CallResponse
+	19, // 22: kore.v1.Kore.Get:output_type -> kore.v1.CallResponse
+	19, // 23: kore.v1.Kore.EndOffset:output_type -> kore.v1.CallResponse
+	19, // 24: kore.v1.Kore.Inspect:output_type -> kore.v1.CallResponse
+	19, // 25: kore.v1.Kore.Cancel:output_type -> kore.v1.CallResponse
+	19, // 26: kore.v1.Kore.Scan:output_type -> kore.v1.CallResponse
+	19, // 27: kore.v1.Kore.Pipeline:output_type -> kore.v1.CallResponse
+	20, // 28: kore.v1.Kore.Fetch:output_type -> kore.v1.FetchResponse
+	21, // 29: kore.v1.Kore.Tail:output_type -> kore.v1.Push
+	22, // 30: kore.v1.Kore.Group:output_type -> kore.v1.GroupResponse
+	23, // 31: kore.v1.Kore.ListGroups:output_type -> kore.v1.GroupList
+	19, // 32: kore.v1.Kore.AlterCluster:output_type -> kore.v1.CallResponse
+	24, // 33: kore.v1.Kore.ListUsers:output_type -> kore.v1.UserList
+	25, // 34: kore.v1.Kore.Describe:output_type -> kore.v1.ClusterDescription
+	26, // 35: kore.v1.Kore.NodeStatus:output_type -> kore.v1.NodeStatus
+	27, // 36: kore.v1.Kore.NodeActivity:output_type -> kore.v1.NodeActivity
 	13, // 37: kore.v1.Kore.TrustDisk:output_type -> kore.v1.Unit
-	27, // 38: kore.v1.Kore.AcceptClocks:output_type -> kore.v1.AcceptClocksResponse
+	28, // 38: kore.v1.Kore.AcceptClocks:output_type -> kore.v1.AcceptClocksResponse
 	13, // 39: kore.v1.Kore.Rebuild:output_type -> kore.v1.Unit
-	28, // 40: kore.v1.Kore.ListUnsettled:output_type -> kore.v1.UnsettledList
+	29, // 40: kore.v1.Kore.ListUnsettled:output_type -> kore.v1.UnsettledList
 	0,  // 41: kore.v1.Kore.Backup:output_type -> kore.v1.BackupMessage
 	21, // [21:42] is the sub-list for method output_type
 	0,  // [0:21] is the sub-list for method input_type

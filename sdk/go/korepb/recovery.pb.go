@@ -204,6 +204,54 @@ func (x *TrustDiskRequest) GetOriginalIsGone() bool {
 	return false
 }
 
+// Declares that the nodes' wall clocks are right.
+type AcceptClocksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also declares that they are ahead of cluster time because all machines were paused. No key is
+	// then found after its TTL. Any key may have been put after the pause, so none ends sooner:
+	// requests for it wait for the length of the pause instead.
+	AfterPause    bool `protobuf:"varint,1,opt,name=after_pause,json=afterPause,proto3" json:"after_pause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptClocksRequest) Reset() {
+	*x = AcceptClocksRequest{}
+	mi := &file_kore_v1_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptClocksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptClocksRequest) ProtoMessage() {}
+
+func (x *AcceptClocksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptClocksRequest.ProtoReflect.Descriptor instead.
+func (*AcceptClocksRequest) Descriptor() ([]byte, []int) {
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AcceptClocksRequest) GetAfterPause() bool {
+	if x != nil {
+		return x.AfterPause
+	}
+	return false
+}
+
 // What a node has done about `AcceptClocks`.
 type AcceptClocksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -215,7 +263,7 @@ type AcceptClocksResponse struct {
 
 func (x *AcceptClocksResponse) Reset() {
 	*x = AcceptClocksResponse{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[3]
+	mi := &file_kore_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +275,7 @@ func (x *AcceptClocksResponse) String() string {
 func (*AcceptClocksResponse) ProtoMessage() {}
 
 func (x *AcceptClocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[3]
+	mi := &file_kore_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +288,7 @@ func (x *AcceptClocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClocksResponse.ProtoReflect.Descriptor instead.
 func (*AcceptClocksResponse) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AcceptClocksResponse) GetRefused() bool {
@@ -268,7 +316,7 @@ type RebuildOrder struct {
 
 func (x *RebuildOrder) Reset() {
 	*x = RebuildOrder{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[4]
+	mi := &file_kore_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +328,7 @@ func (x *RebuildOrder) String() string {
 func (*RebuildOrder) ProtoMessage() {}
 
 func (x *RebuildOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[4]
+	mi := &file_kore_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +341,7 @@ func (x *RebuildOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildOrder.ProtoReflect.Descriptor instead.
 func (*RebuildOrder) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RebuildOrder) GetPartition() uint32 {
@@ -341,7 +389,7 @@ type ListUnsettledRequest struct {
 
 func (x *ListUnsettledRequest) Reset() {
 	*x = ListUnsettledRequest{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[5]
+	mi := &file_kore_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +401,7 @@ func (x *ListUnsettledRequest) String() string {
 func (*ListUnsettledRequest) ProtoMessage() {}
 
 func (x *ListUnsettledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[5]
+	mi := &file_kore_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +414,7 @@ func (x *ListUnsettledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnsettledRequest.ProtoReflect.Descriptor instead.
 func (*ListUnsettledRequest) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListUnsettledRequest) GetRebuilt() []uint32 {
@@ -385,7 +433,7 @@ type UnsettledList struct {
 
 func (x *UnsettledList) Reset() {
 	*x = UnsettledList{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[6]
+	mi := &file_kore_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +445,7 @@ func (x *UnsettledList) String() string {
 func (*UnsettledList) ProtoMessage() {}
 
 func (x *UnsettledList) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[6]
+	mi := &file_kore_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +458,7 @@ func (x *UnsettledList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsettledList.ProtoReflect.Descriptor instead.
 func (*UnsettledList) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnsettledList) GetParts() []*UnsettledPart {
@@ -438,7 +486,7 @@ type UnsettledPart struct {
 
 func (x *UnsettledPart) Reset() {
 	*x = UnsettledPart{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[7]
+	mi := &file_kore_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +498,7 @@ func (x *UnsettledPart) String() string {
 func (*UnsettledPart) ProtoMessage() {}
 
 func (x *UnsettledPart) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[7]
+	mi := &file_kore_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +511,7 @@ func (x *UnsettledPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsettledPart.ProtoReflect.Descriptor instead.
 func (*UnsettledPart) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{7}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UnsettledPart) GetBatch() string {
@@ -518,7 +566,7 @@ type UnsettledPart_Write struct {
 
 func (x *UnsettledPart_Write) Reset() {
 	*x = UnsettledPart_Write{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[8]
+	mi := &file_kore_v1_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +578,7 @@ func (x *UnsettledPart_Write) String() string {
 func (*UnsettledPart_Write) ProtoMessage() {}
 
 func (x *UnsettledPart_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[8]
+	mi := &file_kore_v1_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +591,7 @@ func (x *UnsettledPart_Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsettledPart_Write.ProtoReflect.Descriptor instead.
 func (*UnsettledPart_Write) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{7, 0}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *UnsettledPart_Write) GetTable() uint32 {
@@ -570,7 +618,7 @@ type UnsettledPart_Event struct {
 
 func (x *UnsettledPart_Event) Reset() {
 	*x = UnsettledPart_Event{}
-	mi := &file_kore_v1_recovery_proto_msgTypes[9]
+	mi := &file_kore_v1_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +630,7 @@ func (x *UnsettledPart_Event) String() string {
 func (*UnsettledPart_Event) ProtoMessage() {}
 
 func (x *UnsettledPart_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_recovery_proto_msgTypes[9]
+	mi := &file_kore_v1_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +643,7 @@ func (x *UnsettledPart_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsettledPart_Event.ProtoReflect.Descriptor instead.
 func (*UnsettledPart_Event) Descriptor() ([]byte, []int) {
-	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{7, 1}
+	return file_kore_v1_recovery_proto_rawDescGZIP(), []int{8, 1}
 }
 
 func (x *UnsettledPart_Event) GetStream() uint32 {
@@ -628,7 +676,10 @@ const file_kore_v1_recovery_proto_rawDesc = "" +
 	"\x0eRebuildRequest\x12-\n" +
 	"\x06orders\x18\x01 \x03(\v2\x15.kore.v1.RebuildOrderR\x06orders\"<\n" +
 	"\x10TrustDiskRequest\x12(\n" +
-	"\x10original_is_gone\x18\x01 \x01(\bR\x0eoriginalIsGone\"0\n" +
+	"\x10original_is_gone\x18\x01 \x01(\bR\x0eoriginalIsGone\"6\n" +
+	"\x13AcceptClocksRequest\x12\x1f\n" +
+	"\vafter_pause\x18\x01 \x01(\bR\n" +
+	"afterPause\"0\n" +
 	"\x14AcceptClocksResponse\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\"\x9e\x01\n" +
 	"\fRebuildOrder\x12!\n" +
@@ -670,29 +721,30 @@ func file_kore_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_kore_v1_recovery_proto_rawDescData
 }
 
-var file_kore_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_kore_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_kore_v1_recovery_proto_goTypes = []any{
 	(*RecoveryStatus)(nil),       // 0: kore.v1.RecoveryStatus
 	(*RebuildRequest)(nil),       // 1: kore.v1.RebuildRequest
 	(*TrustDiskRequest)(nil),     // 2: kore.v1.TrustDiskRequest
-	(*AcceptClocksResponse)(nil), // 3: kore.v1.AcceptClocksResponse
-	(*RebuildOrder)(nil),         // 4: kore.v1.RebuildOrder
-	(*ListUnsettledRequest)(nil), // 5: kore.v1.ListUnsettledRequest
-	(*UnsettledList)(nil),        // 6: kore.v1.UnsettledList
-	(*UnsettledPart)(nil),        // 7: kore.v1.UnsettledPart
-	(*UnsettledPart_Write)(nil),  // 8: kore.v1.UnsettledPart.Write
-	(*UnsettledPart_Event)(nil),  // 9: kore.v1.UnsettledPart.Event
+	(*AcceptClocksRequest)(nil),  // 3: kore.v1.AcceptClocksRequest
+	(*AcceptClocksResponse)(nil), // 4: kore.v1.AcceptClocksResponse
+	(*RebuildOrder)(nil),         // 5: kore.v1.RebuildOrder
+	(*ListUnsettledRequest)(nil), // 6: kore.v1.ListUnsettledRequest
+	(*UnsettledList)(nil),        // 7: kore.v1.UnsettledList
+	(*UnsettledPart)(nil),        // 8: kore.v1.UnsettledPart
+	(*UnsettledPart_Write)(nil),  // 9: kore.v1.UnsettledPart.Write
+	(*UnsettledPart_Event)(nil),  // 10: kore.v1.UnsettledPart.Event
 }
 var file_kore_v1_recovery_proto_depIdxs = []int32{
-	4, // 0: kore.v1.RebuildRequest.orders:type_name -> kore.v1.RebuildOrder
-	7, // 1: kore.v1.UnsettledList.parts:type_name -> kore.v1.UnsettledPart
-	8, // 2: kore.v1.UnsettledPart.writes:type_name -> kore.v1.UnsettledPart.Write
-	9, // 3: kore.v1.UnsettledPart.events:type_name -> kore.v1.UnsettledPart.Event
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5,  // 0: kore.v1.RebuildRequest.orders:type_name -> kore.v1.RebuildOrder
+	8,  // 1: kore.v1.UnsettledList.parts:type_name -> kore.v1.UnsettledPart
+	9,  // 2: kore.v1.UnsettledPart.writes:type_name -> kore.v1.UnsettledPart.Write
+	10, // 3: kore.v1.UnsettledPart.events:type_name -> kore.v1.UnsettledPart.Event
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_recovery_proto_init() }
@@ -700,14 +752,14 @@ func file_kore_v1_recovery_proto_init() {
 	if File_kore_v1_recovery_proto != nil {
 		return
 	}
-	file_kore_v1_recovery_proto_msgTypes[4].OneofWrappers = []any{}
+	file_kore_v1_recovery_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_recovery_proto_rawDesc), len(file_kore_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -115,14 +115,17 @@ pub struct SkippedTime {
     pub total: Duration,
 }
 
-/// What [`SkippedTime`] leaves out about the jumps. Either sum may be too small, because that ends no
-/// lifetime early.
+/// What [`SkippedTime`] leaves out about the jumps. The first two sums may be too small, because that
+/// ends no lifetime early.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeapSums {
     /// The sum of the jumps back.
     pub back: Duration,
     /// The sum of the forward jumps that ended the doubt about a stop. That time may have passed.
     pub over_stops: Duration,
+    /// The sum of the forward jumps that an operator has called pauses of all machines. That time has
+    /// passed, but nobody knows when. It may be too large.
+    pub over_pauses: Duration,
 }
 
 impl Timestamp {

@@ -173,7 +173,7 @@ impl WorkerState {
                 self.returned.extend(returned_groups(self.config.id, &self.map, map));
                 self.map = Arc::clone(map)
             }
-            LocalMessage::Clock(clock) => self.clock = Some(*clock),
+            LocalMessage::Clock(clock) => self.clock = Some(**clock),
             LocalMessage::PeerSilent(peer) => _ = self.silent_peers.insert(*peer),
             LocalMessage::PeerHeard(peer) => _ = self.silent_peers.remove(peer),
             LocalMessage::EmptyDisk(peer) => _ = self.empty_disk_peers.insert(*peer),

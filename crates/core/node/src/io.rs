@@ -147,7 +147,10 @@ pub enum Input {
     ListUnsettled { caller: Caller, rebuilt: Arc<BTreeSet<PartitionId>> },
     /// Tells the system worker that an operator declares the wall clocks to be right. It gets an
     /// [`Effect::ClocksJudged`].
-    AcceptClocks,
+    AcceptClocks {
+        /// The operator also says that they are ahead because all machines were paused.
+        after_pause: bool,
+    },
     /// Has the system worker ask the control group whether the node's map is current. `asked` must
     /// have passed. The answer is an [`Effect::MapCurrent`], or none at all, so repeat the question.
     CheckMap { asked: Instant },

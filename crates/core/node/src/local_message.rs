@@ -25,7 +25,7 @@ pub(crate) enum LocalMessage {
     /// The node has a newer cluster map.
     Map(Arc<ClusterMap>),
     /// The node has new bounds on cluster time.
-    Clock(NodeClocks),
+    Clock(Box<NodeClocks>),
     /// The peer's process is known not to be running.
     PeerDown(NodeId),
     /// The peer has stopped answering pings. That holds until `PeerHeard`.

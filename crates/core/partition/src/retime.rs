@@ -28,6 +28,8 @@ pub struct TimeBasis {
     pub leaps_ms: i64,
     /// The part of that sum that ended doubts about stops.
     pub over_stops: Duration,
+    /// The part that made up for pauses of all machines.
+    pub over_pauses: Duration,
     /// How far the wall clocks were ahead when the time was last known. If they are accepted after
     /// a stop, this much of the leap was not the stop.
     pub walls_ahead: Duration,

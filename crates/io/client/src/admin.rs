@@ -320,9 +320,19 @@ impl Client {
     /// Returns whether it did. It changes nothing unless it can read a majority of clocks that agree.
     /// It may try for four seconds, so this waits that much longer than the client's timeout.
     pub async fn accept_clocks(&self, node: NodeId) -> Result<bool, Error> {
+        self.accept(node, false).await
+    }
+
+    /// Like [`Self::accept_clocks`], and also declares that the clocks are ahead because all machines
+    /// were paused. Requests for a key wait if it may have expired by that.
+    pub async fn accept_clocks_after_pause(&self, node: NodeId) -> Result<bool, Error> {
+        self.accept(node, true).await
+    }
+
+    async fn accept(&self, node: NodeId, after_pause: bool) -> Result<bool, Error> {
         let timeout = self.timeout.saturating_add(ACCEPT_DELAY_MAX);
         let node = self.driver.member(&self.map(), node);
-        GrpcClient::ask(node, timeout, GrpcClient::accept_clocks).await
+        GrpcClient::ask(node, timeout, |it| it.accept_clocks(after_pause)).await
     }
 
     /// Declares that the node's disk is not an old copy. If it is one, acknowledged writes can be

@@ -2,12 +2,14 @@
 
 mod leases;
 
+use std::time::Duration;
+
 use kore_model::{Key, Request, Response};
 use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World};
 
 use self::leases::{
-    HOUR_MS, MINUTE, SECOND, accept, claim, confirm_lifetimes, lasts_a_minute, pause_the_leader,
-    put, set_clocks,
+    HOUR_MS, MINUTE, SECOND, accept, claim, confirm_lifetimes, keeps_time, lasts_a_minute,
+    pause_the_leader, put, set_clocks,
 };
 
 /// The nodes that run throughout are heard later than the woken one.
@@ -190,6 +192,48 @@ fn a_pause_of_all_machines_prolongs_no_key() {
         accept(world)
     });
     assert!(!is_shown, "known issue 413: it was shown");
+}
+
+/// One key is put before the pause, and one after it. In some runs, no leader sees the leap.
+#[test]
+fn nor_is_one_found_late_if_the_operator_says_that_they_were_paused() -> Judgement {
+    for seed in 0..9 {
+        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        put(&mut world, "older", 80 * SECOND)?;
+        let older_end = world.now() + 80 * SECOND;
+        confirm_lifetimes(&mut world)?;
+        world.cluster.hosts().for_each(|host| world.cluster.pause(host));
+        world.run_for(30 * SECOND)?;
+        world.cluster.hosts().for_each(|host| world.cluster.resume_machine(host, 30 * SECOND));
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        set_clocks(&mut world, 7, 0);
+        confirm_lifetimes(&mut world)?;
+        let replicas = world.cluster.map().partitions[0].replicas.clone();
+        let replicas = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
+        let other = world.cluster.hosts().find(|it| !replicas.contains(it)).unwrap();
+        replicas[..[0, 2, 3][seed as usize % 3]].iter().for_each(|&it| world.cluster.kill(it));
+        world.cluster.accept_clocks_after_pause(other);
+        world.run_for(2 * SECOND)?;
+        world.cluster.hosts().for_each(|host| world.cluster.start(host));
+        world.run_for(5 * SECOND)?;
+        keeps_time(&mut world)?;
+
+        let get = |world: &mut World, name, at: Duration| {
+            world.run_for(at - world.now())?;
+            world.call(Request::Get(Key::new(TABLE, name)), SECOND)
+        };
+        assert!(matches!(
+            get(&mut world, "older", older_end - 4 * SECOND)?,
+            Response::Row(Some(_))
+        ));
+        let older = get(&mut world, "older", older_end + 2 * SECOND)?;
+        assert!(!matches!(older, Response::Row(Some(_))), "the key outlived its TTL");
+        let newer = get(&mut world, "lease", made + MINUTE - 3 * SECOND)?;
+        assert_ne!(newer, Response::Row(None), "the key went early");
+        assert_eq!(world.call(claim(), CALL_TIMEOUT)?, answer, "the ID ran twice");
+        assert_eq!(get(&mut world, "older", older_end + 40 * SECOND)?, Response::Row(None));
+    }
+    Ok(())
 }
 
 /// Whether a key that was put before the fault is found 3 s after its TTL.

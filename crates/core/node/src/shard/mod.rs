@@ -309,7 +309,7 @@ impl Shard {
             | Input::PacketLoss { .. }
             | Input::Stopping
             | Input::Stop
-            | Input::AcceptClocks
+            | Input::AcceptClocks { .. }
             | Input::CheckMap { .. }
             | Input::Compaction { .. }
             | Input::TrustDisk => {}

@@ -4,6 +4,7 @@
 //!
 //! - An operator accepts the wall clocks. No time has passed, so every lifetime moves. The node that
 //!   accepted them says how far, because a pause or an outage adds to the leap that a leader sees.
+//!   If the operator says that all machines were paused, every row is one of the [`LateRows`].
 //! - The length of a stop becomes known. Only the lifetimes that began after the stop move.
 //! - Our machine was paused, and a peer has told us. The lifetimes that began since the time was
 //!   last confirmed move, unless the followers that checked them ran through the pause. Some of
@@ -304,9 +305,15 @@ impl Timekeeper {
             // The basis has those rows already.
             0
         };
-        if by_ms > GAP_MIN_MS {
-            let moved = LateRows { after: retime.since, through: partition.position(), by_ms };
-            retime.basis.late = partition.late_rows_left(retime.basis.late.iter().chain([moved]));
+        // Any row may have been put before a pause of all machines, or after it.
+        let paused =
+            retime.basis.over_pauses.saturating_sub(self.basis.unwrap_or_default().over_pauses);
+        for (after, by_ms) in [(retime.since, by_ms), (ApplyPosition(0), millis(paused))] {
+            if by_ms > GAP_MIN_MS {
+                let moved = LateRows { after, through: partition.position(), by_ms };
+                retime.basis.late =
+                    partition.late_rows_left(retime.basis.late.iter().chain([moved]));
+            }
         }
         retime
     }
@@ -350,6 +357,7 @@ impl Timekeeper {
             epoch: clocks.epoch,
             leaps_ms: leaps_ms(clocks),
             over_stops: clocks.leaps.over_stops,
+            over_pauses: clocks.leaps.over_pauses,
             walls_ahead: if has_changed { ahead } else { old.walls_ahead },
             doubt: clocks.stop.map(|stop| TimeDoubt { since, stop }),
             late: old.doubt.map_or(old.late, |doubt| self.late_rows(doubt, partition, cx)),

@@ -68,6 +68,13 @@ const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 /// map does not name may be about to send it a newer one.
 const MAP_WAIT: Duration = Duration::from_secs(5);
 
+/// An [`Input::AcceptClocks`] that has yet to be answered.
+#[derive(Clone, Copy, Debug)]
+struct AcceptOrder {
+    asked: Instant,
+    after_pause: bool,
+}
+
 /// The worker that runs the control group, node heartbeats and cluster time. A node has one.
 pub(crate) struct SystemWorker {
     node: NodeId,
@@ -80,7 +87,7 @@ pub(crate) struct SystemWorker {
     saved_time: Option<(SavedTime, LeapSums)>,
     saved_standing: SavedStanding,
     /// When an operator asked us to accept the wall clocks, until we have.
-    accept_asked: Option<Instant>,
+    accept_asked: Option<AcceptOrder>,
     pressure: PressureReports,
     failure_detector: FailureDetector,
     gauges: SpeedGauges,
@@ -321,7 +328,10 @@ impl SystemWorker {
             }
             // The operator's command repeats it.
             Input::Rebuild(_) => {}
-            Input::AcceptClocks => _ = self.accept_asked.get_or_insert(cx.now.instant),
+            Input::AcceptClocks { after_pause } => {
+                let order = AcceptOrder { asked: cx.now.instant, after_pause };
+                self.accept_asked.get_or_insert(order).after_pause |= after_pause;
+            }
             Input::Local(envelope) => match envelope.0 {
                 LocalMessage::Proven { shard, map_version } => {
                     self.proven[shard.0 - 1] = Some(map_version)
@@ -567,7 +577,7 @@ impl SystemWorker {
     /// Obeys an operator's command to accept the wall clocks, if most of them have been read since and
     /// agree. Older readings may be from before a pause of our machine, or of peers that we have lost.
     fn accept_clocks(&mut self, cx: &mut Context) {
-        let Some(asked) = self.accept_asked else { return };
+        let Some(AcceptOrder { asked, after_pause }) = self.accept_asked else { return };
         let (heard, now) = (self.neighbours.clocks(cx), cx.now.instant);
         let walls = self.neighbours.clocks_since(asked, cx).and_then(|fresh| fresh.agreed());
         if heard.is_some_and(|heard| self.time.must_delay_accept(&heard, asked, now))
@@ -577,7 +587,10 @@ impl SystemWorker {
         }
         if let Some(walls) = walls {
             let may_retime = cx.state.map.cluster_version >= ClusterVersion::LIFETIMES;
-            self.time.accept(walls, may_retime, now);
+            match after_pause {
+                true => self.time.accept_after_pause(walls, may_retime, now),
+                false => self.time.accept(walls, may_retime, now),
+            }
         }
         self.accept_asked = None;
         cx.effects.push(Effect::ClocksJudged { are_accepted: walls.is_some() });
@@ -602,7 +615,7 @@ impl SystemWorker {
         };
         if let Some(clocks) = self.time.update(&heard, may_begin, cx.now.instant).filter(is_usable)
         {
-            announce(LocalMessage::Clock(clocks), cx);
+            announce(LocalMessage::Clock(clocks.into()), cx);
         }
     }
 

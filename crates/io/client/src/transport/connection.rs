@@ -154,8 +154,8 @@ impl GrpcClient {
         self.received(list)
     }
 
-    pub async fn accept_clocks(mut self) -> Result<bool, Error> {
-        let response = self.grpc.accept_clocks(pb::Unit {}).await;
+    pub async fn accept_clocks(mut self, after_pause: bool) -> Result<bool, Error> {
+        let response = self.grpc.accept_clocks(pb::AcceptClocksRequest { after_pause }).await;
         self.received(response).map(|it| !it.refused)
     }
 

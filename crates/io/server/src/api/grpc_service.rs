@@ -251,12 +251,17 @@ impl Kore for GrpcService {
         reply(pb::UnsettledList { parts })
     }
 
-    async fn accept_clocks(&self, request: Request<pb::Unit>) -> Reply<pb::AcceptClocksResponse> {
+    async fn accept_clocks(
+        &self,
+        request: Request<pb::AcceptClocksRequest>,
+    ) -> Reply<pb::AcceptClocksResponse> {
         let mut is_accepted = self.0.node.clocks_accepted.subscribe();
-        self.audited_action(&request, "accept clocks", || {
+        let after_pause = request.get_ref().after_pause;
+        let action = if after_pause { "accept clocks after a pause" } else { "accept clocks" };
+        self.audited_action(&request, action, || {
             let ahead_ms = self.0.node.view.clocks().median_ahead_ms;
-            warn!(ahead_ms, "an operator declares that the wall clocks are right");
-            self.0.node.inbox(WorkerId::SYSTEM).post([Input::AcceptClocks]);
+            warn!(ahead_ms, after_pause, "an operator declares that the wall clocks are right");
+            self.0.node.inbox(WorkerId::SYSTEM).post([Input::AcceptClocks { after_pause }]);
         })
         .await?;
         is_accepted.changed().await.expect("the node has the sender");

@@ -97,7 +97,9 @@ impl BackupRun {
             let due = source.schedule.borrow_mut().pop().expect("something is due");
             match due {
                 Due::Wake(sleeper) => _ = sleeper.send(()),
-                Due::Answer(reply_to, response) => _ = reply_to.take().map(|it| it.send(response)),
+                Due::Answer(reply_to, response) => {
+                    _ = reply_to.take().map(|it| it.send(response).is_ok())
+                }
                 Due::Arrival(node, request, reply_to) => {
                     self.deliver(node, request, reply_to, world)
                 }

@@ -260,7 +260,13 @@ impl Cluster {
     /// The same, if the node may refuse.
     pub fn try_to_accept_clocks(&mut self, host: HostId) {
         self.running(host).must_accept_clocks = false;
-        self.post(host, WorkerId::SYSTEM, Input::AcceptClocks);
+        self.post(host, WorkerId::SYSTEM, Input::AcceptClocks { after_pause: false });
+    }
+
+    /// An operator declares that they are right, and that all machines were paused.
+    pub fn accept_clocks_after_pause(&mut self, host: HostId) {
+        self.running(host).must_accept_clocks = true;
+        self.post(host, WorkerId::SYSTEM, Input::AcceptClocks { after_pause: true });
     }
 
     /// Leaves the host idle if its disk fails meanwhile.

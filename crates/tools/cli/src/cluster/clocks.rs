@@ -14,7 +14,8 @@ use crate::output::Output;
 
 pub const WARNING: &str = "\
 Check the nodes' clocks first, because this cannot be undone. After a reboot of all machines, the \
-keys from before it expire as if the stop had been that long. All other lifetimes keep their length.";
+keys from before it expire as if the stop had been that long. All other lifetimes keep their length. \
+If all machines were paused, add --after-pause, or keys outlive their TTLs by the pause.";
 
 /// Nodes report on their clocks once a second.
 const POLL: Duration = Duration::from_millis(250);
@@ -25,7 +26,12 @@ struct Accepted {
     moved_ms: i64,
 }
 
-pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<(), Failure> {
+pub async fn accept(
+    is_sure: bool,
+    after_pause: bool,
+    client: &Client,
+    output: Output,
+) -> Result<(), Failure> {
     let status = super::status(client).await?;
     let furthest = reports(&status).max_by_key(|(_, clocks)| clocks.median_ahead_ms.unsigned_abs());
     let Some((node, ClockStatus { median_ahead_ms, .. })) = furthest else {
@@ -47,7 +53,11 @@ pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<()
             .advise("The clocks may or may not have been accepted. It is safe to repeat this.")
             .advise(CHECK_NODES)
     };
-    let is_accepted = client.accept_clocks(node).await.map_err(|error| match error {
+    let answer = match after_pause {
+        true => client.accept_clocks_after_pause(node).await,
+        false => client.accept_clocks(node).await,
+    };
+    let is_accepted = answer.map_err(|error| match error {
         Error::NotAttempted(_) => error.into(),
         _ => unknown(error.to_string()),
     })?;

@@ -73,6 +73,9 @@ pub enum Verb {
         /// You have checked the clocks. Without this, it only shows how far off they are
         #[arg(long)]
         yes: bool,
+        /// They are ahead because all machines were paused. No key is then found after its TTL
+        #[arg(long)]
+        after_pause: bool,
     },
     /// Free the memory that chosen request IDs hold, before their time
     #[command(after_help = format!(
@@ -130,8 +133,8 @@ impl Verb {
                 let choice = (auto || !nodes.is_empty()).then_some(nodes);
                 members::voters(choice, &connection.open().await?, output).await
             }
-            Self::AcceptClocks { yes } => {
-                clocks::accept(yes, &connection.open().await?, output).await
+            Self::AcceptClocks { yes, after_pause } => {
+                clocks::accept(yes, after_pause, &connection.open().await?, output).await
             }
             Self::Forget(order) => order.run(&connection.open().await?, output).await,
             Self::Recover(recover) => recover.run(&connection.open().await?, output).await,

@@ -107,6 +107,20 @@ async fn clocks_that_have_jumped_count_only_once_an_operator_accepts_them() {
     assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
 }
 
+/// To the nodes, slow clocks that are put right are just like a pause of two hours.
+#[tokio::test]
+async fn no_key_is_found_after_its_ttl_once_an_operator_says_that_all_were_paused() {
+    let Some((clock, kore)) = WallClock::found(-2 * HOUR).await else { return };
+    kore.run(&format!("table put {TABLE} brief held --ttl 1h")).text();
+    kore.run(&format!("table put {TABLE} long held --ttl 3h")).text();
+    clock.set(0);
+    until_all_are(&kore, ClockState::Holding).await;
+    kore.run("cluster accept-clocks --yes --after-pause").text();
+    lease_ends(&kore).await;
+    assert!(kore.value(&key("long")).await.is_some());
+    kore.run(&format!("table get {TABLE} brief --timeout 2s")).failed(4, &[]);
+}
+
 /// By the true time, the row says that it expired an hour ago.
 #[tokio::test]
 async fn a_row_is_not_exported_with_a_time_by_which_an_import_would_end_it() {

@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16kore/v1/recovery.proto\x12\x07kore.v1\"\x99\x01\n\x0eRecoveryStatus\x12\x11\n\tlast_term\x18\x01 \x01(\x04\x12\x12\n\nlast_index\x18\x02 \x01(\x04\x12\x17\n\x0fincoming_voters\x18\x03 \x03(\r\x12\x15\n\ris_incomplete\x18\x04 \x01(\x08\x12\x19\n\x11has_lost_majority\x18\x05 \x01(\x08\x12\x15\n\ris_rebuilding\x18\x06 \x01(\x08\"7\n\x0eRebuildRequest\x12%\n\x06orders\x18\x01 \x03(\x0b\x32\x15.kore.v1.RebuildOrder\",\n\x10TrustDiskRequest\x12\x18\n\x10original_is_gone\x18\x01 \x01(\x08\"\'\n\x14\x41\x63\x63\x65ptClocksResponse\x12\x0f\n\x07refused\x18\x01 \x01(\x08\"t\n\x0cRebuildOrder\x12\x16\n\tpartition\x18\x01 \x01(\rH\x00\x88\x01\x01\x12\x0c\n\x04term\x18\x02 \x01(\x04\x12\r\n\x05moves\x18\x03 \x01(\r\x12\x13\n\x0bmap_version\x18\x04 \x01(\x04\x12\x0c\n\x04lost\x18\x05 \x03(\rB\x0c\n\n_partition\"\'\n\x14ListUnsettledRequest\x12\x0f\n\x07rebuilt\x18\x01 \x03(\r\"6\n\rUnsettledList\x12%\n\x05parts\x18\x01 \x03(\x0b\x32\x16.kore.v1.UnsettledPart\"\x87\x02\n\rUnsettledPart\x12\r\n\x05\x62\x61tch\x18\x01 \x01(\t\x12\x11\n\tpartition\x18\x02 \x01(\r\x12\x11\n\tis_record\x18\x03 \x01(\x08\x12,\n\x06writes\x18\x04 \x03(\x0b\x32\x1c.kore.v1.UnsettledPart.Write\x12,\n\x06\x65vents\x18\x05 \x03(\x0b\x32\x1c.kore.v1.UnsettledPart.Event\x12\x14\n\x0cparticipants\x18\x06 \x03(\r\x1a#\n\x05Write\x12\r\n\x05table\x18\x01 \x01(\r\x12\x0b\n\x03key\x18\x02 \x01(\x0c\x1a*\n\x05\x45vent\x12\x0e\n\x06stream\x18\x01 \x01(\r\x12\x11\n\tpartition\x18\x02 \x01(\rb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16kore/v1/recovery.proto\x12\x07kore.v1\"\x99\x01\n\x0eRecoveryStatus\x12\x11\n\tlast_term\x18\x01 \x01(\x04\x12\x12\n\nlast_index\x18\x02 \x01(\x04\x12\x17\n\x0fincoming_voters\x18\x03 \x03(\r\x12\x15\n\ris_incomplete\x18\x04 \x01(\x08\x12\x19\n\x11has_lost_majority\x18\x05 \x01(\x08\x12\x15\n\ris_rebuilding\x18\x06 \x01(\x08\"7\n\x0eRebuildRequest\x12%\n\x06orders\x18\x01 \x03(\x0b\x32\x15.kore.v1.RebuildOrder\",\n\x10TrustDiskRequest\x12\x18\n\x10original_is_gone\x18\x01 \x01(\x08\"*\n\x13\x41\x63\x63\x65ptClocksRequest\x12\x13\n\x0b\x61\x66ter_pause\x18\x01 \x01(\x08\"\'\n\x14\x41\x63\x63\x65ptClocksResponse\x12\x0f\n\x07refused\x18\x01 \x01(\x08\"t\n\x0cRebuildOrder\x12\x16\n\tpartition\x18\x01 \x01(\rH\x00\x88\x01\x01\x12\x0c\n\x04term\x18\x02 \x01(\x04\x12\r\n\x05moves\x18\x03 \x01(\r\x12\x13\n\x0bmap_version\x18\x04 \x01(\x04\x12\x0c\n\x04lost\x18\x05 \x03(\rB\x0c\n\n_partition\"\'\n\x14ListUnsettledRequest\x12\x0f\n\x07rebuilt\x18\x01 \x03(\r\"6\n\rUnsettledList\x12%\n\x05parts\x18\x01 \x03(\x0b\x32\x16.kore.v1.UnsettledPart\"\x87\x02\n\rUnsettledPart\x12\r\n\x05\x62\x61tch\x18\x01 \x01(\t\x12\x11\n\tpartition\x18\x02 \x01(\r\x12\x11\n\tis_record\x18\x03 \x01(\x08\x12,\n\x06writes\x18\x04 \x03(\x0b\x32\x1c.kore.v1.UnsettledPart.Write\x12,\n\x06\x65vents\x18\x05 \x03(\x0b\x32\x1c.kore.v1.UnsettledPart.Event\x12\x14\n\x0cparticipants\x18\x06 \x03(\r\x1a#\n\x05Write\x12\r\n\x05table\x18\x01 \x01(\r\x12\x0b\n\x03key\x18\x02 \x01(\x0c\x1a*\n\x05\x45vent\x12\x0e\n\x06stream\x18\x01 \x01(\r\x12\x11\n\tpartition\x18\x02 \x01(\rb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -37,18 +37,20 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_REBUILDREQUEST']._serialized_end=246
   _globals['_TRUSTDISKREQUEST']._serialized_start=248
   _globals['_TRUSTDISKREQUEST']._serialized_end=292
-  _globals['_ACCEPTCLOCKSRESPONSE']._serialized_start=294
-  _globals['_ACCEPTCLOCKSRESPONSE']._serialized_end=333
-  _globals['_REBUILDORDER']._serialized_start=335
-  _globals['_REBUILDORDER']._serialized_end=451
-  _globals['_LISTUNSETTLEDREQUEST']._serialized_start=453
-  _globals['_LISTUNSETTLEDREQUEST']._serialized_end=492
-  _globals['_UNSETTLEDLIST']._serialized_start=494
-  _globals['_UNSETTLEDLIST']._serialized_end=548
-  _globals['_UNSETTLEDPART']._serialized_start=551
-  _globals['_UNSETTLEDPART']._serialized_end=814
-  _globals['_UNSETTLEDPART_WRITE']._serialized_start=735
-  _globals['_UNSETTLEDPART_WRITE']._serialized_end=770
-  _globals['_UNSETTLEDPART_EVENT']._serialized_start=772
-  _globals['_UNSETTLEDPART_EVENT']._serialized_end=814
+  _globals['_ACCEPTCLOCKSREQUEST']._serialized_start=294
+  _globals['_ACCEPTCLOCKSREQUEST']._serialized_end=336
+  _globals['_ACCEPTCLOCKSRESPONSE']._serialized_start=338
+  _globals['_ACCEPTCLOCKSRESPONSE']._serialized_end=377
+  _globals['_REBUILDORDER']._serialized_start=379
+  _globals['_REBUILDORDER']._serialized_end=495
+  _globals['_LISTUNSETTLEDREQUEST']._serialized_start=497
+  _globals['_LISTUNSETTLEDREQUEST']._serialized_end=536
+  _globals['_UNSETTLEDLIST']._serialized_start=538
+  _globals['_UNSETTLEDLIST']._serialized_end=592
+  _globals['_UNSETTLEDPART']._serialized_start=595
+  _globals['_UNSETTLEDPART']._serialized_end=858
+  _globals['_UNSETTLEDPART_WRITE']._serialized_start=779
+  _globals['_UNSETTLEDPART_WRITE']._serialized_end=814
+  _globals['_UNSETTLEDPART_EVENT']._serialized_start=816
+  _globals['_UNSETTLEDPART_EVENT']._serialized_end=858
 # @@protoc_insertion_point(module_scope)

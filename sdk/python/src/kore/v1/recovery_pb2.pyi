@@ -33,6 +33,12 @@ class TrustDiskRequest(_message.Message):
     original_is_gone: bool
     def __init__(self, original_is_gone: bool = ...) -> None: ...
 
+class AcceptClocksRequest(_message.Message):
+    __slots__ = ("after_pause",)
+    AFTER_PAUSE_FIELD_NUMBER: _ClassVar[int]
+    after_pause: bool
+    def __init__(self, after_pause: bool = ...) -> None: ...
+
 class AcceptClocksResponse(_message.Message):
     __slots__ = ("refused",)
     REFUSED_FIELD_NUMBER: _ClassVar[int]

@@ -208,7 +208,9 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
                 let body = kore_backup::protocol::encode(&kore_backup::protocol::NodeRequest::Map);
                 grpc.backup(pb::BackupMessage { body }).await.map(|_| None)?
             }
-            Rpc::AcceptClocks => grpc.accept_clocks(unit).await.map(|_| None)?,
+            Rpc::AcceptClocks => {
+                grpc.accept_clocks(pb::AcceptClocksRequest::default()).await.map(|_| None)?
+            }
         })
     }
     .await;
