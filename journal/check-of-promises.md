@@ -1,7 +1,7 @@
 # A check of every promise
 
 **Independent checkers held the fixes against the 107 promises that the brief and the documents made at `b0ff177b`. Then, 66
-were broken. Now 81 held, 21 are broken by [known issues](../README.md#known-issues), and 5 were narrowed by a fix.**
+were broken. Now 82 held, 20 are broken by [known issues](../README.md#known-issues), and 5 were narrowed by a fix.**
 
 The checkers wrote none of the code that they checked, but for the fixes of bugs 302 and 470, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
 The checks found four new bugs. [300](bug-300-failed-connection-kept.md), [301](bug-301-status-without-the-right.md) and [302](bug-302-connection-evicts-itself.md) are fixed, and [470](bug-470-events-aged-by-a-stop.md) is in part.
@@ -243,7 +243,7 @@ Files are in `cli/tests/cluster`.
 | 53 | A change stream's end covers every acknowledged batch. | held | runs |
 | 54 | A timer fires once and not early, or is cancelled. | **broken**: 162, 328, 331, 476 | runs; cases 57, 68 |
 | 55 | A scan gives each lasting key exactly once. | held | runs |
-| 56 | An export is complete, and an import can be run again. | **broken**: 410 | the script; `scans.rs`, which kills nodes during an export, and an import itself |
+| 56 | An export is complete, and an import can be run again. | held | the script; `scans.rs`, which kills nodes during an export, and an import itself |
 | 57 | A committed offset survives, and no member moves it back. | held | runs; case 79 |
 | 58 | A group's members miss no event. | held | runs; case 73 |
 | 59 | A partition has one owner in a generation. | held | runs; case 78 |
