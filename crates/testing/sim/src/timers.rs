@@ -65,7 +65,7 @@ impl Timers {
         self.run_for(span, world)?;
         world.cluster.network.heal();
         if on.is_empty() {
-            world.cluster.accept_clocks(self.rng.pick(off));
+            world.cluster.try_to_accept_clocks(self.rng.pick(off));
         }
         self.run_for(3 * SECOND, world)
     }
