@@ -455,3 +455,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-461-checked-add-overtaken](bug-461-checked-add-overtaken.md) | The event of an add overtook that of an earlier one, which had checked the counter. | Such an add locks as a put does. | Fixed. |
 | [bug-480-commit-after-a-drop](bug-480-commit-after-a-drop.md) | A batch committed to a table after its drop was acknowledged. | The drop waits for the batches that have voted. | Fixed. |
 | [bug-481-old-map-denies-a-new-table](bug-481-old-map-denies-a-new-table.md) | A leader with an old map aborted a batch, and refused reads, for a table that had been made again. | It answers that it is busy. | Fixed. |
+| [bug-482-lost-drop-unsaid](bug-482-lost-drop-unsaid.md) | A name whose drop the map had lost was refused as busy, and the status said nothing. | The status names it. | Fixed. |

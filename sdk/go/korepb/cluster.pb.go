@@ -2052,6 +2052,9 @@ type ReplicaStatus struct {
 	LacksMemory bool `protobuf:"varint,24,opt,name=lacks_memory,json=lacksMemory,proto3" json:"lacks_memory,omitempty"`
 	// On a leader: some keys may have expired in a pause or a stop, so requests for them wait.
 	HasKeysInDoubt bool `protobuf:"varint,25,opt,name=has_keys_in_doubt,json=hasKeysInDoubt,proto3" json:"has_keys_in_doubt,omitempty"`
+	// On a leader: the numbers of the tables and streams that its map names and its log has dropped.
+	// That is normal while its map is behind.
+	RefusedNumbers []uint32 `protobuf:"varint,26,rep,packed,name=refused_numbers,json=refusedNumbers,proto3" json:"refused_numbers,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2266,6 +2269,13 @@ func (x *ReplicaStatus) GetHasKeysInDoubt() bool {
 		return x.HasKeysInDoubt
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetRefusedNumbers() []uint32 {
+	if x != nil {
+		return x.RefusedNumbers
+	}
+	return nil
 }
 
 type AlterClusterRequest_SetNodeState struct {
@@ -2898,7 +2908,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\rResourceUsage\x12\x12\n" +
 	"\x04used\x18\x01 \x01(\x04R\x04used\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x17\n" +
-	"\ais_near\x18\x03 \x01(\bR\x06isNear\"\x85\a\n" +
+	"\ais_near\x18\x03 \x01(\bR\x06isNear\"\xae\a\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x01R\x06leader\x88\x01\x01\x12\x12\n" +
@@ -2930,7 +2940,8 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\brecovery\x18\x1e \x01(\v2\x17.kore.v1.RecoveryStatusR\brecovery\x12!\n" +
 	"\ftorn_batches\x18\x17 \x01(\x04R\vtornBatches\x12!\n" +
 	"\flacks_memory\x18\x18 \x01(\bR\vlacksMemory\x12)\n" +
-	"\x11has_keys_in_doubt\x18\x19 \x01(\bR\x0ehasKeysInDoubtB\f\n" +
+	"\x11has_keys_in_doubt\x18\x19 \x01(\bR\x0ehasKeysInDoubt\x12'\n" +
+	"\x0frefused_numbers\x18\x1a \x03(\rR\x0erefusedNumbersB\f\n" +
 	"\n" +
 	"_partitionB\t\n" +
 	"\a_leaderB\x13\n" +

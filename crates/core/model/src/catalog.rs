@@ -132,6 +132,12 @@ impl Catalog {
         self.streams.get(name).ok_or_else(|| Invalid::UnknownStream(name.clone()))
     }
 
+    /// Every table and stream, with its name.
+    pub fn collections(&self) -> impl Iterator<Item = (&Name, Collection)> {
+        let tables = self.tables.iter().map(|(name, &id)| (name, Collection::Table(id)));
+        tables.chain(self.streams.iter().map(|(name, it)| (name, Collection::Stream(it.id))))
+    }
+
     /// Whether the stream is compacted or has been, so that some replicas may have purged tombstones.
     pub fn was_ever_compacted(&self, stream: &StreamInfo) -> bool {
         let configs = || self.topic_configs.get(&stream.id);

@@ -74,6 +74,8 @@ pub struct LocalReplicaStatus {
     pub lacks_memory: bool,
     /// If it leads: some keys may have expired in a pause or a stop, so requests for them wait.
     pub has_keys_in_doubt: bool,
+    /// If it leads: the numbers of the tables and streams that its map names and its log has dropped.
+    pub refused_numbers: Vec<u32>,
     /// The replica leads, and takes requests.
     pub serving: bool,
     /// If it leads: the voters that have not answered it for a second.

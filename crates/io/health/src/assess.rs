@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId, NodeState, Placement, Planner};
-use kore_model::{NodeId, Resource, Timestamp};
+use kore_model::{Collection, NodeId, Resource, Timestamp};
 use kore_wire::{NodeStatus, ReplicaStatus};
 
 use crate::{AffectedGroups, Problem, ProblemCause, ReplacementStatus, clocks};
@@ -362,6 +362,7 @@ impl<'a> StatusIndex<'a> {
             Some(leader) if leader.serving => {
                 causes.extend(has_stuck_intent(leader).then_some(ProblemCause::Undecided));
                 causes.extend(leader.has_keys_in_doubt.then_some(ProblemCause::KeysInDoubt));
+                causes.extend(self.lost_drops(leader));
             }
             _ => causes.push(ProblemCause::NoLeader),
         }
@@ -373,6 +374,25 @@ impl<'a> StatusIndex<'a> {
             });
         }
         causes
+    }
+
+    /// An old map still names what was rightly dropped, and perhaps made again. The advice would then
+    /// delete the new table, so only the control group's map may judge.
+    fn lost_drops(&self, leader: &ReplicaStatus) -> Vec<ProblemCause> {
+        let is_latest = self.leaders.get(&GroupId::Control).is_some_and(|&node| {
+            self.replicas[&(GroupId::Control, node)].serving
+                && self.statuses[&node].synced_map_version == self.map.version
+        });
+        if leader.refused_numbers.is_empty() || !is_latest {
+            return Vec::new();
+        }
+        let all = self.map.catalog.collections();
+        all.filter(|(_, it)| leader.refused_numbers.contains(&it.number()))
+            .map(|(name, it)| ProblemCause::LostDrop {
+                name: name.to_string(),
+                is_table: matches!(it, Collection::Table(_)),
+            })
+            .collect()
     }
 
     fn voter_cause(

@@ -43,6 +43,11 @@ pub enum ProblemCause {
     TornBatches,
     /// Every replica lacks some old events, so there may be some that none has.
     IncompleteHistory,
+    /// The groups have dropped a table or stream that the map still names, so they refuse it.
+    LostDrop {
+        name: String,
+        is_table: bool,
+    },
     /// The node's replicas are on probation after a restart, and wait to hear from these peers.
     Waiting {
         node: NodeId,
@@ -156,6 +161,7 @@ impl Problem {
             self.cause,
             ProblemCause::TornBatches
                 | ProblemCause::KeysInDoubt
+                | ProblemCause::LostDrop { .. }
                 | Draining { .. }
                 | Moving
                 | NoRedundancy
@@ -297,6 +303,15 @@ impl Display for Problem {
             ProblemCause::Undecided => {
                 write!(f, "Undecided batches hold keys in {groups}.\n  ")?;
                 write!(f, "They settle by themselves once their home partitions have a majority.")
+            }
+            ProblemCause::LostDrop { name, is_table } => {
+                let kind = if *is_table { "table" } else { "stream" };
+                writeln!(
+                    f,
+                    "The {kind} `{name}` is gone in {groups}, by a drop that the map lost."
+                )?;
+                writeln!(f, "  Requests for it there are refused as busy.")?;
+                write!(f, "  Save what the other partitions have of it, and drop it again.")
             }
             ProblemCause::KeysInDoubt => {
                 writeln!(f, "Some keys may have expired in a pause or a stop, in {groups}.")?;

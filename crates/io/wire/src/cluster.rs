@@ -116,6 +116,8 @@ pub struct ReplicaStatus {
     pub lacks_memory: bool,
     /// On a leader: some keys may have expired in a pause or a stop, so requests for them wait.
     pub has_keys_in_doubt: bool,
+    /// On a leader: the numbers of the tables and streams that its map names and its log has dropped.
+    pub refused_numbers: Vec<u32>,
     /// The replica is the leader, and accepts requests.
     pub serving: bool,
     /// On a leader: the voters that have not responded for a second.
@@ -489,6 +491,7 @@ impl From<ReplicaStatus> for pb::ReplicaStatus {
             on_probation: replica.on_probation,
             lacks_memory: replica.lacks_memory,
             has_keys_in_doubt: replica.has_keys_in_doubt,
+            refused_numbers: replica.refused_numbers,
             serving: replica.serving,
             silent_voters: node_numbers(&replica.silent_voters),
             lagging_voters: node_numbers(&replica.lagging_voters),
@@ -522,6 +525,7 @@ impl From<pb::ReplicaStatus> for ReplicaStatus {
             on_probation: replica.on_probation,
             lacks_memory: replica.lacks_memory,
             has_keys_in_doubt: replica.has_keys_in_doubt,
+            refused_numbers: replica.refused_numbers,
             serving: replica.serving,
             silent_voters: nodes(replica.silent_voters),
             lagging_voters: nodes(replica.lagging_voters),

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, NodeState};
 use kore_health::{ClusterHealth, ProblemCause, assess, own_problems};
-use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_model::{Batch, Key, NodeId, NotAttempted, PartitionId, Request, RequestId, Response};
 use kore_node::WorkerStatus;
-use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World, wall_clock};
+use kore_sim::{
+    CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World, wall_clock,
+};
 use kore_wire::{NodeStatus, ReplicaStatus, pb};
 
 use self::leases::{MINUTE, SECOND};
@@ -113,6 +115,52 @@ fn a_key_whose_end_is_in_doubt_shows_while_it_waits() -> Judgement {
         }
     }
     assert!(have_waited);
+    Ok(())
+}
+
+/// The control group goes on from the old disks of A and C, and the partition from B's.
+#[test]
+fn a_name_whose_drop_the_map_has_lost_shows_until_it_is_dropped_again() -> Judgement {
+    let mut world = healthy(3)?;
+    alter(&mut world, MetadataChange::CreateTable { name: "t".into() })?;
+    world.run_for(LONG)?;
+    let copies = [A, C].map(|host| (host, world.cluster.copy_disk(host)));
+    alter(&mut world, MetadataChange::DropTable { name: "t".into() })?;
+    world.run_for(SECOND)?;
+    assert_eq!(causes(&mut world), []);
+    [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+    copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+    world.accept_loss();
+    world.cluster.network.intercept(|packet| match packet.envelope.group() {
+        GROUP => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    for hosts in [&[A, C][..], &[B]] {
+        hosts.iter().for_each(|&host| world.cluster.start(host));
+        world.run_for(SECOND)?;
+        hosts.iter().for_each(|&host| world.cluster.trust_disk(host));
+        world.run_for(LONG)?;
+        // Until it changes the map, the control group would take B's newer one.
+        alter(&mut world, MetadataChange::TrustDisks(false))?;
+    }
+    world.cluster.network.heal();
+    world.run_for(2 * LONG)?;
+
+    let get = || Request::Get(Key::new("t", "k"));
+    let answer = world.call(get(), SECOND)?;
+    assert!(matches!(answer, Response::NotAttempted(NotAttempted::Busy { .. })), "{answer:?}");
+    assert_eq!(causes(&mut world), [ProblemCause::LostDrop { name: "t".into(), is_table: true }]);
+
+    // A map that is behind cannot tell a lost drop from one that it has yet to hear of.
+    let mut statuses = [A, B, C].map(|host| status(&mut world, host));
+    statuses.iter_mut().for_each(|it| it.synced_map_version += 1);
+    let answers = statuses.each_ref().map(|status| (status.node, Ok(status)));
+    assert_eq!(assess(world.cluster.map(), &answers, wall_clock(world.now())).problems, []);
+
+    alter(&mut world, MetadataChange::DropTable { name: "t".into() })?;
+    alter(&mut world, MetadataChange::CreateTable { name: "t".into() })?;
+    assert_eq!(world.call(get(), CALL_TIMEOUT)?, Response::Row(None));
+    assert_eq!(causes(&mut world), []);
     Ok(())
 }
 
@@ -228,6 +276,12 @@ fn put(world: &mut World) -> Judgement {
     Ok(())
 }
 
+fn alter(world: &mut World, change: MetadataChange) -> Judgement {
+    let response = world.alter_cluster(change, CALL_TIMEOUT)?;
+    assert!(matches!(response, Response::Changed { .. }), "{response:?}");
+    Ok(())
+}
+
 fn node(world: &World, host: HostId) -> NodeId {
     world.cluster[host].node().expect("it has joined")
 }
@@ -257,6 +311,7 @@ fn status(world: &mut World, host: HostId) -> NodeStatus {
         on_probation: it.on_probation,
         lacks_memory: it.lacks_memory,
         has_keys_in_doubt: it.has_keys_in_doubt,
+        refused_numbers: it.refused_numbers,
         serving: it.serving,
         silent_voters: it.silent_voters,
         lagging_voters: it.lagging_voters,
@@ -264,6 +319,7 @@ fn status(world: &mut World, host: HostId) -> NodeStatus {
     };
     NodeStatus {
         node: node(world, host),
+        synced_map_version: workers.iter().find_map(|it| it.synced_map_version).unwrap_or(0),
         replicas: world.cluster.status(host).into_iter().map(replica).collect(),
         disk_is_hung: any(|it| it.disk_is_hung),
         disk_is_full: any(|it| it.disk_is_full),

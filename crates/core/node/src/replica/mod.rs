@@ -423,6 +423,7 @@ impl RaftGroup {
             on_probation: !self.is_proven(),
             lacks_memory: self.has_refused_entries && self.memory_room(0, cx) == 0,
             has_keys_in_doubt: false,
+            refused_numbers: Vec::new(),
             serving: self.established_term().is_some(),
             silent_voters: self.silent_voters(cx),
             lagging_voters: self.lagging_voters(),

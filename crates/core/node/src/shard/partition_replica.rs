@@ -360,6 +360,11 @@ impl PartitionReplica {
             serving: self.leader_state.is_some(),
             has_keys_in_doubt: (self.leader_state.as_ref().zip(now))
                 .is_some_and(|(leader, now)| leader.has_keys_in_doubt(partition, now)),
+            refused_numbers: (self.leader_state.iter())
+                .flat_map(|_| cx.state.map.catalog.collections())
+                .filter(|&(_, it)| partition.has_dropped(it))
+                .map(|(_, it)| it.number())
+                .collect(),
             ..status
         }
     }

@@ -75,6 +75,7 @@ fn replica_status(
         on_probation: replica.on_probation,
         lacks_memory: replica.lacks_memory,
         has_keys_in_doubt: replica.has_keys_in_doubt,
+        refused_numbers: replica.refused_numbers,
         serving: replica.serving,
         silent_voters: replica.silent_voters,
         lagging_voters: replica.lagging_voters,
