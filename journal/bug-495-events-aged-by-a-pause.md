@@ -26,6 +26,7 @@ An event still gets too early a time in these cases. Each needs a paused machine
 | One follower is down, and the other wakes. The vote on the time is a tie, and an event gets its earlier bound. | Hold entries for a few seconds while the bounds are far apart. |
 | The paused machines are [a majority of the partition](bug-162-paused-majority.md), or [their time prevails](bug-331-time-of-a-paused-machine.md) for a while, which can be long. | No check can show the pause. |
 
-Retention could allow for all of these, by the same means as for [bug 470](bug-470-events-aged-by-a-stop.md). That has not been tried.
+A node that was paused [allows for that in retention](bug-471-events-aged-by-a-pause.md), and so does every replica once a leader has logged the pause. A replica that ran on can still drop its copy early
+before then, or if no leader logs it.
 
 The test is `nor_if_a_follower_fails_as_the_pause_begins`, which is expected to fail.

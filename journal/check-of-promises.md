@@ -4,7 +4,7 @@
 were broken. Now 82 held, 20 are broken by [known issues](../README.md#known-issues), and 5 were narrowed by a fix.**
 
 The checkers wrote none of the code that they checked, but for the fixes of bugs 302 and 470, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
-The checks found four new bugs. [300](bug-300-failed-connection-kept.md), [301](bug-301-status-without-the-right.md) and [302](bug-302-connection-evicts-itself.md) are fixed, and [470](bug-470-events-aged-by-a-stop.md) is in part.
+The checks found four new bugs. [300](bug-300-failed-connection-kept.md), [301](bug-301-status-without-the-right.md), [302](bug-302-connection-evicts-itself.md) and [470](bug-470-events-aged-by-a-stop.md) are fixed.
 
 ## How it checks
 
@@ -126,6 +126,7 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `b0a4a26a` with 470's fix | 4700 | 4 | 360 s | 58 | 246 | 1,111,873 | 202,354 | passed |
 | `1a4cf719` | 4211 | 4 | 360 s | 38 | 144 | 1,172,286 | 224,642 | **failed**: the check miscounted a majority |
 | `8cb85351` with the fixes of 422 and 423 | 4221 | 5 | 360 s | 43 | 199 | 807,012 | 136,585 | passed |
+| `8cb85351` with the rest of 470's fix, and 471's | 4711 | 3 | 360 s | 51 | 194 | 1,332,450 | 288,697 | passed |
 
 The two plants that run 2709 missed were no violations in so short a history.
 
@@ -188,14 +189,14 @@ Files are in `cli/tests/cluster`.
 
 | | promise | verdict | checked by |
 |--:|---|---|---|
-| 1 | An acknowledged write is never lost while a majority survives. | **broken**: 23, 470, 495 | runs; cases 1, 5, 15, 18, 71 |
+| 1 | An acknowledged write is never lost while a majority survives. | **broken**: 23, 495 | runs; cases 1, 5, 15, 18, 71 |
 | 2 | A reader sees all of a batch or none. | held | runs |
 | 3 | Offsets only increase, with no gaps, and replays are identical. | held | runs |
 | 4 | Reads and compare-and-set are linearizable for each key. | **broken**: 23 | runs; cases 18, 42 |
 | 5 | No writes without a majority, and a retried ID applies once. | **broken**: 162, 328, 331 | runs; cases 54, 58 |
-| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328, 331, 413, 470, 495 | runs; cases 1, 59 |
+| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328, 331, 413, 495 | runs; cases 1, 59 |
 | 7 | An old or empty disk catches up before it votes or answers. | **broken**: 23, 180 | runs; cases 3, 15, 18, 19 |
-| 8 | What was confirmed as saved is never lost. | **broken**: 23, 180, 470, 495 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
+| 8 | What was confirmed as saved is never lost. | **broken**: 23, 180, 495 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
 | 9 | Acknowledged writes survive a power cut of all nodes. | held | runs |
 | 10 | Whatever was read or delivered is durable. | held | runs |
 | 11 | A replica that has forgotten cannot undo history. | **broken**: 23 | runs; cases 15, 18, 19, 22 |
@@ -217,7 +218,7 @@ Files are in `cli/tests/cluster`.
 | 27 | An acknowledged event comes ahead of any sent later. | held | runs; case 56 |
 | 28 | The end offset is linearizable. | held | runs |
 | 29 | Folding the events gives the table. | held | runs |
-| 30 | Replicas keep what retention asks for, and a dropped offset is an error. | **broken**: 470, 495 | runs (by age only); case 1; `retention_by_bytes_keeps_the_limit_and_little_more_even_on_a_full_disk` |
+| 30 | Replicas keep what retention asks for, and a dropped offset is an error. | **broken**: 495 | runs (by age only); case 1; `retention_by_bytes_keeps_the_limit_and_little_more_even_on_a_full_disk` |
 | 31 | A tail resumes at exactly the next offset. | held | runs (not its speed); cases 2, 9, 73 |
 | 32 | A read from a time gives the first event at or after it. | held | runs; case 3 |
 | 33 | Keys and events are placed as documented. | held | runs |

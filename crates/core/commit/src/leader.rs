@@ -168,6 +168,7 @@ impl<C> TxnLeader<C> {
             | ApplyOutput::Unpublished { .. }
             | ApplyOutput::Cut(_)
             | ApplyOutput::SweepCutShort
+            | ApplyOutput::Retimed(_)
             | ApplyOutput::DeletedBefore { .. } => {}
         }
     }

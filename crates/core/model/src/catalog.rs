@@ -86,12 +86,24 @@ impl Retention {
 
     /// Stretches its ages by any time that an operator has skipped. See [`SkippedTime::stretch`].
     pub fn stretched(self, skipped: SkippedTime, now: Timestamp) -> Self {
+        self.map_ages(|age| skipped.stretch(age, now))
+    }
+
+    /// Changes each age before which something must not be removed.
+    pub fn map_ages(self, change: impl Fn(Duration) -> Duration) -> Self {
         let compaction = self.compaction.map(|it| Compaction {
-            tombstone_age: skipped.stretch(it.tombstone_age, now),
-            min_lag: skipped.stretch(it.min_lag, now),
+            tombstone_age: change(it.tombstone_age),
+            min_lag: change(it.min_lag),
             ..it
         });
-        Self { age: skipped.stretch(self.age, now), compaction, ..self }
+        Self { age: change(self.age), compaction, ..self }
+    }
+
+    /// Lets no tombstone come of age while a node doubts a stop. The leap that ends the doubt would
+    /// cut short a wait that began in it.
+    pub fn keeping_tombstones_if(self, is_in_doubt: bool) -> Self {
+        let keep = |it| Compaction { tombstone_age: limits::LIFETIME, ..it };
+        if is_in_doubt { Self { compaction: self.compaction.map(keep), ..self } } else { self }
     }
 }
 

@@ -51,5 +51,6 @@ pub use routing::unqualify;
 pub use scan::{Scan, ScanDetail, ScanPage, ScannedRow};
 pub use slowness::{Bottleneck, Slowness};
 pub use time::{
-    ClockState, ClockStatus, CopyDate, Instant, LeapSums, SkippedTime, TimeOrigin, Timestamp,
+    ClockState, ClockStatus, CopyDate, EventClock, Instant, LeapSums, SkippedTime, TimeOrigin,
+    Timestamp,
 };

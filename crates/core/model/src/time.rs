@@ -106,13 +106,24 @@ pub enum ClockState {
 }
 
 /// The forward jumps by which cluster time has caught up with the wall clocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SkippedTime {
     /// The time at which the last jump ended, or from which cluster time was set back if that is
     /// later.
     pub until: Timestamp,
     /// The sum of all jumps.
     pub total: Duration,
+}
+
+/// What a partition's log knows of the time by which its events were stamped.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EventClock {
+    /// A time that the log has had.
+    pub time: Timestamp,
+    /// Whether that time may leave out a stop. A node's time may not, so events then age only by the log's.
+    pub is_in_doubt: bool,
+    /// The leaps by which the log's time has made up for a stop or a pause.
+    pub skipped: SkippedTime,
 }
 
 /// What [`SkippedTime`] leaves out about the jumps. The first two sums may be too small, because that
@@ -159,6 +170,18 @@ impl SkippedTime {
     /// for that.
     pub fn stretch(self, age: Duration, now: Timestamp) -> Duration {
         if now <= self.until + age { age.saturating_add(self.total) } else { age }
+    }
+}
+
+impl EventClock {
+    /// Returns how old an event of the log must appear at a node's `now` before it is certainly `age` old.
+    pub fn stretch(self, age: Duration, now: Timestamp) -> Duration {
+        let counted = if self.is_in_doubt { self.time.min(now) } else { now };
+        if age.is_zero() {
+            age
+        } else {
+            self.skipped.stretch(age, counted).saturating_add(now - counted)
+        }
     }
 }
 

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use derive_more::Display;
 use kore_control::{ClusterMap, GroupId, RebuildOrder};
 use kore_model::{
-    ClockStatus, CompactionProgress, CopyDate, CutId, Event, Instant, NodeId, Offset, PartitionId,
-    Resource, Response, SkippedTime, StreamId, Term, TimeOrigin, Timestamp,
+    ClockStatus, CompactionProgress, CopyDate, CutId, Event, EventClock, Instant, NodeId, Offset,
+    PartitionId, Resource, Response, SkippedTime, StreamId, Term, TimeOrigin, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -325,6 +325,12 @@ pub enum Effect {
     EventsEpoch {
         partition: PartitionId,
         epoch: u64,
+    },
+    /// Retention is to age the partition's events by this clock. It comes before the
+    /// [`Effect::Publish`] or [`Effect::Resume`] of any event that needs it.
+    EventClock {
+        partition: PartitionId,
+        clock: EventClock,
     },
     /// Committed events, for consumers. Their offsets follow those last published, or the last
     /// [`Effect::Resume`], or else start at 0. A restart may therefore publish events again, but

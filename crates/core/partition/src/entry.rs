@@ -116,7 +116,10 @@ impl Partition {
             }
             PartitionCommand::Expire => self.expire_unlocked(),
             PartitionCommand::Sweep => self.sweep(out),
-            PartitionCommand::Retime(retime) => self.retime(*retime),
+            PartitionCommand::Retime(retime) => {
+                self.retime(*retime);
+                out.push(ApplyOutput::Retimed(self.event_clock()));
+            }
             PartitionCommand::Drop(collection) => self.drop_collection(collection, out),
             PartitionCommand::SetReservations(all) => self.set_reservations(all, out),
             PartitionCommand::Cut(id) => out.push(ApplyOutput::Cut(id)),

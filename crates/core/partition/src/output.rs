@@ -1,7 +1,9 @@
 //! The outputs of applying a command. Every replica publishes the events, and only the leader acts
 //! on the rest.
 
-use kore_model::{AbortReason, CutId, Event, FinalOutcome, Offset, StreamId, Timestamp};
+use kore_model::{
+    AbortReason, CutId, Event, EventClock, FinalOutcome, Offset, StreamId, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -28,6 +30,8 @@ pub enum ApplyOutput {
     Cut(CutId),
     /// The stream's events before `offset` are to be deleted.
     DeletedBefore { stream: StreamId, offset: Offset },
+    /// A Retime was applied.
+    Retimed(EventClock),
     /// A sweep stopped at its limit, so more may be due.
     SweepCutShort,
 }

@@ -5,13 +5,14 @@
 //! - After a stop of unknown length, the log's time leaves the stop out. So a lifetime that begins
 //!   then is exact. What may have ended during the stop is neither used nor deleted.
 //! - Nor is what may have ended during a second stop or a pause: see [`LateRanges`].
+//! - An event's time cannot move, so retention is told of the doubts and the leaps: see [`EventClock`].
 //! - An ID that was too old stays too old, and event times never fall, even if the time is set back.
 //!
 //! See `journal/bug-058-leaps-of-cluster-time.md`.
 
 use std::time::Duration;
 
-use kore_model::{CopyDate, Timestamp, Version, limits};
+use kore_model::{CopyDate, EventClock, SkippedTime, Timestamp, Version, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::table::{RowRef, Table};
@@ -75,6 +76,8 @@ pub(crate) struct Timeline {
     basis: TimeBasis,
     /// The latest time that the log had before it was set back.
     set_back_from: Timestamp,
+    /// See [`EventClock::skipped`].
+    skipped: SkippedTime,
 }
 
 impl TimeDoubt {
@@ -127,6 +130,12 @@ impl Partition {
     /// The basis of that time, if the log has named one.
     pub fn time_basis(&self) -> Option<TimeBasis> {
         self.timeline.map(|timeline| timeline.basis)
+    }
+
+    /// What retention must know before it ages the events that have been published.
+    pub fn event_clock(&self) -> EventClock {
+        let Timeline { basis, skipped, .. } = self.timeline.unwrap_or_default();
+        EventClock { time: self.time(), is_in_doubt: basis.doubt.is_some(), skipped }
     }
 
     /// A position below the version of every row whose lifetime began at `time` or later, and has not
@@ -232,6 +241,13 @@ impl Partition {
         if older_ms < 0 {
             timeline.set_back_from = self.highest_time();
             self.time_bounds = time;
+        }
+        // A node allows for an operator's leap, but not from when a doubt that outlasts it ends.
+        let made_up_ms = if doubt.is_some() { newer_ms } else { newer_ms.saturating_sub(older_ms) };
+        if made_up_ms > 0 {
+            let SkippedTime { until, total } = &mut timeline.skipped;
+            *until = time.latest.max(self.highest_time()).max(*until);
+            *total = total.saturating_add(Duration::from_millis(made_up_ms.unsigned_abs()));
         }
         self.timeline = Some(timeline);
         let has_moved = (older_ms, newer_ms) != (0, 0);

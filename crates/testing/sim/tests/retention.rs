@@ -9,7 +9,10 @@ use kore_model::{
     Batch, Compaction, Event, GeneratedId, Header, Offset, PartitionId, Request, RequestId,
     Response, Retention, StreamId,
 };
-use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, SimRng, Time, World, wall_clock};
+use kore_sim::{
+    CALL_TIMEOUT, Cluster, Delivery, FOR_EVER, HostId, Judgement, OperationId, Packet, Shape,
+    SimRng, Time, World, wall_clock,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The first is cut by age or by size, and the second is compacted.
@@ -76,42 +79,159 @@ fn settings_change_while_nodes_restart_are_cut_off_and_are_replaced() -> Judgeme
 #[test]
 fn an_event_is_not_aged_by_a_stop_that_ended_just_before_it() -> Judgement {
     for stop in [20 * SECOND, 60 * SECOND] {
-        assert!(outlasts_a_reboot_of_its_replicas(stop, 2 * SECOND)?, "after {stop:?}");
+        let mut reboot = Reboot::new(3, stop, 2 * SECOND)?;
+        reboot.heal(8 * SECOND)?;
+        assert!(reboot.is_kept(), "after {stop:?}");
+        assert!(reboot.seeming_age() < 12 * SECOND, "it was stamped in doubt, after {stop:?}");
     }
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "known issue 470")]
-fn nor_if_the_nodes_that_ran_on_are_heard_late() {
-    let is_kept = outlasts_a_reboot_of_its_replicas(60 * SECOND, 6 * SECOND).unwrap();
-    assert!(is_kept, "known issue 470: the event was deleted early");
+fn nor_if_the_nodes_that_ran_on_are_heard_late() -> Judgement {
+    for rebooted in [3, 2] {
+        let mut reboot = Reboot::new(rebooted, 60 * SECOND, 6 * SECOND)?;
+        reboot.heal(8 * SECOND)?;
+        assert!(reboot.seeming_age() > 60 * SECOND, "it was not stamped in doubt");
+        assert!(reboot.is_kept(), "{rebooted} replicas rebooted");
+        reboot.story.world.run_for(20 * SECOND)?;
+        assert_eq!(reboot.first_stored(), [Offset(1); 3], "{rebooted} replicas rebooted");
+    }
+    Ok(())
 }
 
-/// The partition's three machines are off for `stop`. Two others run on, and are cut off from them
-/// for the first `silence` after that.
-fn outlasts_a_reboot_of_its_replicas(stop: Duration, silence: Duration) -> Judgement<bool> {
-    let mut story = Story::with_nodes(5, 0)?;
-    story.set(TRIMMED, Retention { age: 18 * SECOND, ..SHORT })?;
-    let world = &mut story.world;
-    let holders = world.cluster.map().partitions[0].holders();
-    let replicas = Vec::from_iter(holders.map(|node| world.cluster.host_of(node)));
-    replicas.iter().for_each(|&host| world.cluster.cut_power(host));
-    world.run_for(stop)?;
-    let others = world.cluster.hosts().filter(|host| !replicas.contains(host));
-    others.for_each(|host| world.cluster.isolate(host));
-    replicas.iter().for_each(|&host| world.cluster.start(host));
+#[test]
+fn nor_if_the_log_hears_of_the_end_of_the_doubt_after_its_replicas_have() -> Judgement {
+    let mut reboot = Reboot::new(3, 60 * SECOND, 6 * SECOND)?;
+    reboot.heal_all_but_the_partition()?;
+    assert!(reboot.is_kept());
+    Ok(())
+}
 
-    let label = world.history.next_id().label(0);
-    let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
-    let append = world.history.begin(Request::Batch(batch.append(TRIMMED, Event::new("", label))));
-    world.begin_call(0, append, 6 * CALL_TIMEOUT);
-    world.run_for(silence)?;
-    world.cluster.network.heal();
-    world.run_for(8 * SECOND)?;
-    assert!(matches!(world.history.last_answer(append), Some(Response::Final(Ok(_)))));
-    let id = story.id(TRIMMED);
-    Ok(replicas.iter().all(|&host| story.world.cluster.first_stored(host, id) == Offset(0)))
+#[test]
+fn nor_at_a_replica_that_starts_from_a_checkpoint_or_a_snapshot() -> Judgement {
+    let mut reboot = Reboot::new(3, 60 * SECOND, 6 * SECOND)?;
+    reboot.heal(2 * SECOND)?;
+    for key in 0..60 {
+        reboot.story.write(LATEST, key, true)?;
+    }
+    let cluster = &mut reboot.story.world.cluster;
+    cluster.kill(reboot.replicas[0]);
+    cluster.start(reboot.replicas[0]);
+    cluster.wipe_disk(reboot.replicas[1]);
+    cluster.start(reboot.replicas[1]);
+    reboot.story.world.run_for(8 * SECOND)?;
+    assert!(reboot.is_kept());
+    let id = reboot.story.id(TRIMMED);
+    assert_eq!(reboot.story.world.cluster.stored(reboot.replicas[1], id).1, Offset(1));
+    Ok(())
+}
+
+#[test]
+fn nor_is_an_event_aged_by_a_pause_that_its_replicas_had_yet_to_find() -> Judgement {
+    let mut pause = Reboot::paused(60 * SECOND)?;
+    pause.heal_all_but_the_partition()?;
+    assert!(pause.is_kept());
+    Ok(())
+}
+
+#[test]
+fn nor_at_the_replica_that_ran_through_that_pause() -> Judgement {
+    let mut pause = Reboot::paused(12 * SECOND)?;
+    pause.heal(8 * SECOND)?;
+    assert!(pause.is_kept());
+    assert!(pause.seeming_age() > 20 * SECOND, "it was not stamped by the old time");
+    Ok(())
+}
+
+/// Some of a partition's three machines were off while the rest of five ran on. They have started,
+/// and been sent an event while they were cut off from the rest.
+struct Reboot {
+    story: Story,
+    replicas: Vec<HostId>,
+    append: OperationId,
+}
+
+impl Reboot {
+    fn new(rebooted: usize, stop: Duration, silence: Duration) -> Judgement<Self> {
+        Self::of(Cluster::cut_power, Cluster::start, rebooted, stop, silence)
+    }
+
+    /// The same, after a pause of two that none of their clocks shows.
+    fn paused(pause: Duration) -> Judgement<Self> {
+        let resume = |cluster: &mut Cluster, host| cluster.resume_machine(host, pause);
+        Self::of(Cluster::pause, resume, 2, pause, 6 * SECOND)
+    }
+
+    fn of(
+        halt: impl Fn(&mut Cluster, HostId),
+        start: impl Fn(&mut Cluster, HostId),
+        rebooted: usize,
+        stop: Duration,
+        silence: Duration,
+    ) -> Judgement<Self> {
+        let mut story = Story::with_nodes(5, 0)?;
+        story.set(TRIMMED, Retention { age: 18 * SECOND, ..SHORT })?;
+        let world = &mut story.world;
+        let holders = world.cluster.map().partitions[0].holders();
+        let replicas = Vec::from_iter(holders.map(|node| world.cluster.host_of(node)));
+        let rebooted = &replicas[..rebooted];
+        rebooted.iter().for_each(|&host| halt(&mut world.cluster, host));
+        world.run_for(stop)?;
+        let others = world.cluster.hosts().filter(|host| !rebooted.contains(host));
+        others.for_each(|host| world.cluster.isolate(host));
+        rebooted.iter().for_each(|&host| start(&mut world.cluster, host));
+
+        let label = world.history.next_id().label(0);
+        let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+        let batch = batch.append(TRIMMED, Event::new("", label));
+        let append = world.history.begin(Request::Batch(batch));
+        world.begin_call(0, append, 6 * CALL_TIMEOUT);
+        world.run_for(silence)?;
+        Ok(Self { story, replicas, append })
+    }
+
+    fn heal(&mut self, then: Duration) -> Judgement {
+        self.story.world.cluster.network.heal();
+        self.story.world.run_for(then)?;
+        assert!(self.is_confirmed());
+        Ok(())
+    }
+
+    /// The replicas learn the time, but cannot log it.
+    fn heal_all_but_the_partition(&mut self) -> Judgement {
+        assert!(self.is_confirmed());
+        let network = &mut self.story.world.cluster.network;
+        network.heal();
+        network.intercept(|Packet { envelope, .. }| {
+            if envelope.group() == PartitionId(0).into() { Delivery::Drop } else { Delivery::Pass }
+        });
+        self.story.world.run_for(8 * SECOND)
+    }
+
+    fn is_confirmed(&self) -> bool {
+        matches!(self.story.world.history.last_answer(self.append), Some(Response::Final(Ok(_))))
+    }
+
+    fn first_stored(&self) -> Vec<Offset> {
+        let (cluster, id) = (&self.story.world.cluster, self.story.id(TRIMMED));
+        self.replicas.iter().map(|&host| cluster.first_stored(host, id)).collect()
+    }
+
+    fn is_kept(&self) -> bool {
+        self.first_stored() == [Offset(0); 3]
+    }
+
+    /// How much earlier the event's commit time is than that of a new one.
+    fn seeming_age(&mut self) -> Duration {
+        self.story.write(LATEST, 0, true).unwrap();
+        self.story.world.run_for(SECOND / 10).unwrap();
+        let [old, new] = [TRIMMED, LATEST].map(|name| {
+            let (bytes, _) = self.story.world.cluster.stored(self.replicas[0], self.story.id(name));
+            kore_records::decode(bytes.into()).last().expect("the event is kept").unwrap().time
+        });
+        new - old
+    }
 }
 
 #[test]

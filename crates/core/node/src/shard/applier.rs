@@ -180,6 +180,8 @@ impl Applier {
     /// Replaces the state with one loaded from a checkpoint, and applies the backlog to it.
     pub fn replace(&mut self, partition: Partition, effects: &mut Vec<Effect>) {
         let next_offsets = partition.next_offsets().clone();
+        effects
+            .push(Effect::EventClock { partition: partition.id(), clock: partition.event_clock() });
         effects.push(Effect::Resume { partition: partition.id(), next_offsets });
         effects.extend(partition.start_offsets().map(|(stream, offset)| Effect::DeleteBefore {
             stream,

@@ -135,6 +135,7 @@ fn publish(
         (ApplyOutput::DeletedBefore { stream, offset }, _) => {
             effects.push(Effect::DeleteBefore { stream, partition, offset })
         }
+        (ApplyOutput::Retimed(clock), _) => effects.push(Effect::EventClock { partition, clock }),
         (other, _) => return Some(other),
     }
     None

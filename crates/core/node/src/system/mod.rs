@@ -559,7 +559,8 @@ impl SystemWorker {
                 (clocks.cluster.earliest.at(cx.now.instant), clocks.id_time(cx.now.instant));
             let origin = clocks.origin(cx.now.instant);
             let date = clocks.date(cx.now.instant);
-            cx.effects.push(Effect::Time { now, skipped: clocks.skipped, id_time, date, origin });
+            let skipped = clocks.skipped_with_pause();
+            cx.effects.push(Effect::Time { now, skipped, id_time, date, origin });
         }
     }
 

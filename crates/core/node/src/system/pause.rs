@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use kore_model::{Instant, Timestamp};
+use kore_model::{Instant, SkippedTime, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::clock::{ClockBounds, ClockReading, LEAP_MIN_MS, NodeClocks};
@@ -91,6 +91,16 @@ pub(crate) struct FollowerTime {
 }
 
 impl NodeClocks {
+    /// The leaps that retention must allow for. An event that was stamped after our last pause, and
+    /// before we found it, looks older by that too.
+    pub fn skipped_with_pause(&self) -> SkippedTime {
+        let SkippedTime { until, total } = self.skipped;
+        self.last_pause.map_or(self.skipped, |pause| SkippedTime {
+            until: until.max(pause.found),
+            total: total.saturating_add(pause.by),
+        })
+    }
+
     pub fn follower_time(&self, now: Instant) -> FollowerTime {
         FollowerTime {
             epoch: self.epoch,

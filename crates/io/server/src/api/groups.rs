@@ -14,7 +14,7 @@ use kore_groups::{
     Input, OffsetExpiry, TICK,
 };
 use kore_model::group::{GroupRequest, GroupResponse, GroupResult, GroupSummary};
-use kore_model::{Batch, Name, NotAttempted, PartitionId, Resource, Timestamp};
+use kore_model::{Batch, Name, NotAttempted, PartitionId, Resource};
 use kore_node::Job;
 use parking_lot::Mutex;
 use slab::Slab;
@@ -160,8 +160,9 @@ impl GroupService {
 
     fn step(&self, state: &mut State, input: Input) {
         let (map, mut effects) = (self.node.view.borrow_map(), Vec::new());
-        let (now, skipped) = self.node.view.time();
-        let expiry = (now > Timestamp(0))
+        // A group that was found unused in a doubt would seem to have been so through the stop.
+        let (is_known, (now, skipped)) = (self.node.view.is_time_known(), self.node.view.time());
+        let expiry = is_known
             .then(|| OffsetExpiry { now, retention: skipped.stretch(self.offsets_retention, now) });
         let term_led = &|partition| self.node.term_led(partition);
         let view = CoordinatorView { map: &map, term_led, expiry };

@@ -171,6 +171,12 @@ impl LocalView {
         *self.time_for_backups.read()
     }
 
+    /// Whether [`Self::time`] is set, and leaves out no stop. That then holds until the process ends.
+    pub fn is_time_known(&self) -> bool {
+        self.time_for_backups().is_some_and(|origin| origin.behind != TimeOrigin::IN_DOUBT)
+    }
+
+    /// Call it after [`Self::set_time`].
     pub fn set_time_for_backups(&self, origin: TimeOrigin) {
         *self.time_for_backups.write() = Some(origin);
     }

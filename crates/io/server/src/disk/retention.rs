@@ -35,12 +35,13 @@ struct Settings {
     retentions: BTreeMap<StreamId, Retention>,
     now: Timestamp,
     skipped: SkippedTime,
+    is_in_doubt: bool,
 }
 
 impl Settings {
     fn of(node: &Node) -> Self {
-        let (now, skipped) = node.view.time();
-        Self { retentions: node.view.map().catalog.retentions(), now, skipped }
+        let (is_in_doubt, (now, skipped)) = (!node.view.is_time_known(), node.view.time());
+        Self { retentions: node.view.map().catalog.retentions(), now, skipped, is_in_doubt }
     }
 
     fn compacts_any(&self) -> bool {
@@ -48,7 +49,8 @@ impl Settings {
     }
 
     fn retention(&self, id: StreamId) -> Option<Retention> {
-        self.retentions.get(&id).map(|it| it.stretched(self.skipped, self.now))
+        let retention = self.retentions.get(&id)?.stretched(self.skipped, self.now);
+        Some(retention.keeping_tombstones_if(self.is_in_doubt))
     }
 }
 

@@ -208,6 +208,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let events = EventStore::open(disk.clone(), EventStoreConfig::default())?;
     checkpoints.claim(map.cluster.0)?;
     events.claim(map.cluster.0)?;
+    events.await_replay();
     version::choose_salt(&events, min_version);
     let node = Node::new(&config, map.clone(), events, checkpoints, security);
     let mut node = node.map_err(Error::Thread)?;

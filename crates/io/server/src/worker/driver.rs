@@ -268,6 +268,7 @@ impl WorkerDriver {
                 node.view.set_time_for_backups(origin);
             }
             Effect::Clocks(status) => node.view.set_clocks(status),
+            Effect::EventClock { partition, clock } => node.events.set_clock(partition, clock),
             Effect::EventsEpoch { partition, epoch } => node.events.set_epoch(partition, epoch),
             Effect::KeepShared { partition, ends } => {
                 node.events.keep_shared(partition, &ends).unwrap_or_else(|error| halt(error));

@@ -36,7 +36,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use bytes::Bytes;
-use kore_model::{Event, NO_EPOCH, Offset, PartitionId, Retention, StreamId, Timestamp};
+use kore_model::{
+    Event, EventClock, NO_EPOCH, Offset, PartitionId, Retention, StreamId, Timestamp,
+};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::compaction::CompactionPass;
@@ -118,6 +120,7 @@ pub struct EventStore {
     /// Lets one event flush run at a time.
     flush_lock: Mutex<()>,
     epochs: Mutex<BTreeMap<PartitionId, u64>>,
+    clocks: Mutex<BTreeMap<PartitionId, EventClock>>,
     usage: Arc<TailMemory>,
 }
 
@@ -141,6 +144,7 @@ impl EventStore {
             removed: Mutex::default(),
             flush_lock: Mutex::default(),
             epochs: Mutex::default(),
+            clocks: Mutex::default(),
             usage,
         })
     }
@@ -181,6 +185,7 @@ impl EventStore {
             log.append(next, time, events)?;
             next.0 += events.len() as u64;
         }
+        log.note_replayed_to(next);
         while self.is_over_limit() {
             // Evict first: it is better for consumers to read from disk than for the shard to wait
             // for a write.
@@ -196,6 +201,7 @@ impl EventStore {
     /// events that the store lacks become a hole.
     pub fn extend_to(&self, stream: StreamId, partition: PartitionId, next: Offset) {
         let log = self.find_or_create(stream, partition);
+        log.note_replayed_to(next);
         let mut tail = log.tail.lock();
         tail.end = tail.end.max(next);
     }
@@ -464,7 +470,9 @@ impl EventStore {
         retention: impl Fn(StreamId) -> Option<Retention>,
     ) -> impl Iterator<Item = Result<CompactionPass>> {
         let logs = self.all_logs().into_iter();
-        logs.filter_map(move |log| log.plan_compaction(retention(log.id.stream)?, now).transpose())
+        logs.filter_map(move |log| {
+            log.plan_compaction(self.stretch(&log, retention(log.id.stream)?, now), now).transpose()
+        })
     }
 
     /// Removes the stream partitions that `should_remove` selects. Their files are deleted by the
@@ -503,6 +511,7 @@ impl EventStore {
                 self.extend_to(stream, partition, end);
                 empty.advance_start_offset(end);
             }
+            log.note_replayed_to(end);
         }
         self.delete_removed()?;
         self.directory.sync()
@@ -516,6 +525,7 @@ impl EventStore {
         ends: &BTreeMap<StreamId, Offset>,
     ) -> Result<()> {
         for log in self.all_logs().into_iter().filter(|log| log.id.partition == partition) {
+            log.awaits_replay.store(true, SeqCst);
             let end = ends.get(&log.id.stream).filter(|end| end.0 > 0);
             if !end.map_or(Ok(false), |&end| log.truncating(|| log.keep_before(end)))? {
                 self.remove(|id, other| (id, other) == (log.id.stream, partition));

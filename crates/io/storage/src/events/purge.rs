@@ -58,9 +58,8 @@ impl EventStore {
     ) -> Vec<(NodeId, Vec<CompactionProgress>)> {
         let (mut by_peer, mut messages) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for log in self.all_logs() {
-            let Some(compaction) = retention(log.id.stream).and_then(|it| it.compaction) else {
-                continue;
-            };
+            let retention = retention(log.id.stream).map(|it| self.stretch(&log, it, now));
+            let Some(compaction) = retention.and_then(|it| it.compaction) else { continue };
             let (epoch, peers) = (self.first_term(log.id.partition), peers(log.id.partition));
             for (peer, question) in log.agree_on_purge(compaction, now, epoch, &peers) {
                 by_peer.entry(peer).or_default().push(question);

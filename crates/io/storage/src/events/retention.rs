@@ -3,10 +3,14 @@
 //! A node may have stale settings, and learns only afterwards that they were current. So it first
 //! plans, then checks its settings, and then carries out the plan. Whatever it deletes had
 //! therefore expired at a moment when those settings held.
+//!
+//! An event that was stamped while a stop was in doubt looks older than it is. Only its partition's
+//! log knows of that, so each age is stretched by that log's [`EventClock`].
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
-use kore_model::{Offset, Retention, StreamId, Timestamp};
+use kore_model::{EventClock, Offset, PartitionId, Retention, StreamId, Timestamp};
 
 use super::EventStore;
 use super::partition_log::PartitionLog;
@@ -21,6 +25,30 @@ pub struct RetentionPlan {
 }
 
 impl EventStore {
+    pub fn set_clock(&self, partition: PartitionId, clock: EventClock) {
+        self.clocks.lock().insert(partition, clock);
+    }
+
+    /// Call it when a node starts. Stored events may be from a doubt that the replay has yet to reach.
+    /// So until it has passed all of a log's events, they age only up to the time that it has shown.
+    pub fn await_replay(&self) {
+        self.all_logs().iter().for_each(|log| log.awaits_replay.store(true, SeqCst));
+    }
+
+    /// The retention for the events that the log has now.
+    pub(super) fn stretch(
+        &self,
+        log: &PartitionLog,
+        retention: Retention,
+        now: Timestamp,
+    ) -> Retention {
+        // The clock is set before the replay ends, so it is read after.
+        let awaits_replay = log.awaits_replay.load(SeqCst);
+        let mut clock = self.clocks.lock().get(&log.id.partition).copied().unwrap_or_default();
+        clock.is_in_doubt |= awaits_replay;
+        retention.map_ages(|age| clock.stretch(age, now))
+    }
+
     /// Finds what `retention` allows to be deleted at `now`, and deletes nothing. A stream whose
     /// retention is unknown loses nothing.
     pub fn plan_retention(
@@ -32,7 +60,8 @@ impl EventStore {
         for log in self.all_logs() {
             log.end_expired_holds(now);
             let Some(retention) = retention(log.id.stream) else { continue };
-            let expiry = log.expiry(retention, now)?;
+            let (end, retention) = (log.end(), self.stretch(&log, retention, now));
+            let expiry = log.expiry(retention, now)?.min(end);
             if expiry > log.start_offset() {
                 expired.push((log, retention, expiry));
             }

@@ -529,14 +529,15 @@ impl Cluster {
                 Effect::MapCurrent { as_of } => self.carry_out_deletions(host, as_of),
                 Effect::Time { now: time, skipped, date, origin, .. } => {
                     process.time_origin = Some(origin);
-                    if origin.behind == kore_model::TimeOrigin::IN_DOUBT {
+                    let is_in_doubt = origin.behind == kore_model::TimeOrigin::IN_DOUBT;
+                    if is_in_doubt {
                         self.observations.extend([Observation::StopInDoubt]);
                     }
                     self.running(host).date = Some((date, self.now() - self[host].paused_for));
                     let (now, heartbeats) = (self.now(), self[host].heartbeats);
                     self.running(host).time = Some((time, now));
                     self[host].heartbeats_without_time.get_or_insert(heartbeats);
-                    self.plan_deletions(host, time, skipped);
+                    self.plan_deletions(host, time, skipped, is_in_doubt);
                     self.fill_holes(host);
                     self.scrub(host);
                     if self.shape.scrubs_log && self.rng.percent(20) {
@@ -579,6 +580,7 @@ impl Cluster {
                     }
                 }
                 Effect::EventsEpoch { .. }
+                | Effect::EventClock { .. }
                 | Effect::KeepShared { .. }
                 | Effect::SlowNodes(_)
                 | Effect::LeaderElsewhere { .. } => {}

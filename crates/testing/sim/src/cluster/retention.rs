@@ -19,11 +19,21 @@ pub(super) struct PlannedDeletions {
 }
 
 impl Cluster {
-    pub(super) fn plan_deletions(&mut self, host: HostId, now: Timestamp, skipped: SkippedTime) {
+    pub(super) fn plan_deletions(
+        &mut self,
+        host: HostId,
+        now: Timestamp,
+        skipped: SkippedTime,
+        is_in_doubt: bool,
+    ) {
         let instant = self.clocks(host).instant;
         let process = self.running(host);
         let (store, retentions) = (&process.events, process.map.catalog.retentions());
-        let retention = |id| retentions.get(&id).map(|it| it.stretched(skipped, now));
+        let retention = |id| {
+            retentions
+                .get(&id)
+                .map(|it| it.stretched(skipped, now).keeping_tombstones_if(is_in_doubt))
+        };
         store.maintain().expect(SOUND);
         let expired = store.plan_retention(now, retention).expect(SOUND);
         let passes: Vec<_> =
