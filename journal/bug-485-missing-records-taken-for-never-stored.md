@@ -12,5 +12,6 @@ timestamps covers only what compaction has left, so the search skipped the gap w
 have skipped nothing. Otherwise the retry times out, as in [bug 311](bug-311-offset-never-kept.md).
 
 **Test.** `nor_is_it_refused_if_its_records_are_deleted_and_older_ones_are_left` and `nor_if_they_are_compacted_away_and_older_ones_are_left`, in `cli/tests/cluster/kafka/producing.rs`.
+`other_records_are_refused_if_all_that_is_deleted_is_much_older` tries both sides of the hour.
 
 **Cost.** In such topics, other records under sequence numbers from before cluster version 3 time out more often, where they were refused.

@@ -11,7 +11,7 @@ use kore_model::forgetting::FORGETTING;
 use kore_model::start_offsets::START_OFFSETS;
 use kore_model::{
     Batch, Catalog, Condition, CopyDate, Expect, GroupTable, Invalid, Key, Mutation, Name,
-    NotAttempted, PRODUCERS, PartitionCommit, PartitionId, RequestId, StreamInfo, limits,
+    NotAttempted, PRODUCERS, PartitionCommit, PartitionId, RequestId, StreamId, StreamInfo, limits,
 };
 use kore_partition::{
     AddLocking, BatchPart, ChangeRef, IdLifetime, KeyRef, Partition, RequestIdPart, RowKey,
@@ -308,6 +308,14 @@ impl BatchPlan {
     pub fn uses_dropped(&self, partition: &Partition) -> bool {
         let mut all = self.away.iter().chain([&self.own]);
         all.any(|it| partition.has_dropped_part_of(&self.sub_batch(it)))
+    }
+
+    /// A dropped stream of which this batch of a group's coordinator reads or sets a committed offset.
+    pub fn dropped_stream_of_offsets(&self, partition: &Partition) -> Option<StreamId> {
+        // Any other batch that writes has a request ID.
+        self.id
+            .is_none()
+            .then(|| partition.dropped_stream_of_offsets(&self.sub_batch(&self.own)))?
     }
 
     pub fn home(&self) -> PartitionId {

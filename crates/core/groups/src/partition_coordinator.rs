@@ -194,7 +194,9 @@ impl PartitionCoordinator {
             // No retry could succeed, so the group must go back to what its rows say.
             (
                 BatchPurpose::Save(_),
-                Response::NotAttempted(NotAttempted::Invalid(Invalid::TooLarge { .. })),
+                Response::NotAttempted(NotAttempted::Invalid(
+                    Invalid::TooLarge { .. } | Invalid::UnknownStream(_),
+                )),
             ) => {
                 return Err(unavailable);
             }
@@ -208,11 +210,16 @@ impl PartitionCoordinator {
                 });
                 self.reply(caller, Ok(GroupResponse::Offsets(saved.collect())), cx);
             }
+            // A stream is unknown if our map was from before its drop. Its name may be in use again.
+            (
+                BatchPurpose::Read(caller, _),
+                Response::Unknown(_)
+                | Response::NotAttempted(NotAttempted::Invalid(Invalid::UnknownStream(_))),
+            ) => {
+                self.reply(caller, Err(unavailable.0.into()), cx);
+            }
             (BatchPurpose::Read(caller, _), Response::NotAttempted(reason)) => {
                 self.reply(caller, Err(reason.into()), cx);
-            }
-            (BatchPurpose::Read(caller, _), Response::Unknown(_)) => {
-                self.reply(caller, Err(unavailable.0.into()), cx);
             }
             (BatchPurpose::CheckForOffsets(group), Response::Final(Ok(receipt))) => {
                 if self.stores.contains_key(&group) && receipt.reads.iter().all(Option::is_none) {

@@ -71,6 +71,11 @@ impl GroupTable {
         [group.as_bytes(), &stream.0.to_be_bytes(), &partition.0.to_be_bytes()].concat().into()
     }
 
+    /// Returns the stream that a [`Self::key`] is for.
+    pub fn stream_of(key: &[u8]) -> Option<StreamId> {
+        Some(StreamId(key.last_chunk::<8>()?.as_slice().get_u32()))
+    }
+
     /// Returns the value of a row in [`Self::Owners`].
     pub fn owner(member: &str, generation: Generation) -> Bytes {
         [member.as_bytes(), &generation.0.to_be_bytes()].concat().into()

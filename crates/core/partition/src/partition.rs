@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_model::{
-    Event, FinalOutcome, LogIndex, Offset, PartitionId, Reservations, Row, StreamId, TableId, Term,
-    Timestamp,
+    Event, FinalOutcome, GroupTable, LogIndex, Offset, PartitionId, Reservations, Row, StreamId,
+    TableId, Term, Timestamp,
 };
 
 use crate::changes::PendingChanges;
@@ -20,8 +20,8 @@ use crate::table::{RowRef, Table};
 use crate::tears::TearDetector;
 use crate::unload::LoadedSize;
 use crate::{
-    ApplyOutput, ApplyPosition, Attempt, Collection, Duplicate, EpochStart, KeyRef, RequestIdPart,
-    SubBatch, TimeBounds, TxnRecord, Unordered, Vote, rare,
+    ApplyOutput, ApplyPosition, Attempt, BatchPart, ChangeRef, Collection, Duplicate, EpochStart,
+    KeyRef, RequestIdPart, SubBatch, TimeBounds, TxnRecord, Unordered, Vote, rare,
 };
 
 /// The replicated state of one partition. It changes only by applying committed entries.
@@ -209,6 +209,20 @@ impl Partition {
     pub fn has_dropped_part_of(&self, sub_batch: &SubBatch) -> bool {
         !self.dropped.is_empty()
             && sub_batch.open().parts().any(|(_, part)| self.has_dropped(part.collection()))
+    }
+
+    /// A dropped stream in which the sub-batch reads or puts a group's committed offset.
+    pub fn dropped_stream_of_offsets(&self, sub_batch: &SubBatch) -> Option<StreamId> {
+        if self.dropped.is_empty() {
+            return None;
+        }
+        let mut streams = sub_batch.open().parts().filter_map(|(_, part)| match part {
+            BatchPart::Read(row) | BatchPart::Write(row, ChangeRef::Put { .. }) => {
+                GroupTable::stream_of(row.bytes).filter(|_| row.table == GroupTable::Offsets.id())
+            }
+            _ => None,
+        });
+        streams.find(|&it| self.has_dropped(Collection::Stream(it)))
     }
 
     /// Whether a batch that uses it has this partition's vote, and so may commit even after its drop.

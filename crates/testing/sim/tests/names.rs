@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use kore_commit::Message;
 use kore_control::{GroupId, MetadataChange};
+use kore_model::group::{GroupRequest, GroupResponse, GroupResult, StreamPartitionRef};
 use kore_model::{
-    Batch, Catalog, Key, NotAttempted, PartitionId, Request, RequestId, Response, Scan,
+    Batch, Catalog, CommittedOffset, Key, NotAttempted, Offset, PartitionId, Request, RequestId,
+    Response, Retention, Scan, StreamPartition,
 };
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
@@ -91,9 +93,69 @@ fn nor_does_it_tell_a_reader_that_the_table_is_unknown() -> Judgement {
     world.recover_and_judge()
 }
 
-/// The node has applied the drop as a follower, but its map is from before that.
-fn with_a_leader_that_missed_the_remaking() -> Judgement<(World, HostId)> {
+/// A consumer that started there would skip the new stream's first events.
+#[test]
+fn nor_does_it_give_a_group_the_offset_that_it_had_in_the_old_stream() -> Judgement {
+    let (mut world, leader) = with_a_coordinator_that_missed_the_remaking()?;
+    let stale = ask_group(&mut world, leader, GroupRequest::FetchOffsets(None))?;
+    assert_eq!(stale, Err(NotAttempted::Unavailable { partition: Some(P0) }.into()));
+    assert_eq!(offsets_once_it_has_the_map(&mut world, leader)?, []);
+    Ok(())
+}
+
+#[test]
+fn nor_does_it_acknowledge_an_offset_that_goes_with_the_old_stream() -> Judgement {
+    let (mut world, leader) = with_a_coordinator_that_missed_the_remaking()?;
+    let is_acknowledged = ask_group(&mut world, leader, commit(2))?.is_ok();
+    let kept = offsets_once_it_has_the_map(&mut world, leader)?;
+    assert_eq!(kept, Vec::from_iter(is_acknowledged.then_some(Offset(2))));
+    assert!(ask_group(&mut world, leader, commit(3))?.is_ok());
+    assert_eq!(offsets_once_it_has_the_map(&mut world, leader)?, [Offset(3)]);
+    Ok(())
+}
+
+fn with_a_coordinator_that_missed_the_remaking() -> Judgement<(World, HostId)> {
     let mut world = with_a_table(1)?;
+    let (name, retention) = ("s".into(), Retention::default());
+    let create = MetadataChange::CreateStream { name, partitions: None, retention };
+    assert!(is_done(world.alter_cluster(create.clone(), CALL_TIMEOUT)?));
+    world.run_for(Duration::from_secs(1))?;
+    let coordinator = world.cluster.leaders(P0.into())[0];
+    assert!(ask_group(&mut world, coordinator, commit(7))?.is_ok());
+    remake_unheard(world, MetadataChange::DropStream { name: "s".into() }, create)
+}
+
+fn commit(offset: u64) -> GroupRequest {
+    let first = StreamPartitionRef { stream: "s".into(), partition: StreamPartition(0) };
+    let offsets = vec![(first, CommittedOffset::at(Offset(offset)))];
+    GroupRequest::CommitOffsets { identity: None, offsets }
+}
+
+fn offsets_once_it_has_the_map(world: &mut World, coordinator: HostId) -> Judgement<Vec<Offset>> {
+    world.cluster.network.heal();
+    world.run_for(Duration::from_secs(5))?;
+    match ask_group(world, coordinator, GroupRequest::FetchOffsets(None))? {
+        Ok(GroupResponse::Offsets(all)) => Ok(all.iter().map(|(_, it)| it.offset).collect()),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn ask_group(world: &mut World, host: HostId, request: GroupRequest) -> Judgement<GroupResult> {
+    let caller = world.ask_group(host, "g".into(), request);
+    world.expect("it replies", |world| world.history.groups.reply(caller).is_some())?;
+    Ok(world.history.groups.reply(caller).cloned().expect("it has replied"))
+}
+
+fn with_a_leader_that_missed_the_remaking() -> Judgement<(World, HostId)> {
+    remake_unheard(with_a_table(1)?, MetadataChange::DropTable { name: "t".into() }, create())
+}
+
+/// Returns a leader that has applied the drop as a follower, but whose map is from before that.
+fn remake_unheard(
+    mut world: World,
+    drop: MetadataChange,
+    create: MetadataChange,
+) -> Judgement<(World, HostId)> {
     let deaf = world.cluster.leaders(P0.into())[0];
     let node = world.cluster[deaf].node();
     world.cluster.pause(deaf);
@@ -104,9 +166,8 @@ fn with_a_leader_that_missed_the_remaking() -> Judgement<(World, HostId)> {
         if is_news { Delivery::Drop } else { Delivery::Pass }
     });
     world.run_for(Duration::from_secs(3))?;
-    let drop = MetadataChange::DropTable { name: "t".into() };
     assert!(is_done(world.alter_cluster(drop, CALL_TIMEOUT)?));
-    assert!(is_done(world.alter_cluster(create(), CALL_TIMEOUT)?));
+    assert!(is_done(world.alter_cluster(create, CALL_TIMEOUT)?));
     world.cluster.resume(deaf);
     world.run_for(Duration::from_secs(1))?;
     let leads = |cluster: &kore_sim::Cluster| cluster.leaders(P0.into()) == [deaf];

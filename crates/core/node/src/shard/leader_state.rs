@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kore_commit::{BatchPlan, HeldReads, Message, ReadBudget, TxnAction, TxnContext, TxnLeader};
 use kore_control::{ClusterMap, ClusterVersion, GroupId};
-use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Response, Term, Timestamp};
+use kore_model::{Instant, Invalid, NodeId, NotAttempted, PartitionId, Response, Term, Timestamp};
 use kore_partition::{
     ApplyOutput, Collection, EntryBuilder, IdLifetime, Partition, PartitionCommand, TimeBounds,
 };
@@ -118,6 +118,10 @@ impl LeaderState {
                 .refusal_for_limits(&plan)
                 // The plan's map is from before the drop, and the name may have been made again since.
                 .or_else(|| plan.uses_dropped(partition).then_some(BUSY))
+                .or_else(|| {
+                    let stream = plan.dropped_stream_of_offsets(partition)?;
+                    Some(Invalid::UnknownStream(stream.to_string().into()).into())
+                })
                 .or_else(|| (!self.receipts.admit(&plan, partition, cx)).then_some(BUSY))
             {
                 // A retry adds nothing, and must get its outcome. Only home looks that up.

@@ -15,14 +15,18 @@ use crate::backup;
 use crate::support::command::{command, finish};
 use crate::support::{Kore, STREAM, TABLE, committed, key, until};
 
-const HOUR: i64 = 3600;
+pub const HOUR: i64 = 3600;
 
 /// The wall clock that all the nodes of a cluster share.
-struct WallClock(TempDir);
+pub struct WallClock(TempDir);
 
 impl WallClock {
     /// Founds a cluster of three under it.
     async fn found(seconds_ahead: i64) -> Option<(Self, Kore)> {
+        Self::found_with(seconds_ahead, Kore::options(3)).await
+    }
+
+    pub async fn found_with(seconds_ahead: i64, options: Options) -> Option<(Self, Kore)> {
         let Some(library) = kore_local::libfaketime() else {
             eprintln!("left out, because libfaketime is not installed");
             return None;
@@ -36,19 +40,19 @@ impl WallClock {
             ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
         ];
         let env = env.map(|(name, value)| (name.into(), value)).into();
-        let kore = Kore::start_with(Options { env, ..Kore::options(3) }).await;
+        let kore = Kore::start_with(Options { env, ..options }).await;
         until_all_are(&kore, ClockState::Following).await;
         Some((clock, kore))
     }
 
-    fn set(&self, seconds_ahead: i64) {
+    pub fn set(&self, seconds_ahead: i64) {
         let draft = self.0.path().join("draft");
         fs::write(&draft, format!("{seconds_ahead:+}\n")).unwrap();
         fs::rename(draft, self.0.path().join("clock")).unwrap();
     }
 }
 
-async fn until_all_are(kore: &Kore, state: ClockState) {
+pub async fn until_all_are(kore: &Kore, state: ClockState) {
     until(&format!("every node's time is {state:?}"), async || {
         let members = kore.client.status().await.members;
         members.iter().all(|member| member.status.as_ref().is_ok_and(|it| it.clocks.state == state))

@@ -1,6 +1,6 @@
 //! What producers send is committed whole, once and in order.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
@@ -9,12 +9,14 @@ use kafka_protocol::messages::{
 };
 use kore_local::{Cluster, Options};
 use kore_model::{
-    Batch, Event, Header, Key, Offset, PRODUCERS, Retention, StreamPartition, Timestamp, limits,
+    Batch, ClockState, Event, Header, Key, Offset, PRODUCERS, Retention, StreamPartition,
+    Timestamp, limits,
 };
 use tokio::io::AsyncWriteExt;
 
 use super::wire::*;
 use crate::backup;
+use crate::clocks::{HOUR, WallClock, until_all_are};
 use crate::support::command::{command, finish};
 use crate::support::{Kore, STREAM, until};
 
@@ -201,11 +203,15 @@ async fn a_late_retry_is_a_duplicate_and_an_old_epoch_is_fenced() {
 }
 
 async fn at_version_2(nodes: usize) -> (Kore, Wire) {
-    let (id_window, flags) = (Some(Duration::from_secs(2)), vec!["--max-cluster-version=2".into()]);
-    let mut kore = Kore::start_with(Options { id_window, flags, ..Kore::options(nodes) }).await;
+    let mut kore = Kore::start_with(version_2(nodes)).await;
     kore.settle().await;
     let wire = Wire::to(&kore, 0).await;
     (kore, wire)
+}
+
+fn version_2(nodes: usize) -> Options {
+    let (id_window, flags) = (Some(Duration::from_secs(2)), vec!["--max-cluster-version=2".into()]);
+    Options { id_window, flags, ..Kore::options(nodes) }
 }
 
 /// The first record batch of the `n`th of many producers that send the same record.
@@ -327,6 +333,34 @@ async fn nor_if_they_are_compacted_away_and_older_ones_are_left() {
         answer == Err(Code::RequestTimedOut)
     })
     .await;
+}
+
+/// The first event that is left was committed two hours ago. So what is gone is older than records of
+/// the present, but perhaps not than those of an hour and a half ago.
+#[tokio::test]
+async fn other_records_are_refused_if_all_that_is_deleted_is_much_older() {
+    let Some((clock, kore)) = WallClock::found_with(-2 * HOUR, version_2(1)).await else { return };
+    let mut wire = Wire::to(&kore, 0).await;
+    for n in 0..2 {
+        assert_eq!(insist(&mut wire, ten(10 * n)).await, Ok(10 * i64::from(n)));
+    }
+    clock.set(0);
+    until_all_are(&kore, ClockState::Holding).await;
+    kore.run("cluster accept-clocks --yes").text();
+    kore.run("cluster status --wait 60s").text();
+    outlast_the_request_ids(&mut wire).await;
+    let deleted = wire.call(2, &super::admin::delete_before(10)).await;
+    assert_eq!(deleted.topics[0].partitions[0].low_watermark, 10);
+
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let others = |minutes_ago: u64| {
+        let created = Some(Timestamp(now - minutes_ago * 60_000));
+        let dated = events(["other"; 10]).into_iter().map(|event| Event { created, ..event });
+        stamped(PRODUCER, 0, 0, &Vec::from_iter(dated))
+    };
+    let refused = Err(Code::OutOfOrderSequenceNumber);
+    until("a search ends in time", async || wire.produce(0, others(0)).await == refused).await;
+    assert_eq!(wire.produce(0, others(90)).await, Err(Code::RequestTimedOut));
 }
 
 /// Its row lists nothing before the gap, as if that were from before cluster version 3.
