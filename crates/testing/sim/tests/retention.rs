@@ -237,7 +237,7 @@ impl Reboot {
 #[test]
 fn an_event_is_not_aged_by_a_pause_of_its_leader() -> Judgement {
     for seed in 0..6 {
-        assert!(outlasts_a_pause_of_its_leader(seed, 2 * SECOND)?, "seed {seed}");
+        assert!(outlasts_a_pause_of_its_leader(seed, kill, 2 * SECOND)?, "seed {seed}");
     }
     Ok(())
 }
@@ -245,18 +245,34 @@ fn an_event_is_not_aged_by_a_pause_of_its_leader() -> Judgement {
 #[test]
 #[should_panic(expected = "known issue 495")]
 fn nor_if_a_follower_fails_as_the_pause_begins() {
-    let is_kept = (0..6).all(|seed| outlasts_a_pause_of_its_leader(seed, Duration::ZERO).unwrap());
-    assert!(is_kept, "known issue 495: the event was deleted early");
+    let is_kept = |seed| outlasts_a_pause_of_its_leader(seed, kill, Duration::ZERO).unwrap();
+    assert!((0..6).all(is_kept), "known issue 495: the event was deleted early");
 }
 
-/// A follower fails `notice` before the pause, so nobody replaces the leader. The event comes just as that wakes.
-fn outlasts_a_pause_of_its_leader(seed: u64, notice: Duration) -> Judgement<bool> {
+#[test]
+#[should_panic(expected = "known issue 495")]
+fn nor_if_its_followers_cannot_reach_each_other() {
+    let cut = |world: &mut World, [one, other]: [HostId; 2]| world.cluster.network.cut(one, other);
+    let is_kept = |seed| outlasts_a_pause_of_its_leader(seed, cut, 2 * SECOND).unwrap();
+    assert!((0..6).all(is_kept), "known issue 495: the event was deleted early");
+}
+
+fn kill(world: &mut World, [follower, _]: [HostId; 2]) {
+    world.cluster.kill(follower);
+}
+
+/// A fault strikes the followers `notice` before the pause, so nobody replaces the leader. The event comes just as that wakes.
+fn outlasts_a_pause_of_its_leader(
+    seed: u64,
+    fault: fn(&mut World, [HostId; 2]),
+    notice: Duration,
+) -> Judgement<bool> {
     let mut story = Story::new(seed)?;
     story.set(TRIMMED, Retention { age: 18 * SECOND, ..SHORT })?;
     let world = &mut story.world;
     let leader = world.cluster.leaders(PartitionId(0).into())[0];
-    let [down, awake] = [1, 2].map(|it| HostId((leader.0 + it) % 3));
-    world.cluster.kill(down);
+    let followers @ [_, awake] = [1, 2].map(|it| HostId((leader.0 + it) % 3));
+    fault(world, followers);
     world.run_for(notice)?;
     world.cluster.pause(leader);
     world.run_for(30 * SECOND)?;
