@@ -5,11 +5,11 @@ mod leases;
 use std::time::Duration;
 
 use kore_model::{Key, Request, Response};
-use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World};
 
 use self::leases::{
     HOUR_MS, MINUTE, SECOND, accept, claim, confirm_lifetimes, keeps_time, lasts_a_minute,
-    pause_the_leader, put, set_clocks,
+    pause_the_leader, put, restart_all, set_clocks,
 };
 
 /// The nodes that run throughout are heard later than the woken one.
@@ -232,6 +232,37 @@ fn nor_is_one_found_late_if_the_operator_says_that_they_were_paused() -> Judgeme
         assert_ne!(newer, Response::Row(None), "the key went early");
         assert_eq!(world.call(claim(), CALL_TIMEOUT)?, answer, "the ID ran twice");
         assert_eq!(get(&mut world, "older", older_end + 40 * SECOND)?, Response::Row(None));
+    }
+    Ok(())
+}
+
+/// The leap is then a pause and a stop. The clocks' lead before the stop tells them apart.
+#[test]
+fn nor_if_all_machines_reboot_before_the_operator_says_so() -> Judgement {
+    for seed in 0..5 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        put(&mut world, "older", 3 * MINUTE)?;
+        let older_end = world.now() + 3 * MINUTE;
+        confirm_lifetimes(&mut world)?;
+        world.cluster.hosts().for_each(|host| world.cluster.pause(host));
+        world.run_for(30 * SECOND)?;
+        world.cluster.hosts().for_each(|host| world.cluster.resume_machine(host, 30 * SECOND));
+        put(&mut world, "newer", 3 * MINUTE)?;
+        let newer_end = world.now() + 3 * MINUTE;
+        set_clocks(&mut world, 3, 0);
+        world.run_for(5 * SECOND)?;
+        restart_all(&mut world, Cluster::cut_power, MINUTE)?;
+        world.cluster.accept_clocks_after_pause(HostId(0));
+
+        let mut get = |name, at: Duration| {
+            world.run_for(at - world.now())?;
+            world.call(Request::Get(Key::new(TABLE, name)), SECOND)
+        };
+        assert!(matches!(get("older", older_end - 4 * SECOND)?, Response::Row(Some(_))));
+        let older = get("older", older_end + 2 * SECOND)?;
+        assert!(!matches!(older, Response::Row(Some(_))), "the key outlived its TTL");
+        assert_ne!(get("newer", newer_end - 3 * SECOND)?, Response::Row(None), "it went early");
+        assert_eq!(get("older", older_end + 45 * SECOND)?, Response::Row(None));
     }
     Ok(())
 }
