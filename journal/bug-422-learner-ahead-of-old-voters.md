@@ -1,15 +1,16 @@
-# Bug 422: a move never ended, because its learner was ahead of the voters' old disks
+# Bug 422: a move never ends, because its learner is ahead of the voters' old disks
 
-**A leader that lacks what a learner has committed begins an epoch, so that the learner starts over.**
+**This is open. It follows only a loss of data. A fix was undone, because it erased acknowledged writes.**
 
-**How it showed.** In 4 of about 3,900 random runs with moves and old disks. Three had one replica. The move never ended, and in one run the partition served nothing. Neither `trust-disk` nor `recover` had anything to act on.
+**How it shows.** In 4 of about 3,900 random runs with moves and old disks. Three had one replica. The move never ended, and in one run the partition served nothing. Neither `trust-disk` nor `recover` had anything to act on.
 
 **Cause.** Every voter came back as an old copy from before the move, and none could tell. So they went on from there, as [the guarantees](../docs/guarantees.md#what-is-not-promised) allow, in the same epoch.
-The learner had committed entries that they had lost. It took no others in their place, since only a new epoch makes a replica compare its log with the leader's history.
+The learner had committed entries that they had lost. It takes no others in their place, since only a new epoch makes a replica compare its log with the leader's history.
 
-**Fix.** The response to an append has the term of the last committed entry, beside its index. If the leader lacks that entry of a learner, it begins an epoch, and the learner discards its copy with a warning.
-That cannot happen while Raft's guarantees hold, and the simulator fails a run in which it does.
+**What was tried.** A leader that lacked what a learner had committed began an epoch, so that the learner discarded its copy. But a leader on an old disk also takes the voters that have succeeded it for learners.
+A partition had moved from one replica to two others, and one old disk made both discard all that they had acknowledged since. Even a true learner has the last copy of the lost writes, and only an operator should give that up.
 
-**Test.** `a_move_ends_though_its_learner_has_committed_what_an_old_disk_lacks`, in `sim/tests/restarts.rs`, fails without the fix. The four runs pass.
+**What to do.** Switch off the learner's node, and keep its disk. If the leader had begun to promote it, the partition then has no majority: run `kore cluster recover`. Otherwise remove the node.
 
-**Cost.** Up to seven bytes in each response off the fast path. The learner's copy of the lost writes is gone, but no command could have brought them back.
+**Tests.** In `sim/tests/restarts.rs`, `a_move_ends_though_its_learner_has_committed_what_an_old_disk_lacks` is expected to fail.
+`an_old_disk_does_not_make_the_voters_that_took_over_discard_their_writes` fails with the fix that was undone.

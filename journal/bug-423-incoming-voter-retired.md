@@ -8,8 +8,8 @@ with the volume or without it, though both disks had every entry.
 **Cause.** In joint consensus, a replica reports the outgoing voters as its voters. So the empty directory replaced a member without which the leader had no quorum. The real disk could not take its place back, since that needs a leader.
 Or the leader promoted the learner just after the replacement was admitted, since it had caught up before its process ended.
 
-**Fix.** Admission also counts the incoming voters. And a leader that sees a learner's process end waits for another message from it. If a machine reboots unseen, the leader's next check comes long before it is back.
+**Fix.** Admission also counts the incoming voters. And a leader that sees a learner's process end waits for another message from it. If it ends unseen, a race remains: see [bug 425](bug-425-retired-learner-promoted.md).
 
 **Tests.** `a_node_whose_volume_is_late_is_not_retired_while_joint_consensus_needs_it` and `nor_is_it_made_a_voter_while_it_is_being_retired`, in `sim/tests/restarts.rs`, each fail without one half.
 
-**Cost.** None that was measured. An empty node that is held up waits for a group that has no majority anyway.
+**Cost.** None that was measured. An empty node that is held up waits for a group that has no majority anyway, until the real disk returns or an operator runs `recover`.

@@ -24,7 +24,6 @@ pub const RARE_PATHS: &[&str] = &[
     "a job waited in the admission queue",
     "a job was shed from the admission queue",
     "a leader applied an entry before its own sync",
-    "a leader lacked what a learner had committed",
     "a leader transferred to a more eligible replica",
     "a leader resigned with a batch in its log",
     "a leader stepped down for its hung disk",

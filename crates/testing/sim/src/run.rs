@@ -221,9 +221,6 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     let is_reported =
         subscriber.rare_paths().contains("a participant had lost the intent of a committed batch");
     require!(!is_reported, "a batch was reported as torn, though no majority lost anything");
-    let is_behind =
-        subscriber.rare_paths().contains("a leader lacked what a learner had committed");
-    require!(!is_behind, "a leader lacked a committed entry, though no majority lost anything");
     if extra == Extra::Memory {
         leave_one_short_of_memory(&mut world, &mut traffic, &mut rng)?;
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use kore_control::{GroupId, MetadataChange, PlacementChange};
 use kore_model::{Batch, GeneratedId, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::{LocalReplicaStatus, Urgency};
+use kore_sim::lost_majority::recover;
 use kore_sim::{
     CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World, wall_clock,
 };
@@ -190,27 +191,46 @@ fn a_replica_that_has_yet_to_learn_that_it_left_does_not_vote_again() -> Judgeme
     it_is_paid_once_all_are_back(world)
 }
 
-/// A's copy is from before the move, and its machine has rebooted, so it leads with no doubt.
 #[test]
+#[should_panic(expected = "known issue 422")]
 fn a_move_ends_though_its_learner_has_committed_what_an_old_disk_lacks() {
+    let mut world = a_learner_that_is_ahead_of_an_old_disk(0).unwrap();
+    assert_eq!(replica(&mut world, B).voters, [node(B)], "known issue 422");
+}
+
+#[test]
+fn the_partition_is_recovered_once_that_learner_is_given_up() {
+    for_each_seed(|seed| {
+        let mut world = a_learner_that_is_ahead_of_an_old_disk(seed)?;
+        world.cluster.cut_power(B);
+        world.run_for(A_WHILE)?;
+        recover(&mut world, &[node(B)].into())?;
+        world.run_for(A_WHILE)?;
+        commit(&mut world, "paid")
+    });
+}
+
+/// B and C have taken over. A's copy is from before the move, so it leads, and takes them for learners.
+#[test]
+fn an_old_disk_does_not_make_the_voters_that_took_over_discard_their_writes() {
     for_each_seed(|seed| {
         let mut shape = Shape::plain(3, 1);
         shape.settings.replicas = 1;
         let mut world = an_order_that_is_pending(shape, seed)?;
         let copy = world.cluster.copy_disk(A);
-        commit(&mut world, "due")?;
-        start_move(&mut world, &[B])?;
-        world.expect("B has committed some entries", |world| {
-            world.cluster.status(B).iter().any(|it| it.group == P0 && it.applied_index.0 > 0)
-        })?;
+        start_move(&mut world, &[B, C])?;
+        wait_for_voters(&mut world, &[B, C])?;
+        commit(&mut world, "paid")?;
+        world.run_for(A_MOMENT)?;
         world.accept_loss();
         world.cluster.cut_power(A);
         world.cluster.put_back(A, &copy);
-        world.cluster.isolate(A);
         world.cluster.start(A);
-        wait_for_leader(&mut world, A)?;
-        world.cluster.network.heal();
-        finish_only(world)?.converge()
+        world.run_for(3 * A_WHILE)?;
+        world.cluster.cut_power(A);
+        world.run_for(A_WHILE)?;
+        assert_eq!(status(&mut world)?, "paid");
+        Ok(())
     });
 }
 
@@ -230,26 +250,29 @@ fn a_node_whose_volume_is_late_is_not_retired_while_joint_consensus_needs_it() {
     });
 }
 
-/// B has caught up. Its replacement is admitted, but reaches A's map only after a moment.
 #[test]
 fn nor_is_it_made_a_voter_while_it_is_being_retired() {
     for_each_seed(|seed| {
-        let mut world = a_lone_replica_that_starts_to_move(seed)?;
-        let is_learner = |it: &LocalReplicaStatus| it.group == P0 && !it.learners.is_empty();
-        world.expect("B is a learner", |world| world.cluster.status(B).iter().any(is_learner))?;
-        world.run_for(Duration::from_millis(20))?;
-        world.cluster.network.intercept(|packet| match packet.envelope.group() {
-            GroupId::Control => Delivery::Drop,
-            _ => Delivery::Pass,
-        });
-        world.cluster.wipe_disk(B);
-        world.cluster.start(B);
-        world.run_for(Duration::from_millis(250))?;
-        world.cluster.network.heal();
-        world.run_for(A_WHILE)?;
+        let mut world = a_learner_that_is_replaced(seed, |_| {})?;
         assert_eq!(status(&mut world)?, "paid");
         Ok(())
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue 425")]
+fn nor_if_its_leader_has_not_seen_it_end() {
+    let world = a_learner_that_is_replaced(0, |world| world.cluster.cut_power(B)).unwrap();
+    assert!(!world.cluster.leaders(P0).is_empty(), "known issue 425");
+}
+
+#[test]
+fn a_group_that_has_made_a_retired_learner_a_voter_is_recovered_with_every_write() -> Judgement {
+    let mut world = a_learner_that_is_replaced(0, |world| world.cluster.cut_power(B))?;
+    recover(&mut world, &[].into())?;
+    world.run_for(A_WHILE)?;
+    assert_eq!(status(&mut world)?, "paid");
+    Ok(())
 }
 
 /// A copy of B could have run and committed with A, unseen by C's present process.
@@ -622,6 +645,47 @@ fn a_lone_replica_that_starts_to_move(seed: u64) -> Judgement<World> {
     let mut world = an_order_that_is_pending(shape, seed)?;
     commit(&mut world, "paid")?;
     start_move(&mut world, &[B])?;
+    Ok(world)
+}
+
+/// A's copy is from before the move, and its machine has rebooted, so it leads with no doubt.
+fn a_learner_that_is_ahead_of_an_old_disk(seed: u64) -> Judgement<World> {
+    let mut shape = Shape::plain(3, 1);
+    shape.settings.replicas = 1;
+    let mut world = an_order_that_is_pending(shape, seed)?;
+    let copy = world.cluster.copy_disk(A);
+    commit(&mut world, "due")?;
+    start_move(&mut world, &[B])?;
+    world.expect("B has committed some entries", |world| {
+        world.cluster.status(B).iter().any(|it| it.group == P0 && it.applied_index.0 > 0)
+    })?;
+    world.accept_loss();
+    world.cluster.cut_power(A);
+    world.cluster.put_back(A, &copy);
+    world.cluster.isolate(A);
+    world.cluster.start(A);
+    wait_for_leader(&mut world, A)?;
+    world.cluster.network.heal();
+    world.run_for(3 * A_WHILE)?;
+    Ok(world)
+}
+
+/// B has caught up. Its replacement is admitted, but reaches A's map only after a moment.
+fn a_learner_that_is_replaced(seed: u64, first: fn(&mut World)) -> Judgement<World> {
+    let mut world = a_lone_replica_that_starts_to_move(seed)?;
+    let is_learner = |it: &LocalReplicaStatus| it.group == P0 && !it.learners.is_empty();
+    world.expect("B is a learner", |world| world.cluster.status(B).iter().any(is_learner))?;
+    world.run_for(Duration::from_millis(20))?;
+    world.cluster.network.intercept(|packet| match packet.envelope.group() {
+        GroupId::Control => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    first(&mut world);
+    world.cluster.wipe_disk(B);
+    world.cluster.start(B);
+    world.run_for(Duration::from_millis(250))?;
+    world.cluster.network.heal();
+    world.run_for(A_WHILE)?;
     Ok(world)
 }
 

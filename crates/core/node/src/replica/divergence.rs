@@ -23,14 +23,14 @@ use std::cmp::Ordering;
 
 use kore_model::{LogIndex, NodeId, Term};
 use kore_partition::{EpochStart, Partition, RESTORED_INDEX, first_term, rare};
-use raft::eraftpb::{self, HardState};
+use raft::eraftpb::HardState;
 use raft::{INVALID_ID, StateRole};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::recovery_round::RecoveryResponse;
 use super::term_history::TermHistory;
-use super::{LogId, LogStorage, Message, RaftGroup, SnapshotMeta, node_id};
+use super::{LogId, LogStorage, Message, RaftGroup, SnapshotMeta};
 use crate::context::Context;
 use crate::wal::WalRecord;
 
@@ -143,22 +143,6 @@ impl RaftGroup {
         let gap = breached.or(differs.then_some(last))?;
         let next_term = gap.next_term.max(commit_term.max(self.state_log_id.term) + 1);
         Some(EpochGap { next_term, ..gap })
-    }
-
-    /// Whether we lead, and a learner's response shows that it has committed an entry that we lack.
-    /// Then every voter that elected us is an old copy, and none could tell. The learner would never
-    /// catch up, unless a new epoch makes it start over.
-    pub(super) fn lacks_commit_of_learner(&self, response: &eraftpb::Message) -> bool {
-        let (log, entry) =
-            (&self.raft.raft_log, LogId { term: response.commit_term, index: response.commit });
-        self.is_leader()
-            && response.term == self.raft.term
-            && self.membership().learners.contains(&node_id(response.from))
-            && entry.term != 0
-            && entry.index >= log.first_index()
-            && !log.match_term(entry.index, entry.term)
-            // The learner goes by this, so one epoch is enough.
-            && !self.raft.store().whole_term_history().contains(entry)
     }
 
     /// Whether our log has the entries on both sides of the gap, including what is not yet stored.

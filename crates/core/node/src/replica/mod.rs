@@ -495,11 +495,6 @@ impl RaftGroup {
                 let shared = if log_id.term == message.term { log_id.index } else { 0 };
                 message.commit = message.commit.min(shared);
             }
-            MessageType::MsgAppendResponse if self.lacks_commit_of_learner(&message) => {
-                rare!("a leader lacked what a learner had committed");
-                self.begin_epoch(cx);
-                return self.election.campaign_if_preferred(self.raft.term);
-            }
             MessageType::MsgAppendResponse if self.is_excluded_from_quorum(from, message.term) => {
                 return raft_internals::note_response_without_matching(&mut self.raft, &message);
             }
@@ -592,7 +587,7 @@ impl RaftGroup {
     }
 
     fn send_raft(&self, messages: impl IntoIterator<Item = eraftpb::Message>, cx: &mut Context) {
-        for mut message in messages {
+        for message in messages {
             if message.msg_type == MessageType::MsgSnapshot
                 && !self.may_send_snapshot(node_id(message.to), cx)
             {
@@ -604,9 +599,6 @@ impl RaftGroup {
                     continue;
                 }
                 self.assert_ack_is_synced(message.index);
-            }
-            if message.msg_type == MessageType::MsgAppendResponse {
-                message.commit_term = self.raft.raft_log.term(message.commit).unwrap_or(0);
             }
             let as_leader = matches!(
                 message.msg_type,
