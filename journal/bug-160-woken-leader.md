@@ -11,7 +11,7 @@ does not count one that is over 100 ms ahead of its own, until heartbeats have b
 puts a TTL, or depends on a row that has one. Later commands keep their order behind it. A get of such a row is not left to its client to confirm.
 
 We considered asking only while a voter is absent, which would cost a healthy cluster nothing. But a voter can fail as the pause begins, and the leader then wakes
-without knowing of it. All other commands do [wait only then](bug-495-events-aged-by-a-pause.md).
+without knowing of it. All other commands do [wait only then](bug-496-commit-time-after-a-pause.md).
 
 The tests are `a_paused_leader_that_dies_as_it_wakes_shortens_no_lifetime` and `a_leader_that_wakes_shows_no_key_that_expired_in_its_pause`.
 

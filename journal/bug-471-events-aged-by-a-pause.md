@@ -7,8 +7,8 @@ Retention then deleted the events of that while early, by the length of the paus
 
 **Fix.** A node adds its last pause to the leaps that retention leaves out. The log's `EventClock` counts a pause too, once a leader has logged it, so a replica that ran on allows for it as well.
 
-Until then, that replica cannot know that the events were stamped by a wrong time, and can drop its own copy early. The paused replicas keep theirs. That is a part of [known issue 495](bug-495-events-aged-by-a-pause.md).
+Until then, that replica cannot know that the events were stamped by a wrong time. It [ages them from their arrival](bug-495-events-aged-by-a-pause.md).
 
-**Tests.** `nor_is_an_event_aged_by_a_pause_that_its_replicas_had_yet_to_find` and `nor_at_the_replica_that_ran_through_that_pause`, in `sim/tests/retention.rs`.
+**Tests.** `nor_is_an_event_aged_by_a_pause_that_its_replicas_had_yet_to_find` and the two after it, in `sim/tests/retention.rs`.
 
 **Cost.** Until one retention period after a pause of its machine, a node keeps events longer, by the pause and by any leaps that an operator has made.

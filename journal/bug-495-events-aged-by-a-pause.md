@@ -1,57 +1,46 @@
 # Bug 495: an event that is stamped just after a pause is aged by that pause
 
-**This is open in part. A leader that nobody could replace now checks its time before every entry. In the other cases, retention can still delete an event early, by the length of the pause.**
+**A replica now ages an event from when it first had it, whatever its commit time says. That is open in one corner: a replica that restarts or backfills must estimate that time.**
 
 **How it showed.** One replica of three was down, and the leader's virtual machine was paused for 30 s. As it woke, it stamped an event with its old time. The stream kept events for 18 s, so the
-acknowledged event was deleted at once.
+acknowledged event was deleted at once. The same happened if the followers could not reach each other, or if the only follower that was left woke from a pause.
 
-**Cause.** A follower [checks its leader's time](bug-160-woken-leader.md) only for commands that involve a TTL or a chosen ID. But every event gets the time of its entry, and retention goes by that.
+**Cause.** A follower [checks its leader's time](bug-160-woken-leader.md) only for some commands. But every event gets the time of its entry, and retention went by that alone.
+That the time itself is too early is [bug 496](bug-496-commit-time-after-a-pause.md).
 
-## What is fixed
+## Fix
 
-A paused leader is replaced, and its entries never commit, unless too few other voters are left to elect one. So every command now waits for that check while the voters that have answered in the
-last second are no majority without the leader.
+Retention may be late, so the rule is on the deleting side, and costs no round trip. It is in `storage/src/events/arrivals.rs`, holds for `min_lag` too, and changes no format.
 
-The test is `an_event_is_not_aged_by_a_pause_of_its_leader`, in `sim/tests/retention.rs`.
+- **Once a second, the store notes where each log ends.** A segment ages from the first note that covers it. The note has the furthest time that the node knows to have been reached, which a woken peer cannot hold back.
+- **A node that finds a pause of its own moves its last notes,** by the leap. It also [allows for that pause](bug-471-events-aged-by-a-pause.md) as before.
+- **A later commit bounds what a replica finds at its start, or backfills.** To age all that from then would keep up to twice the events after every restart. But heartbeats tell a woken node the time in about 0.3 s.
+  So such a segment ages from the end of the first one that is at least 5 s later, if that was before the note.
+- **The end of an idle stream has no later commit.** It ages from the note, but from no later than a day after its commit, or one retention age if that is more. Or a node that restarts often would never delete it.
 
-**Cost.** While one replica of three is down, every entry of its partitions takes one more round trip, with no sync. So does every entry of a partition with two replicas.
+We considered a check of the time before every entry, which would slow every write of a healthy cluster, and misses a paused follower. We also considered having the log confirm each event's time afterwards.
+That would reach every replica, but needs a new entry about once a second in each partition, and a change of format.
 
-These are medians and ranges of alternating runs of `kore bench`, with 3 nodes, 16 partitions and 1 ms added to each round trip. The machine was overloaded, so only the second row is clear of the noise.
+## Tests
 
-| run | before | after |
-|---|---|---|
-| `transfers`, 32 clients, 100,000 accounts, 1 ms added to each sync, one node stopped, 5 runs | 3,647/s (1,803–3,729) | 2,988/s (1,775–3,939) |
-| The same with 16 accounts, whose locks are now held for longer | 858/s (790–931) | 638/s (317–735) |
-| `orders` at 2,000/s with `kill-hot-leader`, 3 runs: p50 | 21 ms (19–25) | 26 ms (21–28) |
-| The same: p99 | 137 ms (92–159) | 95 ms (72–1,000) |
+`an_event_is_not_aged_by_a_pause_of_its_leader` and the four after it, in `sim/tests/retention.rs`. Each checks that every running replica keeps the event for its age, and then deletes it.
+In the store, `each_segment_ages_from_the_arrival_of_its_last_event` and the four after it, and `an_event_lags_from_its_arrival`.
 
-An order puts a key with a TTL, so that command waited already. In the simulator, with one node down, a jump of another's wall clock now holds all writes up once, for up to 0.25 s.
+## Cost
+
+- Events are kept up to a second longer. Those that a replica gets late from the log are kept longer by that delay.
+- For one retention period after a restart or a snapshot, a replica keeps about one more segment of each log. The last segment of an idle stream can stay for a whole period more.
+- A log takes 16 bytes of memory for each segment, and for each second in which it got events that it has yet to write.
+
+Limits in bytes are not affected.
 
 ## What is open
 
-An event still gets too early a time in these cases. Each needs a paused machine, and lasts until heartbeats have spread the time, which takes about 0.3 s.
+A replica that has restarted since it got the event, or that has backfilled it, can still delete its copy early in these cases. The other replicas keep theirs, unless the same holds for them.
 
-| case | what is left to try |
-|---|---|
-| A follower fails as the pause begins, so the leader wakes without knowing of it. | Check the time before every entry: see below. |
-| The followers cannot reach each other, even one way. Both answer the leader, but they cannot elect another. | The same. |
-| One follower is down, and the other wakes. The vote on the time is a tie, and an event gets its earlier bound. | Hold entries for a few seconds while the bounds are far apart. |
-| The paused machines are [a majority of the partition](bug-162-paused-majority.md), or [their time prevails](bug-331-time-of-a-paused-machine.md) for a while, which can be long. | No check can show the pause. |
+- The next segment ends with too early a time as well, though 5 s later. The leader found its pause in steps, or [a paused majority](bug-162-paused-majority.md) kept [its time](bug-331-time-of-a-paused-machine.md) for that long.
+- No later segment exists, and the pause was longer than a day and than the retention age.
 
-A node that was paused [allows for that in retention](bug-471-events-aged-by-a-pause.md), and so does every replica once a leader has logged the pause. A replica that ran on can still drop its copy early
-before then, or if no leader logs it.
+A pause that a leader has logged is still allowed for, as is a node's own last one. The test is `a_pause_that_was_found_in_steps_ages_no_event_after_a_restart`, which is expected to fail.
 
-The tests are `nor_if_a_follower_fails_as_the_pause_begins` and `nor_if_its_followers_cannot_reach_each_other`, which are expected to fail. The last two cases have no test here.
-
-## What is left to try
-
-**The first two cases have a known fix, which has not been finished.** In `LeaderState::run_actions`, let every command wait for a round, and delete `is_irreplaceable`. Or let only those commands wait that can publish an event,
-which includes the writes to a table with a change stream.
-
-In a trial in which every command waited, both tests kept their event. The simulator passed 60 seeds each of its plain runs, `--timers`, `--moves` and `--backups`. Every write of a healthy cluster would then pay the cost above.
-
-These steps remain:
-
-- Run the other tests, and the mutants that are judged by seeds, since every schedule changes.
-- Run the check of promises.
-- Measure the cost in a healthy cluster, and correct what the documents say of round trips.
+What is left to try is to save each segment's note with it, and to send it with a backfill. Both change a format.

@@ -1,7 +1,7 @@
 # A check of every promise
 
 **Independent checkers held the fixes against the 107 promises that the brief and the documents made at `b0ff177b`. Then, 66
-were broken. Now 82 held, 20 are broken by [known issues](../README.md#known-issues), and 5 were narrowed by a fix.**
+were broken. Now 80 held, 22 are broken by [known issues](../README.md#known-issues), and 5 were narrowed by a fix.**
 
 The checkers wrote none of the code that they checked, but for the fixes of bugs 302 and 470, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
 The checks found four new bugs. [300](bug-300-failed-connection-kept.md), [301](bug-301-status-without-the-right.md), [302](bug-302-connection-evicts-itself.md) and [470](bug-470-events-aged-by-a-stop.md) are fixed.
@@ -127,6 +127,7 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `1a4cf719` | 4211 | 4 | 360 s | 38 | 144 | 1,172,286 | 224,642 | **failed**: the check miscounted a majority |
 | `8cb85351` with the fixes of 422 and 423 | 4221 | 5 | 360 s | 43 | 199 | 807,012 | 136,585 | passed |
 | `8cb85351` with the rest of 470's fix, and 471's | 4711 | 3 | 360 s | 51 | 194 | 1,332,450 | 288,697 | passed |
+| `9ad2fe2e` with the fix of 495 | 4961 | 4 | 360 s | 52 | 207 | 1,142,506 | 229,171 | passed |
 
 The two plants that run 2709 missed were no violations in so short a history.
 
@@ -194,7 +195,7 @@ Files are in `cli/tests/cluster`.
 | 3 | Offsets only increase, with no gaps, and replays are identical. | held | runs |
 | 4 | Reads and compare-and-set are linearizable for each key. | **broken**: 23 | runs; cases 18, 42 |
 | 5 | No writes without a majority, and a retried ID applies once. | **broken**: 162, 328, 331 | runs; cases 54, 58 |
-| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328, 331, 413, 495 | runs; cases 1, 59 |
+| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328, 331, 413, 495, 496 | runs; cases 1, 59 |
 | 7 | An old or empty disk catches up before it votes or answers. | **broken**: 23, 180 | runs; cases 3, 15, 18, 19 |
 | 8 | What was confirmed as saved is never lost. | **broken**: 23, 180, 495 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
 | 9 | Acknowledged writes survive a power cut of all nodes. | held | runs |
@@ -220,7 +221,7 @@ Files are in `cli/tests/cluster`.
 | 29 | Folding the events gives the table. | held | runs |
 | 30 | Replicas keep what retention asks for, and a dropped offset is an error. | **broken**: 495 | runs (by age only); case 1; `retention_by_bytes_keeps_the_limit_and_little_more_even_on_a_full_disk` |
 | 31 | A tail resumes at exactly the next offset. | held | runs (not its speed); cases 2, 9, 73 |
-| 32 | A read from a time gives the first event at or after it. | held | runs; case 3 |
+| 32 | A read from a time gives the first event at or after it. | **broken**: 496 | runs; case 3 |
 | 33 | Keys and events are placed as documented. | held | runs |
 | 34 | Gets and conditions are linearizable whatever the clocks say. | held | runs |
 | 35 | A version has one successor. | held | runs |
@@ -255,7 +256,7 @@ Files are in `cli/tests/cluster`.
 | 64 | What a Kafka producer has had acknowledged is committed. | **broken**: 311 | runs; case 71 |
 | 65 | An idempotent producer's records are appended once, in order. | held | runs; case 75 |
 | 66 | Kafka's and native consumers see the same events. | held | runs (franz-go, no null or empty fields); `an_event_comes_through_unchanged_in_every_version_and_at_every_replica` |
-| 67 | Kafka's latest, earliest and timed offsets are exact. | held | runs |
+| 67 | Kafka's latest, earliest and timed offsets are exact. | **broken**: 496 | runs |
 | 68 | Kafka's groups keep 57, 58 and 62. | held | runs; case 79 |
 | 69 | DeleteRecords is durable, and topic settings are honoured or refused. | held | runs (DeleteRecords only); cases 74, 89; `kafka/topics.rs`; `transactions_are_refused_at_every_step` |
 | 70 | A compacted topic gives each key its latest value. | held | runs; case 5 |

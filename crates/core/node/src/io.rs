@@ -379,6 +379,8 @@ pub enum Effect {
     /// a second.
     Time {
         now: Timestamp,
+        /// The furthest that the time has come. Unlike `now`, a peer that has just woken cannot hold it back.
+        reached: Timestamp,
         skipped: SkippedTime,
         /// The time by which to date new request IDs. It is later than `now` while the length of a
         /// stop is in doubt, and after cluster time has been set back.

@@ -128,6 +128,11 @@ fn nor_at_a_replica_that_starts_from_a_checkpoint_or_a_snapshot() -> Judgement {
 }
 
 #[test]
+fn nor_if_that_snapshot_has_several_segments_from_the_doubt() -> Judgement {
+    Reboot::new(3, 60 * SECOND, 6 * SECOND)?.check_a_new_replica()
+}
+
+#[test]
 fn nor_is_an_event_aged_by_a_pause_that_its_replicas_had_yet_to_find() -> Judgement {
     let mut pause = Reboot::paused(60 * SECOND)?;
     pause.heal_all_but_the_partition()?;
@@ -142,6 +147,11 @@ fn nor_at_the_replica_that_ran_through_that_pause() -> Judgement {
     assert!(pause.is_kept());
     assert!(pause.seeming_age() > 20 * SECOND, "it was not stamped by the old time");
     Ok(())
+}
+
+#[test]
+fn nor_at_a_new_replica_that_backfills_several_segments_with_the_old_time() -> Judgement {
+    Reboot::paused(60 * SECOND)?.check_a_new_replica()
 }
 
 /// Some of a partition's three machines were off while the rest of five ran on. They have started,
@@ -191,6 +201,22 @@ impl Reboot {
         Ok(Self { story, replicas, append })
     }
 
+    /// That replica backfills several segments that all have too early a time, so only the log can tell it.
+    fn check_a_new_replica(mut self) -> Judgement {
+        (0..20).try_for_each(|key| self.story.write(TRIMMED, key, true))?;
+        self.story.world.run_for(5 * SECOND)?;
+        (0..20).try_for_each(|key| self.story.write(TRIMMED, key, true))?;
+        self.heal(2 * SECOND)?;
+        (0..60).try_for_each(|key| self.story.write(LATEST, key, true))?;
+        let (id, new, world) = (self.story.id(TRIMMED), self.replicas[2], &mut self.story.world);
+        world.cluster.wipe_disk(new);
+        world.cluster.start(new);
+        world.run_for(5 * SECOND)?;
+        assert_eq!(world.cluster.stored(new, id).1, Offset(41));
+        assert!(self.is_kept());
+        Ok(())
+    }
+
     fn heal(&mut self, then: Duration) -> Judgement {
         self.story.world.cluster.network.heal();
         self.story.world.run_for(then)?;
@@ -236,55 +262,138 @@ impl Reboot {
 
 #[test]
 fn an_event_is_not_aged_by_a_pause_of_its_leader() -> Judgement {
-    for seed in 0..6 {
-        assert!(outlasts_a_pause_of_its_leader(seed, kill, 2 * SECOND)?, "seed {seed}");
+    (0..6).try_for_each(|seed| Waking::new(seed, LEADER, kill, 2 * SECOND)?.keeps_it_for_its_age())
+}
+
+#[test]
+fn nor_if_a_follower_fails_as_the_pause_begins() -> Judgement {
+    (0..6).try_for_each(|seed| {
+        Waking::new(seed, LEADER, kill, Duration::ZERO)?.keeps_it_for_its_age()
+    })
+}
+
+#[test]
+fn nor_if_its_followers_cannot_reach_each_other() -> Judgement {
+    (0..6).try_for_each(|seed| Waking::new(seed, LEADER, cut, 2 * SECOND)?.keeps_it_for_its_age())
+}
+
+#[test]
+fn nor_by_a_pause_of_the_only_follower_that_is_left() -> Judgement {
+    for (seed, delay) in (0..6).flat_map(|seed| (0..8).map(move |it| (seed, it * SECOND / 20))) {
+        Waking::after(delay, seed, FOLLOWER, kill, 2 * SECOND)?.keeps_it_for_its_age()?;
     }
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "known issue 495")]
-fn nor_if_a_follower_fails_as_the_pause_begins() {
-    let is_kept = |seed| outlasts_a_pause_of_its_leader(seed, kill, Duration::ZERO).unwrap();
-    assert!((0..6).all(is_kept), "known issue 495: the event was deleted early");
+fn nor_at_a_replica_that_restarts_or_is_replaced_after_that_pause() -> Judgement {
+    for seed in 0..6 {
+        let mut waking = Waking::new(seed, LEADER, cut, 2 * SECOND)?;
+        waking.story.world.cluster.network.heal();
+        for key in 0..60 {
+            waking.story.write(LATEST, key, true)?;
+        }
+        let ([_, emptied, restarted], cluster) = (waking.hosts, &mut waking.story.world.cluster);
+        cluster.kill(restarted);
+        cluster.start(restarted);
+        cluster.wipe_disk(emptied);
+        cluster.start(emptied);
+        waking.keeps_it_for_its_age()?;
+    }
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "known issue 495")]
-fn nor_if_its_followers_cannot_reach_each_other() {
-    let cut = |world: &mut World, [one, other]: [HostId; 2]| world.cluster.network.cut(one, other);
-    let is_kept = |seed| outlasts_a_pause_of_its_leader(seed, cut, 2 * SECOND).unwrap();
-    assert!((0..6).all(is_kept), "known issue 495: the event was deleted early");
+fn a_woken_leader_that_knows_a_follower_to_be_down_gives_an_event_the_right_time() -> Judgement {
+    for seed in 0..6 {
+        assert!(Waking::new(seed, LEADER, kill, 2 * SECOND)?.has_right_time(), "seed {seed}");
+    }
+    Ok(())
 }
 
-fn kill(world: &mut World, [follower, _]: [HostId; 2]) {
+#[test]
+#[should_panic(expected = "known issue 496")]
+fn so_does_one_whose_followers_cannot_reach_each_other() {
+    let is_right = |seed| Waking::new(seed, LEADER, cut, 2 * SECOND).unwrap().has_right_time();
+    assert!((0..6).all(is_right), "known issue 496: its time is too early");
+}
+
+const LEADER: usize = 0;
+const FOLLOWER: usize = 2;
+type Fault = fn(&mut World, [HostId; 3]);
+
+fn kill(world: &mut World, [_, follower, _]: [HostId; 3]) {
     world.cluster.kill(follower);
 }
 
-/// A fault strikes the followers `notice` before the pause, so nobody replaces the leader. The event comes just as that wakes.
-fn outlasts_a_pause_of_its_leader(
-    seed: u64,
-    fault: fn(&mut World, [HostId; 2]),
-    notice: Duration,
-) -> Judgement<bool> {
-    let mut story = Story::new(seed)?;
-    story.set(TRIMMED, Retention { age: 18 * SECOND, ..SHORT })?;
-    let world = &mut story.world;
-    let leader = world.cluster.leaders(PartitionId(0).into())[0];
-    let followers @ [_, awake] = [1, 2].map(|it| HostId((leader.0 + it) % 3));
-    fault(world, followers);
-    world.run_for(notice)?;
-    world.cluster.pause(leader);
-    world.run_for(30 * SECOND)?;
-    world.cluster.resume_machine(leader, 30 * SECOND);
+fn cut(world: &mut World, [_, one, other]: [HostId; 3]) {
+    world.cluster.network.cut(one, other);
+}
 
-    let event = Event::new("", world.history.next_id().label(0));
-    let id = GeneratedId::new(wall_clock(world.now()), PartitionId(0), 0);
-    let batch = Batch::new().with_id(RequestId::Generated(id)).append(TRIMMED, event);
-    let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
-    assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
-    world.run_for(8 * SECOND)?;
-    Ok(story.world.cluster.first_stored(awake, story.id(TRIMMED)) == Offset(0))
+/// A fault struck the followers `notice` before a machine was paused for 30 s. An event came just as that woke.
+struct Waking {
+    story: Story,
+    /// The leader is first.
+    hosts: [HostId; 3],
+    sent: Time,
+}
+
+impl Waking {
+    const AGE: Duration = Duration::from_secs(18);
+
+    fn new(seed: u64, paused: usize, fault: Fault, notice: Duration) -> Judgement<Self> {
+        Self::after(Duration::ZERO, seed, paused, fault, notice)
+    }
+
+    fn after(
+        delay: Duration,
+        seed: u64,
+        paused: usize,
+        fault: Fault,
+        notice: Duration,
+    ) -> Judgement<Self> {
+        let mut story = Story::new(seed)?;
+        story.set(TRIMMED, Retention { age: Self::AGE, ..SHORT })?;
+        let world = &mut story.world;
+        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let hosts = [0, 1, 2].map(|it| HostId((leader.0 + it) % 3));
+        fault(world, hosts);
+        world.run_for(notice)?;
+        world.cluster.pause(hosts[paused]);
+        world.run_for(30 * SECOND)?;
+        world.cluster.resume_machine(hosts[paused], 30 * SECOND);
+        if !delay.is_zero() {
+            world.run_for(delay)?;
+        }
+
+        let (sent, event) = (world.now(), Event::new("", world.history.next_id().label(0)));
+        let id = GeneratedId::new(wall_clock(sent), PartitionId(0), 0);
+        let batch = Batch::new().with_id(RequestId::Generated(id)).append(TRIMMED, event);
+        let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
+        assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
+        Ok(Self { story, hosts, sent })
+    }
+
+    /// Checks that each running replica keeps the event for its age, and not much longer.
+    fn keeps_it_for_its_age(mut self) -> Judgement {
+        let (id, world) = (self.story.id(TRIMMED), &mut self.story.world);
+        for (age, first) in [(Self::AGE - SECOND, Offset(0)), (Self::AGE + 10 * SECOND, Offset(1))]
+        {
+            world.run_for(self.sent + age - world.now())?;
+            for host in self.hosts.into_iter().filter(|&it| world.cluster[it].process().is_some()) {
+                assert_eq!(world.cluster.first_stored(host, id), first, "{host} after {age:?}");
+                assert_eq!(world.cluster.stored_from(host, id, first).1, Offset(1), "{host}");
+            }
+        }
+        Ok(())
+    }
+
+    fn has_right_time(&self) -> bool {
+        let (bytes, _) =
+            self.story.world.cluster.stored(self.hosts[LEADER], self.story.id(TRIMMED));
+        let time = kore_records::decode(bytes.into()).last().expect("it is kept").unwrap().time;
+        wall_clock(self.sent) < time + SECOND
+    }
 }
 
 struct Story {

@@ -356,7 +356,7 @@ impl LeaderState {
         routes: &mut LeaderRoutes,
         cx: &mut Context,
     ) {
-        // We would then lead on after a pause, and retention would take our events for that much older.
+        // We would then lead on after a pause, and our events would have too early a time.
         let is_irreplaceable = !self.actions.is_empty() && raft.is_irreplaceable(cx);
         for action in self.actions.drain(..) {
             if let TxnAction::Propose(PartitionCommand::Decide(decide)) = &action

@@ -560,7 +560,8 @@ impl SystemWorker {
             let origin = clocks.origin(cx.now.instant);
             let date = clocks.date(cx.now.instant);
             let skipped = clocks.skipped_with_pause();
-            cx.effects.push(Effect::Time { now, skipped, id_time, date, origin });
+            let reached = clocks.reached.at(cx.now.instant).max(now);
+            cx.effects.push(Effect::Time { now, reached, skipped, id_time, date, origin });
         }
     }
 

@@ -262,7 +262,8 @@ impl WorkerDriver {
                     out.publish(stream, partition);
                 }
             }
-            Effect::Time { now, skipped, id_time, date, origin } => {
+            Effect::Time { now, reached, skipped, id_time, date, origin } => {
+                node.events.note_arrivals(reached, skipped);
                 node.view.set_date(date);
                 node.view.set_time(now, skipped, id_time);
                 node.view.set_time_for_backups(origin);

@@ -103,11 +103,10 @@ impl PartitionLog {
 
         let hold = self.compaction_hold.lock().filter(|&(_, until)| now < until);
         let (mut next, mut segments) = (self.start_offset(), VecDeque::new());
-        for segment in
-            self.segment_list.lock().intact().filter(|it| it.summary.end > self.start_offset())
-        {
+        let (segment_list, lag) = (self.segment_list.lock(), compaction.min_lag);
+        for segment in segment_list.intact().filter(|it| it.summary.end > self.start_offset()) {
             let is_old = segment.summary.compacted.is_some()
-                || segment.summary.last_commit_time + compaction.min_lag <= now;
+                || segment_list.aged_from(segment, lag, self.notes_arrivals()) + lag <= now;
             let is_held = hold.is_some_and(|(end, _)| segment.summary.end > end);
             if segment.file_id.first > next || !segment.is_closed() || !is_old || is_held {
                 break;
@@ -115,6 +114,7 @@ impl PartitionLog {
             next = segment.summary.end;
             segments.push_back(segment.clone());
         }
+        drop(segment_list);
         let Some(first) = segments.front().map(|it| it.file_id.first) else { return Ok(None) };
         let was_clean_to =
             segments.iter().map(|it| it.clean_to()).fold(next, Offset::min).max(first);

@@ -13,6 +13,7 @@
 //!
 //! See `journal/event-format.md` and `journal/history.md`.
 
+mod arrivals;
 mod compaction;
 mod consistency;
 mod directory;
@@ -37,7 +38,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use bytes::Bytes;
 use kore_model::{
-    Event, EventClock, NO_EPOCH, Offset, PartitionId, Retention, StreamId, Timestamp,
+    Event, EventClock, NO_EPOCH, Offset, PartitionId, Retention, SkippedTime, StreamId, Timestamp,
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -121,6 +122,8 @@ pub struct EventStore {
     flush_lock: Mutex<()>,
     epochs: Mutex<BTreeMap<PartitionId, u64>>,
     clocks: Mutex<BTreeMap<PartitionId, EventClock>>,
+    /// What [`Self::note_arrivals`] was last given.
+    last_note: Mutex<Option<(Timestamp, SkippedTime)>>,
     usage: Arc<TailMemory>,
 }
 
@@ -145,6 +148,7 @@ impl EventStore {
             flush_lock: Mutex::default(),
             epochs: Mutex::default(),
             clocks: Mutex::default(),
+            last_note: Mutex::default(),
             usage,
         })
     }
@@ -202,6 +206,7 @@ impl EventStore {
     pub fn extend_to(&self, stream: StreamId, partition: PartitionId, next: Offset) {
         let log = self.find_or_create(stream, partition);
         log.note_replayed_to(next);
+        log.segment_list.lock().arrivals.inherit(next);
         let mut tail = log.tail.lock();
         tail.end = tail.end.max(next);
     }

@@ -110,6 +110,10 @@ impl PartitionLog {
         Offset(self.start_offset.load(SeqCst))
     }
 
+    pub fn notes_arrivals(&self) -> bool {
+        self.directory.notes_arrivals.load(SeqCst)
+    }
+
     pub fn note_replayed_to(&self, next: Offset) {
         if self.awaits_replay.load(SeqCst) && next >= self.end() {
             self.awaits_replay.store(false, SeqCst);

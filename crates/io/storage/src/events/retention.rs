@@ -6,11 +6,12 @@
 //!
 //! An event that was stamped while a stop was in doubt looks older than it is. Only its partition's
 //! log knows of that, so each age is stretched by that log's [`EventClock`].
+//! One from just after a pause does too, so events also age only from their [arrival](super::arrivals).
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use kore_model::{EventClock, Offset, PartitionId, Retention, StreamId, Timestamp};
+use kore_model::{EventClock, Offset, PartitionId, Retention, SkippedTime, StreamId, Timestamp};
 
 use super::EventStore;
 use super::partition_log::PartitionLog;
@@ -33,6 +34,21 @@ impl EventStore {
     /// So until it has passed all of a log's events, they age only up to the time that it has shown.
     pub fn await_replay(&self) {
         self.all_logs().iter().for_each(|log| log.awaits_replay.store(true, SeqCst));
+    }
+
+    /// Notes that the stored events existed by `now`, the furthest that the time is known to have come.
+    /// Call it before the first plan, and every second. A store that is never told trusts the commit times.
+    pub fn note_arrivals(&self, now: Timestamp, skipped: SkippedTime) {
+        let mut last = self.last_note.lock();
+        let leapt_from = last.replace((now, skipped)).filter(|it| it.1 != skipped).map(|it| it.0);
+        self.directory.notes_arrivals.store(true, SeqCst);
+        for log in self.all_logs() {
+            let mut segment_list = log.segment_list.lock();
+            if let Some(from) = leapt_from {
+                segment_list.arrivals.leap(from, now);
+            }
+            segment_list.note_arrivals(log.end(), now);
+        }
     }
 
     /// The retention for the events that the log has now.
@@ -91,7 +107,8 @@ impl RetentionPlan {
         for (log, retention, expiry) in self.expired {
             if is_confirmed(log.id.stream) {
                 // A truncation may since have given these offsets to new events.
-                let still = log.segment_list.lock().expiry(retention, self.now);
+                let still =
+                    log.segment_list.lock().expiry(retention, self.now, log.notes_arrivals());
                 log.advance_start_offset(expiry.min(still));
             }
         }

@@ -6,9 +6,11 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kore_model::{Offset, Retention, Timestamp};
 
+use super::arrivals::Arrivals;
 use super::hold::overlaps_any;
 use super::segment::EventSegment;
 
@@ -23,6 +25,7 @@ pub struct SegmentList {
     quarantined: Vec<Arc<EventSegment>>,
     /// No segment, of either kind, has purged a tombstone from here on.
     purged_to: Offset,
+    pub arrivals: Arrivals,
 }
 
 impl SegmentList {
@@ -39,6 +42,7 @@ impl SegmentList {
                 segment_list.put(segment);
             }
         }
+        segment_list.arrivals.inherit(segment_list.end());
         segment_list
     }
 
@@ -178,11 +182,29 @@ impl SegmentList {
         is_current
     }
 
+    /// The log ends at `end` by `now`.
+    pub fn note_arrivals(&mut self, end: Offset, now: Timestamp) {
+        let written = self.end();
+        self.arrivals.note(end, now);
+        self.arrivals.prune(self.intact.iter().map(|it| it.summary.end), written);
+    }
+
+    /// The time from which the segment must be kept for `age`. Unless arrivals are `noted`, that is its
+    /// last commit time.
+    pub fn aged_from(&self, segment: &EventSegment, age: Duration, noted: bool) -> Timestamp {
+        if noted && !age.is_zero() {
+            let later = self.intact.range(self.index_of(segment.summary.end)..);
+            self.arrivals.aged_from(segment, later.map(|it| &**it), age)
+        } else {
+            segment.summary.last_commit_time
+        }
+    }
+
     /// The offset before which `retention` allows events to be deleted. A hole counts as zero
     /// bytes, and as no older than the events after it, so it can only make us keep more.
-    pub fn expiry(&self, retention: Retention, now: Timestamp) -> Offset {
-        let is_old =
-            |segment: &&Arc<EventSegment>| segment.summary.last_commit_time + retention.age < now;
+    pub fn expiry(&self, retention: Retention, now: Timestamp, noted: bool) -> Offset {
+        let age = retention.age;
+        let is_old = |segment: &&Arc<EventSegment>| self.aged_from(segment, age, noted) + age < now;
         let old =
             self.intact.iter().take_while(is_old).chain(self.quarantined.iter().filter(is_old));
         let by_age = old.map(|segment| segment.summary.end).max();
@@ -215,6 +237,7 @@ impl SegmentList {
     /// Removes and returns the segments that reach past `end`, each with whether it was intact.
     pub fn drop_after(&mut self, end: Offset) -> Vec<(Arc<EventSegment>, bool)> {
         self.purged_to = self.purged_to.min(end);
+        self.arrivals.truncate(end);
         let intact = self.intact.drain(self.index_of(end)..).map(|it| (it, true));
         let quarantined = self.quarantined.extract_if(.., |it| it.summary.end > end);
         intact.chain(quarantined.map(|it| (it, false))).collect()

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_model::{Event, Offset, PartitionId, Retention, Timestamp};
+use kore_model::{Event, Offset, PartitionId, Retention, SkippedTime, Timestamp};
 use kore_storage::{
     BadSector, Disk, Error, EventStore, EventStoreConfig, Hole, MemoryDisk, ReadMiss, Result,
 };
@@ -579,4 +579,109 @@ fn an_answer_from_before_a_truncation_neither_fills_a_hole_nor_drops_it() {
         replica.backfill(&peer, 20).unwrap();
         assert!(replica.has(0..20));
     }
+}
+
+const MINUTE: u64 = 60_000;
+const HOUR: u64 = 60 * MINUTE;
+
+/// Retention is an hour, so events that are ten minutes apart are in different segments.
+impl Replica {
+    fn commit(&self, offset: u64, time: u64) {
+        self.start_at(0);
+        let events = [event(FIRST, offset)];
+        self.store.append(STREAM, FIRST, Offset(offset), Timestamp(time), &events).unwrap();
+        self.store.sync(STREAM, FIRST).unwrap();
+    }
+
+    fn note(&self, now: u64) {
+        self.store.note_arrivals(Timestamp(now), SkippedTime::default());
+    }
+
+    fn start_at(&self, now: u64) -> u64 {
+        let age = Duration::from_millis(HOUR);
+        self.apply_retention(now, Retention { age, ..FOR_EVER }).unwrap();
+        self.store.retained_offsets(STREAM, FIRST).start.0
+    }
+}
+
+#[test]
+fn each_segment_ages_from_the_arrival_of_its_last_event() {
+    let replica = Replica::on(MemoryDisk::new());
+    let arrival = |offset| 100 * HOUR + offset * MINUTE;
+    replica.note(arrival(0));
+    for offset in 0..40 {
+        replica.commit(offset, offset / 10 * 10 * MINUTE + offset);
+        assert_eq!(replica.start_at(arrival(offset)), 0);
+        replica.note(arrival(offset));
+    }
+    for end in [10, 20, 30, 40] {
+        assert!(replica.start_at(arrival(end - 1) + HOUR) < end);
+        assert_eq!(replica.start_at(arrival(end - 1) + HOUR + 1), end);
+    }
+}
+
+#[test]
+fn an_arrival_just_before_a_leap_of_our_own_time_moves_with_it() {
+    let replica = Replica::on(MemoryDisk::new());
+    for (offset, time) in [(0, MINUTE), (1, 20 * MINUTE)] {
+        replica.commit(offset, time);
+        replica.note(time);
+    }
+    let skipped = SkippedTime { until: Timestamp(9 * HOUR), total: Duration::from_secs(1) };
+    replica.store.note_arrivals(skipped.until, skipped);
+    assert_eq!([10 * HOUR, 10 * HOUR + 1].map(|now| replica.start_at(now)), [1, 2]);
+}
+
+#[test]
+fn an_event_that_takes_the_offset_of_a_lost_one_does_not_take_its_arrival() {
+    let replica = Replica::on(MemoryDisk::new());
+    (0..2).for_each(|offset| replica.commit(offset, MINUTE));
+    let replica = replica.restart(0);
+    replica.note(MINUTE);
+    replica.commit(1, 20 * MINUTE);
+    replica.note(9 * HOUR);
+    assert!(replica.start_at(10 * HOUR) < 2);
+}
+
+#[test]
+fn what_a_replica_finds_or_backfills_ages_from_a_later_commit_or_else_from_then() {
+    let peer = Replica::on(MemoryDisk::new());
+    // The leader stamped the second as it woke from a pause of five hours.
+    for (offset, time) in [(0, MINUTE), (1, 20 * MINUTE), (2, 5 * HOUR + 20 * MINUTE)] {
+        peer.commit(offset, time);
+    }
+    let empty = Replica::on(MemoryDisk::new());
+    empty.start_at(0);
+    empty.store.extend_to(STREAM, FIRST, Offset(3));
+    empty.start_at(0);
+    empty.backfill(&peer, 9).unwrap();
+    for replica in [empty, peer.restart(0)] {
+        replica.note(6 * HOUR);
+        let times = [6 * HOUR, 6 * HOUR + 21 * MINUTE, 7 * HOUR + 1];
+        assert_eq!(times.map(|now| replica.start_at(now)), [1, 2, 3]);
+    }
+}
+
+#[test]
+fn restarts_keep_the_end_of_an_idle_stream_for_at_most_a_day_more() {
+    let mut replica = Replica::on(MemoryDisk::new());
+    replica.commit(0, 0);
+    for (now, start) in [(25 * HOUR, 0), (25 * HOUR + 1, 1)] {
+        replica = replica.restart(0);
+        replica.note(now);
+        assert_eq!(replica.start_at(now), start);
+    }
+}
+
+/// The second event is from before the woken leader had read its last heartbeats.
+#[test]
+#[should_panic(expected = "known issue 495")]
+fn a_pause_that_was_found_in_steps_ages_no_event_after_a_restart() {
+    let replica = Replica::on(MemoryDisk::new());
+    for (offset, time) in [(0, MINUTE), (1, 20 * MINUTE), (2, 5 * HOUR)] {
+        replica.commit(offset, time);
+    }
+    let replica = replica.restart(0);
+    replica.note(5 * HOUR);
+    assert_eq!(replica.start_at(5 * HOUR), 0, "known issue 495: the event was deleted early");
 }

@@ -527,7 +527,8 @@ impl Cluster {
                 }
                 Effect::ShortOfMemory(..) => {}
                 Effect::MapCurrent { as_of } => self.carry_out_deletions(host, as_of),
-                Effect::Time { now: time, skipped, date, origin, .. } => {
+                Effect::Time { now: time, reached, skipped, date, origin, .. } => {
+                    process.events.note_arrivals(reached, skipped);
                     process.time_origin = Some(origin);
                     let is_in_doubt = origin.behind == kore_model::TimeOrigin::IN_DOUBT;
                     if is_in_doubt {
