@@ -190,17 +190,17 @@ Files are in `cli/tests/cluster`.
 
 | | promise | verdict | checked by |
 |--:|---|---|---|
-| 1 | An acknowledged write is never lost while a majority survives. | **broken**: 23, 495 | runs; cases 1, 5, 15, 18, 71 |
+| 1 | An acknowledged write is never lost while a majority survives. | **broken**: 23, 426, 495 | runs; cases 1, 5, 15, 18, 71 |
 | 2 | A reader sees all of a batch or none. | held | runs |
 | 3 | Offsets only increase, with no gaps, and replays are identical. | held | runs |
-| 4 | Reads and compare-and-set are linearizable for each key. | **broken**: 23 | runs; cases 18, 42 |
+| 4 | Reads and compare-and-set are linearizable for each key. | **broken**: 23, 426 | runs; cases 18, 42 |
 | 5 | No writes without a majority, and a retried ID applies once. | **broken**: 162, 328, 331 | runs; cases 54, 58 |
 | 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328, 331, 413, 495, 496 | runs; cases 1, 59 |
-| 7 | An old or empty disk catches up before it votes or answers. | **broken**: 23, 180 | runs; cases 3, 15, 18, 19 |
-| 8 | What was confirmed as saved is never lost. | **broken**: 23, 180, 495 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
+| 7 | An old or empty disk catches up before it votes or answers. | **broken**: 23, 180, 426 | runs; cases 3, 15, 18, 19 |
+| 8 | What was confirmed as saved is never lost. | **broken**: 23, 180, 426, 495 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
 | 9 | Acknowledged writes survive a power cut of all nodes. | held | runs |
 | 10 | Whatever was read or delivered is durable. | held | runs |
-| 11 | A replica that has forgotten cannot undo history. | **broken**: 23 | runs; cases 15, 18, 19, 22 |
+| 11 | A replica that has forgotten cannot undo history. | **broken**: 23, 426 | runs; cases 15, 18, 19, 22 |
 | 12 | Damage is never served, and nothing is invented. | held | runs; case 7 |
 | 13 | Damage on a minority is repaired with no operator. | held | runs; cases 5, 10, 14 |
 | 14 | Replicas that are damaged in different places repair each other. | held | runs (events only); the fault suite's `damaged-majority` |
@@ -271,9 +271,9 @@ Files are in `cli/tests/cluster`.
 | 79 | A follower catches up in one pass under load. | held | runs (at up to 1,000 batches a second); cases 2, 81, 85, 86 |
 | 80 | Failover under a hot key is quick, and does not feed on retries. | held | runs (not its speed) |
 | 81 | A partition with a healthy majority serves, whatever else is down. | **narrowed**: 23, 93 | runs; cases 83, 87, 88 |
-| 82 | When an accident ends, so does the outage. | **broken**: 31 | runs; cases 26, 30, 32, 35 |
+| 82 | When an accident ends, so does the outage. | **broken**: 31, 422 | runs; cases 26, 30, 32, 35 |
 | 83 | A node that restarts while another is down serves again. | **narrowed**: 15, 18, 130 | runs; cases 28, 29 |
-| 84 | Late volumes retire no needed member, and real disks are taken back. | **broken**: 31 | runs; cases 20, 30, 31 |
+| 84 | Late volumes retire no needed member, and real disks are taken back. | **broken**: 31, 425 | runs; cases 20, 30, 31 |
 | 85 | Of two live copies of a node, only one takes part. | held | runs (clones only); the fault suite's `swapped-addresses` |
 | 86 | A full disk stops no node and no majority with room. | **broken**: 478 | runs; cases 82, 83 |
 | 87 | Overload is refused, and no batch starves. | held; run 3818 broke it until 302 was fixed | runs (a flood); case 65 |

@@ -196,6 +196,7 @@ fn a_replica_that_has_yet_to_learn_that_it_left_does_not_vote_again() -> Judgeme
 fn a_move_ends_though_its_learner_has_committed_what_an_old_disk_lacks() {
     let mut world = a_learner_that_is_ahead_of_an_old_disk(0).unwrap();
     assert_eq!(replica(&mut world, B).voters, [node(B)], "known issue 422");
+    finish_only(world).unwrap().converge().unwrap();
 }
 
 #[test]

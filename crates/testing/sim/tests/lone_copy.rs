@@ -1,0 +1,150 @@
+//! A node comes back on a copy of its disk from when it had a group's only replica. The group has
+//! since grown, so that copy names none of the peers that could show it to be old.
+
+#[expect(dead_code, reason = "these stories have no clean stop")]
+mod order;
+
+use std::time::Duration;
+
+use kore_control::{GroupId, MetadataChange, PlacementChange};
+use kore_model::{NodeId, Request, Response};
+use kore_node::LocalReplicaStatus;
+use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, World};
+
+use self::order::{A_MOMENT, P0, commit, order, replica, status};
+
+const A: HostId = HostId(0);
+const B: HostId = HostId(1);
+const C: HostId = HostId(2);
+const ALL: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+const SEEDS: u64 = 5;
+const A_WHILE: Duration = Duration::from_secs(5);
+
+#[test]
+fn the_flush_record_shows_that_copy_to_be_old_if_the_machine_has_not_rebooted() -> Judgement {
+    for seed in 0..SEEDS {
+        let kill = |world: &mut World| world.cluster.kill(A);
+        let world = an_old_copy(one_voter(seed)?, &[GroupId::Control, P0], kill)?;
+        it_catches_up(world, 3 * A_WHILE)?;
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue 426")]
+fn nor_does_that_copy_lead_if_it_is_cut_off_for_long_after_a_reboot() {
+    let mut world = an_old_copy(one_voter(0).unwrap(), &[GroupId::Control, P0], reboot).unwrap();
+    world.cluster.isolate(A);
+    world.cluster.start(A);
+    world.run_for(A_WHILE).unwrap();
+    assert!(!world.cluster.leaders(P0).contains(&A), "known issue 426");
+}
+
+#[test]
+fn a_cluster_of_one_node_serves_by_itself_after_a_reboot() -> Judgement {
+    let mut world = World::new(Shape::plain(1, 1), 0)?;
+    commit(&mut world, "paid")?;
+    reboot(&mut world);
+    world.cluster.start(A);
+    world.run_for(Duration::from_secs(3))?;
+    assert_eq!(world.cluster.leaders(P0), [A]);
+    assert_eq!(status(&mut world)?, "paid");
+    Ok(())
+}
+
+#[test]
+fn a_lone_replica_serves_by_itself_after_a_power_cut_of_all_nodes() -> Judgement {
+    let mut world = one_replica(0)?;
+    [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+    for host in [A, B, C] {
+        world.cluster.start(host);
+        world.run_for(Duration::from_secs(1))?;
+    }
+    assert_eq!(world.cluster.leaders(P0), [A]);
+    assert_eq!(status(&mut world)?, "pending");
+    Ok(())
+}
+
+#[test]
+fn a_lone_replica_whose_process_restarts_waits_for_nobody() -> Judgement {
+    let mut world = one_replica(0)?;
+    world.cluster.isolate(A);
+    world.cluster.kill(A);
+    world.cluster.start(A);
+    world.run_for(3 * A_MOMENT)?;
+    assert_eq!(world.cluster.leaders(P0), [A]);
+    Ok(())
+}
+
+/// A has the partition's only replica, and all three nodes are in the control group.
+fn one_replica(seed: u64) -> Judgement<World> {
+    let mut shape = Shape::plain(3, 1);
+    shape.settings.replicas = 1;
+    let mut world = World::new(shape, seed)?;
+    commit(&mut world, "pending")?;
+    world.run_for(3 * A_MOMENT)?;
+    Ok(world)
+}
+
+/// A is the control group's only voter too.
+fn one_voter(seed: u64) -> Judgement<World> {
+    let mut world = one_replica(seed)?;
+    move_to(&mut world, GroupId::Control, &ALL[..1])?;
+    Ok(world)
+}
+
+fn reboot(world: &mut World) {
+    world.cluster.cut_power(A);
+}
+
+/// The groups grow to three voters after the copy is made, and the order is paid. A has yet to start.
+fn an_old_copy(mut world: World, groups: &[GroupId], stop: fn(&mut World)) -> Judgement<World> {
+    let copy = world.cluster.copy_disk(A);
+    for &group in groups {
+        move_to(&mut world, group, &ALL)?;
+    }
+    commit(&mut world, "paid")?;
+    stop(&mut world);
+    world.cluster.put_back(A, &copy);
+    Ok(world)
+}
+
+/// Starts A, which is cut off for the first while.
+fn it_catches_up(mut world: World, cut: Duration) -> Judgement {
+    world.cluster.isolate(A);
+    world.cluster.start(A);
+    world.run_for(cut)?;
+    assert!(!world.cluster.leaders(P0).contains(&A), "A leads on its old copy");
+    world.cluster.network.heal();
+    for _ in 0..100 {
+        let response = world.ask(A, Request::Get(order()), Duration::from_millis(10))?;
+        if let Some(Response::Row(Some(row))) = response {
+            assert_eq!(row.value, "paid");
+        }
+        world.run_for(Duration::from_millis(10))?;
+    }
+    world.run_for(A_WHILE)?;
+    assert!(!replica(&mut world, A).on_probation);
+    assert_eq!(status(&mut world)?, "paid");
+    world.recover_and_judge()
+}
+
+fn move_to(world: &mut World, group: GroupId, to: &[NodeId]) -> Judgement {
+    let after = world.cluster.map().placement(group).expect("it is placed").moves;
+    let change = PlacementChange { group, after, to: to.into() };
+    alter(world, MetadataChange::StartMoves(vec![change]))?;
+    let has_moved =
+        |it: &LocalReplicaStatus| it.group == group && it.voters == to && it.learners.is_empty();
+    world
+        .expect("the voters have changed", |world| world.cluster.status(A).iter().any(has_moved))?;
+    world.run_for(A_WHILE)?;
+    alter(world, MetadataChange::FinishMoves(vec![(group, after + 1)]))?;
+    world.run_for(3 * A_MOMENT)
+}
+
+fn alter(world: &mut World, change: MetadataChange) -> Judgement {
+    let response = world.alter_cluster(change, CALL_TIMEOUT)?;
+    assert!(matches!(response, Response::Changed { .. }), "{response:?}");
+    Ok(())
+}
