@@ -10,6 +10,10 @@ The learner had committed entries that they had lost. It takes no others in thei
 **What was tried.** A leader that lacked what a learner had committed began an epoch, so that the learner discarded its copy. But a leader on an old disk also takes the voters that have succeeded it for learners.
 A partition had moved from one replica to two others, and one old disk made both discard all that they had acknowledged since. Even a true learner has the last copy of the lost writes, and only an operator should give that up.
 
+**What is fixed.** Since [bug 426](bug-426-copy-of-a-lone-replica.md), a lone voter gets the current map and hears its learner before it leads. If it lacks what that has applied, it counts as having lost data.
+The status names it and advises `recover`, which goes on from the learner's log. What is left needs several old voters, or what is left of bug 426. The status then shows only a move, or a node that is catching up:
+it cannot tell a learner with another history from a slow one.
+
 **What to do.** Switch off the learner's node, and keep its disk. If the leader had begun to promote it, the partition then has no majority: run `kore cluster recover`. Otherwise remove the node.
 
 **Tests.** In `sim/tests/restarts.rs`, `a_move_ends_though_its_learner_has_committed_what_an_old_disk_lacks` is expected to fail.

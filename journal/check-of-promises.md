@@ -270,9 +270,9 @@ Files are in `cli/tests/cluster`.
 | 78 | A crashed coordinator or client leaves nothing stuck. | held | runs |
 | 79 | A follower catches up in one pass under load. | held | runs (at up to 1,000 batches a second); cases 2, 81, 85, 86 |
 | 80 | Failover under a hot key is quick, and does not feed on retries. | held | runs (not its speed) |
-| 81 | A partition with a healthy majority serves, whatever else is down. | **narrowed**: 23, 93 | runs; cases 83, 87, 88 |
+| 81 | A partition with a healthy majority serves, whatever else is down. | **narrowed**: 23, 93, 426 | runs; cases 83, 87, 88 |
 | 82 | When an accident ends, so does the outage. | **broken**: 31, 422 | runs; cases 26, 30, 32, 35 |
-| 83 | A node that restarts while another is down serves again. | **narrowed**: 15, 18, 130 | runs; cases 28, 29 |
+| 83 | A node that restarts while another is down serves again. | **narrowed**: 15, 18, 130, 426 | runs; cases 28, 29 |
 | 84 | Late volumes retire no needed member, and real disks are taken back. | **broken**: 31, 425 | runs; cases 20, 30, 31 |
 | 85 | Of two live copies of a node, only one takes part. | held | runs (clones only); the fault suite's `swapped-addresses` |
 | 86 | A full disk stops no node and no majority with room. | **broken**: 478 | runs; cases 82, 83 |
@@ -304,7 +304,7 @@ Files are in `cli/tests/cluster`.
 - **42.** After all machines were off for over 30 s, an operator must accept the clocks, and keys that may have expired wait. If all
   machines are suspended together, that time counts towards no lifetime.
 - **81.** A secured cluster whose control group has no quorum soon serves only root. A partition with no majority holds up batches
-  on the keys of a committed batch that has an event there.
+  on the keys of a committed batch that has an event there. After a reboot, a partition's only replica waits for the control group.
 - **83.** A restart beside a dead node waits if the machine has lost its flush record, if the remaining peer has restarted and got
   ahead, or if the group's members have changed. A clean stop no longer spares it the first of these waits.
 - **91.** A lone seed takes no second node until it is restarted with `--join-only`.

@@ -50,6 +50,8 @@ pub(crate) struct WorkerState {
     pub met: BTreeMap<NodeId, [Incarnation; 2]>,
     /// Damage to the WAL may have taken the node's last map, and no peer has shown otherwise yet.
     pub may_have_lost_map: bool,
+    /// See [`LocalMessage::MapChecked`]. A new disk has forgotten no move.
+    pub is_map_checked: bool,
     pub is_disk_full: bool,
     pub is_at_disk_limit: bool,
     pub rewrite_room: RewriteRoom,
@@ -110,6 +112,7 @@ impl WorkerState {
             accepted_before: BTreeSet::new(),
             met: BTreeMap::new(),
             may_have_lost_map: false,
+            is_map_checked: config.disk == DiskState::New,
             is_disk_full: false,
             is_at_disk_limit: false,
             rewrite_room: RewriteRoom::Ample,
@@ -200,6 +203,7 @@ impl WorkerState {
             }
             LocalMessage::MapInDoubt => self.may_have_lost_map = true,
             LocalMessage::MapConfirmed => self.may_have_lost_map = false,
+            LocalMessage::MapChecked => self.is_map_checked = true,
             LocalMessage::Halt
             | LocalMessage::Halted
             | LocalMessage::NoRoomFor(..)

@@ -45,6 +45,8 @@ pub(crate) enum LocalMessage {
     MapInDoubt,
     /// The node's map is as new as that of a peer which has lost nothing.
     MapConfirmed,
+    /// The node's map has every move that began before this process did, as far as can be known.
+    MapChecked,
     /// Tells a shard to do nothing more after this iteration, and to answer with `Halted`.
     Halt,
     /// The node is near this limit, or is no longer near any.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use kore_control::{GroupId, MetadataChange, PlacementChange};
 use kore_model::{NodeId, Request, Response};
 use kore_node::LocalReplicaStatus;
+use kore_sim::lost_majority::recover;
 use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, World};
 
 use self::order::{A_MOMENT, P0, commit, order, replica, status};
@@ -20,6 +21,33 @@ const ALL: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
 const SEEDS: u64 = 5;
 const A_WHILE: Duration = Duration::from_secs(5);
+
+#[test]
+fn a_copy_from_when_a_partition_had_one_replica_catches_up_before_it_leads() -> Judgement {
+    for seed in 0..SEEDS {
+        let world = an_old_copy(one_replica(seed)?, &[P0], reboot)?;
+        it_catches_up(world, Duration::ZERO)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn so_it_does_however_long_it_is_cut_off() -> Judgement {
+    for seed in 0..SEEDS {
+        let world = an_old_copy(one_replica(seed)?, &[P0], reboot)?;
+        it_catches_up(world, 3 * A_WHILE)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_copy_from_when_the_control_group_had_one_voter_too_waits_for_a_moment() -> Judgement {
+    for seed in 0..SEEDS {
+        let world = an_old_copy(one_voter(seed)?, &[GroupId::Control, P0], reboot)?;
+        it_catches_up(world, Duration::from_secs(1))?;
+    }
+    Ok(())
+}
 
 #[test]
 fn the_flush_record_shows_that_copy_to_be_old_if_the_machine_has_not_rebooted() -> Judgement {
@@ -67,6 +95,17 @@ fn a_lone_replica_serves_by_itself_after_a_power_cut_of_all_nodes() -> Judgement
 }
 
 #[test]
+fn with_no_control_group_it_says_whom_it_waits_for_and_can_be_trusted() -> Judgement {
+    let mut world = one_replica(0)?;
+    [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+    world.cluster.start(A);
+    world.run_for(A_WHILE)?;
+    assert_eq!(replica(&mut world, A).waiting_for, ALL[1..]);
+    world.cluster.trust_disk(A);
+    world.expect("A leads", |world| world.cluster.leaders(P0) == [A])
+}
+
+#[test]
 fn a_lone_replica_whose_process_restarts_waits_for_nobody() -> Judgement {
     let mut world = one_replica(0)?;
     world.cluster.isolate(A);
@@ -74,6 +113,33 @@ fn a_lone_replica_whose_process_restarts_waits_for_nobody() -> Judgement {
     world.cluster.start(A);
     world.run_for(3 * A_MOMENT)?;
     assert_eq!(world.cluster.leaders(P0), [A]);
+    Ok(())
+}
+
+/// It lacks what B has committed, and only an operator may give that up.
+#[test]
+fn a_copy_that_is_behind_its_learner_waits_until_it_is_recovered() -> Judgement {
+    for seed in 0..SEEDS {
+        let mut world = one_replica(seed)?;
+        let copy = world.cluster.copy_disk(A);
+        commit(&mut world, "paid")?;
+        let change = PlacementChange { group: P0, after: 0, to: vec![ALL[1]] };
+        alter(&mut world, MetadataChange::StartMoves(vec![change]))?;
+        world.expect("B has committed some entries", |world| {
+            world.cluster.status(B).iter().any(|it| it.group == P0 && it.applied_index.0 > 0)
+        })?;
+        world.accept_loss();
+        reboot(&mut world);
+        world.cluster.put_back(A, &copy);
+        world.cluster.start(A);
+        world.run_for(A_WHILE)?;
+        assert_eq!(world.cluster.leaders(P0), []);
+        assert!(replica(&mut world, A).recovery.has_lost_majority);
+        recover(&mut world, &[].into())?;
+        world.run_for(A_WHILE)?;
+        assert_eq!(status(&mut world)?, "paid");
+        commit(&mut world, "settled")?;
+    }
     Ok(())
 }
 

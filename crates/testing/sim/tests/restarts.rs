@@ -215,9 +215,7 @@ fn the_partition_is_recovered_once_that_learner_is_given_up() {
 #[test]
 fn an_old_disk_does_not_make_the_voters_that_took_over_discard_their_writes() {
     for_each_seed(|seed| {
-        let mut shape = Shape::plain(3, 1);
-        shape.settings.replicas = 1;
-        let mut world = an_order_that_is_pending(shape, seed)?;
+        let mut world = a_lone_voter(seed)?;
         let copy = world.cluster.copy_disk(A);
         start_move(&mut world, &[B, C])?;
         wait_for_voters(&mut world, &[B, C])?;
@@ -226,7 +224,10 @@ fn an_old_disk_does_not_make_the_voters_that_took_over_discard_their_writes() {
         world.accept_loss();
         world.cluster.cut_power(A);
         world.cluster.put_back(A, &copy);
+        world.cluster.isolate(A);
         world.cluster.start(A);
+        world.expect("A leads", |world| world.cluster.leaders(P0).contains(&A))?;
+        world.cluster.network.heal();
         world.run_for(3 * A_WHILE)?;
         world.cluster.cut_power(A);
         world.run_for(A_WHILE)?;
@@ -649,11 +650,23 @@ fn a_lone_replica_that_starts_to_move(seed: u64) -> Judgement<World> {
     Ok(world)
 }
 
-/// A's copy is from before the move, and its machine has rebooted, so it leads with no doubt.
-fn a_learner_that_is_ahead_of_an_old_disk(seed: u64) -> Judgement<World> {
+/// A has the only replica of both groups. So it has nobody to ask whether its disk is old.
+fn a_lone_voter(seed: u64) -> Judgement<World> {
     let mut shape = Shape::plain(3, 1);
     shape.settings.replicas = 1;
     let mut world = an_order_that_is_pending(shape, seed)?;
+    let (group, after) = (GroupId::Control, world.cluster.map().control.moves);
+    let change = PlacementChange { group, after, to: vec![node(A)] };
+    alter(&mut world, MetadataChange::StartMoves(vec![change]))?;
+    world.run_for(A_WHILE)?;
+    alter(&mut world, MetadataChange::FinishMoves(vec![(group, after + 1)]))?;
+    world.run_for(3 * A_MOMENT)?;
+    Ok(world)
+}
+
+/// A's copy is from before the move, and its machine has rebooted, so it leads with no doubt.
+fn a_learner_that_is_ahead_of_an_old_disk(seed: u64) -> Judgement<World> {
+    let mut world = a_lone_voter(seed)?;
     let copy = world.cluster.copy_disk(A);
     commit(&mut world, "due")?;
     start_move(&mut world, &[B])?;

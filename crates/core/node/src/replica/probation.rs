@@ -16,7 +16,7 @@
 //!
 //! - Those of every holder, if the map names every member of the newest membership that they report.
 //!   One whose volume is late is passed over, unless our disk [may be a copy](crate::DiskLocation) whose
-//!   original could go on with it.
+//!   original could go on with it. If the map names no other holder, it must be known to be current.
 //! - Those that show a leader to be the latest, whose log has all that ever committed. So a node that
 //!   is leaving the group, which may be dead, need not respond.
 //! - Those of a quorum, if the [disk is complete](super::complete_disk).
@@ -162,6 +162,7 @@ impl RaftGroup {
             self.majority_with_data_loss(probation, cx),
             self.unplaced_members(probation, cx),
             self.quorum_of_the_original(probation, cx),
+            if self.may_have_unknown_peers(cx) { cx.peers(GroupId::Control) } else { vec![] },
         ];
         reasons.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default()
     }
@@ -317,10 +318,17 @@ impl RaftGroup {
             recovery.unanswered().next().is_none()
                 && self.unplaced_members(probation, cx).is_empty()
                 && self.quorum_of_the_original(probation, cx).is_empty()
+                && !self.may_have_unknown_peers(cx)
         };
         recovery.has_found_latest_leader(cx.id())
             || ((has_heard_all() || self.is_excused(probation, cx))
                 && self.majority_with_data_loss(probation, cx).is_empty())
+    }
+
+    /// Whether we have nobody to ask, by a map that may be from before the group grew. Otherwise it is
+    /// the peers that show a map to be old.
+    fn may_have_unknown_peers(&self, cx: &Context) -> bool {
+        !cx.state.is_map_checked && cx.peers(self.group).is_empty()
     }
 
     /// The end of the longest log that was reported. A learner or a former voter cannot be elected,
@@ -416,7 +424,11 @@ impl RaftGroup {
     fn majority_with_data_loss(&self, probation: &Probation, cx: &Context) -> Vec<NodeId> {
         let has_lost = |node: &NodeId| match probation.recovery.responses.get(node) {
             Some(response) => response.incomplete,
-            None if *node == cx.id() => self.has_lost_data(cx) || self.is_blank_founder(cx),
+            None if *node == cx.id() => {
+                self.has_lost_data(cx)
+                    || self.is_blank_founder(cx)
+                    || self.is_behind_learner(probation, cx)
+            }
             None => cx.is_gone(*node),
         };
         let membership = self.newest_membership(probation);
@@ -439,7 +451,17 @@ impl RaftGroup {
     /// log shows that, because a new replica becomes a voter only once it has entries.
     pub(super) fn is_incomplete(&self, cx: &Context) -> bool {
         let is_blank = self.last_log_id() == LogId::default() && !self.is_voter(cx);
-        is_blank || (!self.is_proven() && (self.has_lost_data(cx) || self.is_blank_founder(cx)))
+        is_blank
+            || (!self.is_proven() && (self.has_lost_data(cx) || self.is_blank_founder(cx)))
+            || self.probation.as_ref().is_some_and(|it| self.is_behind_learner(it, cx))
+    }
+
+    /// Whether we are the only voter, and lack what a peer has applied. No leader can bring it back.
+    fn is_behind_learner(&self, probation: &Probation, cx: &Context) -> bool {
+        let is_only_us = |membership: &Membership| membership.all_voters().eq([cx.id()]);
+        let mut responses = probation.recovery.responses.values();
+        is_only_us(self.newest_membership(probation))
+            && responses.any(|it| it.applied > self.last_log_id() && is_only_us(&it.membership))
     }
 
     /// Whether we are a founder that may have left the group and returned, and has no log yet. Our

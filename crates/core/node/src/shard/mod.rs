@@ -440,6 +440,7 @@ impl Shard {
                 self.unreported_map_version = Some(map.version);
             }
             LocalMessage::MapConfirmed => self.follow_map(cx),
+            LocalMessage::MapChecked => self.replicas.visit_all(|it| !it.raft.is_proven()),
             LocalMessage::PeerDown(peer) => {
                 self.routes.note_down(peer, cx.now.instant);
                 self.replicas.visit_all(|replica| replica.raft.note_peer_down(peer, cx));

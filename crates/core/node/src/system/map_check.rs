@@ -7,7 +7,10 @@
 //! Nothing is written, so a node whose disk is full still gets its answer, and can delete events.
 //! Nothing is sent again either: the driver repeats its question.
 //!
-//! See `journal/bug-001-stale-retention.md`.
+//! A node also asks for its own sake, if a replica on probation has no peer by its map. The group may
+//! have grown since that map.
+//!
+//! See `journal/bug-001-stale-retention.md` and `journal/bug-426-copy-of-a-lone-replica.md`.
 
 use std::collections::BTreeMap;
 
@@ -15,9 +18,11 @@ use kore_control::GroupId;
 use kore_model::{Instant, LogIndex, NodeId, Term};
 use serde::{Deserialize, Serialize};
 
+use super::announce;
 use crate::context::Context;
 use crate::envelope::PeerMessage;
-use crate::replica::RaftGroup;
+use crate::local_message::LocalMessage;
+use crate::replica::{AWAY_TICKS, RaftGroup};
 use crate::{Effect, Incarnation};
 
 /// Identifies one question. The answer echoes it.
@@ -36,6 +41,8 @@ pub(super) struct MapCheck {
     /// Each node's last question, of those that wait for the next round of ReadIndex.
     questions: BTreeMap<NodeId, MapQuestion>,
     round: Option<Round>,
+    /// The Raft ticks for which a replica with no peer has waited.
+    lone_ticks: usize,
 }
 
 /// A round of ReadIndex, with the questions that came before it began.
@@ -55,6 +62,20 @@ impl MapCheck {
         }
     }
 
+    /// Must be called at every Raft tick while a replica with no peer waits for the check.
+    ///
+    /// If that is the control group's replica, there is nobody to ask. Any members that we have
+    /// forgotten are then given time to reach us.
+    pub fn tick_for_lone_replica(&mut self, has_newer_map: bool, cx: &mut Context) {
+        self.lone_ticks += 1;
+        let is_alone = cx.holds(GroupId::Control) && cx.peers(GroupId::Control).is_empty();
+        if is_alone && self.lone_ticks >= AWAY_TICKS && !has_newer_map {
+            announce(LocalMessage::MapChecked, cx);
+        } else {
+            Self::ask(cx.now.instant, cx);
+        }
+    }
+
     pub fn hear_question(&mut self, from: NodeId, question: MapQuestion) {
         self.questions.insert(from, question);
     }
@@ -70,6 +91,9 @@ impl MapCheck {
         let ours = cx.state.map.version;
         if let Some((as_of, _)) = self.answer.take_if(|&mut (_, version)| version <= ours) {
             cx.effects.push(Effect::MapCurrent { as_of });
+            if !cx.state.is_map_checked {
+                announce(LocalMessage::MapChecked, cx);
+            }
         }
         let Some((term, control)) = control.and_then(|it| Some((it.established_term()?, it)))
         else {

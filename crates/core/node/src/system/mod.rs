@@ -530,6 +530,7 @@ impl SystemWorker {
             self.accept_clocks(cx);
             self.update_time(cx);
             self.confirm_map(cx);
+            self.check_map_for_lone_replicas(cx);
             self.trust.tick();
             self.announce_trust(cx);
             self.neighbours.spread_map(cx);
@@ -708,6 +709,12 @@ impl SystemWorker {
                 || self.control.replica.as_ref().is_some_and(RaftGroup::is_proven))
         {
             announce(LocalMessage::MapConfirmed, cx);
+        }
+    }
+
+    fn check_map_for_lone_replicas(&mut self, cx: &mut Context) {
+        if !cx.state.is_map_checked && self.on_probation.keys().any(|&it| cx.peers(it).is_empty()) {
+            self.map_check.tick_for_lone_replica(self.neighbours.has_newer_map(cx), cx);
         }
     }
 
