@@ -445,8 +445,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-420-passed-over-and-kept](bug-420-passed-over-and-kept.md) | So did a leaving voter or learner that was kept. | Votes and changes of membership carry the epochs. | Fixed. |
 | [bug-421-voter-discards-by-an-old-map](bug-421-voter-discards-by-an-old-map.md) | A voter discarded its replica when its map caught up. | A learner votes only once its map has the move. | Fixed. |
 | [bug-422-learner-ahead-of-old-voters](bug-422-learner-ahead-of-old-voters.md) | A move never ended after every voter came back on an old disk. | None. A new epoch erased writes, and was undone. | Open. |
-| [bug-423-incoming-voter-retired](bug-423-incoming-voter-retired.md) | A late volume retired the voter that a move had just added. | Count the incoming voters too. | Fixed, but for bug 425. |
-| [bug-425-retired-learner-promoted](bug-425-retired-learner-promoted.md) | A learner that ends unseen can be promoted just as it is replaced. | None yet. `recover` loses nothing. | Open. |
+| [bug-423-incoming-voter-retired](bug-423-incoming-voter-retired.md) | A late volume retired the voter that a move had just added. | Count the incoming voters too. | Fixed. |
+| [bug-425-retired-learner-promoted](bug-425-retired-learner-promoted.md) | A learner that ended unseen was promoted just as it was replaced. | It may be promoted or replaced, never both. | Fixed. |
 | [bug-426-copy-of-a-lone-replica](bug-426-copy-of-a-lone-replica.md) | A copy from when a group had one replica led beside the real leader. | A replica with no peer waits until its map is known to be current. | Fixed in part. |
 | [bug-295-accepted-in-silence](bug-295-accepted-in-silence.md) | `accept-clocks` reported success though no node had said so. | Wait for a report. | Fixed. |
 | [bug-460-two-rows-one-version](bug-460-two-rows-one-version.md) | The expiry of a Kafka producer's rows made replicas differ, or stopped them all. | Each row has a version of its own. | Fixed. |

@@ -8,7 +8,7 @@ with the volume or without it, though both disks had every entry.
 **Cause.** In joint consensus, a replica reports the outgoing voters as its voters. So the empty directory replaced a member without which the leader had no quorum. The real disk could not take its place back, since that needs a leader.
 Or the leader promoted the learner just after the replacement was admitted, since it had caught up before its process ended.
 
-**Fix.** Admission also counts the incoming voters. And a leader that sees a learner's process end waits for another message from it. If it ends unseen, a race remains: see [bug 425](bug-425-retired-learner-promoted.md).
+**Fix.** Admission also counts the incoming voters. And a leader that sees a learner's process end waits for another message from it. For one that ends unseen, see [bug 425](bug-425-retired-learner-promoted.md).
 
 **Tests.** `a_node_whose_volume_is_late_is_not_retired_while_joint_consensus_needs_it` and `nor_is_it_made_a_voter_while_it_is_being_retired`, in `sim/tests/restarts.rs`, each fail without one half.
 

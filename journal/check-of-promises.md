@@ -273,7 +273,7 @@ Files are in `cli/tests/cluster`.
 | 81 | A partition with a healthy majority serves, whatever else is down. | **narrowed**: 23, 93, 426 | runs; cases 83, 87, 88 |
 | 82 | When an accident ends, so does the outage. | **broken**: 31, 422 | runs; cases 26, 30, 32, 35 |
 | 83 | A node that restarts while another is down serves again. | **narrowed**: 15, 18, 130, 426 | runs; cases 28, 29 |
-| 84 | Late volumes retire no needed member, and real disks are taken back. | **broken**: 31, 425 | runs; cases 20, 30, 31 |
+| 84 | Late volumes retire no needed member, and real disks are taken back. | **broken**: 31 | runs; cases 20, 30, 31 |
 | 85 | Of two live copies of a node, only one takes part. | held | runs (clones only); the fault suite's `swapped-addresses` |
 | 86 | A full disk stops no node and no majority with room. | **broken**: 478 | runs; cases 82, 83 |
 | 87 | Overload is refused, and no batch starves. | held; run 3818 broke it until 302 was fixed | runs (a flood); case 65 |

@@ -2055,8 +2055,10 @@ type ReplicaStatus struct {
 	// On a leader: the numbers of the tables and streams that its map names and its log has dropped.
 	// That is normal while its map is behind.
 	RefusedNumbers []uint32 `protobuf:"varint,26,rep,packed,name=refused_numbers,json=refusedNumbers,proto3" json:"refused_numbers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The learners that it may yet make voters, even if their processes have ended.
+	PromotableLearners []uint32 `protobuf:"varint,27,rep,packed,name=promotable_learners,json=promotableLearners,proto3" json:"promotable_learners,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -2274,6 +2276,13 @@ func (x *ReplicaStatus) GetHasKeysInDoubt() bool {
 func (x *ReplicaStatus) GetRefusedNumbers() []uint32 {
 	if x != nil {
 		return x.RefusedNumbers
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetPromotableLearners() []uint32 {
+	if x != nil {
+		return x.PromotableLearners
 	}
 	return nil
 }
@@ -2908,7 +2917,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\rResourceUsage\x12\x12\n" +
 	"\x04used\x18\x01 \x01(\x04R\x04used\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x17\n" +
-	"\ais_near\x18\x03 \x01(\bR\x06isNear\"\xae\a\n" +
+	"\ais_near\x18\x03 \x01(\bR\x06isNear\"\xdf\a\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x01R\x06leader\x88\x01\x01\x12\x12\n" +
@@ -2941,7 +2950,8 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\ftorn_batches\x18\x17 \x01(\x04R\vtornBatches\x12!\n" +
 	"\flacks_memory\x18\x18 \x01(\bR\vlacksMemory\x12)\n" +
 	"\x11has_keys_in_doubt\x18\x19 \x01(\bR\x0ehasKeysInDoubt\x12'\n" +
-	"\x0frefused_numbers\x18\x1a \x03(\rR\x0erefusedNumbersB\f\n" +
+	"\x0frefused_numbers\x18\x1a \x03(\rR\x0erefusedNumbers\x12/\n" +
+	"\x13promotable_learners\x18\x1b \x03(\rR\x12promotableLearnersB\f\n" +
 	"\n" +
 	"_partitionB\t\n" +
 	"\a_leaderB\x13\n" +

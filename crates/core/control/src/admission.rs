@@ -5,6 +5,7 @@
 //!
 //! - The old member is retired only if every group that it holds has a leader, and a majority of
 //!   complete replicas, without it. In joint consensus, that holds for both sets of voters.
+//! - It is not retired while a leader may still make it a voter, which ends after a second of silence.
 //! - Below cluster version 3, it is not retired while a group is moving away from it.
 //! - If the old disk comes back, it replaces its replacement under the same rule. If it comes back
 //!   at another address, it joins there with no replicas.
@@ -31,6 +32,8 @@ pub enum ReplacementBlocked {
          replicas; if this machine's volume is not mounted, mount it and restart the node"
     )]
     NoMajority { old: NodeId, group: GroupId },
+    #[display("node {old} has this address, and has only just answered in {group}")]
+    Promotable { old: NodeId, group: GroupId },
     #[display("node {_0} has replaced this node, and has yet to take over all its replicas")]
     TakingOver(NodeId),
     #[display(
@@ -84,8 +87,11 @@ impl ClusterMap {
             let has_majority = |ReplicaReport { voters, incoming_voters, .. }: &ReplicaReport| {
                 is_majority(voters) && (incoming_voters.is_empty() || is_majority(incoming_voters))
             };
-            let replica_reports = placement.holders().filter_map(|node| report(&node));
-            if !replica_reports.filter(|it| it.leads).any(has_majority) {
+            let replica_reports = || placement.holders().filter_map(|node| report(&node));
+            if replica_reports().any(|it| it.promotable_learners.contains(&old)) {
+                return Err(ReplacementBlocked::Promotable { old, group });
+            }
+            if !replica_reports().filter(|it| it.leads).any(has_majority) {
                 return Err(ReplacementBlocked::NoMajority { old, group });
             }
         }
@@ -190,6 +196,7 @@ mod tests {
                     moves: placement.moves,
                     voters: placement.replicas.clone(),
                     incoming_voters: Vec::new(),
+                    promotable_learners: Vec::new(),
                     has_learners: false,
                     is_complete: true,
                     requests: 0,

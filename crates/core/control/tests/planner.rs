@@ -112,6 +112,7 @@ impl Fleet {
                     moves: placement.moves,
                     voters: placement.replicas.clone(),
                     incoming_voters: Vec::new(),
+                    promotable_learners: Vec::new(),
                     has_learners: false,
                     is_complete: !self.slow.contains(&node),
                     requests: *requests,

@@ -60,6 +60,7 @@ fn reports(map: &ClusterMap) -> ReplicaReports {
                 moves: placement.moves,
                 voters: placement.replicas.clone(),
                 incoming_voters: Vec::new(),
+                promotable_learners: Vec::new(),
                 has_learners: false,
                 is_complete: true,
                 requests: 0,

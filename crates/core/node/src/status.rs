@@ -62,6 +62,8 @@ pub struct LocalReplicaStatus {
     pub applied_index: LogIndex,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    /// The learners that it may yet make voters, even if their processes have ended.
+    pub promotable_learners: Vec<NodeId>,
     /// The replica takes no part in its group until it has heard from these nodes, because its disk
     /// may be an old copy.
     pub waiting_for: Vec<NodeId>,

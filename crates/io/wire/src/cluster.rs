@@ -118,6 +118,8 @@ pub struct ReplicaStatus {
     pub has_keys_in_doubt: bool,
     /// On a leader: the numbers of the tables and streams that its map names and its log has dropped.
     pub refused_numbers: Vec<u32>,
+    /// The learners that it may yet make voters, even if their processes have ended.
+    pub promotable_learners: Vec<NodeId>,
     /// The replica is the leader, and accepts requests.
     pub serving: bool,
     /// On a leader: the voters that have not responded for a second.
@@ -172,6 +174,7 @@ impl NodeStatus {
             requests: replica.requests,
             voters: replica.voters,
             incoming_voters: replica.recovery.incoming_voters,
+            promotable_learners: replica.promotable_learners,
         };
         self.replicas.into_iter().map(|replica| (replica.group, condition(replica))).collect()
     }
@@ -495,6 +498,7 @@ impl From<ReplicaStatus> for pb::ReplicaStatus {
             serving: replica.serving,
             silent_voters: node_numbers(&replica.silent_voters),
             lagging_voters: node_numbers(&replica.lagging_voters),
+            promotable_learners: node_numbers(&replica.promotable_learners),
             missing_events: replica.missing_events,
             bytes: replica.bytes,
             oldest_intent_ms: replica.oldest_intent.map(millis),
@@ -529,6 +533,7 @@ impl From<pb::ReplicaStatus> for ReplicaStatus {
             serving: replica.serving,
             silent_voters: nodes(replica.silent_voters),
             lagging_voters: nodes(replica.lagging_voters),
+            promotable_learners: nodes(replica.promotable_learners),
             missing_events: replica.missing_events,
             bytes: replica.bytes,
             oldest_intent: replica.oldest_intent_ms.map(Duration::from_millis),

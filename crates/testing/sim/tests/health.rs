@@ -315,6 +315,7 @@ fn status(world: &mut World, host: HostId) -> NodeStatus {
         serving: it.serving,
         silent_voters: it.silent_voters,
         lagging_voters: it.lagging_voters,
+        promotable_learners: it.promotable_learners,
         ..pb::ReplicaStatus::default().into()
     };
     NodeStatus {

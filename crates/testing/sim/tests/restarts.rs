@@ -255,23 +255,51 @@ fn a_node_whose_volume_is_late_is_not_retired_while_joint_consensus_needs_it() {
 #[test]
 fn nor_is_it_made_a_voter_while_it_is_being_retired() {
     for_each_seed(|seed| {
-        let mut world = a_learner_that_is_replaced(seed, |_| {})?;
+        let mut world = a_learner_that_is_replaced(seed, |world| world.cluster.wipe_disk(B))?;
         assert_eq!(status(&mut world)?, "paid");
         Ok(())
     });
 }
 
+/// B is promoted, so the empty directory must wait, and the real disk still counts.
 #[test]
-#[should_panic(expected = "known issue 425")]
 fn nor_if_its_leader_has_not_seen_it_end() {
-    let world = a_learner_that_is_replaced(0, |world| world.cluster.cut_power(B)).unwrap();
-    assert!(!world.cluster.leaders(P0).is_empty(), "known issue 425");
+    for_each_seed(|seed| {
+        let mut world = a_learner_that_is_replaced(seed, |world| {
+            world.cluster.cut_power(B);
+            world.cluster.unmount(B);
+        })?;
+        assert!(!world.cluster.map().is_retired(node(B)));
+        world.cluster.mount(B);
+        it_is_paid_once_all_are_back(world)
+    });
+}
+
+/// The promotion waits for C, and by then B has long been silent.
+#[test]
+fn a_learner_that_has_fallen_silent_is_not_made_a_voter() {
+    for_each_seed(|seed| {
+        let mut shape = Shape::plain(3, 1);
+        shape.settings.replicas = 1;
+        let mut world = an_order_that_is_pending(shape, seed)?;
+        lag(&mut world, C);
+        start_move(&mut world, &[B, C])?;
+        world.run_for(A_WHILE)?;
+        world.cluster.cut_power(B);
+        world.run_for(A_WHILE)?;
+        world.cluster.network.heal();
+        world.run_for(A_WHILE)?;
+        commit(&mut world, "paid")
+    });
 }
 
 #[test]
-fn a_group_that_has_made_a_retired_learner_a_voter_is_recovered_with_every_write() -> Judgement {
-    let mut world = a_learner_that_is_replaced(0, |world| world.cluster.cut_power(B))?;
-    recover(&mut world, &[].into())?;
+fn a_group_that_has_made_a_lost_learner_a_voter_is_recovered_with_every_write() -> Judgement {
+    let mut world = a_learner_that_is_replaced(0, |world| {
+        world.cluster.cut_power(B);
+        world.cluster.wipe_disk(B);
+    })?;
+    recover(&mut world, &[node(B)].into())?;
     world.run_for(A_WHILE)?;
     assert_eq!(status(&mut world)?, "paid");
     Ok(())
@@ -685,7 +713,7 @@ fn a_learner_that_is_ahead_of_an_old_disk(seed: u64) -> Judgement<World> {
 }
 
 /// B has caught up. Its replacement is admitted, but reaches A's map only after a moment.
-fn a_learner_that_is_replaced(seed: u64, first: fn(&mut World)) -> Judgement<World> {
+fn a_learner_that_is_replaced(seed: u64, lose_disk: fn(&mut World)) -> Judgement<World> {
     let mut world = a_lone_replica_that_starts_to_move(seed)?;
     let is_learner = |it: &LocalReplicaStatus| it.group == P0 && !it.learners.is_empty();
     world.expect("B is a learner", |world| world.cluster.status(B).iter().any(is_learner))?;
@@ -694,8 +722,7 @@ fn a_learner_that_is_replaced(seed: u64, first: fn(&mut World)) -> Judgement<Wor
         GroupId::Control => Delivery::Drop,
         _ => Delivery::Pass,
     });
-    first(&mut world);
-    world.cluster.wipe_disk(B);
+    lose_disk(&mut world);
     world.cluster.start(B);
     world.run_for(Duration::from_millis(250))?;
     world.cluster.network.heal();

@@ -39,6 +39,8 @@ pub struct ReplicaReport {
     /// In joint consensus, the voters that the group is changing to. It needs a majority of them too.
     pub incoming_voters: Vec<NodeId>,
     pub has_learners: bool,
+    /// The learners that it may yet make voters, even if their processes have ended.
+    pub promotable_learners: Vec<NodeId>,
     /// It takes part in Raft, and has all of the group's state and events on its own disk.
     pub is_complete: bool,
     /// Its node is much slower than its peers, and transfers away any leadership that it gets.

@@ -168,6 +168,19 @@ impl RaftGroup {
         self.peer_moves.get(&learner).is_some_and(|&moves| moves >= self.moves(cx))
     }
 
+    /// Whether we could make the learner a voter without another message from it.
+    fn may_promote(&self, learner: NodeId, cx: &Context) -> bool {
+        self.knows_of_move(learner, cx) && self.in_sync.has_answered(learner, cx.now.instant)
+    }
+
+    /// The learners that may become voters even if their processes have ended. No empty directory may
+    /// replace one of them yet.
+    pub(super) fn promotable_learners(&self, cx: &Context) -> Vec<NodeId> {
+        let is_changing = self.is_leader() && self.raft.has_pending_conf();
+        let learners = self.durable_membership().learners.iter().copied();
+        learners.filter(|&it| is_changing || self.may_promote(it, cx)).collect()
+    }
+
     /// The highest index that every follower has matched, leaving out retired nodes.
     pub(super) fn replicated(&self, cx: &Context) -> u64 {
         let followers = self.raft.prs().iter().filter(|_| self.is_leader());
@@ -181,7 +194,7 @@ impl RaftGroup {
         // If the membership names a node that our map lacks, then our map is stale.
         let mut members = membership.voters.iter().chain(&membership.learners);
         let is_current = members.all(|node| cx.state.map.members.contains_key(node));
-        let is_ready = |learner| self.is_caught_up(learner) && self.knows_of_move(learner, cx);
+        let is_ready = |learner| self.is_caught_up(learner) && self.may_promote(learner, cx);
         if is_current
             && self.can_propose()
             // A lone voter leads before its term is synced, and after a crash it leads that term again.

@@ -1,6 +1,6 @@
 //! Tracks which voters are keeping up with the leader: what Kafka calls the in-sync replicas.
 //!
-//! Status, speed, [limits](super::room) and the check of an entry's time depend on this, never the log's safety.
+//! Status, speed, promotions, [limits](super::room) and the check of an entry's time depend on this, never the log's safety.
 //! The library's `Progress` has no age, so on an idle partition it shows a follower that was cut off an hour ago as fully caught up.
 //!
 //! See `journal/health.md`.
@@ -36,6 +36,11 @@ impl InSync {
         self.answered.insert(follower, now);
     }
 
+    /// Whether the follower has answered within the window.
+    pub fn has_answered(&self, follower: NodeId, now: Instant) -> bool {
+        self.answered.get(&follower).is_some_and(|&answered| now - answered <= WINDOW)
+    }
+
     /// Whether the log has lately grown by more than elections alone would explain.
     pub fn is_busy(&self, log_end: u64) -> bool {
         self.log_ends[0] > 0 && log_end >= self.log_ends[0] + BUSY_ENTRIES
@@ -58,8 +63,7 @@ impl InSync {
 impl RaftGroup {
     /// The voters that have not answered within the window. Empty unless we lead.
     pub(super) fn silent_voters(&self, cx: &Context) -> Vec<NodeId> {
-        let is_recent = |&answered: &Instant| cx.now.instant - answered <= WINDOW;
-        let is_silent = |voter: &NodeId| !self.in_sync.answered.get(voter).is_some_and(is_recent);
+        let is_silent = |voter: &NodeId| !self.in_sync.has_answered(*voter, cx.now.instant);
         self.voters_led().filter(|&voter| voter != cx.id()).filter(is_silent).collect()
     }
 

@@ -418,6 +418,7 @@ impl RaftGroup {
             applied_index: self.applied_index(),
             voters,
             learners,
+            promotable_learners: self.promotable_learners(cx),
             waiting_for: self.waiting_for(cx),
             restoring: self.is_restoring(),
             on_probation: !self.is_proven(),

@@ -79,6 +79,7 @@ fn replica_status(
         serving: replica.serving,
         silent_voters: replica.silent_voters,
         lagging_voters: replica.lagging_voters,
+        promotable_learners: replica.promotable_learners,
         missing_events: missing.copied().unwrap_or(0),
         bytes: replica.bytes,
         oldest_intent: replica.oldest_intent,

@@ -107,6 +107,7 @@ impl Cluster {
             requests: replica.requests * 1000,
             voters: replica.voters,
             incoming_voters: replica.recovery.incoming_voters,
+            promotable_learners: replica.promotable_learners,
         };
         answers.then(|| self.status(host).into_iter().map(|it| (it.group, report(it))).collect())
     }
