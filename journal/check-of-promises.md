@@ -1,7 +1,7 @@
 # A check of every promise
 
 **Independent checkers held the fixes against the 107 promises that the brief and the documents made at `b0ff177b`. Then, 66
-were broken. Now 80 held, 22 are broken by [known issues](../README.md#known-issues), and 5 were narrowed by a fix.**
+were broken. Now 77 held, 26 are broken by [known issues](../README.md#known-issues), and 4 were narrowed by a fix.**
 
 The checkers wrote none of the code that they checked, but for the fixes of bugs 302 and 470, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
 The checks found four new bugs. [300](bug-300-failed-connection-kept.md), [301](bug-301-status-without-the-right.md), [302](bug-302-connection-evicts-itself.md) and [470](bug-470-events-aged-by-a-stop.md) are fixed.
@@ -187,24 +187,25 @@ An earlier run of the cases, at `00db6aa8`, lacked Kafka's clients, so it says l
 
 "Broken" gives the open bugs, whether a case or the bug's own test shows them. "Narrowed" gives the bug whose fix made the documents promise less.
 Files are in `cli/tests/cluster`.
+Every known issue is in the table but 479. It passes the memory limit through no client's doing, and promise 88 is about clients.
 
 | | promise | verdict | checked by |
 |--:|---|---|---|
-| 1 | An acknowledged write is never lost while a majority survives. | **broken**: 23, 426, 495 | runs; cases 1, 5, 15, 18, 71 |
+| 1 | An acknowledged write is never lost while a majority survives. | **broken**: 23, 311, 426, 495 | runs; cases 1, 5, 15, 18, 71 |
 | 2 | A reader sees all of a batch or none. | held | runs |
 | 3 | Offsets only increase, with no gaps, and replays are identical. | held | runs |
 | 4 | Reads and compare-and-set are linearizable for each key. | **broken**: 23, 426 | runs; cases 18, 42 |
 | 5 | No writes without a majority, and a retried ID applies once. | **broken**: 162, 328, 331 | runs; cases 54, 58 |
 | 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328, 331, 413, 495, 496 | runs; cases 1, 59 |
 | 7 | An old or empty disk catches up before it votes or answers. | **broken**: 23, 180, 426 | runs; cases 3, 15, 18, 19 |
-| 8 | What was confirmed as saved is never lost. | **broken**: 23, 180, 426, 495 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
+| 8 | What was confirmed as saved is never lost. | **broken**: 23, 180, 311, 426, 495 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
 | 9 | Acknowledged writes survive a power cut of all nodes. | held | runs |
 | 10 | Whatever was read or delivered is durable. | held | runs |
 | 11 | A replica that has forgotten cannot undo history. | **broken**: 23, 426 | runs; cases 15, 18, 19, 22 |
 | 12 | Damage is never served, and nothing is invented. | held | runs; case 7 |
 | 13 | Damage on a minority is repaired with no operator. | held | runs; cases 5, 10, 14 |
 | 14 | Replicas that are damaged in different places repair each other. | held | runs (events only); the fault suite's `damaged-majority` |
-| 15 | After `trust-disk` or `recover`, replicas agree and later writes are kept. | held | runs (both disasters); cases 37, 38, 40, 42, 47, 75; `trust_in_a_move.rs` in the simulator |
+| 15 | After `trust-disk` or `recover`, every partition serves, replicas agree and later writes are kept. | **broken**: 477, 500 | runs (both disasters); cases 37, 38, 40, 42, 47, 75; `trust_in_a_move.rs` in the simulator |
 | 16 | `trust-disk` on sound disks loses nothing, and `recover` the least possible. | held | runs (`trust-disk` only); cases 39, 41, 46, 48, 53 |
 | 17 | No status without its event, and no event without its status. | held | runs |
 | 18 | Nothing of an aborted batch is ever visible. | held | runs |
@@ -243,7 +244,7 @@ Files are in `cli/tests/cluster`.
 | 51 | Over gRPC, only a committed batch has the status OK. | held | runs |
 | 52 | A change stream has each change once, in order. | held | runs; case 56 |
 | 53 | A change stream's end covers every acknowledged batch. | held | runs |
-| 54 | A timer fires once and not early, or is cancelled. | **broken**: 162, 328, 331, 476 | runs; cases 57, 68 |
+| 54 | A timer fires once and not early, or is cancelled. | **broken**: 162, 328, 331, 413, 476 | runs; cases 57, 68 |
 | 55 | A scan gives each lasting key exactly once. | held | runs |
 | 56 | An export is complete, and an import can be run again. | held | the script; `scans.rs`, which kills nodes during an export, and an import itself |
 | 57 | A committed offset survives, and no member moves it back. | held | runs; case 79 |
@@ -254,7 +255,7 @@ Files are in `cli/tests/cluster`.
 | 62 | A group's lag comes to zero, and dead members are replaced. | held | runs (lag only); case 80; `groups.rs` |
 | 63 | A group with members cannot be reset or deleted. | held | the script; `groups.rs` and `kafka/groups.rs`; `groups.rs` in the simulator |
 | 64 | What a Kafka producer has had acknowledged is committed. | **broken**: 311 | runs; case 71 |
-| 65 | An idempotent producer's records are appended once, in order. | held | runs; case 75 |
+| 65 | An idempotent producer's records are appended once, in order. | **broken**: 311 | runs; case 75 |
 | 66 | Kafka's and native consumers see the same events. | held | runs (franz-go, no null or empty fields); `an_event_comes_through_unchanged_in_every_version_and_at_every_replica` |
 | 67 | Kafka's latest, earliest and timed offsets are exact. | **broken**: 496 | runs |
 | 68 | Kafka's groups keep 57, 58 and 62. | held | runs; case 79 |
@@ -268,9 +269,9 @@ Files are in `cli/tests/cluster`.
 | 76 | Nothing reads or writes a name after its drop. | held | runs; case 3 |
 | 77 | An acknowledged change to the map stays, and applies once. | held | runs (not that maps are equal); case 74; `two_maps_of_one_version_do_not_stay_different` |
 | 78 | A crashed coordinator or client leaves nothing stuck. | held | runs |
-| 79 | A follower catches up in one pass under load. | held | runs (at up to 1,000 batches a second); cases 2, 81, 85, 86 |
+| 79 | A follower catches up in one pass under load, and every replica does once faults end. | **broken**: 422 | runs (at up to 1,000 batches a second); cases 2, 81, 85, 86 |
 | 80 | Failover under a hot key is quick, and does not feed on retries. | held | runs (not its speed) |
-| 81 | A partition with a healthy majority serves, whatever else is down. | **narrowed**: 23, 93, 426 | runs; cases 83, 87, 88 |
+| 81 | A partition with a healthy majority serves, whatever else is down. | **narrowed**: 23, 93, 426, 490 | runs; cases 83, 87, 88 |
 | 82 | When an accident ends, so does the outage. | **broken**: 31, 422 | runs; cases 26, 30, 32, 35 |
 | 83 | A node that restarts while another is down serves again. | **narrowed**: 15, 18, 130, 426 | runs; cases 28, 29 |
 | 84 | Late volumes retire no needed member, and real disks are taken back. | **broken**: 31 | runs; cases 20, 30, 31 |
@@ -280,7 +281,7 @@ Files are in `cli/tests/cluster`.
 | 88 | No client takes a node past its memory limit. | held in those cases | runs (no hostile client); cases 92, 96, 97; `memory.rs` |
 | 89 | No input, fault or disk makes a node panic. | held | runs (faults only, no hostile input); cases 10, 40, 91, 98 |
 | 90 | A slow node gives up its leaders. | held | the script (slow syncs only); `a_node_with_a_slow_disk_is_named_and_leads_nothing_until_it_is_well` |
-| 91 | Nodes can be added, drained and removed under load. | **narrowed**: 20 | runs; cases 9, 49, 84 |
+| 91 | Nodes can be added, drained and removed under load. | **broken**: 422 | runs; cases 9, 49, 84 |
 | 92 | A dead node's replicas are rebuilt, and a removed node cannot return. | held | runs (removal only); case 36; `membership.rs` |
 | 93 | On SIGTERM a node transfers its leaders and exits with 0. | held | runs (exit code only); `a_rolling_restart_lets_no_error_reach_a_caller` |
 | 94 | The status tells the truth, and gives no harmful advice. | held | runs; cases 30, 45, 70, 90; the script |
@@ -300,21 +301,22 @@ Files are in `cli/tests/cluster`.
 
 ## What was narrowed
 
-- **15.** After `trust-disk`, a group that is moving waits for most of its new replicas, or for `recover`.
-- **42.** After all machines were off for over 30 s, an operator must accept the clocks, and keys that may have expired wait. If all
-  machines are suspended together, that time counts towards no lifetime.
+- **42.** After all machines were off for over 30 s, an operator must accept the clocks, and keys that may have expired wait.
 - **81.** A secured cluster whose control group has no quorum soon serves only root. A partition with no majority holds up batches
   on the keys of a committed batch that has an event there. After a reboot, a partition's only replica waits for the control group.
+  on the keys of a committed batch that has an event there. While the control group is down, a list of names fails as unavailable. So does whatever must know all
+  of a stream's partitions: a count, a fetch or a group's reset that names none, and opening a tail of them all, unless a library or HTTP starts it at the oldest events.
 - **83.** A restart beside a dead node waits if the machine has lost its flush record, if the remaining peer has restarted and got
   ahead, or if the group's members have changed. A clean stop no longer spares it the first of these waits.
-- **91.** A lone seed takes no second node until it is restarted with `--join-only`.
 - **95.** The upgrade from `b0ff177b` cannot be rolling.
 
 Some of the broken promises were narrowed too:
 
+- **15.** After `trust-disk`, a group that is moving waits for most of its new replicas, or for `recover`.
 - **40 and 54.** If nobody can say whether a key was put before a pause or a stop, or after it, requests for it wait and its timer is late (bugs 230 and 237).
 - **45, 46 and 48.** To free a full node, an operator can give up chosen IDs, or the reads in their outcomes (bug 154).
 - **86.** Near a limit, reads with a request ID and deletes with a chosen one are refused, since their outcomes take room.
+- **91.** A lone seed takes no second node until it is restarted with `--join-only` (bug 20).
 
 Each is the cost of a fix for a lost write, a wrong answer or a node that ran out of memory. None stands in place of a fix.
 One such sentence was added, for a slow disk during `trust-disk`. It became [bug 216](bug-216-trust-during-a-move-loses-later-writes.md), and was taken out with its fix.
