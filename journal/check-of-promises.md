@@ -129,8 +129,22 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `8cb85351` with the rest of 470's fix, and 471's | 4711 | 3 | 360 s | 51 | 194 | 1,332,450 | 288,697 | passed |
 | `9ad2fe2e` with the fix of 495 | 4961 | 4 | 360 s | 52 | 207 | 1,142,506 | 229,171 | passed |
 | `9ad2fe2e` with the fixes of 425 and 426 | 4260 | 5 | 360 s, 5 replicas | 46 | 201 | 1,293,473 | 235,099 | passed |
+| a build with the fix of 495 | 4950 | 5 | 360 s | 51 | 220 | 1,025,314 | 184,310 | passed |
+| a build with the last fixes of 331, 410 and 413 | 4141 | 3 | 360 s | 42 | 165 | 661,581 | 141,702 | passed |
+| a build with the fix of 422 undone | 4241 | 4 | 360 s | 55 | 235 | 1,489,154 | 295,990 | passed |
+| `9ad2fe2e` | 3881 | 4 | `trust-disk` on an old disk, then 360 s | 3 | 14 | 242,391 | 4,292 | **failed**: a copy that the check had not synced |
+| `9ad2fe2e` | 3882 | 5 | `trust-disk` on an old disk, then 360 s | 8 | 51 | 534,886 | 64,533 | **failed**: a copy that the check had not synced |
+| `9ad2fe2e` | 3883 | 3 | `recover`, then 360 s | 42 | 170 | 955,903 | 182,282 | passed |
+| `9ad2fe2e` | 3884 | 4 | `recover`, then 360 s | 50 | 193 | 907,791 | 171,047 | passed |
+| `9ad2fe2e` | 3885 | 5 | 360 s | 48 | 255 | 806,825 | 133,587 | passed |
+| `9ad2fe2e` | 3886 | 3 | 360 s, 32 partitions | 53 | 178 | 885,892 | 183,437 | passed |
+| `9ad2fe2e` | 3887 | 4 | `trust-disk` on an old disk, then 360 s | 47 | 191 | 1,274,631 | 225,856 | passed |
+| `9ad2fe2e` | 3888 | 5 | `trust-disk` on an old disk, then 360 s, 5 replicas | 53 | 329 | 1,299,307 | 229,390 | passed |
+| `9ad2fe2e` | 3889 | 3 | 360 s | 42 | 145 | 1,335,093 | 293,422 | passed |
+| `9ad2fe2e` | 3890 | 4 | 360 s | 53 | 224 | 1,216,972 | 242,954 | passed |
+| `9ad2fe2e` | 3891 | 5 | 360 s | 43 | 193 | 1,106,213 | 179,423 | passed |
 
-The two plants that run 2709 missed were no violations in so short a history.
+Runs 4141, 4241 and 4950 were made by the authors of those changes. The two plants that run 2709 missed were no violations in so short a history.
 
 **Run 3715 found bug 300.** After a spell of packet loss, one follower refused every fetch of two partitions for a minute, until the check gave up.
 The status was healthy, and nothing was lost or wrong. A client kept a failed connection for good, and since bug 3's fix a follower needs that one before it serves a reader.
@@ -159,6 +173,10 @@ A sync of the file's directory alone is enough. In the same trial that kept the 
 **Run 4211 failed by a third fault of the checker's.** It cut off two nodes of four, and expected three partitions to go on. It counts the nodes that a partition is moving to, and not its voters.
 Those partitions had begun to move 0.4 s before, so both nodes still voted in them. The two other nodes logged that there was no majority, and the moves ended 0.3 s after the cut did.
 The fix of [bug 421](bug-421-voter-discards-by-an-old-map.md) had not delayed them. In 100 simulated moves, the new voter came after the same 0.4 to 0.7 s with it and without it.
+
+**Runs 3881 and 3882 failed by a fourth fault of the checker's.** When the sync after a full disk was narrowed to a directory, so by mistake was the sync of an old disk, which the check makes by copying files.
+A power cut followed 21 s and 6 s after such a disk was put back. Both copies of the node's identity, which it had not rewritten, were then empty, and it refused to start, as it must. The runs ended there, so their histories were not judged.
+On a bare ext4 file system, the same steps leave an empty file if only the directory is synced, and a whole one if the file system is. That sync is now as it was before. The two seeds were not run again, and 3887 and 3888 took their place.
 
 **Runs 2737, 2743 and 3721 met a loss that they cause on purpose.** Just after `trust-disk` on an old disk, a drop was told that its table was unknown, or a creation that it existed.
 Twelve short runs, 3801 to 3806 at `00db6aa8` and 3811 to 3816 at `85c4f230`, used a copy of the check that has many more names and notes when each was made.
