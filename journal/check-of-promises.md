@@ -175,7 +175,7 @@ Those partitions had begun to move 0.4 s before, so both nodes still voted in th
 The fix of [bug 421](bug-421-voter-discards-by-an-old-map.md) had not delayed them. In 100 simulated moves, the new voter came after the same 0.4 to 0.7 s with it and without it.
 
 **Runs 3881 and 3882 failed by a fourth fault of the checker's.** When the sync after a full disk was narrowed to a directory, so by mistake was the sync of an old disk, which the check makes by copying files.
-A power cut followed 21 s and 6 s after such a disk was put back. Both copies of the node's identity, which it had not rewritten, were then empty, and it refused to start, as it must. The runs ended there, so their histories were not judged.
+A power cut followed 21 s and 6 s after such a disk was put back. Both copies of the node's identity, which it had not rewritten, were then empty, and it refused to start, as it must. The runs gave up two minutes later, without the final replay by which a history is judged.
 On a bare ext4 file system, the same steps leave an empty file if only the directory is synced, and a whole one if the file system is. That sync is now as it was before. The two seeds were not run again, and 3887 and 3888 took their place.
 
 **Runs 2737, 2743 and 3721 met a loss that they cause on purpose.** Just after `trust-disk` on an old disk, a drop was told that its table was unknown, or a creation that it existed.
@@ -189,6 +189,9 @@ The three long runs kept no such notes, and are explained only by their likeness
 
 At `85c4f230`, and again at `e5e0061e`, 100 of the 109 passed unchanged, 2 showed their bug, and 7 could not tell. At `9b5a30b7` with 302's fix it was the same, but that one case of bug 2
 could not tell either. Each changed copy below passes there, and fails at `b0ff177b`.
+
+At `9ad2fe2e`, the 72 cases of accidents, recovery, storage, consensus and the earlier known issues ran again. 63 passed, the same 2 showed their bug, and the same 7 could not tell. All 9 changed copies passed.
+Of the 37 cases of commits, clients and security, only five were finished there, and they passed.
 
 | bug | what happened | what the copy does | judgement |
 |--:|---|---|---|
