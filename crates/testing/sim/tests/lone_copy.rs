@@ -41,6 +41,36 @@ fn so_it_does_however_long_it_is_cut_off() -> Judgement {
 }
 
 #[test]
+fn so_it_does_while_the_volumes_of_the_other_control_voters_are_late() -> Judgement {
+    for seed in 0..SEEDS {
+        let mut world = an_old_copy(one_replica(seed)?, &[P0], reboot)?;
+        for host in [B, C] {
+            world.cluster.cut_power(host);
+            world.cluster.unmount(host);
+        }
+        [A, B, C].into_iter().for_each(|host| world.cluster.start(host));
+        world.run_for(A_WHILE)?;
+        assert_eq!(world.cluster.leaders(P0), [], "A leads on its old copy");
+        world.recover_and_judge()?;
+        assert_eq!(status(&mut world)?, "paid");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lone_replica_that_waits_for_wiped_control_voters_serves_once_they_are_given_up() -> Judgement {
+    let mut world = one_replica(0)?;
+    world.accept_loss();
+    [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+    [B, C].into_iter().for_each(|host| world.cluster.wipe_disk(host));
+    [A, B, C].into_iter().for_each(|host| world.cluster.start(host));
+    world.run_for(A_WHILE)?;
+    recover(&mut world, &[ALL[1], ALL[2]].into())?;
+    assert_eq!(status(&mut world)?, "pending");
+    Ok(())
+}
+
+#[test]
 fn a_copy_from_when_the_control_group_had_one_voter_too_waits_for_a_moment() -> Judgement {
     for seed in 0..SEEDS {
         let world = an_old_copy(one_voter(seed)?, &[GroupId::Control, P0], reboot)?;

@@ -168,7 +168,7 @@ impl RaftGroup {
     }
 
     /// Whether no response that is still to come could end the first stage.
-    pub(super) fn has_lost_majority(&self, cx: &Context) -> bool {
+    pub fn has_lost_majority(&self, cx: &Context) -> bool {
         let waiting = self.probation.as_ref().filter(|it| it.floor.is_none());
         waiting.is_some_and(|probation| {
             probation.recovery.unanswered().next().is_none()

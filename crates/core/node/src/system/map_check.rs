@@ -66,10 +66,10 @@ impl MapCheck {
     ///
     /// If that is the control group's replica, there is nobody to ask. Any members that we have
     /// forgotten are then given time to reach us.
-    pub fn tick_for_lone_replica(&mut self, has_newer_map: bool, cx: &mut Context) {
+    pub fn tick_for_lone_replica(&mut self, may_be_old: bool, cx: &mut Context) {
         self.lone_ticks += 1;
         let is_alone = cx.holds(GroupId::Control) && cx.peers(GroupId::Control).is_empty();
-        if is_alone && self.lone_ticks >= AWAY_TICKS && !has_newer_map {
+        if is_alone && self.lone_ticks >= AWAY_TICKS && !may_be_old {
             announce(LocalMessage::MapChecked, cx);
         } else {
             Self::ask(cx.now.instant, cx);

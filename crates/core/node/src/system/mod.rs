@@ -714,7 +714,10 @@ impl SystemWorker {
 
     fn check_map_for_lone_replicas(&mut self, cx: &mut Context) {
         if !cx.state.is_map_checked && self.on_probation.keys().any(|&it| cx.peers(it).is_empty()) {
-            self.map_check.tick_for_lone_replica(self.neighbours.has_newer_map(cx), cx);
+            // Voters whose volumes are late are no peers, but those volumes may have a newer map.
+            let may_be_old = self.neighbours.has_newer_map(cx)
+                || self.control.replica.as_ref().is_some_and(|it| it.has_lost_majority(cx));
+            self.map_check.tick_for_lone_replica(may_be_old, cx);
         }
     }
 
