@@ -126,8 +126,8 @@ Read these five first:
 | [review-of-groups](review-of-groups.md) | Do groups and Kafka's protocol keep their promises? | They do now. The review found duplicates and false offsets with librdkafka, and a removed voter that could win an election. | Fixed. |
 | [review-of-test-changes](review-of-test-changes.md) | Are the tests as strict as before the latest features? | Four edits had loosened a check, and are narrowed again. | A record. |
 | [review-of-the-defect-fixes](review-of-the-defect-fixes.md) | Are the later fixes and remote coordinators sound? | The review found no torn or repeated batch. It found five other faults, and two tests that had been weakened. | Fixed. |
-| [review-of-security](review-of-security.md) | Can a secured cluster be broken into? | The review found no way in, but several ways to crowd others out. | Fixed, but for three that it lists. |
-| [review-of-recovery](review-of-recovery.md) | Are clean stops, recovery and escrow adds sound? | The review found a damaged node that deleted its own data, escrow adds that ignored a TTL, and four lesser faults. | Fixed, but for five limits that it lists. |
+| [review-of-security](review-of-security.md) | Can a secured cluster be broken into? | The review found no way in, but several ways to crowd others out. | Fixed, but for bug 560. |
+| [review-of-recovery](review-of-recovery.md) | Are clean stops, recovery and escrow adds sound? | The review found a damaged node that deleted its own data, escrow adds that ignored a TTL, and four lesser faults. | Fixed. It lists what remains. |
 | [review-of-readability](review-of-readability.md) | Can a reader who knows Raft and Kafka follow the docs into the code? | Yes. The tour had left out how a killed process is noticed, and used some words before it explained them. | Fixed. |
 | [review-of-the-tutorial](review-of-the-tutorial.md) | Can a new user build the tutorial in each language? | Yes, in all four. The docs did not lead to three of the libraries, and left out steps and names. | Fixed, but for three that it lists. |
 | [audit-of-promises](audit-of-promises.md) | Do the promises hold under a second, independent fault test? | It found none broken. It lists what it did not attack, and a planted bug that it misses. | Stands. |
@@ -148,7 +148,8 @@ Read these five first:
 
 ## Bugs
 
-Each entry says how a bug showed, what caused it, how it was fixed and which test shows it.
+Each entry says how a bug showed, what caused it, how it was fixed and which test shows it. The open ones are the README's
+[known issues](../README.md#known-issues). Numbers are not consecutive, and related bugs are listed together.
 
 | entry | what happened | fix | status |
 |---|---|---|---|
@@ -279,7 +280,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-310-leader-of-a-later-epoch](bug-310-leader-of-a-later-epoch.md) | A thawed follower served events that a recovery had lost. | The leader answers only for its own epoch. | Fixed. |
 | [bug-300-failed-connection-kept](bug-300-failed-connection-kept.md) | One refused connection kept a follower from serving readers. | Open the connection again. | Fixed. |
 | [bug-120-late-retry-offset](bug-120-late-retry-offset.md) | A late Kafka retry got a negative offset. | The partition keeps the last five offsets. | Fixed. |
-| [bug-311-offset-never-kept](bug-311-offset-never-kept.md) | A late Kafka retry of a record batch from before cluster version 3 got a negative offset. | Search the stored events, or say in the client's own way that there is no offset. | Open where they do not show it. |
+| [bug-311-offset-never-kept](bug-311-offset-never-kept.md) | A late Kafka retry of a record batch from before cluster version 3 got a negative offset. | Search the stored events, or say in the client's own way that there is no offset. | Open in part. |
 | [bug-431-old-retry-refused](bug-431-old-retry-refused.md) | A late Kafka retry from before cluster version 3 was refused, and the Java client stored it again. | Look for its records first. | Fixed. |
 | [bug-485-missing-records-taken-for-never-stored](bug-485-missing-records-taken-for-never-stored.md) | It was still refused if its records were gone and older timestamps were left. | Judge what is missing by commit times. | Fixed. |
 | [bug-486-skipped-record-batch-acknowledged](bug-486-skipped-record-batch-acknowledged.md) | A skipped Kafka record batch was acknowledged with a later one's offset. | The producer's row marks the gap. | Fixed. |
@@ -409,8 +410,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-413-all-machines-paused](bug-413-all-machines-paused.md) | A pause of all machines together counts towards no lifetime. | Count a suspension, and let an operator say that there was a pause. | Open in part. |
 | [bug-495-events-aged-by-a-pause](bug-495-events-aged-by-a-pause.md) | An event that is stamped just after a pause is aged by that pause. | A replica ages an event from when it first had it. | Open in a corner, after a restart or a backfill. |
 | [bug-496-commit-time-after-a-pause](bug-496-commit-time-after-a-pause.md) | An event that is stamped just after a pause has too early a commit time. | A leader that nobody could replace checks its time before every entry. | Open if a follower fails just then, cannot reach the other, or is the one that is paused. |
-| [bug-470-events-aged-by-a-stop](bug-470-events-aged-by-a-stop.md) | An event that is stamped just after a reboot is aged by the stop before it. | Retention goes by what the partition's log knows of its doubts. | Events may be kept longer after a doubt. |
-| [bug-471-events-aged-by-a-pause](bug-471-events-aged-by-a-pause.md) | An event that is stamped just after a pause is aged by it. | Retention allows for the node's last pause, and for those in the log. | Events may be kept longer after a pause. |
+| [bug-470-events-aged-by-a-stop](bug-470-events-aged-by-a-stop.md) | An event that is stamped just after a reboot is aged by the stop before it. | Retention goes by what the partition's log knows of its doubts. | Fixed. Events may be kept longer after a doubt. |
+| [bug-471-events-aged-by-a-pause](bug-471-events-aged-by-a-pause.md) | An event that is stamped just after a pause is aged by it. | Retention allows for the node's last pause, and for those in the log. | Fixed. Events may be kept longer after a pause. |
 | [bug-414-pause-before-a-stop](bug-414-pause-before-a-stop.md) | `--after-pause` did nothing if all machines had rebooted since the pause. | The pause is the clocks' lead before the stop. | Fixed. |
 | [bug-245-past-the-memory-limit](bug-245-past-the-memory-limit.md) | A follower that was past its memory limit never learned of deletes. | It may load as much as it will free. | Fixed. |
 | [bug-246-needed-but-held](bug-246-needed-but-held.md) | With one link cut, a follower at its disk limit did not help deletes to commit. | It reports the partition as full. | Fixed. |
@@ -427,11 +428,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-286-trickle-holds-writes](bug-286-trickle-holds-writes.md) | A transfer that slowed to a trickle held up a partition's writes. | It must keep half of its last rate. | Fixed. |
 | [bug-287-waits-for-memory-unsaid](bug-287-waits-for-memory-unsaid.md) | The status did not say that a follower waited for memory. | It says so. | Fixed. |
 | [bug-475-keys-in-doubt-unsaid](bug-475-keys-in-doubt-unsaid.md) | The status did not say that keys waited in a doubt. | It names their partitions. | Fixed. |
-| [bug-476-accepted-with-no-leader](bug-476-accepted-with-no-leader.md) | Timers fire late if the clocks are accepted while their partition has no leader. | None yet. | Open. |
-| [bug-477-new-table-with-a-lost-number](bug-477-new-table-with-a-lost-number.md) | A new table can be refused because a lost one had its number. | None yet. | Open. |
-| [bug-478-no-room-for-the-log](bug-478-no-room-for-the-log.md) | A replica with no room for its log does not help to serve reads. | None yet. | Open. |
-| [bug-479-two-states-past-the-limit](bug-479-two-states-past-the-limit.md) | A follower passes its memory limit while it holds two states. | None yet. | Open. |
-| [bug-500-lost-drop-stays-busy](bug-500-lost-drop-stays-busy.md) | A name whose drop the map has lost is refused as busy for good. | None yet. | Open. |
+| [bug-476-accepted-with-no-leader](bug-476-accepted-with-no-leader.md) | Timers fire late if the clocks are accepted while their partition has no leader. | None. | Open. |
+| [bug-477-new-table-with-a-lost-number](bug-477-new-table-with-a-lost-number.md) | A new table can be refused because a lost one had its number. | None. | Open. |
+| [bug-478-no-room-for-the-log](bug-478-no-room-for-the-log.md) | A replica with no room for its log does not help to serve reads. | None. | Open. |
+| [bug-479-two-states-past-the-limit](bug-479-two-states-past-the-limit.md) | A follower passes its memory limit while it holds two states. | None. | Open. |
+| [bug-500-lost-drop-stays-busy](bug-500-lost-drop-stays-busy.md) | A name whose drop the map has lost is refused as busy for good. | None. | Open. |
+| [bug-560-terms-escape-the-quota](bug-560-terms-escape-the-quota.md) | A user's requests for a partition's term count against no quota. | None. | Open. |
+| [bug-561-trim-refused-when-secured](bug-561-trim-refused-when-secured.md) | On a secured cluster, nobody may run `kore stream trim`. | None. | Open. |
 | [bug-301-status-without-the-right](bug-301-status-without-the-right.md) | The status called a sound cluster down if its user lacked the right. | Fail with the refusal. | Fixed. |
 | [bug-302-connection-evicts-itself](bug-302-connection-evicts-itself.md) | A connection that asked for too much at once got nothing, however often it tried. | Only the calls that do not fit are refused. | Fixed. |
 | [bug-315-status-over-quota](bug-315-status-over-quota.md) | The status called a sound cluster down if its user was over a quota. | Fail with the refusal. | Fixed. |

@@ -49,7 +49,7 @@ versions. The checker first holds both to what was sent and to a final scan, and
 | Nobody gets more than their rights. | A user with one right cannot read, write, or see or cancel another's ID. | all, with `--secured` |
 
 **Not attacked here:** consumer groups, Kafka's consumers, HTTP, restoring a backup, compaction, drops, most clocks being wrong, most disks being full,
-overload, a lone seed, `trust-disk` on a disk that forgot, `recover`, adding nodes, how long a failover takes, and the brief's scale. The
+overload, a lone seed, `trust-disk` on a disk that forgot, `recover`, adding nodes, how long a failover takes, and Tollgate's scale. The
 only table has a change stream. The raw client and the Kafka producer have no TLS, so they are left out of secured runs.
 
 ## The requests and faults behind later bugs

@@ -11,4 +11,4 @@ That needs version 3.
 
 **Test.** `a_majority_ends_a_short_stop_below_cluster_version_3`, in `sim/tests/clocks_after_a_stop.rs`.
 
-**Cost.** Bug 328 is open again.
+**Cost.** Bug 328 stays open in part.

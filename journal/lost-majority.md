@@ -71,5 +71,5 @@ everywhere within the lost tail leaves no trace.
 - There is no exhaustive model of these rules. They are checked by the simulator and the fault suite.
 - Lost nodes that are only cut off go on serving until they meet a survivor. Nothing can fence them from outside.
 - A survivor that lacks old events cannot backfill them. Its group [regains its replicas](review-of-recovery.md),
-  but counts as incomplete until retention or DeleteRecords has passed the gap.
+  but counts as incomplete until retention or [`kore stream trim`](bug-111-unnamed-gaps.md) has passed the gap.
 - Salvage is by whole flushes, and holds at most an eighth of the memory limit.

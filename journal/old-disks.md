@@ -132,3 +132,5 @@ argued only.
 - A snapshot of a running machine that is resumed with its memory passes: there is no restart to
   set off probation. This is argued, not modelled.
 - A firewall that answers for a live node with "connection refused" can fool a witness.
+
+The last two became bugs [23](bug-023-resumed-machine.md) and [18](bug-018-attestor-behind-a-proxy.md).

@@ -81,5 +81,5 @@ These were checked by reading, and are only argued.
   [25](bug-025-map-goes-back.md) and [19](bug-019-lost-log-passes.md).
 - Changes to the map name only the version that they follow. If two different maps ever had one version, replaying
   them would keep the difference, where a whole map would end it. That takes a wrongly trusted disk, or two nodes that
-  seize the control group within one second. Neither was reproduced.
+  seize the control group within one second. That has [since been fixed](bug-142-rival-maps.md).
 - The simulator runs recovery and clean stops on at most a dozen nodes, and never on a large cluster.

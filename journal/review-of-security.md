@@ -78,6 +78,6 @@ alone refuses a user is deliberate, and `an_old_disk_does_not_bring_a_revoked_to
 ## Left open
 
 - `term_of_partition` needs only a token and counts against no quota, so any user can keep a thread busy
-  with it. So did `Describe`, until [bug 181](bug-181-describe-escapes-the-quota.md) was fixed.
-- The admin of one table or group can push older entries out of `admin.log`.
+  with it. That is [bug 560](bug-560-terms-escape-the-quota.md). So did `Describe`, until [bug 181](bug-181-describe-escapes-the-quota.md) was fixed.
+- The admin of one table or group can push older entries out of `admin.log`. That has [since been fixed](bug-183-admin-log-flood.md).
 - The fuzz target `logins` has only been run on its seeds, and does not cover TLS records.

@@ -73,6 +73,9 @@ These were weighed by argument, and only the last was built.
 - Nothing compares logs in a group that was never trusted, or compares the bytes of entries. If *all* the
   old replicas of a partition that has moved come back on old disks, they need no trust and begin no epoch.
 
+Several of these have since been fixed. A diverged replica keeps the events that both histories share ([210](bug-210-diverged-replica-drops-shared-events.md)), no sound copy is
+discarded ([141](bug-141-correct-copy-discarded.md), [144](bug-144-far-behind-at-an-epoch.md)), and no hole is filled from the other log ([44](bug-044-hole-filled-with-lost-events.md)).
+
 ## The cases that were left open at first
 
 At first a leader sent only its gaps. Each case has a script in `sim/tests/trust_disk.rs`.

@@ -151,7 +151,7 @@ impl Load {
         }
     }
 
-    /// The brief's order update. Payments that begin within a millisecond race for one claim.
+    /// An order update. Payments that begin within a millisecond race for one claim.
     async fn pay(&self) {
         let order = register();
         let Some(row) = self.recorder.get(self.client(), order).await else { return };

@@ -176,3 +176,27 @@ async fn copies_of_the_map_are_held_to_the_rate_of_requests() {
     }
     assert!((10.0..=11.0 + 10.0 * began.elapsed().as_secs_f64()).contains(&count), "{count}");
 }
+
+/// The user may read nothing, so these calls confirm no get.
+#[tokio::test]
+#[should_panic(expected = "known issue 560")]
+async fn requests_for_a_term_are_held_to_the_rate_of_requests() {
+    const CALLS: u64 = 20_000;
+    let kore = Kore::secured(1).await;
+    let token = kore.create_user("app", "").await;
+    let quotas = Quotas { requests_per_second: NonZero::new(10), ..Quotas::default() };
+    kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
+    let ask = |correlation_id| {
+        let request = Some(pb::call::Request::TermOfPartition(0));
+        pb::Call { correlation_id, options: None, request }
+    };
+    let (mut grpc, began) = (kore.grpc(0, &kore.settings(&token)), Instant::now());
+    let answers = grpc.pipeline(futures::stream::iter((0..CALLS).map(ask))).await.unwrap();
+    let answers =
+        answers.into_inner().map(|it| CallResponse::try_from(it.unwrap()).unwrap().response);
+    let terms = answers.filter(|it| std::future::ready(matches!(it, Response::Term(_))));
+    let count = terms.count().await as f64;
+    // It would be fair to allow more of these than of other requests.
+    let limit = 50.0 + 50.0 * began.elapsed().as_secs_f64();
+    assert!(count <= limit, "known issue 560: {count} were answered");
+}

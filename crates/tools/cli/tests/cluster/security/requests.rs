@@ -485,6 +485,16 @@ async fn plan_while_only_the_first_node_admits_users() -> Option<Finished> {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue 561")]
+async fn root_can_trim_a_stream() {
+    let kore = Kore::secured(1).await;
+    kore.client.append(STREAM, kore.event_on(0, "lost")).await.unwrap();
+    let trim = kore.run(&format!("stream trim {STREAM} --partition 0 --before 1 --yes"));
+    assert!(!trim.stderr.contains("lacks the right"), "known issue 561: {}", trim.stderr);
+    trim.text();
+}
+
+#[tokio::test]
 async fn the_commands_make_users_and_the_audit_log_tells_of_it_with_no_secret() {
     let kore = Kore::secured(1).await;
     let token =
