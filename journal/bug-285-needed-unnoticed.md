@@ -10,6 +10,6 @@ not heard since it started, one that falls silent soon after a false alarm, and 
 
 **Fix.** The leader also goes by the answers to its own heartbeats, once it has led for a second. [The follower's report](bug-246-needed-but-held.md) then has new data refused.
 
-**Test.** That seed, and `deletes_commit_with_one_replica_that_does_not_answer_and_one_at_its_disk_limit` in `sim/tests/catch_up.rs`.
+**Test.** That seed, and `deletes_commit_with_one_replica_that_does_not_answer_and_one_at_its_disk_limit` in `sim/tests/catch_up_at_a_disk_limit.rs`.
 
 **Cost.** None.

@@ -1,0 +1,354 @@
+//! After `trust-disk`, replicas keep the events that both histories share, and take none of the
+//! lost history's.
+
+mod trusted;
+
+use std::time::Duration;
+
+use kore_control::{MetadataChange, PlacementChange};
+use kore_model::{Batch, Event, NodeId, PartitionId, Request, RequestId, Response};
+use kore_node::LocalReplicaStatus;
+use kore_sim::lost_majority::recover;
+use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, World};
+
+use self::trusted::{
+    A, A_MOMENT, B, C, GROUP, LARGE_LOG, MANY, SMALL_LOG, epoch, is_blank, leave_c_behind, row,
+    term, trust, world, world_of, write,
+};
+
+/// They must go before any new event takes their offsets, or a consumer would read them meanwhile.
+#[test]
+fn events_that_are_newer_than_the_log_are_dropped() -> Judgement {
+    let mut world = world(3, LARGE_LOG)?;
+    let copy = leave_c_behind(&mut world)?;
+    write(&mut world, "lost", MANY)?;
+    world.cluster.cut_power(B);
+    world.cluster.put_back_log(A, &copy);
+    trust(&mut world, [A, C])?;
+    assert_eq!(row(&mut world)?.value, "first");
+    world.run_for(A_MOMENT)?;
+    let stream_partition = (world.cluster.map().catalog.streams[STREAM].id, PartitionId(0));
+    assert_eq!(world.cluster.stored(A, stream_partition).1.0, 3);
+
+    write(&mut world, "kept", 1)?;
+    world.converge()
+}
+
+/// C has a hole where B, which has heard no leader yet, still holds the events that were lost.
+#[test]
+fn no_hole_is_filled_from_a_replica_that_has_diverged() -> Judgement {
+    let mut world = world(3, SMALL_LOG)?;
+    // The simulator asks the hosts in order, so the one that diverges must be the first.
+    let (diverged, forgetful) = (A, B);
+    world.cluster.kill(C);
+    let copy = world.cluster.copy_disk(forgetful);
+    write(&mut world, "lost", MANY)?;
+    world.cluster.kill(diverged);
+    world.cluster.put_back(forgetful, &copy);
+    trust(&mut world, [forgetful, C])?;
+    write(&mut world, "kept", 2 * MANY)?;
+
+    world.cluster.isolate(diverged);
+    world.cluster.start(diverged);
+    world.cluster.kill(C);
+    let events = &world.cluster[C].events_disk;
+    events.files().iter().for_each(|(path, _)| events.delete(path));
+    world.cluster.start(C);
+    world.run_for(10 * A_MOMENT)?;
+    world.converge()
+}
+
+/// B has a hole in epoch 0, where A has the events of a later epoch. The operator then goes back to B.
+#[test]
+fn no_hole_of_the_first_epoch_is_filled_from_a_later_one() -> Judgement {
+    let mut world = world(3, SMALL_LOG)?;
+    let early = [A, C].map(|host| (host, world.cluster.copy_disk(host)));
+    let events = leave_c_behind_with_events(&mut world)?;
+    let late = world.cluster.copy_disk(C);
+    lose_events(&mut world, B);
+    early.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+    trust(&mut world, [A, C])?;
+    write(&mut world, "lost", MANY)?;
+
+    world.cluster.cut_power(C);
+    world.run_for(10 * A_MOMENT)?;
+    world.cluster.network.intercept(|packet| match packet.envelope.group() {
+        GROUP => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    world.cluster.start(B);
+    world.run_for(10 * A_MOMENT)?;
+    [A, B].into_iter().for_each(|host| world.cluster.cut_power(host));
+    world.cluster.network.heal();
+    world.cluster.put_back(C, &late);
+    trust(&mut world, [B, C])?;
+    write(&mut world, "kept", 5)?;
+    world.run_for(10 * A_MOMENT)?;
+    assert!(self::events(&world, B).starts_with(&events), "B has events of a lost history");
+    Ok(())
+}
+
+/// E starts over, and keeps a hole that epochs 1 and 2 share. A has lost events of epoch 0 there.
+#[test]
+fn a_replica_that_is_starting_over_fills_no_hole() -> Judgement {
+    const E: HostId = HostId(4);
+    let mut shape = Shape { log_bytes: SMALL_LOG, segment_bytes: 4096, ..Shape::plain(5, 1) };
+    shape.settings.replicas = 5;
+    let mut world = world_of(shape, 0)?;
+    lose_writes(&mut world, MANY, A, [B, C, HostId(3), E])?;
+    write(&mut world, "shared", MANY)?;
+    world.run_for(Duration::from_secs(125))?;
+    let events = events(&world, C);
+    lose_writes(&mut world, 5, E, [B, C, HostId(3)])?;
+    let disk = &world.cluster[E].events_disk;
+    disk.files().iter().for_each(|(path, _)| disk.delete(path));
+    write(&mut world, "kept", MANY)?;
+
+    world.cluster.isolate(A);
+    [A, E].into_iter().for_each(|host| world.cluster.start(host));
+    world.run_for(2 * CALL_TIMEOUT)?;
+    assert!(self::events(&world, E).starts_with(&events), "E has events of a lost history");
+    world.converge()
+}
+
+/// Leaves these writes only on `away`, which is then killed, and trusts the others.
+fn lose_writes<const N: usize>(
+    world: &mut World,
+    count: usize,
+    away: HostId,
+    others: [HostId; N],
+) -> Judgement {
+    let copies = others.map(|host| (host, world.cluster.copy_disk(host)));
+    write(world, "lost", count)?;
+    world.run_for(3 * A_MOMENT)?;
+    world.cluster.kill(away);
+    copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+    trust(world, others)
+}
+
+/// No disk has forgotten an entry, and only C still has the first events.
+#[test]
+fn a_replica_that_missed_many_elections_before_an_epoch_keeps_its_events() -> Judgement {
+    let mut world = world(3, SMALL_LOG)?;
+    // C's last term must not be the log's first, which is never folded.
+    [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+    world.converge()?;
+    let events = leave_c_behind_with_events(&mut world)?;
+    let first = term(&mut world, A);
+    while term(&mut world, A).0 < first.0 + 150 {
+        hold_an_election(&mut world)?;
+    }
+    [A, B].into_iter().for_each(|host| lose_events(&mut world, host));
+    trust(&mut world, [A, B])?;
+    write(&mut world, "kept", MANY)?;
+
+    world.cluster.start(C);
+    expect_events(&mut world, &events)?;
+    world.converge()
+}
+
+/// A's log ends before the term of C's last entry, and its checkpoint is of a later term. An epoch
+/// may have begun in between. A goes on by `trust-disk` or by `recover`.
+#[test]
+fn a_replica_keeps_its_events_though_the_trusted_log_was_cut_behind_its_checkpoint() -> Judgement {
+    for (has_epoch, is_recovered) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut world = world(3, SMALL_LOG)?;
+        let copy = world.cluster.copy_disk(A);
+        [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+        if has_epoch {
+            trust(&mut world, [A, B])?;
+        }
+        world.converge()?;
+        let events = leave_c_behind_with_events(&mut world)?;
+        hold_an_election(&mut world)?;
+        write(&mut world, "saved", MANY)?;
+
+        world.cluster.cut_power(B);
+        lose_events(&mut world, A);
+        world.cluster.put_back_log(A, &copy);
+        if is_recovered {
+            [A, C].into_iter().for_each(|host| world.cluster.start(host));
+            world.run_for(10 * A_MOMENT)?;
+            recover(&mut world, &[NodeId(2)].into())?;
+        } else {
+            trust(&mut world, [A, C])?;
+        }
+        write(&mut world, "kept", 1)?;
+        expect_events(&mut world, &events)?;
+    }
+    Ok(())
+}
+
+/// B has committed entries that are lost, and only B still has the first events. It is running when
+/// it learns that it has diverged, or loses power before it has its snapshot, or just after.
+#[test]
+fn a_replica_that_has_diverged_keeps_the_events_that_both_histories_share() -> Judgement {
+    for (lost, power_cut) in [(5, None), (MANY, None), (5, Some(0)), (MANY, Some(0)), (5, Some(1))]
+    {
+        let mut world = world(3, SMALL_LOG)?;
+        let events = leave_c_behind_with_events(&mut world)?;
+        let copy = leave_c_behind(&mut world)?;
+        write(&mut world, "lost", lost)?;
+        world.run_for(3 * A_MOMENT)?;
+        world.cluster.kill(B);
+        world.cluster.put_back(A, &copy);
+        [A, C].into_iter().for_each(|host| lose_events(&mut world, host));
+        trust(&mut world, [A, C])?;
+        write(&mut world, "kept", MANY)?;
+        assert!([A, C].into_iter().all(|host| !self::events(&world, host).starts_with(&events)));
+
+        world.cluster.start(B);
+        if let Some(keys) = power_cut {
+            world.cluster.set_at_disk_limit(B, true);
+            world.expect("B has started over", |world| is_blank(world, B))?;
+            world.run_for(A_MOMENT)?;
+            world.cluster.set_at_disk_limit(B, false);
+            world.expect("B has come so far", |world| {
+                world.cluster.status(B).iter().any(|it| it.group == GROUP && it.keys == keys)
+            })?;
+            world.cluster.cut_power(B);
+            world.cluster.start(B);
+        }
+        expect_events(&mut world, &events)?;
+        world.converge()?;
+    }
+    Ok(())
+}
+
+/// B has no room for its snapshot, so its replica is moved to another node, and it never gets one.
+#[test]
+fn so_does_one_that_leaves_the_group_while_it_is_starting_over() -> Judgement {
+    for restarts in [false, true] {
+        let mut world = world(4, SMALL_LOG)?;
+        let events = leave_c_behind_with_events(&mut world)?;
+        let copy = leave_c_behind(&mut world)?;
+        write(&mut world, "lost", 5)?;
+        world.run_for(3 * A_MOMENT)?;
+        world.cluster.kill(B);
+        world.cluster.put_back(A, &copy);
+        [A, C].into_iter().for_each(|host| lose_events(&mut world, host));
+        trust(&mut world, [A, C])?;
+        write(&mut world, "kept", MANY)?;
+
+        world.cluster.start(B);
+        world.cluster.set_at_disk_limit(B, true);
+        world.expect("B has started over", |world| is_blank(world, B))?;
+        world.run_for(A_MOMENT)?;
+        world.cluster.isolate(B);
+        if restarts {
+            world.cluster.cut_power(B);
+        }
+        let change = PlacementChange { group: GROUP, after: 0, to: [1, 3, 4].map(NodeId).into() };
+        world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT)?;
+        world.run_for(CALL_TIMEOUT)?;
+        assert!([A, C].into_iter().all(|host| !self::events(&world, host).starts_with(&events)));
+
+        world.cluster.network.heal();
+        world.cluster.start(B);
+        expect_events(&mut world, &events)?;
+        assert!(is_blank(&mut world, B), "B got a snapshot after all");
+        assert!(self::events(&world, B) == events, "B may lend a lost event");
+    }
+    Ok(())
+}
+
+/// Returns the events that C has, which no log has any more.
+fn leave_c_behind_with_events(world: &mut World) -> Judgement<Vec<u8>> {
+    write(world, "shared", MANY)?;
+    world.run_for(Duration::from_secs(125))?;
+    let events = events(world, C);
+    world.cluster.kill(C);
+    Ok(events)
+}
+
+fn hold_an_election(world: &mut World) -> Judgement {
+    let before = term(world, A);
+    world.cluster.network.cut(A, B);
+    world.run_for(10 * A_MOMENT)?;
+    world.cluster.network.heal();
+    world.expect("there is a new leader", |world| {
+        let is_serving = |it: &LocalReplicaStatus| it.group == GROUP && it.serving;
+        term(world, A) > before
+            && [A, B].into_iter().any(|host| world.cluster.status(host).iter().any(is_serving))
+    })
+}
+
+fn lose_events(world: &mut World, host: HostId) {
+    world.cluster.cut_power(host);
+    let disk = &world.cluster[host].events_disk;
+    disk.files().iter().for_each(|(path, _)| disk.delete(path));
+}
+
+fn events(world: &World, host: HostId) -> Vec<u8> {
+    let stream = world.cluster.map().catalog.streams[STREAM].id;
+    world.cluster.stored(host, (stream, PartitionId(0))).0
+}
+
+fn expect_events(world: &mut World, first: &[u8]) -> Judgement {
+    world.run_for(2 * CALL_TIMEOUT)?;
+    for host in [A, C] {
+        assert!(events(world, host).starts_with(first), "{host} lacks the first events");
+    }
+    Ok(())
+}
+
+/// The same copies are trusted twice, while an earlier epoch is ahead of the clocks. A has the
+/// events of the first time, and has heard no leader since. C has a hole at those offsets.
+#[test]
+fn no_hole_is_filled_with_the_events_of_an_epoch_that_began_twice() -> Judgement {
+    for seed in 0..10 {
+        let shape = Shape { log_bytes: 64 << 10, segment_bytes: 4096, ..Shape::plain(3, 1) };
+        let mut world = World::new(shape, seed)?;
+        let trust = |world: &mut World| {
+            [B, C].into_iter().for_each(|host| world.cluster.start(host));
+            world.run_for(3 * A_MOMENT)?;
+            [B, C].into_iter().for_each(|host| world.cluster.trust_disk(host));
+            Judgement::Ok(())
+        };
+        let write = |world: &mut World, times| {
+            (0..times).try_for_each(|_| {
+                let event = Event::new("k".repeat(500), world.history.next_id().label(0));
+                let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
+                let batch = Batch::new().with_id(id).append(STREAM, event);
+                let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
+                assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
+                Judgement::Ok(())
+            })
+        };
+        world.run_for(3 * A_MOMENT)?;
+        world.accept_loss();
+        [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+        trust(&mut world)?;
+        [B, C].into_iter().for_each(|host| world.cluster.set_clock(host, 3_600_000));
+        world.expect("B has left probation", |it| {
+            it.cluster.status(B).iter().all(|replica| !replica.on_probation)
+        })?;
+        [B, C].into_iter().for_each(|host| world.cluster.set_clock(host, 0));
+        world.converge()?;
+
+        let copies = [B, C].map(|host| (host, world.cluster.copy_disk(host)));
+        let mut epochs = Vec::new();
+        for is_first in [true, false] {
+            // No machine is left with a record that shows its disk to be old.
+            [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+            copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+            trust(&mut world)?;
+            write(&mut world, 300)?;
+            epochs.push(epoch(&mut world, B));
+            if is_first {
+                world.converge()?;
+                write(&mut world, 300)?;
+            }
+        }
+        assert_eq!(epochs[0], epochs[1], "no epoch began twice");
+        world.cluster.isolate(A);
+        world.cluster.start(A);
+        world.cluster.kill(C);
+        let events = &world.cluster[C].events_disk;
+        events.files().iter().for_each(|(path, _)| events.delete(path));
+        world.cluster.start(C);
+        world.run_for(10 * A_MOMENT)?;
+        world.converge()?;
+    }
+    Ok(())
+}
