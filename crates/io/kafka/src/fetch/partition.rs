@@ -174,14 +174,17 @@ impl SessionPartition {
     }
 
     /// The replica in the client's rack to which this node redirects the client. Only a leader
-    /// outside that rack redirects.
+    /// outside that rack redirects, and only for an offset that it has. Java's client does not believe
+    /// a follower that calls an offset out of range, and comes back to hear it from the leader.
     fn preferred_read_replica<H: BrokerBackend>(&self, cx: &FetchContext<H>) -> Option<NodeId> {
         let (Broker { backend, .. }, map, rack) = (cx.broker, cx.map, cx.rack?);
         let is_in_client_rack = |node: &NodeId| {
             map.members.get(node).is_some_and(|it| it.rack == rack && it.kafka.is_some())
         };
+        let Range { start, end } = backend.retained_offsets(&self.topic_partition);
         let may_redirect = backend.leader(self.topic_partition.raft_partition)
             == Some(backend.id())
+            && (start..=end).contains(&self.requested.from)
             && !is_in_client_rack(&backend.id());
         live_replicas(map, self.topic_partition.raft_partition)
             .find(|node| may_redirect && is_in_client_rack(node))

@@ -234,15 +234,15 @@ impl BrokerBackend for KafkaBackend {
         max_bytes: usize,
     ) -> Result<Page, NotAttempted> {
         let mut cursor = cursor(partition, from);
-        if let Some(page) = cursor.next_page(&self.0.fanout, max_bytes).await? {
+        if let Ok(Some(page)) = cursor.next_page(&self.0.fanout, max_bytes).await {
             return Ok(page);
         }
         // The peers' word holds only for a hole that was found before they were asked.
         let hole = self.0.node.events.leading_hole(partition.stream, partition.raft_partition);
-        let page = self.0.fanout.remote_read(&cursor, max_bytes).await;
+        let page = self.0.fanout.read_lacking(&cursor, max_bytes).await;
         // Clients rely on the log start offset in every response, so advance it at once.
         if let Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. })) = page
-            && let Some(mut hole) = hole
+            && let Some(mut hole) = hole.filter(|it| it.offsets.start < first)
         {
             self.0.fanout.skip_dropped(&cursor, &mut hole, first).await?;
         }

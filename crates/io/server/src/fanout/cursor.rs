@@ -71,7 +71,8 @@ impl ReadCursor {
     }
 
     /// Reads the next page and advances the cursor. The page is empty if the replica has no events
-    /// there yet. Returns `None` if the cursor is in a hole, or at events that may be stale.
+    /// there yet. Returns `None` if the cursor is in a hole, or at events that may be stale. Fails
+    /// only if it is before the replica's start.
     pub async fn next_page(
         &mut self,
         fanout: &Fanout,

@@ -75,10 +75,11 @@ impl Fanout {
         let watcher = self.notifier.watch(cursor.stream, vec![cursor.raft_partition]);
         loop {
             watcher.take_mark(0);
-            let page = match cursor.next_page(self, fetch.max_bytes as usize).await? {
-                Some(page) => page,
-                None if !may_ask_peers => return Err(unavailable),
-                None => return self.remote_read(&cursor, fetch.max_bytes as usize).await,
+            let page = match cursor.next_page(self, fetch.max_bytes as usize).await {
+                Ok(Some(page)) => page,
+                Ok(None) if !may_ask_peers => return Err(unavailable),
+                Err(dropped) if fetch.epoch.is_some() => return Err(dropped),
+                _ => return self.read_lacking(&cursor, fetch.max_bytes as usize).await,
             };
             if !page.is_empty()
                 || fetch.wait.is_zero()

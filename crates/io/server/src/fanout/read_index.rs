@@ -59,6 +59,12 @@ impl Fanout {
         end.ok_or(NotAttempted::Unavailable { partition: Some(cursor.raft_partition) })
     }
 
+    /// Asks the leader before which offset the events have been deleted on request.
+    pub async fn deleted_on_request(&self, cursor: &ReadCursor) -> Option<Offset> {
+        let (leader, term) = self.leader_and_term(cursor)?;
+        Some(self.ask_leader(leader, term, cursor).await?.start)
+    }
+
     /// Whether the replica knows a leader, and has caught up before in that leader's epoch.
     pub fn has_caught_up(&self, cursor: &ReadCursor) -> bool {
         let Some(epoch) = self.epoch(cursor) else { return false };

@@ -2,11 +2,15 @@
 //!
 //! The peer gets a `direct` fetch, which it answers from its own replica or not at all. So a
 //! request cannot be forwarded in a cycle.
+//!
+//! Each replica applies retention on its own, so a reader may come with an offset that one replica gave
+//! it and another has deleted. That is read from a peer too: see `journal/bug-497-starts-that-differ.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kore_model::{Invalid, NodeId, NotAttempted};
+use futures::future::select_ok;
+use kore_model::{Invalid, NodeId, NotAttempted, Offset};
 use kore_wire::{Fetch, Page, Start};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -15,6 +19,8 @@ use super::Fanout;
 use super::cursor::ReadCursor;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// It is less than a client waits before it tries another replica.
+const EXPIRED_TIMEOUT: Duration = Duration::from_millis(700);
 /// How long a peer that gave no answer is asked last.
 const ASK_LAST_FOR: Duration = Duration::from_secs(10);
 
@@ -23,6 +29,44 @@ const ASK_LAST_FOR: Duration = Duration::from_secs(10);
 pub struct UnresponsivePeers(Mutex<BTreeMap<NodeId, Instant>>);
 
 impl Fanout {
+    /// Returns a reader's page that this replica lacks, whether in a hole or before its start.
+    pub async fn read_lacking(
+        &self,
+        cursor: &ReadCursor,
+        max_bytes: usize,
+    ) -> Result<Page, NotAttempted> {
+        let first = self.node.events.retained_offsets(cursor.stream, cursor.raft_partition).start;
+        match cursor.at {
+            Start::Offset(asked) if asked < first => {
+                let page = timeout(EXPIRED_TIMEOUT, self.read_expired(cursor, asked, max_bytes));
+                page.await.ok().flatten().ok_or(Invalid::OffsetDropped { asked, first }.into())
+            }
+            _ => self.remote_read(cursor, max_bytes).await,
+        }
+    }
+
+    /// Returns the page from any peer that still has it. A peer may not have heard that it was
+    /// deleted on request, so the leader is asked that first.
+    async fn read_expired(
+        &self,
+        cursor: &ReadCursor,
+        asked: Offset,
+        max_bytes: usize,
+    ) -> Option<Page> {
+        let mut peers = self.peers_to_ask(cursor);
+        peers.retain(|&peer| !self.node.view.map().is_silent(peer));
+        if peers.is_empty() || asked < self.deleted_on_request(cursor).await? {
+            return None;
+        }
+        let ask = async |peer| {
+            let fetch = self.fetch_for_peer(cursor, max_bytes);
+            let page = self.forwarder.client().fetch_from(peer, fetch).await.and_then(Result::ok);
+            page.filter(|it| !it.is_empty() && self.admits(cursor, it)).ok_or(())
+        };
+        let asks: Vec<_> = peers.into_iter().map(|peer| Box::pin(ask(peer))).collect();
+        select_ok(asks).await.ok().map(|(page, _)| page)
+    }
+
     /// Returns the page at the cursor from the first peer that has it, or else says that retention
     /// has dropped it. One peer's word is not enough for that, because another may have kept the
     /// events: every peer must have answered, but those that the map has as silent.
@@ -31,20 +75,14 @@ impl Fanout {
         cursor: &ReadCursor,
         max_bytes: usize,
     ) -> Result<Page, NotAttempted> {
-        let fetch = Fetch {
-            stream_id: Some(cursor.stream),
-            max_bytes: max_bytes as u32,
-            epoch: Some(self.node.events.first_term(cursor.raft_partition)),
-            ..Fetch::new(cursor.name.clone(), cursor.partition, cursor.at)
-        };
+        let fetch = self.fetch_for_peer(cursor, max_bytes);
         // An empty page may only mean that the peer lags. It counts only as the result of a search
         // by time, from a peer that has at least our events.
         let end = self.node.events.end(cursor.stream, cursor.raft_partition);
         let is_useful = |page: &Page| {
             let is_answer =
                 !page.is_empty() || (matches!(cursor.at, Start::Time(_)) && page.end >= end);
-            is_answer
-                && self.node.events.admits(cursor.stream, cursor.raft_partition, &page.batches)
+            is_answer && self.admits(cursor, page)
         };
         let client = self.forwarder.client();
         let (mut dropped, mut has_all_answers) = (None, true);
@@ -65,6 +103,19 @@ impl Fanout {
             Some((first, asked)) => Invalid::OffsetDropped { asked, first }.into(),
             None => NotAttempted::Unavailable { partition: Some(cursor.raft_partition) },
         })
+    }
+
+    fn fetch_for_peer(&self, cursor: &ReadCursor, max_bytes: usize) -> Fetch {
+        Fetch {
+            stream_id: Some(cursor.stream),
+            max_bytes: max_bytes as u32,
+            epoch: Some(self.node.events.first_term(cursor.raft_partition)),
+            ..Fetch::new(cursor.name.clone(), cursor.partition, cursor.at)
+        }
+    }
+
+    fn admits(&self, cursor: &ReadCursor, page: &Page) -> bool {
+        self.node.events.admits(cursor.stream, cursor.raft_partition, &page.batches)
     }
 
     /// The partition's other replicas, in the order in which to ask them: unresponsive peers last,

@@ -3,8 +3,8 @@
 //! - A push is read from the event store only when the connection can take it. A consumer that
 //!   stalls therefore holds no queue: its cursors fall behind, and it reads from disk later.
 //! - A partition is not read until its replica has caught up, and the others do not wait for it.
-//! - A page that lies in a hole is fetched from another replica, and the other partitions do not
-//!   wait for it.
+//! - A page that lies in a hole, or before the replica's start, is fetched from another replica,
+//!   and the other partitions do not wait for it.
 //! - Every [`KEEP_ALIVE`] period, a *review* stops the partitions that this node should no longer
 //!   serve. The client then subscribes to them elsewhere.
 
@@ -286,17 +286,17 @@ impl LocalSubscription {
                     if page.next < page.end && page.batches.len() < bytes_left && !page.is_empty() {
                         self.unread.push_front(nth);
                     }
-                    Some(Ok(page))
+                    Some(page)
                 }
-                None => cursor.next_page(&self.fanout, bytes_left).await.transpose(),
+                None => cursor.next_page(&self.fanout, bytes_left).await.ok().flatten(),
             };
             let Some(page) = page else {
                 subscribed.is_in_hole = true;
                 self.in_hole.push_back(nth);
                 continue;
             };
-            bytes_left = bytes_left.saturating_sub(page.as_ref().map_or(0, |it| it.batches.len()));
-            self.add_to_push(nth, page, push);
+            bytes_left = bytes_left.saturating_sub(page.batches.len());
+            self.add_to_push(nth, Ok(page), push);
         }
     }
 
@@ -307,7 +307,7 @@ impl LocalSubscription {
             let Some(SubscribedPartition { cursor, .. }) = &self.partitions[nth] else { continue };
             let (fanout, cursor) = (self.fanout.clone(), cursor.clone());
             self.remote_reads
-                .spawn(async move { (nth, fanout.remote_read(&cursor, PUSH_BYTES).await) });
+                .spawn(async move { (nth, fanout.read_lacking(&cursor, PUSH_BYTES).await) });
         }
     }
 

@@ -202,6 +202,14 @@ async fn a_stream_kept_by_bytes_says_where_it_now_begins() {
     .await;
     // The limit counts each event's key and framing too.
     assert!(first_kept(&kore, "audit").await <= end - 99);
+    // Until then, a replica that still has the first event gives it to its peers' readers.
+    for node in 0..3 {
+        until("they go at every replica", async || {
+            let fetch = Fetch { direct: true, ..Fetch::new("audit", FIRST, Start::OLDEST) };
+            ask(&kore, node, fetch).await.is_ok_and(|page| page.first.0 > 0)
+        })
+        .await;
+    }
 
     let is_dropped = |error| {
         let Error::NotAttempted(NotAttempted::Invalid(why)) = error else { return false };

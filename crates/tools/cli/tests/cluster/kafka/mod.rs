@@ -6,5 +6,6 @@ mod groups;
 mod hostility;
 mod producing;
 mod security;
+mod starts;
 mod topics;
 pub mod wire;
