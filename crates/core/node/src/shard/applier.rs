@@ -233,9 +233,11 @@ impl Applier {
         }
     }
 
-    /// Drops the stored events that the state has not published.
+    /// Drops the stored events that the state has not published, and what retention knew of their time.
     pub fn truncate_events(&self, effects: &mut Vec<Effect>) {
         let next_offsets = self.partition.next_offsets().clone();
-        effects.push(Effect::Truncate { partition: self.partition.id(), next_offsets });
+        let (partition, clock) = (self.partition.id(), self.partition.event_clock());
+        effects.push(Effect::Truncate { partition, next_offsets });
+        effects.push(Effect::EventClock { partition, clock });
     }
 }
