@@ -1,6 +1,7 @@
 //! A replica removes an event only if its stream's settings allowed that at some moment, however
 //! stale the replica's own map is.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -154,6 +155,36 @@ fn nor_at_a_new_replica_that_backfills_several_segments_with_the_old_time() -> J
     Reboot::paused(60 * SECOND)?.check_a_new_replica()
 }
 
+#[test]
+fn a_doubt_in_a_history_that_was_lost_does_not_stop_retention() -> Judgement {
+    // The log is large, so that no snapshot tells the diverged replica of the new history's time.
+    let shape = Shape { log_bytes: 1 << 30, ..Shape::plain(5, 1) };
+    let copies = RefCell::new(Vec::new());
+    let halt = |cluster: &mut Cluster, host| {
+        cluster.cut_power(host);
+        copies.borrow_mut().push((host, cluster.copy_disk(host)));
+    };
+    let Reboot { mut story, replicas, .. } =
+        Reboot::of(Story::of(shape, 0)?, halt, Cluster::start, 3, 60 * SECOND, 6 * SECOND)?;
+    let world = &mut story.world;
+    world.accept_loss();
+    replicas.iter().for_each(|&host| world.cluster.cut_power(host));
+    world.cluster.network.heal();
+    for (host, copy) in &copies.borrow()[..2] {
+        world.cluster.put_back(*host, copy);
+        world.cluster.start(*host);
+    }
+    world.run_for(10 * SECOND)?;
+    replicas[..2].iter().for_each(|&host| world.cluster.trust_disk(host));
+    story.write(TRIMMED, 0, true)?;
+    story.world.cluster.start(replicas[2]);
+    story.world.run_for(25 * SECOND)?;
+    for host in replicas {
+        assert_eq!(story.world.cluster.first_stored(host, story.id(TRIMMED)), Offset(1), "{host}");
+    }
+    Ok(())
+}
+
 /// Some of a partition's three machines were off while the rest of five ran on. They have started,
 /// and been sent an event while they were cut off from the rest.
 struct Reboot {
@@ -164,23 +195,30 @@ struct Reboot {
 
 impl Reboot {
     fn new(rebooted: usize, stop: Duration, silence: Duration) -> Judgement<Self> {
-        Self::of(Cluster::cut_power, Cluster::start, rebooted, stop, silence)
+        Self::of(
+            Story::with_nodes(5, 0)?,
+            Cluster::cut_power,
+            Cluster::start,
+            rebooted,
+            stop,
+            silence,
+        )
     }
 
     /// The same, after a pause of two that none of their clocks shows.
     fn paused(pause: Duration) -> Judgement<Self> {
         let resume = |cluster: &mut Cluster, host| cluster.resume_machine(host, pause);
-        Self::of(Cluster::pause, resume, 2, pause, 6 * SECOND)
+        Self::of(Story::with_nodes(5, 0)?, Cluster::pause, resume, 2, pause, 6 * SECOND)
     }
 
     fn of(
+        mut story: Story,
         halt: impl Fn(&mut Cluster, HostId),
         start: impl Fn(&mut Cluster, HostId),
         rebooted: usize,
         stop: Duration,
         silence: Duration,
     ) -> Judgement<Self> {
-        let mut story = Story::with_nodes(5, 0)?;
         story.set(TRIMMED, Retention { age: 18 * SECOND, ..SHORT })?;
         let world = &mut story.world;
         let holders = world.cluster.map().partitions[0].holders();
@@ -286,19 +324,20 @@ fn nor_by_a_pause_of_the_only_follower_that_is_left() -> Judgement {
 }
 
 #[test]
-fn nor_at_a_replica_that_restarts_or_is_replaced_after_that_pause() -> Judgement {
-    for seed in 0..6 {
-        let mut waking = Waking::new(seed, LEADER, cut, 2 * SECOND)?;
-        waking.story.world.cluster.network.heal();
-        for key in 0..60 {
-            waking.story.write(LATEST, key, true)?;
-        }
-        let ([_, emptied, restarted], cluster) = (waking.hosts, &mut waking.story.world.cluster);
-        cluster.kill(restarted);
-        cluster.start(restarted);
-        cluster.wipe_disk(emptied);
-        cluster.start(emptied);
-        waking.keeps_it_for_its_age()?;
+fn a_replica_that_restarts_or_is_replaced_keeps_an_event_no_longer() -> Judgement {
+    let mut story = Story::new(0)?;
+    story.set(TRIMMED, Retention { age: 30 * SECOND, ..SHORT })?;
+    story.write(TRIMMED, 0, true)?;
+    (0..60).try_for_each(|key| story.write(LATEST, key, true))?;
+    story.world.run_for(15 * SECOND)?;
+    story.world.cluster.kill(HostId(1));
+    story.world.cluster.start(HostId(1));
+    story.world.run_for(5 * SECOND)?;
+    story.world.cluster.wipe_disk(HostId(2));
+    story.world.cluster.start(HostId(2));
+    story.world.run_for(13 * SECOND)?;
+    for host in story.world.cluster.hosts() {
+        assert_eq!(story.world.cluster.first_stored(host, story.id(TRIMMED)), Offset(1), "{host}");
     }
     Ok(())
 }
@@ -417,6 +456,10 @@ impl Story {
     fn with_nodes(nodes: u32, seed: u64) -> Judgement<Self> {
         // The log is small, so that a replica which is away needs a snapshot and a backfill.
         let shape = Shape { log_bytes: 16 << 10, segment_bytes: 4096, ..Shape::plain(nodes, 1) };
+        Self::of(shape, seed)
+    }
+
+    fn of(shape: Shape, seed: u64) -> Judgement<Self> {
         let mut story = Self { world: World::new(shape, seed)?, streams: BTreeMap::new() };
         for name in [TRIMMED, LATEST] {
             let retention = Retention::FOR_EVER;

@@ -1,9 +1,8 @@
 //! Bounds how young a segment's events can be. A commit time alone does not: a leader that wakes from
 //! a pause of its machine, or whose only follower does, goes by the old time for a moment.
 //!
-//! - An event is no younger than the time at which this process first had it.
-//! - That says little of what it found at its start, or backfilled. But those events are no younger
-//!   than one that was committed well after them either, because the leader had the time by then.
+//! An event is no younger than the time at which this process first had it. That says little of one
+//! from before the process started, or from before a snapshot, so those go by their commit times.
 //!
 //! See `journal/bug-495-events-aged-by-a-pause.md`.
 
@@ -12,26 +11,20 @@ use std::time::Duration;
 
 use kore_model::{Offset, Timestamp};
 
-use super::segment::EventSegment;
-
 /// Heartbeats tell a woken node the time within this long.
 const WAKING: Duration = Duration::from_secs(5);
-/// With no other bound, a pause is taken to be no longer than this, or than the age in question.
-/// Otherwise a node that restarts often would never delete the end of an idle stream.
-const PAUSE_MAX: Duration = Duration::from_secs(24 * 3600);
 
 /// When one partition log's events arrived. It does no IO.
 #[derive(Debug, Default)]
 pub struct Arrivals {
-    /// Rising offsets, each with a time by which the events before it existed.
+    /// Rising offsets, each with the time from which the events since the last one age, at the earliest.
     marks: VecDeque<(Offset, Timestamp)>,
-    /// The events before this may have existed long before their marks.
-    inherited_to: Offset,
 }
 
 impl Arrivals {
+    /// The events up to `end` that have not been noted go by their commit times.
     pub fn inherit(&mut self, end: Offset) {
-        self.inherited_to = self.inherited_to.max(end);
+        self.note(end, Timestamp(0));
     }
 
     /// The log ends at `end` by `now`.
@@ -43,18 +36,24 @@ impl Arrivals {
 
     /// Our own time has leapt, so the last marks may be too early.
     pub fn leap(&mut self, from: Timestamp, to: Timestamp) {
-        let recent = self.marks.iter_mut().rev().take_while(|(_, time)| from <= *time + WAKING);
+        let recent = self.marks.iter_mut().filter(|(_, time)| from <= *time + WAKING);
         recent.for_each(|(_, time)| *time = to.max(*time));
     }
 
     /// The offsets from `end` on go to other events.
     pub fn truncate(&mut self, end: Offset) {
         self.marks.retain(|&(offset, _)| offset <= end);
-        self.inherited_to = self.inherited_to.min(end);
     }
 
-    /// Drops the marks that none of the segments needs, if there are many. These end at `ends`.
-    pub fn prune(&mut self, ends: impl ExactSizeIterator<Item = Offset>, written: Offset) {
+    /// Drops the marks of deleted events. Drops those that none of the segments needs too, if there are
+    /// many. The segments end at `ends`.
+    pub fn prune(
+        &mut self,
+        start: Offset,
+        ends: impl ExactSizeIterator<Item = Offset>,
+        written: Offset,
+    ) {
+        self.marks.drain(..self.marks.partition_point(|&(offset, _)| offset <= start));
         if self.marks.partition_point(|&(offset, _)| offset < written) > ends.len() {
             let mut ends = ends.peekable();
             self.marks.retain(|&(offset, _)| {
@@ -64,21 +63,24 @@ impl Arrivals {
         }
     }
 
-    /// The time from which the segment must be kept for `age`. `later` are the segments after it.
-    pub fn aged_from<'a>(
-        &self,
-        segment: &EventSegment,
-        later: impl Iterator<Item = &'a EventSegment>,
-        age: Duration,
-    ) -> Timestamp {
-        let (end, committed) = (segment.summary.end, segment.summary.last_commit_time);
+    /// When the event before `end` arrived. One that has yet to be noted is newer than any time.
+    pub fn time_before(&self, end: Offset) -> Timestamp {
         let mark = self.marks.get(self.marks.partition_point(|&(offset, _)| offset < end));
-        let mut bound = mark.map_or(Timestamp(u64::MAX), |&(_, time)| time);
-        if end <= self.inherited_to {
-            let mut times = later.map(|it| it.summary.last_commit_time);
-            let next = times.find(|&time| committed + WAKING <= time);
-            bound = bound.min(next.unwrap_or(committed + age.max(PAUSE_MAX)));
+        mark.map_or(Timestamp(u64::MAX), |&(_, time)| time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_that_is_trimmed_before_it_is_written_keeps_no_old_marks() {
+        let mut arrivals = Arrivals::default();
+        for end in 1..100 {
+            arrivals.note(Offset(end), Timestamp(end));
+            arrivals.prune(Offset(end - 1), std::iter::empty(), Offset(0));
+            assert_eq!(arrivals.marks, [(Offset(end), Timestamp(end))]);
         }
-        bound.max(committed)
     }
 }

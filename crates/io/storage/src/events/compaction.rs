@@ -106,7 +106,7 @@ impl PartitionLog {
         let (segment_list, lag) = (self.segment_list.lock(), compaction.min_lag);
         for segment in segment_list.intact().filter(|it| it.summary.end > self.start_offset()) {
             let is_old = segment.summary.compacted.is_some()
-                || segment_list.aged_from(segment, lag, self.notes_arrivals()) + lag <= now;
+                || segment_list.aged_from(segment, lag, self.noted_since()) + lag <= now;
             let is_held = hold.is_some_and(|(end, _)| segment.summary.end > end);
             if segment.file_id.first > next || !segment.is_closed() || !is_old || is_held {
                 break;

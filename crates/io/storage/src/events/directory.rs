@@ -24,8 +24,8 @@ pub struct EventDirectory {
     pub salt: Mutex<Salt>,
     /// See [`super::EventStore::truncations`].
     pub truncations: AtomicU64,
-    /// Whether [`super::EventStore::note_arrivals`] has been called.
-    pub notes_arrivals: AtomicBool,
+    /// The first time that [`super::EventStore::note_arrivals`] was given. Until then, the last of all times.
+    pub noted_since: AtomicU64,
     next_serial: AtomicU64,
     /// One of the files that it was opened with, for each of their tags.
     tagged: BTreeMap<u64, EventFileName>,
@@ -55,7 +55,7 @@ impl EventDirectory {
                 damage: Mutex::default(),
                 salt: Salt::new(rand::random()).into(),
                 truncations: 0.into(),
-                notes_arrivals: false.into(),
+                noted_since: u64::MAX.into(),
                 next_serial,
                 tagged: names
                     .iter()

@@ -122,7 +122,7 @@ impl PartitionLog {
         if is_overdue {
             unless_full(self.write_tail())?;
         }
-        Ok(self.segment_list.lock().expiry(retention, now, self.notes_arrivals()))
+        Ok(self.segment_list.lock().expiry(retention, now, self.noted_since()))
     }
 
     /// Deletes the segments below `start_offset`, which must be durable. Then syncs any backfilled

@@ -110,8 +110,8 @@ impl PartitionLog {
         Offset(self.start_offset.load(SeqCst))
     }
 
-    pub fn notes_arrivals(&self) -> bool {
-        self.directory.notes_arrivals.load(SeqCst)
+    pub fn noted_since(&self) -> Timestamp {
+        Timestamp(self.directory.noted_since.load(SeqCst))
     }
 
     pub fn note_replayed_to(&self, next: Offset) {

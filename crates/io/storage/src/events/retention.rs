@@ -37,17 +37,19 @@ impl EventStore {
     }
 
     /// Notes that the stored events existed by `now`, the furthest that the time is known to have come.
-    /// Call it before the first plan, and every second. A store that is never told trusts the commit times.
+    /// Call it before the first plan, and every second. Commit times from before the first call are trusted.
     pub fn note_arrivals(&self, now: Timestamp, skipped: SkippedTime) {
         let mut last = self.last_note.lock();
+        if last.is_none() {
+            self.directory.noted_since.store(now.0, SeqCst);
+        }
         let leapt_from = last.replace((now, skipped)).filter(|it| it.1 != skipped).map(|it| it.0);
-        self.directory.notes_arrivals.store(true, SeqCst);
         for log in self.all_logs() {
             let mut segment_list = log.segment_list.lock();
             if let Some(from) = leapt_from {
                 segment_list.arrivals.leap(from, now);
             }
-            segment_list.note_arrivals(log.end(), now);
+            segment_list.note_arrivals(log.start_offset()..log.end(), now);
         }
     }
 
@@ -107,8 +109,7 @@ impl RetentionPlan {
         for (log, retention, expiry) in self.expired {
             if is_confirmed(log.id.stream) {
                 // A truncation may since have given these offsets to new events.
-                let still =
-                    log.segment_list.lock().expiry(retention, self.now, log.notes_arrivals());
+                let still = log.segment_list.lock().expiry(retention, self.now, log.noted_since());
                 log.advance_start_offset(expiry.min(still));
             }
         }

@@ -182,29 +182,28 @@ impl SegmentList {
         is_current
     }
 
-    /// The log ends at `end` by `now`.
-    pub fn note_arrivals(&mut self, end: Offset, now: Timestamp) {
+    /// The log has these offsets by `now`.
+    pub fn note_arrivals(&mut self, retained: Range<Offset>, now: Timestamp) {
         let written = self.end();
-        self.arrivals.note(end, now);
-        self.arrivals.prune(self.intact.iter().map(|it| it.summary.end), written);
+        self.arrivals.note(retained.end, now);
+        self.arrivals.prune(retained.start, self.intact.iter().map(|it| it.summary.end), written);
     }
 
-    /// The time from which the segment must be kept for `age`. Unless arrivals are `noted`, that is its
-    /// last commit time.
-    pub fn aged_from(&self, segment: &EventSegment, age: Duration, noted: bool) -> Timestamp {
-        if noted && !age.is_zero() {
-            let later = self.intact.range(self.index_of(segment.summary.end)..);
-            self.arrivals.aged_from(segment, later.map(|it| &**it), age)
+    /// The time from which the segment must be kept for `age`. Arrivals have been noted `since` then.
+    pub fn aged_from(&self, segment: &EventSegment, age: Duration, since: Timestamp) -> Timestamp {
+        let committed = segment.summary.last_commit_time;
+        if since <= committed && !age.is_zero() {
+            committed.max(self.arrivals.time_before(segment.summary.end))
         } else {
-            segment.summary.last_commit_time
+            committed
         }
     }
 
     /// The offset before which `retention` allows events to be deleted. A hole counts as zero
     /// bytes, and as no older than the events after it, so it can only make us keep more.
-    pub fn expiry(&self, retention: Retention, now: Timestamp, noted: bool) -> Offset {
+    pub fn expiry(&self, retention: Retention, now: Timestamp, since: Timestamp) -> Offset {
         let age = retention.age;
-        let is_old = |segment: &&Arc<EventSegment>| self.aged_from(segment, age, noted) + age < now;
+        let is_old = |segment: &&Arc<EventSegment>| self.aged_from(segment, age, since) + age < now;
         let old =
             self.intact.iter().take_while(is_old).chain(self.quarantined.iter().filter(is_old));
         let by_age = old.map(|segment| segment.summary.end).max();

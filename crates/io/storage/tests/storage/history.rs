@@ -608,7 +608,7 @@ impl Replica {
 fn each_segment_ages_from_the_arrival_of_its_last_event() {
     let replica = Replica::on(MemoryDisk::new());
     let arrival = |offset| 100 * HOUR + offset * MINUTE;
-    replica.note(arrival(0));
+    replica.note(0);
     for offset in 0..40 {
         replica.commit(offset, offset / 10 * 10 * MINUTE + offset);
         assert_eq!(replica.start_at(arrival(offset)), 0);
@@ -644,43 +644,32 @@ fn an_event_that_takes_the_offset_of_a_lost_one_does_not_take_its_arrival() {
 }
 
 #[test]
-fn what_a_replica_finds_or_backfills_ages_from_a_later_commit_or_else_from_then() {
-    let peer = Replica::on(MemoryDisk::new());
-    // The leader stamped the second as it woke from a pause of five hours.
-    for (offset, time) in [(0, MINUTE), (1, 20 * MINUTE), (2, 5 * HOUR + 20 * MINUTE)] {
-        peer.commit(offset, time);
+fn what_a_replica_finds_replays_or_backfills_ages_from_its_commit() {
+    let [peer, empty, behind] = [(); 3].map(|()| Replica::on(MemoryDisk::new()));
+    behind.note(50 * MINUTE);
+    for offset in 0..3 {
+        [&peer, &behind].iter().for_each(|it| it.commit(offset, (1 + offset * 20) * MINUTE));
     }
-    let empty = Replica::on(MemoryDisk::new());
+    empty.note(0);
     empty.start_at(0);
     empty.store.extend_to(STREAM, FIRST, Offset(3));
     empty.start_at(0);
     empty.backfill(&peer, 9).unwrap();
-    for replica in [empty, peer.restart(0)] {
-        replica.note(6 * HOUR);
-        let times = [6 * HOUR, 6 * HOUR + 21 * MINUTE, 7 * HOUR + 1];
-        assert_eq!(times.map(|now| replica.start_at(now)), [1, 2, 3]);
+    for replica in [empty, behind, peer.restart(0)] {
+        replica.note(50 * MINUTE);
+        let times = [61, 62, 82, 102].map(|minutes| minutes * MINUTE);
+        assert_eq!(times.map(|now| replica.start_at(now)), [0, 1, 2, 3]);
     }
 }
 
-#[test]
-fn restarts_keep_the_end_of_an_idle_stream_for_at_most_a_day_more() {
-    let mut replica = Replica::on(MemoryDisk::new());
-    replica.commit(0, 0);
-    for (now, start) in [(25 * HOUR, 0), (25 * HOUR + 1, 1)] {
-        replica = replica.restart(0);
-        replica.note(now);
-        assert_eq!(replica.start_at(now), start);
-    }
-}
-
-/// The second event is from before the woken leader had read its last heartbeats.
 #[test]
 #[should_panic(expected = "known issue 495")]
-fn a_pause_that_was_found_in_steps_ages_no_event_after_a_restart() {
+fn a_pause_ages_no_event_after_a_restart() {
     let replica = Replica::on(MemoryDisk::new());
-    for (offset, time) in [(0, MINUTE), (1, 20 * MINUTE), (2, 5 * HOUR)] {
-        replica.commit(offset, time);
-    }
+    replica.note(0);
+    // The leader stamped it as a machine woke from a pause of five hours.
+    replica.commit(0, MINUTE);
+    replica.note(5 * HOUR);
     let replica = replica.restart(0);
     replica.note(5 * HOUR);
     assert_eq!(replica.start_at(5 * HOUR), 0, "known issue 495: the event was deleted early");
