@@ -4,6 +4,7 @@ use std::fmt;
 
 use derive_more::Display;
 use kore_model::forgetting::FORGETTING;
+use kore_model::start_offsets::START_OFFSETS;
 use kore_model::{Batch, Condition, Invalid, Mutation, Name, Request, RequestId, limits};
 use serde::{Deserialize, Serialize};
 
@@ -110,7 +111,7 @@ impl<'a> Permission<'a> {
             }
         }
         for write in writes {
-            check(match write.key.table == FORGETTING {
+            check(match [FORGETTING, START_OFFSETS].contains(&&*write.key.table) {
                 true => Self::cluster(Right::Admin),
                 false => Self::table(Write, &write.key.table),
             })?;

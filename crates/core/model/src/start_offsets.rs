@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 
-use crate::{Batch, Key, Offset, StreamId, TableId};
+use crate::{Batch, Invalid, Key, Mutation, Offset, Request, StreamId, TableId};
 
 /// The built-in table. No user can create a table with this name.
 pub const START_OFFSETS: &str = "$start_offsets";
@@ -17,6 +17,22 @@ pub const START_OFFSETS_ID: TableId = TableId((1 << 30) + 1);
 pub fn delete_before(stream: StreamId, routing_key: Bytes, offset: Offset) -> Batch {
     let key = Key::new(START_OFFSETS, key(stream).to_vec()).routed_by(routing_key);
     Batch::new().put(key, offset.0.to_be_bytes().to_vec())
+}
+
+/// Returns the stream and the offset, if the request writes to the built-in table.
+pub fn deletion_of(request: &Request) -> Result<Option<(StreamId, Offset)>, Invalid> {
+    let Request::Batch(batch) = request else { return Ok(None) };
+    let Some(write) = batch.writes.iter().find(|it| it.key.table == START_OFFSETS) else {
+        return Ok(None);
+    };
+    let deletion = match &write.mutation {
+        Mutation::Put { value, .. } if batch.parts() == 1 => {
+            decode_key(&write.key.bytes).zip(decode_value(value))
+        }
+        _ => None,
+    };
+    let why = || format!("only `kore stream trim` may write to `{START_OFFSETS}`");
+    deletion.map(Some).ok_or_else(|| Invalid::Malformed(why()))
 }
 
 pub fn key(stream: StreamId) -> [u8; 4] {

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use kore_control::{ClusterMap, MetadataChange, Permission, Right};
 use kore_model::forgetting::ForgetOrder;
 use kore_model::group::{GroupError, GroupResult};
-use kore_model::{Batch, GeneratedId, NotAttempted, Request, RequestId, Response};
+use kore_model::start_offsets;
+use kore_model::{Batch, GeneratedId, Invalid, NotAttempted, Request, RequestId, Response};
 use kore_node::Job;
 use kore_wire::{
     AlterCluster, Call, CallOptions, CallResponse, GroupCall, GroupList, NativeGroupRequest,
@@ -35,23 +36,34 @@ impl Api {
         let response = async {
             self.node.auth.authorize_request(principal, &request)?;
             self.node.auth.charge(principal, permit.cost.request_bytes())?;
-            let order = ForgetOrder::of(&request)?;
+            let action = self.action_to_audit(&request)?;
             let run =
                 self.respond(principal, &mut request, options, &mut generated_id, permit.cost);
-            let Some(order) = order else { return run.await };
+            let Some(action) = action else { return run.await };
             let outcome = |response: &Result<_, _>| match response {
                 Ok(Response::Final(Ok(_)) | Response::Replayed(Ok(_))) => "done".into(),
                 Ok(Response::NotAttempted(why)) | Err(why) => format!("not attempted: {why}"),
                 _ => "unknown".into(),
             };
             let needed = Permission::cluster(Right::Admin);
-            Box::pin(self.node.auth.audited(principal, needed, order, run, outcome)).await?
+            Box::pin(self.node.auth.audited(principal, needed, action, run, outcome)).await?
         };
         let response = response
             .await
             .inspect_err(metrics::not_attempted)
             .unwrap_or_else(Response::NotAttempted);
         CallResponse { correlation_id, generated_id, response }
+    }
+
+    /// Describes the request for the audit log, if it is an admin's order to a partition.
+    pub(super) fn action_to_audit(&self, request: &Request) -> Result<Option<String>, Invalid> {
+        let Some((id, offset)) = start_offsets::deletion_of(request)? else {
+            return Ok(ForgetOrder::of(request)?.map(|order| order.to_string()));
+        };
+        let map = self.node.view.map();
+        let named = map.catalog.streams.iter().find(|(_, stream)| stream.id == id);
+        let name = named.map_or_else(|| format!("number {}", id.0), |(name, _)| name.to_string());
+        Ok(Some(format!("trim a partition of stream {name} before {offset}")))
     }
 
     /// Runs an authorized request here, or forwards it to the leader unless it is `direct`.

@@ -28,6 +28,28 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(500);
 /// The node's API, with the principal that one Kafka connection has logged in as.
 pub struct KafkaBackend(pub Arc<Api>, pub Principal);
 
+impl KafkaBackend {
+    /// Runs a request that has been authorized.
+    async fn run(&self, mut request: Request, timeout: Duration) -> Response {
+        let size = match &request {
+            Request::Batch(batch) => batch.events.iter().map(|it| it.event.size()).sum(),
+            _ => 0,
+        };
+        let options = CallOptions {
+            timeout,
+            direct: false,
+            coordinator: None,
+            unconfirmed: false,
+            date: None,
+        };
+        let response = self
+            .0
+            .respond(&Principal::UNCHECKED, &mut request, options, &mut None, RequestCost::of(size))
+            .await;
+        response.map_or_else(Response::NotAttempted, Response::ignoring_replay)
+    }
+}
+
 impl BrokerBackend for KafkaBackend {
     type Watcher = Watcher;
 
@@ -91,7 +113,7 @@ impl BrokerBackend for KafkaBackend {
         self.0.node.view.changes()
     }
 
-    async fn call(&self, mut request: Request, timeout: Duration) -> Response {
+    async fn call(&self, request: Request, timeout: Duration) -> Response {
         // Internal rows are exempt: the broker itself adds the producers' rows, and keeps each
         // user's separate.
         let allowed = self.0.node.auth.authorize_each(&self.1, |check| {
@@ -101,22 +123,7 @@ impl BrokerBackend for KafkaBackend {
         if let Err(why) = allowed {
             return Response::NotAttempted(why.into());
         }
-        let size = match &request {
-            Request::Batch(batch) => batch.events.iter().map(|it| it.event.size()).sum(),
-            _ => 0,
-        };
-        let options = CallOptions {
-            timeout,
-            direct: false,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-        };
-        let response = self
-            .0
-            .respond(&Principal::UNCHECKED, &mut request, options, &mut None, RequestCost::of(size))
-            .await;
-        response.map_or_else(Response::NotAttempted, Response::ignoring_replay)
+        self.run(request, timeout).await
     }
 
     async fn commit_as_admin(
@@ -127,7 +134,7 @@ impl BrokerBackend for KafkaBackend {
         timeout: Duration,
     ) -> Response {
         let (needed, commit) =
-            (Permission::stream(Right::Admin, stream), self.call(Request::Batch(batch), timeout));
+            (Permission::stream(Right::Admin, stream), self.run(Request::Batch(batch), timeout));
         let outcome = |response: &Response| match response {
             Response::Final(Ok(_)) => "done".into(),
             Response::NotAttempted(why) => format!("not attempted: {why}"),

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use kore_model::forgetting::ForgetOrder;
 use kore_model::group::GroupResult;
 use kore_model::{Instant, NotAttempted, Request, Response, UnknownOutcome};
 use kore_node::Job;
@@ -169,7 +168,7 @@ impl Api {
         cost: RequestCost,
         now: Instant,
     ) -> Result<Route, NotAttempted> {
-        let is_audited = ForgetOrder::of(&call.request) != Ok(None);
+        let is_audited = self.action_to_audit(&call.request) != Ok(None);
         if call.options.direct && !is_audited && !principal.may_reroute(&call.request) {
             self.node.auth.authorize_request(principal, &call.request)?;
             self.node.auth.charge(principal, cost.request_bytes())?;

@@ -11,7 +11,7 @@ use kore_control::{ClusterVersion, MetadataChange, MetadataProposal, NodeState};
 use kore_model::{
     Add, Batch, CommittedOffset, Condition, Event, Expect, Generation, Invalid, Key, NodeId,
     NotAttempted, Offset, OffsetCommit, Outcome, PRODUCERS, PartitionCommit, Request, RequestId,
-    Response, Retention, StreamPartition,
+    Response, Retention, StreamPartition, start_offsets,
 };
 use kore_wire::{
     AlterCluster, Call, CallOptions, CallResponse, GroupCall, NativeGroupRequest, Page, Push,
@@ -485,13 +485,24 @@ async fn plan_while_only_the_first_node_admits_users() -> Option<Finished> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 561")]
-async fn root_can_trim_a_stream() {
-    let kore = Kore::secured(1).await;
+async fn only_an_admin_of_the_cluster_can_trim_a_stream() {
+    let kore = Kore::secured(3).await;
     kore.client.append(STREAM, kore.event_on(0, "lost")).await.unwrap();
-    let trim = kore.run(&format!("stream trim {STREAM} --partition 0 --before 1 --yes"));
-    assert!(!trim.stderr.contains("lacks the right"), "known issue 561: {}", trim.stderr);
-    trim.text();
+    let stream = kore.client.stream(&STREAM.into()).await.unwrap().id;
+    let deletion = || start_offsets::delete_before(stream, "k".into(), Offset(1));
+
+    let token = kore.create_user("app", "admin:table:* admin:stream:*").await;
+    let app = kore.log_in(&token).await;
+    let refusal = app.commit(deletion()).await.unwrap_err().to_string();
+    assert!(refusal.contains("admin:cluster"), "{refusal}");
+    // The audit log could not tell of a second deletion in the same batch.
+    let refusal = kore.client.commit(deletion().put(key("k"), "v")).await.unwrap_err().to_string();
+    assert!(refusal.contains("only `kore stream trim`"), "{refusal}");
+
+    kore.run(&format!("stream trim {STREAM} --partition 0 --before 1 --yes")).text();
+    let action = format!("trim a partition of stream {STREAM} before 1");
+    let entries = kore.audit("admin.log");
+    assert!(entries.iter().any(|it| it["action"] == action && it["outcome"] == "done"));
 }
 
 #[tokio::test]
