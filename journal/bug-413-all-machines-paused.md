@@ -1,6 +1,6 @@
 # Bug 413: a pause of all machines together counts towards no lifetime
 
-**This is open in part. If a hypervisor stops every clock of every machine, keys outlive their TTLs by the pause until an operator says so, and timers stay late. None ends early. No fix is left to try.**
+**This is open in part. If a hypervisor stops every clock of every machine, keys outlive their TTLs by the pause until an operator says so, and timers stay late. None ends early, unless [a reboot follows](bug-541-pause-taken-for-a-stop.md). No fix is left to try.**
 
 **How it shows.** All virtual machines are paused for 30 s, and their wall clocks are then put right. A key with a TTL of a minute is found for 90 s.
 

@@ -9,3 +9,5 @@
 **Test.** `nor_if_all_machines_reboot_before_the_operator_says_so`, in `sim/tests/clocks_outvoted.rs`.
 
 **Cost.** Requests wait as after any pause that an operator names, also for the keys that were put after the stop.
+
+**Review.** A thousand random runs of a pause, stops and restarts bore the rule out, but for two in which the power failed a tenth of a second after the clocks were put right. If there is no lead, see [bug 540](bug-540-pause-that-no-lead-shows.md).

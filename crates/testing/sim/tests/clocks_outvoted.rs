@@ -267,6 +267,88 @@ fn nor_if_all_machines_reboot_before_the_operator_says_so() -> Judgement {
     Ok(())
 }
 
+/// The clocks had no lead before the stop, so any part of the leap may be the pause.
+#[test]
+fn nor_does_one_end_early_if_only_the_reboot_has_put_the_clocks_right() -> Judgement {
+    for seed in 0..5 {
+        let (mut world, [older_end, newer_end]) = pause_all_and_reboot(seed, 30 * SECOND, MINUTE)?;
+        world.cluster.accept_clocks_after_pause(HostId(0));
+        world.run_for(2 * SECOND)?;
+        keeps_time(&mut world)?;
+        let older = get_at(&mut world, "older", older_end + 2 * SECOND)?;
+        assert!(!matches!(older, Response::Row(Some(_))), "the key outlived its TTL");
+        let newer = get_at(&mut world, "newer", newer_end - 3 * SECOND)?;
+        assert_ne!(newer, Response::Row(None), "the key went early");
+        assert_eq!(get_at(&mut world, "newer", newer_end + 70 * SECOND)?, Response::Row(None));
+    }
+    Ok(())
+}
+
+/// The clocks show a stop of 25 s, which is believed before an operator can speak.
+#[test]
+#[should_panic(expected = "known issue 541")]
+fn nor_if_that_pause_and_the_stop_are_short() {
+    let is_alive = |pause| {
+        let (mut world, [_, end]) = pause_all_and_reboot(0, pause, 5 * SECOND).unwrap();
+        world.cluster.accept_clocks_after_pause(HostId(0));
+        get_at(&mut world, "newer", end - 3 * SECOND).unwrap() != Response::Row(None)
+    };
+    assert!(is_alive(Duration::ZERO));
+    assert!(is_alive(20 * SECOND), "known issue 541: the key went early");
+}
+
+#[test]
+fn nor_is_one_found_late_if_the_pause_came_while_a_stop_was_in_doubt() -> Judgement {
+    for seed in 0..5 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        restart_all(&mut world, Cluster::cut_power, MINUTE)?;
+        put(&mut world, "lease", 3 * MINUTE)?;
+        let end = world.now() + 3 * MINUTE;
+        pause_all(&mut world, 30 * SECOND)?;
+        set_clocks(&mut world, 3, 0);
+        world.run_for(5 * SECOND)?;
+        world.cluster.accept_clocks_after_pause(HostId(0));
+        let answer = get_at(&mut world, "lease", end - 3 * SECOND)?;
+        assert_ne!(answer, Response::Row(None), "the key went early");
+        let answer = get_at(&mut world, "lease", end + 2 * SECOND)?;
+        assert!(!matches!(answer, Response::Row(Some(_))), "the key outlived its TTL");
+        assert_eq!(get_at(&mut world, "lease", end + 35 * SECOND)?, Response::Row(None));
+    }
+    Ok(())
+}
+
+/// The clocks stay slow until the reboot. Returns the ends of the keys from before and after the pause.
+fn pause_all_and_reboot(
+    seed: u64,
+    pause: Duration,
+    stop: Duration,
+) -> Judgement<(World, [Duration; 2])> {
+    let mut world = World::new(Shape::plain(3, 1), seed)?;
+    put(&mut world, "older", 3 * MINUTE)?;
+    let older_end = world.now() + 3 * MINUTE;
+    confirm_lifetimes(&mut world)?;
+    pause_all(&mut world, pause)?;
+    put(&mut world, "newer", 3 * MINUTE)?;
+    let newer_end = world.now() + 3 * MINUTE;
+    world.run_for(5 * SECOND)?;
+    set_clocks(&mut world, 3, 0);
+    restart_all(&mut world, Cluster::cut_power, stop)?;
+    Ok((world, [older_end, newer_end]))
+}
+
+fn pause_all(world: &mut World, span: Duration) -> Judgement {
+    world.cluster.hosts().for_each(|host| world.cluster.pause(host));
+    world.run_for(span)?;
+    world.cluster.hosts().for_each(|host| world.cluster.resume_machine(host, span));
+    Ok(())
+}
+
+fn get_at(world: &mut World, name: &'static str, at: Duration) -> Judgement<Response> {
+    world.run_for(at - world.now())?;
+    world.call(Request::Get(Key::new(TABLE, name)), SECOND)
+}
+
 /// Whether a key that was put before the fault is found 3 s after its TTL.
 fn is_shown_after(fault: fn(&mut World) -> Judgement) -> bool {
     (0..5).any(|seed| is_shown_in(seed, fault).unwrap())
