@@ -130,6 +130,7 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `9ad2fe2e` with the fix of 495 | 4961 | 4 | 360 s | 52 | 207 | 1,142,506 | 229,171 | passed |
 | `9ad2fe2e` with the fixes of 425 and 426 | 4260 | 5 | 360 s, 5 replicas | 46 | 201 | 1,293,473 | 235,099 | passed |
 | a build with the fix of 495 | 4950 | 5 | 360 s | 51 | 220 | 1,025,314 | 184,310 | passed |
+| a build with the fixes of 497 to 499 | 4971 | 5 | 360 s | 47 | 226 | 832,760 | 149,708 | passed |
 | a build with the last fixes of 331, 410 and 413 | 4141 | 3 | 360 s | 42 | 165 | 661,581 | 141,702 | passed |
 | a build with the fix of 422 undone | 4241 | 4 | 360 s | 55 | 235 | 1,489,154 | 295,990 | passed |
 | `9ad2fe2e` | 3881 | 4 | `trust-disk` on an old disk, then 360 s | 3 | 14 | 242,391 | 4,292 | **failed**: a copy that the check had not synced |
