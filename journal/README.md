@@ -470,3 +470,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-481-old-map-denies-a-new-table](bug-481-old-map-denies-a-new-table.md) | A leader with an old map aborted a batch, and refused reads, for a table that had been made again. | It answers that it is busy. | Fixed. |
 | [bug-482-lost-drop-unsaid](bug-482-lost-drop-unsaid.md) | A name whose drop the map had lost was refused as busy, and the status said nothing. | The status names it. | Fixed. |
 | [bug-488-offsets-of-a-dropped-stream](bug-488-offsets-of-a-dropped-stream.md) | A coordinator with an old map gave a group a dropped stream's offsets, and lost a commit. | The leader refuses such a batch. | Fixed. |
+| [bug-550-position-in-a-dropped-stream](bug-550-position-in-a-dropped-stream.md) | A Rust member and `kore stream fetch` went on in a new stream from their place in the dropped one. | They keep the stream's ID. | Fixed. |
+| [bug-551-retry-after-a-drop](bug-551-retry-after-a-drop.md) | A retry is refused, and does not get its outcome, once one of its names has been dropped. | None. `inspect` gives it. | Open. |

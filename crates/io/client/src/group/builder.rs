@@ -100,11 +100,11 @@ impl ConsumerBuilder {
         Self { events_per_poll: events.max(1), ..self }
     }
 
-    /// Joins the group.
+    /// Joins the group. Once the stream is dropped, polls fail, even if another gets its name.
     pub async fn join(self) -> Result<Consumer, Error> {
-        self.client.describe().await?;
-        self.client.stream_with(&self.subscription.stream, StreamPartition(0)).await?;
-        Consumer::join(self).await
+        self.client.latest_or_any_map().await?;
+        let stream = self.client.stream_with(&self.subscription.stream, StreamPartition(0)).await?;
+        Consumer::join(self, stream.id).await
     }
 
     pub(super) fn offset_commit(

@@ -13,7 +13,8 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use kore_model::group::{Assignment, GroupError, StreamPartitionRef};
 use kore_model::{
-    AbortReason, Batch, Generation, Name, Offset, OffsetCommit, PartitionCommit, StreamPartition,
+    AbortReason, Batch, Generation, Invalid, Name, Offset, OffsetCommit, PartitionCommit, StreamId,
+    StreamPartition,
 };
 use kore_wire::{NativeGroupRequest, Page, ReadPosition, Start};
 use tokio::sync::watch;
@@ -57,6 +58,8 @@ type StartOffsets = BTreeMap<StreamPartition, Option<Offset>>;
 /// out.
 pub struct Consumer {
     pub(super) config: Arc<ConsumerBuilder>,
+    /// The stream that had the name when it joined. Its positions mean nothing in any other.
+    stream: StreamId,
     pub(super) member: Name,
     pub(super) owned: OwnedPartitions,
     /// Fetches the committed offsets of the partitions that are not yet initialized.
@@ -82,7 +85,7 @@ pub struct Consumer {
 }
 
 impl Consumer {
-    pub(super) async fn join(config: ConsumerBuilder) -> Result<Self, Error> {
+    pub(super) async fn join(config: ConsumerBuilder, stream: StreamId) -> Result<Self, Error> {
         let config = Arc::new(config);
         let session = GroupSession::begin(config.clone()).await?;
         let (first, committer) =
@@ -92,6 +95,7 @@ impl Consumer {
         let (ack, acked) = watch::channel(first.clone());
         let mut consumer = Self {
             config,
+            stream,
             member: Name::default(),
             owned: OwnedPartitions::default(),
             start_offsets: pending().boxed(),
@@ -357,8 +361,14 @@ impl Consumer {
         self.pages = if from.is_empty() {
             stream::pending().boxed()
         } else {
+            let id = self.stream;
             let tail = async move {
-                config.client.tail_pages(config.subscription.stream.clone(), from).await
+                let (client, name) = (&config.client, &config.subscription.stream);
+                let pages = client.tail_pages(name.clone(), from).await?;
+                if client.map().catalog.stream(name)?.id != id {
+                    return Err(Error::from(Invalid::UnknownStream(name.clone())));
+                }
+                Ok(pages)
             };
             tail.try_flatten_stream().boxed()
         };

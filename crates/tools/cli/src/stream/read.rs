@@ -72,12 +72,18 @@ impl Reading {
     /// when the replica that serves it lags.
     pub async fn fetch(self, connection: &Connection, output: Output) -> Result<(), Failure> {
         let client = connection.open().await?;
-        let mut wanted = self.limit.unwrap_or(usize::MAX);
+        let (mut wanted, mut first_id) = (self.limit.unwrap_or(usize::MAX), None);
         for End { partition, offset: end } in self.selection.ends(&client).await? {
             let start = self.start().unwrap_or(Start::OLDEST);
             let mut fetch = Fetch::new(self.selection.stream.clone(), partition, start);
             while wanted > 0 && !matches!(fetch.from.start, Start::Offset(next) if next >= end) {
                 let page = client.fetch(fetch.clone()).await?;
+                // The stream may have been dropped and made again since the last page.
+                let id = client.map().catalog.stream(&fetch.stream)?.id;
+                if *first_id.get_or_insert(id) != id {
+                    let why = format!("{} was dropped while it was being read", fetch.stream);
+                    return Err(Failure::new(Kind::NotAttempted, why));
+                }
                 if page.is_empty() && fetch.wait > Duration::ZERO {
                     let lag = format!("the replica serving partition {partition} is far behind");
                     return Err(Failure::new(Kind::NotAttempted, lag).advise(CHECK_NODES));

@@ -211,3 +211,26 @@ async fn a_routing_key_is_part_of_a_key_even_where_two_share_a_partition() {
     let misspelt = kore.run("batch --add orders balance 2 --routing-key orders balanse ann");
     misspelt.failed(2, &["`balanse`"]);
 }
+
+#[tokio::test]
+async fn a_fetch_fails_if_its_stream_is_made_again_while_it_prints() {
+    let kore = Kore::start(1).await;
+    // They take several pages, and one is more than the pipe holds.
+    let fill = async |letter: &str| {
+        for _ in 0..8 {
+            kore.client.append(STREAM, kore.event_on(0, letter.repeat(500_000))).await.unwrap();
+        }
+    };
+    fill("o").await;
+    let mut fetch = kore.command("stream fetch payments");
+    let mut fetch = fetch.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let (mut output, mut printed) = (fetch.stdout.take().unwrap(), String::new());
+    output.read_exact(&mut [0]).unwrap();
+
+    kore.client.drop_stream(STREAM).await.unwrap();
+    kore.client.create_stream(STREAM, None, Default::default()).await.unwrap();
+    fill("n").await;
+    output.read_to_string(&mut printed).unwrap();
+    assert!(!printed.contains("nnn"), "it went on in the middle of another stream");
+    assert_eq!(fetch.wait().unwrap().code(), Some(4));
+}

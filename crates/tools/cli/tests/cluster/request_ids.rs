@@ -128,3 +128,16 @@ async fn a_chosen_id_is_new_again_only_after_the_time_that_it_was_kept_for() {
     .await;
     assert!(sent.elapsed() >= keep);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue 551")]
+async fn a_retry_gets_its_outcome_though_its_stream_has_been_dropped() {
+    let kore = Kore::start(1).await;
+    let batch = Batch::new().put(key("order"), "refunded").append(STREAM, kore.event_on(0, "paid"));
+    let batch = batch.with_id(RequestId::chosen("refund".into(), HOUR));
+    let first = kore.client.commit_outcome(batch.clone()).await;
+    committed(first.clone());
+    kore.client.drop_stream(STREAM).await.unwrap();
+    kore.run("batch inspect refund").text();
+    assert_eq!(kore.client.commit_outcome(batch).await, first, "known issue 551");
+}
