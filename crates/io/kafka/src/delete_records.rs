@@ -64,6 +64,8 @@ impl<H: BrokerBackend> Broker<H> {
             return Err(Code::NotLeaderOrFollower);
         }
         let end = self.end_offset(&topic_partition).await?;
+        // That went by the name. This fails if our map gives the name to a stream that has been dropped.
+        self.backend.catch_up(&topic_partition).await.map_err(|_| Code::NotLeaderOrFollower)?;
         let offset = if asked.offset == HIGH_WATERMARK { end } else { Offset(asked.offset as u64) };
         if offset > end {
             return Err(Code::OffsetOutOfRange);

@@ -31,6 +31,7 @@ use crate::{Broker, BrokerBackend, configs};
 const TIMEOUT_MIN: Duration = Duration::from_secs(5);
 /// How many of one request's topics are created at once.
 const CONCURRENT_CHANGES: usize = 16;
+const MAP_RETRY_DELAY: Duration = Duration::from_millis(50);
 const PLACES_REPLICAS: &str = "the cluster chooses where replicas go";
 
 impl<H: BrokerBackend> Broker<H> {
@@ -169,14 +170,25 @@ impl<H: BrokerBackend> Broker<H> {
         let (deadline, mut results) = (deadline(request.timeout_ms), Vec::new());
         let by_name = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
         let asked = by_name.chain(request.topics.into_iter().map(|it| (it.name, it.topic_id)));
-        let map = self.map_satisfying(|_| false).await;
+        let mut latest = None;
         for (name, id) in asked {
-            let topic = Topic::find(&map, name.as_ref(), id);
+            // A drop goes by the name, which an older map may give to another topic than has it now.
+            while latest.is_none() && Instant::now() < deadline {
+                latest = self.backend.latest_map().await;
+                if latest.is_none() {
+                    sleep(MAP_RETRY_DELAY).await;
+                }
+            }
+            let map = latest.clone();
+            let topic = map.as_deref().ok_or(Code::RequestTimedOut);
+            let topic = topic.and_then(|map| Topic::find(map, name.as_ref(), id));
             let dropped = match topic.map(|it| MetadataChange::DropStream { name: it.name.clone() })
             {
                 Ok(change) => self.alter_cluster(change, deadline).await,
                 Err(code) => Err(code.into()),
             };
+            // A drop takes a while.
+            latest.take_if(|_| dropped.is_ok());
             let (code, why) = KafkaError::code_and_message(&dropped);
             let (name, id) = topic.map_or((name, id), |it| (Some(text(it.name)), it.id()));
             let result = DeletableTopicResult::default().with_name(name).with_topic_id(id);

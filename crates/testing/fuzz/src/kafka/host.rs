@@ -25,6 +25,8 @@ const TICKS_MAX: usize = 100;
 pub struct RigHost {
     rig: Mutex<Rig>,
     coordinator: Mutex<(GroupCoordinator, GroupCaller)>,
+    /// Other clients' changes, which commit just before the next that the broker asks for.
+    pub overtaking: Mutex<Vec<MetadataChange>>,
 }
 
 /// Nothing is produced while the one connection waits.
@@ -35,7 +37,8 @@ impl RigHost {
         let mut rig = Rig::new(1);
         let change = MetadataChange::Advertise { node: NODE, kafka: "broker:2".into() };
         rig.run(Job::alter_cluster(MetadataProposal { token: 0, change }));
-        Self { rig: rig.into(), coordinator: (GroupCoordinator::new(0), GroupCaller(0)).into() }
+        let coordinator = (GroupCoordinator::new(0), GroupCaller(0)).into();
+        Self { rig: rig.into(), coordinator, overtaking: Mutex::default() }
     }
 }
 
@@ -108,8 +111,14 @@ impl BrokerBackend for RigHost {
 
     async fn alter_cluster(&self, change: MetadataChange, _: Duration) -> Response {
         let mut rig = self.rig.lock();
-        let token = rig.responses.len() as u64;
-        rig.run(Job::alter_cluster(MetadataProposal { token, change }))
+        let mut run = |change| {
+            let token = rig.responses.len() as u64;
+            rig.run(Job::alter_cluster(MetadataProposal { token, change }))
+        };
+        for earlier in self.overtaking.lock().drain(..) {
+            assert!(matches!(run(earlier), Response::Changed { .. }));
+        }
+        run(change)
     }
 
     async fn call_coordinator(

@@ -111,7 +111,7 @@ fn plain(alter: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
     sealed(&bytes).expect("it has a header")
 }
 
-fn frame<R: Request>(version: i16, request: R) -> Vec<u8> {
+pub(super) fn frame<R: Request>(version: i16, request: R) -> Vec<u8> {
     use kafka_protocol::protocol::Encodable;
     let header = new!(RequestHeader, request_api_key: R::KEY, request_api_version: version);
     let mut body = Vec::new();

@@ -385,3 +385,47 @@ async fn a_deletion_that_waits_on_a_closed_connection_deletes_no_later_record() 
     tokio::time::sleep(Duration::from_millis(500)).await;
     assert_eq!(second.delete_before(0).await, Ok(0));
 }
+
+#[tokio::test]
+async fn a_node_that_missed_a_drop_takes_the_new_topic_for_the_old_one_in_no_deletion() {
+    use kafka_protocol::messages::delete_topics_request::DeleteTopicState;
+    use kore_local::network;
+
+    const STALE: usize = 2;
+    if !network::is_enclosed() {
+        let Some(mut this_program) = network::enclosure() else {
+            return eprintln!("skipped, as network namespaces are not allowed");
+        };
+        let name = "kafka::admin::a_node_that_missed_a_drop_takes_the_new_topic_for_the_old_one_in_no_deletion";
+        return assert!(this_program.args(["--exact", name]).status().unwrap().success());
+    }
+    let hosts = network::build(3).unwrap();
+    let mut kore = Kore::start_with(Options { hosts, ..Kore::options(3) }).await;
+    kore.client.create_stream("refunds", None, Retention::default()).await.unwrap();
+    kore.settle().await;
+    let (mut topics, mut records) = (Wire::to(&kore, STALE).await, Wire::to(&kore, STALE).await);
+    let old = topics.call(12, &about(&["refunds"])).await.topics[0].topic_id;
+    network::isolate(STALE, 3).unwrap();
+    for name in [STREAM, "refunds"] {
+        kore.client.drop_stream(name).await.unwrap();
+        kore.client.create_stream(name, None, Retention::default()).await.unwrap();
+    }
+    kore.append_to_each(3).await;
+
+    // The cut ends while both requests wait.
+    let asked = vec![DeleteTopicState::default().with_topic_id(old)];
+    let delete = DeleteTopicsRequest::default().with_topics(asked).with_timeout_ms(60_000);
+    topics.send(6, &delete).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    records.send(2, &delete_before(2)).await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    network::heal(STALE).unwrap();
+
+    let trimmed = records.receive::<DeleteRecordsRequest>(2).await.topics[0].partitions[0].clone();
+    let deleted = topics.receive::<DeleteTopicsRequest>(6).await.responses[0].error_code;
+    let oldest = Fetch::new(STREAM, StreamPartition(0), Start::OLDEST);
+    let start = kore.client.fetch(oldest).await.unwrap().first;
+    let is_true = trimmed.error_code != 0 || start == Offset(2);
+    let is_kept = kore.client.streams().await.unwrap().contains_key("refunds");
+    assert_eq!((result(deleted), is_kept, is_true), (Err(Code::UnknownTopicId), true, true));
+}
