@@ -157,8 +157,11 @@ fn a_replica_keeps_its_events_though_the_trusted_log_was_cut_behind_its_checkpoi
         [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
         if has_epoch {
             trust(&mut world, [A, B])?;
+            // Trust begins no epoch if C returns in time to be heard.
+            write(&mut world, "shared", 1)?;
         }
         world.converge()?;
+        assert_eq!(epoch(&mut world, A) > 0, has_epoch);
         let events = leave_c_behind_with_events(&mut world)?;
         hold_an_election(&mut world)?;
         write(&mut world, "saved", MANY)?;
@@ -172,6 +175,12 @@ fn a_replica_keeps_its_events_though_the_trusted_log_was_cut_behind_its_checkpoi
             recover(&mut world, &[NodeId(2)].into())?;
         } else {
             trust(&mut world, [A, C])?;
+            // A may have fetched the events by now, so they would outlast a discard.
+            world.expect("C has entered the epoch", |world| {
+                assert!(!is_blank(world, C), "C has discarded a correct copy");
+                let [a, c] = [A, C].map(|host| replica(world, host));
+                a.serving && c.last_index == a.last_index
+            })?;
         }
         write(&mut world, "kept", 1)?;
         expect_events(&mut world, &events)?;
@@ -271,6 +280,11 @@ fn hold_an_election(world: &mut World) -> Judgement {
         term(world, A) > before
             && [A, B].into_iter().any(|host| world.cluster.status(host).iter().any(is_serving))
     })
+}
+
+fn replica(world: &mut World, host: HostId) -> LocalReplicaStatus {
+    let mut replicas = world.cluster.status(host).into_iter();
+    replicas.find(|replica| replica.group == GROUP).expect("every node has one")
 }
 
 fn lose_events(world: &mut World, host: HostId) {
