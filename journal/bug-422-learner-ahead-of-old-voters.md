@@ -11,8 +11,11 @@ The learner had committed entries that they had lost. It takes no others in thei
 A partition had moved from one replica to two others, and one old disk made both discard all that they had acknowledged since. Even a true learner has the last copy of the lost writes, and only an operator should give that up.
 
 **What is fixed.** Since [bug 426](bug-426-copy-of-a-lone-replica.md), a lone voter gets the current map and hears its learner before it leads. If it lacks what that has applied, it counts as having lost data.
-The status names it and advises `recover`, which goes on from the learner's log. What is left needs several old voters, or what is left of bug 426. The status then shows only a move, or a node that is catching up:
-it cannot tell a learner with another history from a slow one.
+The status names it and advises `recover`, which goes on from the learner's log. What is left needs several old voters, or what is left of bug 426. The status then shows only a move, or a node that is catching up.
+With three old voters the move can end, and leave the new replica a voter that takes no more entries.
+
+**Why no rule can end it.** The old voters may elect a leader before they hear of the learner, as they must if it is cut off. Each side then has acknowledged writes that the other lacks, so whatever ends the move destroys some.
+A leader can tell such a learner from a slow one, as the fix that was undone did. That could give a better status, but the choice would still be an operator's.
 
 **What to do.** Switch off the learner's node, and keep its disk. If the leader had begun to promote it, the partition then has no majority: run `kore cluster recover`. Otherwise remove the node.
 

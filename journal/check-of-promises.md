@@ -144,6 +144,7 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `9ad2fe2e` | 3889 | 3 | 360 s | 42 | 145 | 1,335,093 | 293,422 | passed |
 | `9ad2fe2e` | 3890 | 4 | 360 s | 53 | 224 | 1,216,972 | 242,954 | passed |
 | `9ad2fe2e` | 3891 | 5 | 360 s | 43 | 193 | 1,106,213 | 179,423 | passed |
+| `95897f4f` with the fixes of 521 and 522 | 5210 | 4 | 360 s | 42 | 169 | 963,292 | 184,589 | passed |
 
 Runs 4141, 4241 and 4950 were made by the authors of those changes. The two plants that run 2709 missed were no violations in so short a history.
 
@@ -214,17 +215,17 @@ Every known issue is in the table but 479. It passes the memory limit through no
 
 | | promise | verdict | checked by |
 |--:|---|---|---|
-| 1 | An acknowledged write is never lost while a majority survives. | **broken**: 23, 311, 426, 495 | runs; cases 1, 5, 15, 18, 71 |
+| 1 | An acknowledged write is never lost while a majority survives. | **broken**: 23, 311, 426, 495, 520 | runs; cases 1, 5, 15, 18, 71 |
 | 2 | A reader sees all of a batch or none. | held | runs |
 | 3 | Offsets only increase, with no gaps, and replays are identical. | held | runs |
-| 4 | Reads and compare-and-set are linearizable for each key. | **broken**: 23, 426 | runs; cases 18, 42 |
+| 4 | Reads and compare-and-set are linearizable for each key. | **broken**: 23, 426, 520 | runs; cases 18, 42 |
 | 5 | No writes without a majority, and a retried ID applies once. | **broken**: 162, 328, 331 | runs; cases 54, 58 |
 | 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328, 331, 413, 495, 496 | runs; cases 1, 59 |
-| 7 | An old or empty disk catches up before it votes or answers. | **broken**: 23, 180, 426 | runs; cases 3, 15, 18, 19 |
-| 8 | What was confirmed as saved is never lost. | **broken**: 23, 180, 311, 426, 495 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
+| 7 | An old or empty disk catches up before it votes or answers. | **broken**: 23, 180, 426, 520 | runs; cases 3, 15, 18, 19 |
+| 8 | What was confirmed as saved is never lost. | **broken**: 23, 180, 311, 426, 495, 520 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
 | 9 | Acknowledged writes survive a power cut of all nodes. | held | runs |
 | 10 | Whatever was read or delivered is durable. | held | runs |
-| 11 | A replica that has forgotten cannot undo history. | **broken**: 23, 426 | runs; cases 15, 18, 19, 22 |
+| 11 | A replica that has forgotten cannot undo history. | **broken**: 23, 426, 520 | runs; cases 15, 18, 19, 22 |
 | 12 | Damage is never served, and nothing is invented. | held | runs; case 7 |
 | 13 | Damage on a minority is repaired with no operator. | held | runs; cases 5, 10, 14 |
 | 14 | Replicas that are damaged in different places repair each other. | held | runs (events only); the fault suite's `damaged-majority` |

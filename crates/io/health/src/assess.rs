@@ -112,7 +112,9 @@ pub fn own_problems(map: &ClusterMap, status: &NodeStatus) -> Vec<Problem> {
         };
         let missing: Vec<_> = replica.voters.iter().copied().filter(is_out).collect();
         let leads = replica.leader == Some(node);
-        if replica.leader.is_none() && lacks_majority(&missing, &replica.voters) {
+        if is_about_to_lead(map, node, replica) {
+            // Its own cause says all that there is to say.
+        } else if replica.leader.is_none() && lacks_majority(&missing, &replica.voters) {
             causes.push(ProblemCause::NoMajority { missing });
         } else if replica.leader.is_none() || (leads && !replica.serving) {
             causes.push(ProblemCause::NoLeader);
@@ -211,6 +213,14 @@ fn follower_cause(node: NodeId, leader: &ReplicaStatus) -> Option<ProblemCause> 
 /// Whether the replica can help its group to commit.
 fn takes_part(status: &NodeStatus, replica: &ReplicaStatus) -> bool {
     !status.disk_is_hung && replica.waiting_for.is_empty() && !replica.restoring
+}
+
+/// Whether a group's only replica is on probation, and waits for no node. That lasts for two seconds
+/// after a reboot, and needs no operator.
+fn is_about_to_lead(map: &ClusterMap, node: NodeId, replica: &ReplicaStatus) -> bool {
+    map.placement(replica.group).is_some_and(|it| it.holders().eq([node]))
+        && replica.voters == [node]
+        && replica_cause(map, node, replica) == Some(ProblemCause::CatchingUp { node })
 }
 
 /// Whether the voters have no majority without those who are missing.
@@ -355,6 +365,8 @@ impl<'a> StatusIndex<'a> {
         if placement.holders().next().is_some() && placement.holders().all(lacks_events) {
             causes.push(ProblemCause::IncompleteHistory);
         }
+        let is_starting =
+            |node: &NodeId| replica(node).is_some_and(|it| is_about_to_lead(self.map, *node, it));
         match leader {
             _ if lacks_majority(&missing, voters) => {
                 causes.push(ProblemCause::NoMajority { missing })
@@ -364,6 +376,7 @@ impl<'a> StatusIndex<'a> {
                 causes.extend(leader.has_keys_in_doubt.then_some(ProblemCause::KeysInDoubt));
                 causes.extend(self.lost_drops(leader));
             }
+            _ if voters.iter().any(is_starting) => {}
             _ => causes.push(ProblemCause::NoLeader),
         }
         if voters.len() < VOTERS_MIN {

@@ -255,6 +255,22 @@ fn a_recovered_cluster_is_not_healthy_until_it_has_its_replicas_again() -> Judge
     Ok(())
 }
 
+/// It waits for two seconds, in case its disk is from before the cluster grew.
+#[test]
+fn a_cluster_of_one_that_has_rebooted_is_not_advised_to_recover() -> Judgement {
+    let mut world = World::new(Shape::plain(1, 1), 0)?;
+    put(&mut world)?;
+    world.cluster.cut_power(A);
+    world.cluster.start(A);
+    world.run_for(SECOND)?;
+    let expected = ProblemCause::CatchingUp { node: NodeId(1) };
+    assert_eq!(causes(&mut world), [expected.clone(), ProblemCause::NoRedundancy]);
+    let status = status(&mut world, A);
+    let logged = own_problems(world.cluster.map(), &status).into_iter().map(|it| it.cause);
+    assert_eq!(Vec::from_iter(logged), [expected]);
+    recovers(&mut world)
+}
+
 fn healthy(hosts: u32) -> Judgement<World> {
     let mut world = World::new(Shape { churns: hosts > 3, ..Shape::plain(hosts, 1) }, 0)?;
     world.run_for(LONG)?;

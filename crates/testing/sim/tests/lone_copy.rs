@@ -57,6 +57,43 @@ fn so_it_does_while_the_volumes_of_the_other_control_voters_are_late() -> Judgem
     Ok(())
 }
 
+/// One voter of two is no majority, and so has not lost one.
+#[test]
+fn so_it_does_while_the_volume_of_the_only_other_control_voter_is_late() -> Judgement {
+    for seed in 0..SEEDS {
+        let mut world = an_old_copy(two_voters(seed)?, &[P0], reboot)?;
+        world.cluster.cut_power(B);
+        world.cluster.unmount(B);
+        world.cluster.cut_power(C);
+        [A, B].into_iter().for_each(|host| world.cluster.start(host));
+        world.run_for(A_WHILE)?;
+        assert_eq!(world.cluster.leaders(P0), [], "A leads on its old copy");
+        world.recover_and_judge()?;
+        assert_eq!(status(&mut world)?, "paid");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lone_replica_names_the_wiped_control_voter_and_can_be_trusted_or_recovered() -> Judgement {
+    for is_trusted in [false, true] {
+        let mut world = two_voters(0)?;
+        world.accept_loss();
+        reboot(&mut world);
+        world.cluster.wipe_disk(B);
+        [A, B].into_iter().for_each(|host| world.cluster.start(host));
+        world.run_for(A_WHILE)?;
+        assert_eq!(replica(&mut world, A).waiting_for, [ALL[1]]);
+        if is_trusted {
+            world.cluster.trust_disk(A);
+        } else {
+            recover(&mut world, &[ALL[1]].into())?;
+        }
+        assert_eq!(status(&mut world)?, "pending");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_lone_replica_that_waits_for_wiped_control_voters_serves_once_they_are_given_up() -> Judgement {
     let mut world = one_replica(0)?;
@@ -187,6 +224,13 @@ fn one_replica(seed: u64) -> Judgement<World> {
 fn one_voter(seed: u64) -> Judgement<World> {
     let mut world = one_replica(seed)?;
     move_to(&mut world, GroupId::Control, &ALL[..1])?;
+    Ok(world)
+}
+
+/// A and B are the control group's voters.
+fn two_voters(seed: u64) -> Judgement<World> {
+    let mut world = one_replica(seed)?;
+    move_to(&mut world, GroupId::Control, &ALL[..2])?;
     Ok(world)
 }
 

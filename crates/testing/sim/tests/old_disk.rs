@@ -798,6 +798,50 @@ fn a_disk_that_is_known_to_be_old_counts_as_having_lost_data() -> Judgement {
     Ok(())
 }
 
+/// Only A has lost anything, and B's volume has the write.
+#[test]
+#[should_panic(expected = "known issue 520")]
+fn so_does_one_that_cannot_tell_beside_a_late_volume() {
+    let mut world = an_old_copy_beside_a_late_volume(cut_off).unwrap();
+    let response = world.call(Request::Get(order()), CALL_TIMEOUT).unwrap();
+    let is_stale = matches!(response, Response::Row(Some(row)) if row.value == "pending");
+    assert!(!is_stale, "known issue 520");
+}
+
+#[test]
+fn that_copy_loses_nothing_that_the_third_replica_has() -> Judgement {
+    let mut world = an_old_copy_beside_a_late_volume(|_| ())?;
+    assert_eq!(status(&mut world)?, "paid");
+    Ok(())
+}
+
+fn an_old_copy_beside_a_late_volume(set_c_aside: fn(&mut World)) -> Judgement<World> {
+    let mut world = an_order_that_is_pending()?;
+    set_c_aside(&mut world);
+    let copy = world.cluster.copy_disk(A);
+    commit(&mut world, "paid")?;
+    world.run_for(A_MOMENT)?;
+    world.accept_loss();
+    [A, B].into_iter().for_each(|host| world.cluster.cut_power(host));
+    world.cluster.put_back(A, &copy);
+    world.cluster.unmount(B);
+    world.cluster.network.heal();
+    [A, B].into_iter().for_each(|host| world.cluster.start(host));
+    world.run_for(10 * A_MOMENT)?;
+    Ok(world)
+}
+
+/// To A and C, this is just like an old copy beside a late volume.
+#[test]
+fn a_power_cut_that_leaves_one_disk_empty_needs_no_operator() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+    world.cluster.wipe_disk(B);
+    [A, B, C].into_iter().for_each(|host| world.cluster.start(host));
+    assert_eq!(status(&mut world)?, "pending");
+    world.recover_and_judge()
+}
+
 /// Damage to the last flush looks like a torn write.
 #[test]
 fn where_disks_are_always_trusted_a_flipped_bit_in_the_last_flush_loses_no_write() -> Judgement {

@@ -162,18 +162,23 @@ impl RaftGroup {
             self.majority_with_data_loss(probation, cx),
             self.unplaced_members(probation, cx),
             self.quorum_of_the_original(probation, cx),
-            if self.may_have_unknown_peers(cx) { cx.peers(GroupId::Control) } else { vec![] },
+            self.checkers_of_the_map(cx),
         ];
         reasons.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default()
     }
 
     /// Whether no response that is still to come could end the first stage.
-    pub fn has_lost_majority(&self, cx: &Context) -> bool {
+    pub(super) fn has_lost_majority(&self, cx: &Context) -> bool {
         let waiting = self.probation.as_ref().filter(|it| it.floor.is_none());
         waiting.is_some_and(|probation| {
             probation.recovery.unanswered().next().is_none()
                 && !self.majority_with_data_loss(probation, cx).is_empty()
         })
+    }
+
+    /// Whether we need no peer in order to be elected.
+    pub fn could_lead_alone(&self, cx: &Context) -> bool {
+        self.membership().all_voters().eq([cx.id()]) && !self.has_lost_majority(cx)
     }
 
     pub(super) fn send_recovery_requests(&mut self, cx: &mut Context) {
@@ -329,6 +334,12 @@ impl RaftGroup {
     /// the peers that show a map to be old.
     fn may_have_unknown_peers(&self, cx: &Context) -> bool {
         !cx.state.is_map_checked && cx.peers(self.group).is_empty()
+    }
+
+    /// The control group's other members, if we wait for it to check our map. One whose volume is late counts.
+    fn checkers_of_the_map(&self, cx: &Context) -> Vec<NodeId> {
+        let members = cx.holders(GroupId::Control).filter(|_| self.may_have_unknown_peers(cx));
+        members.filter(|&node| node != cx.id() && !cx.state.map.is_retired(node)).collect()
     }
 
     /// The end of the longest log that was reported. A learner or a former voter cannot be elected,

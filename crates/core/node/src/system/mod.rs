@@ -716,7 +716,7 @@ impl SystemWorker {
         if !cx.state.is_map_checked && self.on_probation.keys().any(|&it| cx.peers(it).is_empty()) {
             // Voters whose volumes are late are no peers, but those volumes may have a newer map.
             let may_be_old = self.neighbours.has_newer_map(cx)
-                || self.control.replica.as_ref().is_some_and(|it| it.has_lost_majority(cx));
+                || self.control.replica.as_ref().is_some_and(|it| !it.could_lead_alone(cx));
             self.map_check.tick_for_lone_replica(may_be_old, cx);
         }
     }
