@@ -264,6 +264,28 @@ fn a_key_that_is_put_just_before_one_machine_is_paused_does_not_outlive_its_ttl(
     Ok(())
 }
 
+/// The age of the log alone would let the lifetime move by over a second, and reads wait for that long.
+#[test]
+fn a_key_that_a_running_follower_checked_expires_on_time_after_its_leaders_pause() -> Judgement {
+    for seed in 0..5 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        world.cluster.kill(HostId((leader.0 + 1) % 3));
+        world.run_for(SECOND)?;
+        put(&mut world, "lease", MINUTE)?;
+        world.cluster.pause(leader);
+        world.run_for(30 * SECOND)?;
+        world.cluster.resume_machine(leader, 30 * SECOND);
+        world.run_for(30 * SECOND - SECOND / 4)?;
+        assert!(has(&mut world, "lease")?, "the key went early");
+        world.run_for(SECOND / 2)?;
+        let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?;
+        assert_eq!(lease, Response::Row(None), "the lifetime was moved");
+    }
+    Ok(())
+}
+
 /// The leader wakes to a sweep, so the other follower's last command says nothing of the put.
 #[test]
 fn a_paused_leader_shows_no_expired_key_though_the_follower_that_checked_it_dies() -> Judgement {
