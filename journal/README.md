@@ -417,6 +417,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-414-pause-before-a-stop](bug-414-pause-before-a-stop.md) | `--after-pause` did nothing if all machines had rebooted since the pause. | The pause is the clocks' lead before the stop. | Fixed. |
 | [bug-540-pause-that-no-lead-shows](bug-540-pause-that-no-lead-shows.md) | It also did nothing if the clocks had no lead before the stop. | The whole leap may then be the pause. | Fixed. |
 | [bug-541-pause-taken-for-a-stop](bug-541-pause-taken-for-a-stop.md) | A reboot that puts slow clocks right makes a short stop seem longer. | None. | Open. |
+| [bug-545-lead-taken-for-the-pause](bug-545-lead-taken-for-the-pause.md) | `--after-pause` takes any lead of the clocks before a stop for the whole pause. | None. | Open. |
 | [bug-245-past-the-memory-limit](bug-245-past-the-memory-limit.md) | A follower that was past its memory limit never learned of deletes. | It may load as much as it will free. | Fixed. |
 | [bug-246-needed-but-held](bug-246-needed-but-held.md) | With one link cut, a follower at its disk limit did not help deletes to commit. | It reports the partition as full. | Fixed. |
 | [bug-247-deletes-refused-as-busy](bug-247-deletes-refused-as-busy.md) | Near a memory limit, deletes that freed memory were refused as busy. | What they free counts. | Fixed. |

@@ -6,9 +6,8 @@
 
 **Cause.** The clocks show a stop of 25 s, and [a stop of under 30 s is believed](bug-061-guessed-stop.md) with no operator. By the time that one gives `--after-pause`, there is no leap left.
 
-After a longer stop, that flag [keeps the lifetimes](bug-540-pause-that-no-lead-shows.md), unless the clocks had been put right in part. Their [lead](bug-414-pause-before-a-stop.md) is then taken for the whole pause, and the rest ages the keys.
+After a longer stop, that flag [keeps the lifetimes](bug-540-pause-that-no-lead-shows.md), unless the clocks had been [put right in part](bug-545-lead-taken-for-the-pause.md).
 
 **Why it is not fixed.** The nodes read the same as after a true stop of 25 s. To doubt every stop would make each short power cut wait for an operator.
-To ignore the lead would close the second case, but after every named pause and long stop, keys would then wait for as long as the stop.
 
 **Test.** `nor_if_that_pause_and_the_stop_are_short`, in `sim/tests/clocks_outvoted.rs`, is expected to fail. It first shows that the same stop ends nothing early without the pause.

@@ -318,6 +318,49 @@ fn nor_is_one_found_late_if_the_pause_came_while_a_stop_was_in_doubt() -> Judgem
     Ok(())
 }
 
+/// The clocks are put right by 10 s of the 30 before the stop, and by the rest in it.
+#[test]
+#[should_panic(expected = "known issue 545")]
+fn a_lead_that_is_a_part_of_the_pause_ends_no_key_early() {
+    let is_alive = |error_ms| -> Judgement<bool> {
+        let mut world = World::new(Shape::plain(3, 1), 0)?;
+        world.run_for(3 * SECOND)?;
+        pause_all(&mut world, 30 * SECOND)?;
+        put(&mut world, "lease", 3 * MINUTE)?;
+        let end = world.now() + 3 * MINUTE;
+        set_clocks(&mut world, 3, error_ms);
+        world.run_for(5 * SECOND)?;
+        set_clocks(&mut world, 3, 0);
+        restart_all(&mut world, Cluster::cut_power, MINUTE)?;
+        world.cluster.accept_clocks_after_pause(HostId(0));
+        Ok(get_at(&mut world, "lease", end - 3 * SECOND)? != Response::Row(None))
+    };
+    assert!(is_alive(0).unwrap());
+    assert!(is_alive(-20_000).unwrap(), "known issue 545: the key went early");
+}
+
+/// The clocks are 5 s fast before the stop, and the pause comes while that is in doubt.
+#[test]
+#[should_panic(expected = "known issue 545")]
+fn a_lead_that_is_no_part_of_the_pause_prolongs_no_key() {
+    let is_found = |error_ms| -> Judgement<bool> {
+        let mut world = World::new(Shape::plain(3, 1), 0)?;
+        world.run_for(3 * SECOND)?;
+        set_clocks(&mut world, 3, error_ms);
+        world.run_for(5 * SECOND)?;
+        restart_all(&mut world, Cluster::cut_power, MINUTE)?;
+        put(&mut world, "lease", 3 * MINUTE)?;
+        let end = world.now() + 3 * MINUTE;
+        pause_all(&mut world, 30 * SECOND)?;
+        set_clocks(&mut world, 3, 0);
+        world.run_for(5 * SECOND)?;
+        world.cluster.accept_clocks_after_pause(HostId(0));
+        Ok(matches!(get_at(&mut world, "lease", end + 2 * SECOND)?, Response::Row(Some(_))))
+    };
+    assert!(!is_found(0).unwrap());
+    assert!(!is_found(5_000).unwrap(), "known issue 545: the key outlived its TTL");
+}
+
 /// The clocks stay slow until the reboot. Returns the ends of the keys from before and after the pause.
 fn pause_all_and_reboot(
     seed: u64,
