@@ -4,25 +4,20 @@
 //! a majority, and neither has the write. They must wait for B.
 
 mod order;
+mod trap;
 
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange};
-use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
-use kore_sim::{
-    CALL_TIMEOUT, Cluster, Delivery, DiskDamage, FOR_EVER, HostId, Judgement, Packet, Shape, TABLE,
-    World,
+use kore_model::{NodeId, PartitionId, Request, Response};
+use kore_sim::{CALL_TIMEOUT, Cluster, Delivery, DiskDamage, HostId, Judgement, Shape, World};
+
+use self::order::{A_MOMENT, boot, commit, order, replica, status, stop_cleanly, terminate};
+use self::trap::{
+    A, B, C, NODE_C, an_order_that_is_pending, cut_off, lagging, nothing_is_answered, only_b_knows,
 };
 
-use self::order::{
-    A_MOMENT, boot, commit, order, replica, status, stop_cleanly, terminate, update,
-};
-
-const A: HostId = HostId(0);
-const B: HostId = HostId(1);
-const C: HostId = HostId(2);
 const NODE_A: NodeId = NodeId(1);
-const NODE_C: NodeId = NodeId(3);
 
 #[test]
 fn an_old_disk_while_the_third_was_cut_off() -> Judgement {
@@ -497,119 +492,6 @@ fn a_clean_stop_and_a_reboot_while_another_node_is_down_wait_for_an_operator() -
     world.recover_and_judge()
 }
 
-/// A's machine stays up, and knows nothing of the process that runs on another. That one's restart
-/// does not make its machine the disk's own.
-#[test]
-fn an_original_undoes_nothing_that_its_trusted_clone_wrote() -> Judgement {
-    let mut world = an_order_that_is_pending()?;
-    cut_off(&mut world);
-    let clone = a_clone_that_only_b_reaches(&mut world)?;
-    let mut is_paid = false;
-    for _ in 0..2 {
-        world.cluster.trust_disk(clone);
-        is_paid |= clone_and_b_commit(&mut world, clone, "paid")?;
-        world.cluster.kill(clone);
-        world.cluster.start(clone);
-    }
-    the_original_meets_only_c(world, is_paid)
-}
-
-/// The clone finds an empty disk at C's address. C's real disk keeps its flush record too.
-#[test]
-fn nor_what_its_clone_wrote_while_a_volume_was_late() -> Judgement {
-    let mut world = an_order_that_is_pending()?;
-    world.cluster.kill(A);
-    world.cluster.unmount(C);
-    let clone = a_clone_that_only_b_reaches(&mut world)?;
-    world.cluster.network.restore_one_way(clone.into(), C.into());
-    world.cluster.network.restore_one_way(C.into(), clone.into());
-    world.cluster.start(C);
-    // It has had no time to replace its member.
-    world.run_for(Duration::from_millis(140))?;
-    world.cluster.kill(C);
-    let is_paid = clone_and_b_commit(&mut world, clone, "paid")?;
-    assert!(is_paid || replica(&mut world, clone).waiting_for == [NODE_C]);
-    world.cluster.mount(C);
-    the_original_meets_only_c(world, is_paid)
-}
-
-#[test]
-fn a_moved_disk_is_trusted_if_its_original_is_gone_or_its_peers_have_met_it() -> Judgement {
-    let mut world = an_order_that_is_pending()?;
-    cut_off(&mut world);
-    let clone = a_clone_that_only_b_reaches(&mut world)?;
-    world.cluster.trust_moved_disk(clone);
-    assert!(clone_and_b_commit(&mut world, clone, "due")?);
-
-    let mut world = an_order_that_is_pending()?;
-    let clone = a_clone_that_both_reach(&mut world)?;
-    [C, clone].into_iter().for_each(|host| world.cluster.cut_power(host));
-    world.cluster.start(clone);
-    world.cluster.trust_disk(clone);
-    assert!(clone_and_b_commit(&mut world, clone, "due")?);
-    Ok(())
-}
-
-/// The operator was wrong that the original is gone. C never met the clone, but has since restarted
-/// and applied what it wrote.
-#[test]
-fn a_peer_that_has_restarted_and_got_ahead_does_not_excuse_an_original() -> Judgement {
-    let mut world = an_order_that_is_pending()?;
-    world.cluster.kill(C);
-    let clone = a_clone_that_only_b_reaches(&mut world)?;
-    world.cluster.trust_moved_disk(clone);
-    assert!(clone_and_b_commit(&mut world, clone, "due")?);
-    // B leads, since C could learn nothing from the clone.
-    world.cluster.begin_stopping(clone);
-    world.cluster.start(C);
-    world.run_for(20 * A_MOMENT)?;
-    assert_eq!(replica(&mut world, C).applied_index, replica(&mut world, B).applied_index);
-    lagging(&mut world);
-    assert!(clone_and_b_commit(&mut world, clone, "paid")?);
-    the_original_meets_only_c(world, true)
-}
-
-fn a_clone_that_only_b_reaches(world: &mut World) -> Judgement<HostId> {
-    world.cluster.kill(A);
-    let clone = world.cluster.start_clone(A);
-    world.cluster.network.misdirect(B, A, clone);
-    world.cluster.network.cut(C, clone);
-    world.run_for(10 * A_MOMENT)?;
-    Ok(clone)
-}
-
-fn a_clone_that_both_reach(world: &mut World) -> Judgement<HostId> {
-    world.cluster.kill(A);
-    let clone = world.cluster.start_clone(A);
-    [B, C].into_iter().for_each(|peer| world.cluster.network.misdirect(peer, A, clone));
-    world.run_for(10 * A_MOMENT)?;
-    Ok(clone)
-}
-
-fn clone_and_b_commit(world: &mut World, clone: HostId, status: &'static str) -> Judgement<bool> {
-    world.run_for(20 * A_MOMENT)?;
-    for host in [clone, B] {
-        let response = world.ask(host, update(world, status), 10 * A_MOMENT)?;
-        if matches!(response, Some(Response::Final(Ok(_)))) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-/// If the clone has committed a write, A and C must wait for B. If not, this is a plain restart.
-fn the_original_meets_only_c(mut world: World, is_paid: bool) -> Judgement {
-    world.cluster.destroy_clone();
-    if is_paid {
-        return only_b_knows(world);
-    }
-    world.cluster.cut_power(B);
-    world.cluster.network.heal();
-    [A, C].into_iter().for_each(|host| world.cluster.start(host));
-    assert_eq!(status(&mut world)?, "pending");
-    world.recover_and_judge()
-}
-
 fn a_copy_from_before_a_trusted_process() -> Judgement<World> {
     let mut world = an_order_that_is_pending()?;
     world.cluster.isolate(B);
@@ -650,121 +532,6 @@ fn a_copy_from_a_clean_stop_does_not_go_on_with_a_volume_that_has_just_been_moun
     world.cluster.cut_power(B);
     world.cluster.mount(C);
     only_b_knows(world)
-}
-
-/// C has heard heartbeats that A's process does not remember sending.
-#[test]
-fn a_machine_that_is_resumed_from_a_snapshot_undoes_no_write() -> Judgement {
-    only_b_knows(a_machine_that_has_been_resumed(lagging)?)
-}
-
-#[test]
-fn nor_if_it_first_runs_on_for_longer_than_it_went_back() -> Judgement {
-    let mut world = a_machine_that_has_been_resumed(lagging)?;
-    world.cluster.isolate(A);
-    world.run_for(30 * A_MOMENT)?;
-    only_b_knows(world)
-}
-
-#[test]
-fn nor_if_the_peer_that_heard_it_has_restarted() -> Judgement {
-    let mut world = a_machine_that_has_been_resumed(lagging)?;
-    world.cluster.kill(C);
-    only_b_knows(world)
-}
-
-#[test]
-fn nor_if_only_its_hypervisor_knows() -> Judgement {
-    let mut world = a_machine_that_has_been_resumed(cut_off)?;
-    world.cluster[A].generation += 1;
-    only_b_knows(world)
-}
-
-/// The next process finds a flush record that fits its disk.
-#[test]
-fn nor_if_its_process_restarts_before_it_meets_a_peer() -> Judgement {
-    let mut world = a_machine_that_has_been_resumed(lagging)?;
-    world.cluster.isolate(A);
-    world.run_for(30 * A_MOMENT)?;
-    world.cluster.kill(A);
-    only_b_knows(world)
-}
-
-#[test]
-fn nor_if_the_peer_has_heard_it_but_no_heartbeat() -> Judgement {
-    only_b_knows(a_machine_that_has_been_resumed(|world| {
-        world.cluster.network.intercept(|Packet { to, envelope, .. }| {
-            let is_missed = envelope.group() != GroupId::Control || envelope.is_heartbeat();
-            if *to == NODE_C && is_missed { Delivery::Drop } else { Delivery::Pass }
-        })
-    })?)
-}
-
-/// Most hypervisors put the clocks back with the memory.
-#[test]
-fn nor_if_only_its_clock_shows_it() -> Judgement {
-    for restarts in [None, Some(A), Some(C)] {
-        let mut world = a_machine_that_has_been_resumed(cut_off)?;
-        world.cluster.pause(A);
-        world.run_for(Duration::from_secs(4))?;
-        world.cluster.resume_machine(A, Duration::from_secs(4));
-        restarts.into_iter().for_each(|host| world.cluster.kill(host));
-        only_b_knows(world)?;
-    }
-    Ok(())
-}
-
-#[test]
-fn a_machine_whose_clock_stood_still_starts_again_only_once() -> Judgement {
-    let mut world = an_order_that_is_pending()?;
-    world.cluster.isolate(A);
-    world.run_for(A_MOMENT)?;
-    world.cluster.pause(A);
-    world.run_for(Duration::from_secs(30))?;
-    world.cluster.resume_machine(A, Duration::from_secs(30));
-    let paused = world.cluster[A].incarnation();
-    world.cluster.network.heal();
-    world.expect("it starts again", |it| it.cluster[A].incarnation() != paused)?;
-    let next = world.cluster[A].incarnation();
-    world.run_for(10 * A_MOMENT)?;
-    world.cluster.cut_power(B);
-    commit(&mut world, "paid")?;
-    assert_eq!(world.cluster[A].incarnation(), next);
-    world.recover_and_judge()
-}
-
-/// To A and C, this is a pause of A's machine in which B has died.
-#[test]
-#[should_panic(expected = "known issue 23")]
-fn a_resumed_machine_undoes_no_write_though_nobody_heard_it() {
-    let mut world = a_machine_that_has_been_resumed(cut_off).unwrap();
-    world.accept_loss();
-    world.cluster.network.heal();
-    if let Response::Row(row) = world.call(Request::Get(order()), CALL_TIMEOUT).unwrap() {
-        assert_eq!(row.unwrap().value, "paid", "known issue 23");
-    }
-}
-
-/// A and B have committed a write since the snapshot, and B has lost power.
-fn a_machine_that_has_been_resumed(set_c_aside: fn(&mut World)) -> Judgement<World> {
-    let until_the_snapshot = || {
-        let mut world = an_order_that_is_pending()?;
-        set_c_aside(&mut world);
-        commit(&mut world, "due")?;
-        world.run_for(A_MOMENT)?;
-        // The workers and the disk come to rest.
-        let beats = world.cluster[A].heartbeats;
-        world.expect("A sends a heartbeat", |it| it.cluster[A].heartbeats > beats)?;
-        world.run_for(Duration::from_millis(4)).map(|()| world)
-    };
-    let (mut world, twin) = (until_the_snapshot()?, until_the_snapshot()?);
-    commit(&mut world, "paid")?;
-    world.run_for(A_MOMENT)?;
-    world.cluster.cut_power(B);
-    world.cluster.pause(A);
-    world.run_for(A_MOMENT)?;
-    world.resume_from_snapshot(A, twin);
-    Ok(world)
 }
 
 /// The write is gone in any case, but no node may answer as if it had never been made.
@@ -940,25 +707,6 @@ fn the_trap(set_c_aside: fn(&mut World), loss: Loss) -> Judgement {
     only_b_knows(world)
 }
 
-/// Takes B away and brings A and C together. Once B is back, the order is paid.
-fn only_b_knows(mut world: World) -> Judgement {
-    world.cluster.cut_power(B);
-    world.cluster.network.heal();
-    world.cluster.resume(C);
-    world.cluster.start(C);
-    world.run_for(A_MOMENT)?;
-    world.cluster.start(A);
-    nothing_is_answered(&mut world)?;
-
-    world.cluster.start(B);
-    assert_eq!(status(&mut world)?, "paid");
-    world.recover_and_judge()
-}
-
-fn cut_off(world: &mut World) {
-    world.cluster.isolate(C);
-}
-
 fn stopped(world: &mut World) {
     world.cluster.kill(C);
 }
@@ -967,36 +715,4 @@ fn stopped(world: &mut World) {
 fn paused(world: &mut World) {
     lagging(world);
     world.cluster.pause(C);
-}
-
-/// It hears every heartbeat, and none of its partition's entries.
-fn lagging(world: &mut World) {
-    world.cluster.network.intercept(|packet| match packet.envelope.group() {
-        GroupId::Partition(_) if packet.to == NODE_C => Delivery::Drop,
-        _ => Delivery::Pass,
-    });
-}
-
-fn an_order_that_is_pending() -> Judgement<World> {
-    let mut world = World::new(Shape::plain(3, 1), 0)?;
-    commit(&mut world, "pending")?;
-    world.run_for(3 * A_MOMENT)?;
-    Ok(world)
-}
-
-/// Neither node reads the order or takes a write, for longer than any election takes.
-fn nothing_is_answered(world: &mut World) -> Judgement {
-    for _ in 0..10 {
-        for host in [A, C] {
-            let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
-            let write = Batch::new().with_id(id).delete(Key::new(TABLE, "other"));
-            for request in [Request::Batch(write), Request::Get(order())] {
-                let response = world.ask(host, request, A_MOMENT)?;
-                let is_answer = matches!(response, Some(Response::Row(_) | Response::Final(_)));
-                assert!(!is_answer, "{host} answered {response:?}");
-            }
-        }
-        world.run_for(3 * A_MOMENT)?;
-    }
-    Ok(())
 }

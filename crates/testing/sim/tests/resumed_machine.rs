@@ -1,0 +1,130 @@
+//! A machine is resumed from a snapshot of its memory. Its process has not restarted, but must wait
+//! as an old disk does.
+
+#[expect(dead_code, reason = "these stories have no clean stop")]
+mod order;
+mod trap;
+
+use std::time::Duration;
+
+use kore_control::GroupId;
+use kore_model::{Request, Response};
+use kore_sim::{CALL_TIMEOUT, Delivery, Judgement, Packet, World};
+
+use self::order::{A_MOMENT, commit, order};
+use self::trap::{A, B, C, NODE_C, an_order_that_is_pending, cut_off, lagging, only_b_knows};
+
+/// C has heard heartbeats that A's process does not remember sending.
+#[test]
+fn a_machine_that_is_resumed_from_a_snapshot_undoes_no_write() -> Judgement {
+    only_b_knows(a_machine_that_has_been_resumed(lagging)?)
+}
+
+#[test]
+fn nor_if_it_first_runs_on_for_longer_than_it_went_back() -> Judgement {
+    let mut world = a_machine_that_has_been_resumed(lagging)?;
+    world.cluster.isolate(A);
+    world.run_for(30 * A_MOMENT)?;
+    only_b_knows(world)
+}
+
+#[test]
+fn nor_if_the_peer_that_heard_it_has_restarted() -> Judgement {
+    let mut world = a_machine_that_has_been_resumed(lagging)?;
+    world.cluster.kill(C);
+    only_b_knows(world)
+}
+
+#[test]
+fn nor_if_only_its_hypervisor_knows() -> Judgement {
+    let mut world = a_machine_that_has_been_resumed(cut_off)?;
+    world.cluster[A].generation += 1;
+    only_b_knows(world)
+}
+
+/// The next process finds a flush record that fits its disk.
+#[test]
+fn nor_if_its_process_restarts_before_it_meets_a_peer() -> Judgement {
+    let mut world = a_machine_that_has_been_resumed(lagging)?;
+    world.cluster.isolate(A);
+    world.run_for(30 * A_MOMENT)?;
+    world.cluster.kill(A);
+    only_b_knows(world)
+}
+
+#[test]
+fn nor_if_the_peer_has_heard_it_but_no_heartbeat() -> Judgement {
+    only_b_knows(a_machine_that_has_been_resumed(|world| {
+        world.cluster.network.intercept(|Packet { to, envelope, .. }| {
+            let is_missed = envelope.group() != GroupId::Control || envelope.is_heartbeat();
+            if *to == NODE_C && is_missed { Delivery::Drop } else { Delivery::Pass }
+        })
+    })?)
+}
+
+/// Most hypervisors put the clocks back with the memory.
+#[test]
+fn nor_if_only_its_clock_shows_it() -> Judgement {
+    for restarts in [None, Some(A), Some(C)] {
+        let mut world = a_machine_that_has_been_resumed(cut_off)?;
+        world.cluster.pause(A);
+        world.run_for(Duration::from_secs(4))?;
+        world.cluster.resume_machine(A, Duration::from_secs(4));
+        restarts.into_iter().for_each(|host| world.cluster.kill(host));
+        only_b_knows(world)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_machine_whose_clock_stood_still_starts_again_only_once() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    world.cluster.isolate(A);
+    world.run_for(A_MOMENT)?;
+    world.cluster.pause(A);
+    world.run_for(Duration::from_secs(30))?;
+    world.cluster.resume_machine(A, Duration::from_secs(30));
+    let paused = world.cluster[A].incarnation();
+    world.cluster.network.heal();
+    world.expect("it starts again", |it| it.cluster[A].incarnation() != paused)?;
+    let next = world.cluster[A].incarnation();
+    world.run_for(10 * A_MOMENT)?;
+    world.cluster.cut_power(B);
+    commit(&mut world, "paid")?;
+    assert_eq!(world.cluster[A].incarnation(), next);
+    world.recover_and_judge()
+}
+
+/// To A and C, this is a pause of A's machine in which B has died.
+#[test]
+#[should_panic(expected = "known issue 23")]
+fn a_resumed_machine_undoes_no_write_though_nobody_heard_it() {
+    let mut world = a_machine_that_has_been_resumed(cut_off).unwrap();
+    world.accept_loss();
+    world.cluster.network.heal();
+    if let Response::Row(row) = world.call(Request::Get(order()), CALL_TIMEOUT).unwrap() {
+        assert_eq!(row.unwrap().value, "paid", "known issue 23");
+    }
+}
+
+/// A and B have committed a write since the snapshot, and B has lost power.
+fn a_machine_that_has_been_resumed(set_c_aside: fn(&mut World)) -> Judgement<World> {
+    let until_the_snapshot = || {
+        let mut world = an_order_that_is_pending()?;
+        set_c_aside(&mut world);
+        commit(&mut world, "due")?;
+        world.run_for(A_MOMENT)?;
+        // The workers and the disk come to rest.
+        let beats = world.cluster[A].heartbeats;
+        world.expect("A sends a heartbeat", |it| it.cluster[A].heartbeats > beats)?;
+        world.run_for(Duration::from_millis(4)).map(|()| world)
+    };
+    let (mut world, twin) = (until_the_snapshot()?, until_the_snapshot()?);
+    commit(&mut world, "paid")?;
+    world.run_for(A_MOMENT)?;
+    world.cluster.cut_power(B);
+    world.cluster.pause(A);
+    world.run_for(A_MOMENT)?;
+    world.resume_from_snapshot(A, twin);
+    Ok(world)
+}
