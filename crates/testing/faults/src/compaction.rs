@@ -16,7 +16,7 @@ use kore_client::{Client, Fetch, Page, Start};
 use kore_local::{Cluster, Options};
 use kore_model::{
     Batch, Compaction, Event, Invalid, NodeId, NotAttempted, Offset, RequestId, Retention,
-    StreamPartition, start_offsets,
+    StreamInfo, StreamPartition, start_offsets,
 };
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -87,6 +87,8 @@ impl Args {
         let retention = Retention { compaction: Some(COMPACTION), ..Retention::FOR_EVER };
         client.create_stream(COMPACTED, Some(1), retention).await?;
         client.create_stream(TRIMMED, Some(1), Retention::FOR_EVER).await?;
+        // This needs the control group, so it comes before the faults.
+        let to_trim = client.stream(&TRIMMED.into()).await?;
 
         let ends = Instant::now() + self.duration;
         let test = Test { client, ends, compacted: Mutex::default(), trimmed: Mutex::default() };
@@ -94,7 +96,8 @@ impl Args {
             inject_faults(&mut cluster, StdRng::seed_from_u64(seed), ends).map(|it| (cluster, it))
         });
         let writers = try_join_all((1..=WRITERS).map(|nth| test.write(seed * WRITERS + nth)));
-        let (_, start, replays) = tokio::try_join!(writers, test.trim(), test.replay_often())?;
+        let (_, start, replays) =
+            tokio::try_join!(writers, test.trim(to_trim), test.replay_often())?;
         let (mut cluster, faults) = faults.await??;
 
         let (compacted, mut trimmed) = (test.compacted.lock().clone(), test.trimmed.lock().clone());
@@ -149,9 +152,8 @@ impl Test {
     }
 
     /// Keeps deleting all but the last few events, and returns the start offset that this leaves.
-    async fn trim(&self) -> Result<Offset> {
-        let find = || async { Ok(self.client.stream(&TRIMMED.into()).await?) };
-        let (stream, map) = (wait::until("the stream is found", find).await?, self.client.map());
+    async fn trim(&self, stream: StreamInfo) -> Result<Offset> {
+        let map = self.client.map();
         let mut keys = (0_u32..).map(|n| n.to_string());
         let key = keys.find(|key| map.catalog.partition_of_key(key.as_bytes()) == stream.first);
         let (key, mut start) = (key.expect("some key hashes there"), Offset(0));
