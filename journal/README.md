@@ -469,6 +469,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-444-replay-meets-a-new-partition](bug-444-replay-meets-a-new-partition.md) | A replay of dead letters panicked if their stream gained a partition. | Those letters are left for the next replay. | Fixed. |
 | [bug-445-tail-denies-a-new-partition](bug-445-tail-denies-a-new-partition.md) | In Go, Java and Python, a tail could call a new partition unknown. | It waits for the latest map. | Fixed. |
 | [bug-490-counted-without-the-control-group](bug-490-counted-without-the-control-group.md) | Without the control group, a reset or a fetch missed partitions, and lists were stale. | They need the latest map. | Fixed. |
+| [bug-530-tail-at-a-cut-off-leader](bug-530-tail-at-a-cut-off-leader.md) | A tail that opened at a cut-off former leader never began. | The node says that it does not lead. | Fixed. |
+| [bug-531-tail-of-a-remade-stream](bug-531-tail-of-a-remade-stream.md) | A stale map denied a tail a stream that had been made again. | Rust asks the control group, and a node stops the tail as unavailable. | Fixed. |
+| [bug-532-tail-by-the-last-map](bug-532-tail-by-the-last-map.md) | A library still does so while the control group is silent. | None. | Open. |
 | [bug-461-checked-add-overtaken](bug-461-checked-add-overtaken.md) | The event of an add overtook that of an earlier one, which had checked the counter. | Such an add locks as a put does. | Fixed. |
 | [bug-480-commit-after-a-drop](bug-480-commit-after-a-drop.md) | A batch committed to a table after its drop was acknowledged. | The drop waits for the batches that have voted. | Fixed. |
 | [bug-481-old-map-denies-a-new-table](bug-481-old-map-denies-a-new-table.md) | A leader with an old map aborted a batch, and refused reads, for a table that had been made again. | It answers that it is busy. | Fixed. |

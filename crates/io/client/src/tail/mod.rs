@@ -67,10 +67,13 @@ impl Client {
         stream: impl Into<Name>,
         from: Vec<ReadPosition>,
     ) -> Result<Tail, Error> {
+        // A stale map may give this name to a stream that has been dropped.
+        self.latest_or_any_map().await?;
         Ok(Tail { pages: Some(self.tail_pages(stream, from).await?), current: None })
     }
 
-    /// Like [`Self::tail_from`], but it yields whole pages.
+    /// Like [`Self::tail_from`], but it yields whole pages, and does not wait for the control group.
+    /// So it may fail for a stream that was made again since the client's last [`Self::latest_map`].
     pub async fn tail_pages(
         &self,
         stream: impl Into<Name>,

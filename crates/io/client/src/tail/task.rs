@@ -214,7 +214,7 @@ impl TailTask {
         }
         // Either the stream has been dropped, or the node's map does not have it yet.
         if is_stream_unknown
-            && let Ok(map) = self.client.describe().await
+            && let Ok(map) = self.client.latest_or_any_map().await
             && map.catalog.stream(&self.name)?.id != self.stream.id
         {
             return Err(Invalid::UnknownStream(self.name.clone()).into());

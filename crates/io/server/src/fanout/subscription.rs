@@ -185,7 +185,13 @@ impl LocalSubscription {
                 subscribed.is_catching_up = false;
                 self.watcher.mark_unread(nth);
             }
-            Err(why) => {
+            Err(mut why) => {
+                // A reader that takes us for the leader would otherwise come back for ever.
+                let (node, partition) = (&self.fanout.node, subscribed.cursor.raft_partition);
+                let leader = node.view.leader(partition.into());
+                if self.role == TailRole::Leader && leader != Some(node.id) {
+                    why = NotAttempted::NotLeader { partition: Some(partition), leader };
+                }
                 stops.push((subscribed.cursor.position(), why));
                 self.partitions[nth] = None;
             }

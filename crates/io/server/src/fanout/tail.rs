@@ -14,7 +14,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use kore_client::Client;
 use kore_control::{ClusterMap, Permission, Right};
-use kore_model::{Name, NotAttempted, StreamId};
+use kore_model::{Invalid, Name, NotAttempted, StreamId};
 use kore_wire::{
     KEEP_ALIVE, Page, PartitionStop, Push, ReadPosition, Start, TailRequest, TailRole,
 };
@@ -93,7 +93,9 @@ impl Fanout {
         let local = stream::unfold(local, async |mut local| Some((local.next().await?, local)));
         let refused = (!stops.is_empty()).then_some(Push { stops, ..Push::default() });
         let served = stream::select(local, relayed.flatten_unordered(None));
-        let pushes = self.node.network_delay.pushes(stream::iter(refused).chain(served).boxed());
+        let pushes = stream::iter(refused).chain(served).boxed();
+        let pushes = if stream_id.is_none() { doubt_own_map(pushes) } else { pushes };
+        let pushes = self.node.network_delay.pushes(pushes);
         let Some((name, from)) = to_recheck else {
             return keep_alive(pushes, permit).map(count).boxed();
         };
@@ -133,6 +135,22 @@ impl Fanout {
             .inspect(move |_| _ = permit.num_permits())
             .boxed()
     }
+}
+
+/// For a tail whose stream was chosen by this node's map. If that stream is gone before it has given a
+/// page, the map may be stale and the name in use again. So the tail stops as unavailable.
+pub fn doubt_own_map(pushes: Pushes) -> Pushes {
+    let mut has_begun = false;
+    let doubt = move |mut push: Push| {
+        has_begun |= !push.pages.is_empty();
+        for PartitionStop { reason, .. } in &mut push.stops {
+            if !has_begun && matches!(reason, NotAttempted::Invalid(Invalid::UnknownStream(_))) {
+                *reason = NotAttempted::Unavailable { partition: None };
+            }
+        }
+        push
+    };
+    pushes.map(doubt).boxed()
 }
 
 /// The most connections that relaying these partitions takes: two to each node that it reads from.

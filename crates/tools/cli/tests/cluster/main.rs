@@ -16,6 +16,7 @@ mod clocks;
 mod commands;
 mod consumers;
 mod crashes;
+mod cut_off;
 mod dead_letters;
 mod deploy;
 mod dev;

@@ -27,6 +27,7 @@ use serde_json::{Value, json};
 use super::error::{HttpError, malformed};
 use super::{GatewayState, json_response, rfc3339};
 use crate::fanout::Fanout;
+use crate::fanout::tail::doubt_own_map;
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
@@ -161,7 +162,7 @@ pub async fn tail(
     let stream_id = Some(found.id);
     let request =
         TailRequest { stream: name, stream_id, from, decoded: false, role: TailRole::Any };
-    let mut pushes = api.fanout.tail(&principal, request.clone()).await;
+    let mut pushes = doubt_own_map(api.fanout.tail(&principal, request.clone()).await);
     // If the first push stops a partition, the response can still have an error's status code.
     let first = pushes.next().await.unwrap_or_default();
     if let Some(stop) = first.stops.first() {

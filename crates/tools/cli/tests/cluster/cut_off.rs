@@ -1,0 +1,145 @@
+//! Readers that first meet a former leader, which its peers could not reach.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use kore_client::{Client, Error, ReadPosition};
+use kore_local::{Options, network};
+use kore_model::{Append, Batch, Event, NotAttempted, Retention, StreamPartition};
+use kore_wire::pb::kore_client::KoreClient;
+use kore_wire::{Push, TailRequest, TailRole, pb};
+use tonic::transport::Channel;
+
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, soon, until};
+
+/// It led the control group and the stream's first partition.
+const CUT_OFF: usize = 0;
+
+/// Returns `None` once it has run the test in a network of its own.
+async fn with_a_node_cut_off(test: &str) -> Option<Kore> {
+    if !network::is_enclosed() {
+        let Some(mut this_program) = network::enclosure() else {
+            eprintln!("skipped, as network namespaces are not allowed");
+            return None;
+        };
+        let name = format!("cut_off::{test}");
+        assert!(this_program.args(["--exact", &name]).status().unwrap().success());
+        return None;
+    }
+    let hosts = network::build(3).unwrap();
+    let mut kore = Kore::start_with(Options { hosts, ..Kore::options(3) }).await;
+    kore.settle().await;
+    network::isolate(CUT_OFF, 3).unwrap();
+    until("it knows no leader", async || {
+        let status = kore.client.node_status(kore.nodes.address(CUT_OFF)).await.unwrap();
+        status.replicas.iter().all(|it| it.leader.is_none())
+    })
+    .await;
+    Some(kore)
+}
+
+async fn connect(kore: &Kore) -> Client {
+    Client::builder().timeout(TEST_TIMEOUT).connect([kore.nodes.address(CUT_OFF)]).await.unwrap()
+}
+
+async fn append(client: &Client) {
+    let (partition, event) = (Some(StreamPartition(0)), Event::new("key", "paid"));
+    let events = vec![Append { stream: STREAM.into(), partition, event }];
+    client.commit(Batch { events, ..Batch::new() }).await.unwrap();
+}
+
+async fn make_again(client: &Client) {
+    client.drop_stream(STREAM).await.unwrap();
+    client.create_stream(STREAM, None, Retention::default()).await.unwrap();
+    append(client).await;
+}
+
+fn first_partition() -> Vec<ReadPosition> {
+    ReadPosition::from_first_event(0..1)
+}
+
+/// Returns why the node stops a tail of the first partition, or `None` if it gives a page.
+async fn refusal(node: &mut KoreClient<Channel>, role: TailRole) -> Option<NotAttempted> {
+    let (stream, from) = (STREAM.into(), first_partition());
+    let request = TailRequest { stream, stream_id: None, from, decoded: false, role };
+    let pushes = node.tail(pb::TailRequest::from(request)).await;
+    let mut pushes = pushes.unwrap().into_inner();
+    loop {
+        let push = Push::try_from(soon(pushes.message()).await.unwrap().unwrap()).unwrap();
+        if !push.pages.is_empty() {
+            return None;
+        }
+        if let Some(stop) = push.stops.into_iter().next() {
+            return Some(stop.reason);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_tail_goes_on_to_the_new_leader() {
+    let Some(kore) = with_a_node_cut_off("a_tail_goes_on_to_the_new_leader").await else { return };
+    append(&kore.client.with_timeout(TEST_TIMEOUT)).await;
+    let refusal = refusal(&mut kore.plain(CUT_OFF).await, TailRole::Leader).await.unwrap();
+    assert!(matches!(refusal, NotAttempted::NotLeader { .. }), "{refusal}");
+    let mut pages = connect(&kore).await.tail_pages(STREAM, first_partition()).await.unwrap();
+    assert_eq!(soon(pages.next()).await.unwrap().unwrap().end.0, 1);
+}
+
+#[tokio::test]
+async fn no_tail_is_denied_a_stream_that_was_made_again() {
+    let test = "no_tail_is_denied_a_stream_that_was_made_again";
+    let Some(kore) = with_a_node_cut_off(test).await else { return };
+    let reader = connect(&kore).await;
+    make_again(&kore.client.with_timeout(TEST_TIMEOUT)).await;
+
+    let mut tail = reader.tail_from(STREAM, first_partition()).await.unwrap();
+    assert_eq!(soon(tail.next()).await.unwrap().unwrap().record.offset.0, 0);
+}
+
+/// The reader can get no other map while it opens its tail.
+#[tokio::test]
+#[should_panic(expected = "known issue 532")]
+async fn nor_is_one_that_opens_while_the_control_group_is_silent() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    kore.nodes.stop(2).unwrap();
+    make_again(&kore.client.with_timeout(TEST_TIMEOUT)).await;
+    (0..2).for_each(|node| kore.nodes.stop(node).map(drop).unwrap());
+    kore.nodes.restart(2).unwrap();
+    let connect =
+        async || Client::builder().timeout(TEST_TIMEOUT).connect([kore.nodes.address(2)]).await;
+    until("it is up", async || connect().await.is_ok()).await;
+    let tail = connect().await.unwrap().tail_from(STREAM, first_partition()).await;
+
+    (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
+    let first = async { soon(tail?.next()).await.unwrap() }.await;
+    assert!(first.as_ref().err().is_none_or(Error::is_retryable), "known issue 532: {first:?}");
+}
+
+/// The requests wait in the node's sockets while it is frozen, so they come before the new map.
+#[tokio::test]
+async fn nor_does_a_node_that_wakes_deny_it_to_its_own_readers() {
+    let mut kore = Kore::start_with_http(3).await;
+    let client = kore.client.with_timeout(TEST_TIMEOUT);
+    for node in 0..3 {
+        kore.settle().await;
+        let (http, mut plain) = (kore.http(node), kore.plain(node).await);
+        kore.nodes.freeze(node);
+        make_again(&client).await;
+        let over_http = async {
+            match http.lines("/v1/streams/payments/tail?partitions=0:0").await {
+                Ok(mut lines) => {
+                    let line = lines.next().await.unwrap();
+                    assert!(line["type"] == "start" || line["retryable"] == true, "{line}");
+                }
+                Err(status) => assert!(status.to_string().starts_with("503"), "{status}"),
+            }
+        };
+        let thaw = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            kore.nodes.thaw(node);
+        };
+        let (refusal, ..) = tokio::join!(refusal(&mut plain, TailRole::Any), over_http, thaw);
+        assert!(refusal.as_ref().is_none_or(NotAttempted::is_retryable), "{refusal:?}");
+    }
+}
