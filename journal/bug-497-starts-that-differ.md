@@ -19,11 +19,15 @@ And `kore group reset --to-oldest` chose an offset which the group's consumer wa
 
 A read from the oldest event still begins at the start of the replica that serves it, which leaves out only events that have expired. Retention can also pass an offset at every replica after a reset has chosen it. That is a clear error, as before.
 
+A Kafka response has the log start offset of the replica that serves it, even if its records are from before that.
+
 We considered having the log carry one start for all replicas. That needs an entry for each deletion, and a change of format.
 
 ## Tests
 
 `cli/tests/cluster/kafka/starts.rs` gives three replicas three different starts. It reads as Java's client does, and by a fetch and a tail.
+
+A `direct` fetch by offset no longer shows that a replica has kept an event. So the checks that replay each replica begin at its oldest event, and require that to be the first.
 
 ## Cost
 

@@ -56,8 +56,13 @@ async fn replay<T>(
     for node in replicas(client, stream, partition)? {
         let (mut copy, mut next, deadline) = (Vec::new(), Offset(0), now() + 60 * SECOND);
         while next < end {
-            let fetch = Fetch::new(stream, StreamPartition(partition), Start::Offset(next));
+            // Asked for an offset that it has deleted, a replica would read it from a peer.
+            let start = if next == Offset(0) { Start::OLDEST } else { Start::Offset(next) };
+            let fetch = Fetch::new(stream, StreamPartition(partition), start);
             match client.fetch_from(node, fetch).await {
+                Some(Ok(page)) if page.first != next => {
+                    bail!("node {node} has deleted {stream}/{partition} up to {}", page.first)
+                }
                 Some(Ok(page)) if !page.is_empty() => {
                     for record in page.records() {
                         copy.push(parse(&record?).context("an event cannot be parsed")?);

@@ -75,10 +75,7 @@ async fn replay(
     while next < end {
         // Pages of all sizes, down to less than one event.
         let max_bytes = 1 << rand::random_range(4..=20);
-        let fetch = Fetch {
-            max_bytes,
-            ..Fetch::new(stream.clone(), partition, Start::Offset(Offset(next)))
-        };
+        let fetch = Fetch { max_bytes, ..Fetch::new(stream.clone(), partition, own_start(next)) };
         let what = format!("the {reader} gets {stream}/{partition}@{next}");
         let page = wait::until(&what, || async {
             let events = page(clients, node, fetch.clone()).await?;
@@ -86,10 +83,20 @@ async fn replay(
             Ok(events)
         });
         let Some(events) = page.await? else { break };
+        ensure!(
+            next > 0 || events[0].0 == 0,
+            "the {reader} lacks the start of {stream}/{partition}"
+        );
         clients.deliver(&reader, None, log, &events);
         next = events.iter().map(|(offset, ..)| offset + 1).fold(next + 1, u64::max);
     }
     Ok(())
+}
+
+/// Where to read `next` from. Asked for an offset that it has deleted, a replica would read it from a
+/// peer. So the first read is from its own oldest event, whose offset the caller must check.
+pub fn own_start(next: u64) -> Start {
+    if next == 0 { Start::OLDEST } else { Start::Offset(Offset(next)) }
 }
 
 /// `None` if the node has no replica of the partition.

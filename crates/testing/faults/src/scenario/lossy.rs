@@ -10,13 +10,14 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use kore_check::record::{self, Delivered, Record, Replica};
-use kore_client::{Fetch, Start};
-use kore_model::{Append, Batch, Key, Name, Offset, Outcome, Retention, StreamPartition};
+use kore_client::Fetch;
+use kore_model::{Append, Batch, Key, Name, Outcome, Retention, StreamPartition};
 use kore_wire::{NodeStatus, pb};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use crate::audit::own_start;
 use crate::clients::Clients;
 use crate::lab::Lab;
 use crate::node::{self, Node};
@@ -149,10 +150,12 @@ async fn level_statuses(clients: &Clients) -> Result<Vec<NodeStatus>> {
 async fn read(node: &Node, stream: &Name, partition: StreamPartition) -> Result<Vec<Delivered>> {
     let mut events: Vec<Delivered> = Vec::new();
     loop {
-        let next = Offset(events.last().map_or(0, |last| last.0 + 1));
-        let fetch = Fetch::new(stream.clone(), partition, Start::Offset(next));
+        let next = events.last().map_or(0, |last| last.0 + 1);
+        let fetch = Fetch::new(stream.clone(), partition, own_start(next));
         let page = match node.fetch(Fetch { decoded: true, direct: true, ..fetch }.into()).await? {
-            pb::fetch_response::Result::Page(page) => node::events(page),
+            pb::fetch_response::Result::Page(page) if page.first_offset == next => {
+                node::events(page)
+            }
             refused => bail!("{refused:?}"),
         };
         if page.is_empty() {

@@ -63,6 +63,12 @@ async fn until_whole(kore: &Kore, node: usize) {
         next.0 == EVENTS && kore.replica(node, 0).await.missing_events == 0
     })
     .await;
+    // Had it deleted the first of them, it would have read those from a peer.
+    until("they are its own", async || {
+        let fetch = Fetch { direct: true, ..Fetch::new(STREAM, FIRST, Start::OLDEST) };
+        ask(kore, node, fetch).await.inspect(|page| assert_eq!(page.first, Offset(0))).is_ok()
+    })
+    .await;
 }
 
 fn assert_right(kore: &Kore, record: &Record) {
