@@ -357,7 +357,8 @@ type FetchRequest struct {
 	Decoded bool `protobuf:"varint,5,opt,name=decoded,proto3" json:"decoded,omitempty"`
 	// The node does not forward the request. It responds `not_leader` if it has no replica of the
 	// partition, and `unavailable` if its replica lacks these events or has not caught up with a
-	// leader. In either case, try another replica.
+	// leader. In either case, try another replica. Events that its own retention has deleted may
+	// still come from a peer.
 	Direct bool `protobuf:"varint,6,opt,name=direct,proto3" json:"direct,omitempty"`
 	// The `StreamInfo.id` that the client expects. If it is set and differs, the request fails with
 	// `unknown_stream`. That guards against a stream that was dropped and created again.

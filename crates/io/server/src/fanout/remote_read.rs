@@ -7,6 +7,7 @@
 //! it and another has deleted. That is read from a peer too: see `journal/bug-497-starts-that-differ.md`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::select_ok;
@@ -30,19 +31,22 @@ pub struct UnresponsivePeers(Mutex<BTreeMap<NodeId, Instant>>);
 
 impl Fanout {
     /// Returns a reader's page that this replica lacks, whether in a hole or before its start.
+    /// A peer answers without catching up, so the page ends no earlier than this replica does.
     pub async fn read_lacking(
         &self,
         cursor: &ReadCursor,
         max_bytes: usize,
     ) -> Result<Page, NotAttempted> {
-        let first = self.node.events.retained_offsets(cursor.stream, cursor.raft_partition).start;
-        match cursor.at {
+        let Range { start: first, end } =
+            self.node.events.retained_offsets(cursor.stream, cursor.raft_partition);
+        let page = match cursor.at {
             Start::Offset(asked) if asked < first => {
                 let page = timeout(EXPIRED_TIMEOUT, self.read_expired(cursor, asked, max_bytes));
                 page.await.ok().flatten().ok_or(Invalid::OffsetDropped { asked, first }.into())
             }
             _ => self.remote_read(cursor, max_bytes).await,
-        }
+        };
+        page.map(|page| Page { end: page.end.max(end), ..page })
     }
 
     /// Returns the page from any peer that still has it. A peer may not have heard that it was

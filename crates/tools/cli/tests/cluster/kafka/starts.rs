@@ -1,6 +1,7 @@
 //! Each replica applies retention on its own. That their starts differ stops no reader.
 
 use std::fs;
+use std::time::Duration;
 
 use futures::StreamExt;
 use kafka_protocol::ResponseError as Code;
@@ -8,6 +9,7 @@ use kore_client::{Fetch, Page, Start};
 use kore_local::Options;
 use kore_model::{Invalid, NotAttempted, Offset, StreamPartition};
 use kore_wire::pb;
+use tokio::time::sleep;
 
 use super::admin::delete_before;
 use super::wire::*;
@@ -92,4 +94,27 @@ async fn every_replica_serves_what_any_has_kept_unless_it_was_deleted_on_request
     kore.nodes.thaw(2);
     assert_ne!(first(&kore, 0, at(2)).await, Ok(2));
     until("it serves the rest", async || first(&kore, 0, at(3)).await == Ok(3)).await;
+}
+
+#[tokio::test]
+async fn a_page_from_a_peer_that_lags_does_not_end_before_an_acknowledged_event() {
+    let mut kore = with_starts([4, 6, 2]).await;
+    for _ in 0..3 {
+        until("it serves it", async || {
+            // The only replica that has the offset gets the question and a new event at once.
+            kore.nodes.freeze(2);
+            let last = kore.client.append(STREAM, kore.event_on(0, "new")).await.unwrap().offset;
+            let mut leader = kore.plain(0).await;
+            let thaw = async {
+                sleep(Duration::from_millis(100)).await;
+                kore.nodes.thaw(2);
+            };
+            let fetch = Fetch::new(STREAM, StreamPartition(0), Start::Offset(Offset(2)));
+            let (response, ()) = tokio::join!(leader.fetch(pb::FetchRequest::from(fetch)), thaw);
+            let page: Result<Page, _> = response.unwrap().into_inner().try_into().unwrap();
+            page.inspect(|it| assert!(it.end > last, "it ends at {}, not after {last}", it.end))
+                .is_ok()
+        })
+        .await;
+    }
 }
