@@ -482,4 +482,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-551-retry-after-a-drop](bug-551-retry-after-a-drop.md) | A retry is refused, and does not get its outcome, once one of its names has been dropped. | None. `inspect` gives it. | Open. |
 | [bug-552-deletion-by-an-old-id](bug-552-deletion-by-an-old-id.md) | DeleteTopics with a dropped topic's ID deleted the topic that had its name. | The node waits for the latest map. | Fixed. |
 | [bug-553-records-of-a-dropped-topic](bug-553-records-of-a-dropped-topic.md) | DeleteRecords succeeded and deleted nothing, at a node that had missed a drop. | The leader confirms the topic's ID. | Fixed. |
-| [bug-554-overtaken-deletion](bug-554-overtaken-deletion.md) | A deletion by ID that is overtaken deletes the next topic of that name. | None. The drop would have to carry the ID. | Open. |
+| [bug-554-overtaken-deletion](bug-554-overtaken-deletion.md) | A deletion by ID that is overtaken deleted the next topic of that name. | The drop carries the ID. | Fixed. |

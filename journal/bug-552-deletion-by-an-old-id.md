@@ -7,7 +7,7 @@ and reported success.
 
 **Cause.** After half a second without the control group, the node used its own map to find the ID's name. It then went on trying to drop that name until the request's timeout.
 
-**Fix.** It waits for the latest map, and otherwise times out. It asks again after each drop of a request, since each takes a while. [A short race](bug-554-overtaken-deletion.md) is left.
+**Fix.** It waits for the latest map, and otherwise times out. It asks again after each drop of a request, since each takes a while. The race that was left is [bug 554](bug-554-overtaken-deletion.md).
 
 **Test.** `kafka::admin::a_node_that_missed_a_drop_takes_the_new_topic_for_the_old_one_in_no_deletion`.
 

@@ -1,12 +1,15 @@
-# Bug 554: a deletion by ID that is overtaken deletes the next topic of that name
+# Bug 554: a deletion by ID that was overtaken deleted the next topic of that name
 
-**This is open. It is what is left of [bug 552](bug-552-deletion-by-an-old-id.md).**
+**The drop now carries the ID, and the control group compares it. That needs cluster version 3.**
 
-**How it shows.** A node has just found a topic's ID in the latest map, for Kafka's DeleteTopics. Before its drop commits, which normally takes a few milliseconds, others drop that topic and make another with its name.
-So the node must stall or be cut off at that moment, and be back within the request's timeout. It then deletes the new topic, as a deletion by name would.
+**How it showed.** In a review, as what was left of [bug 552](bug-552-deletion-by-an-old-id.md). A node had just found a topic's ID in the latest map, for Kafka's DeleteTopics, and stalled.
+Others dropped that topic and made another with its name. The node then deleted the new one.
 
-**Cause.** The control group's change names the stream, and has no ID.
+**Cause.** The control group's change named the stream, and had no ID. No node can close that race by itself.
 
-**Why it is open.** No node can close the race by itself. The change must carry the ID, which needs a new kind of entry in the control group's log, and a new field in the API by which nodes forward it. That has not been tried.
+**Fix.** A deletion by ID proposes `DropTopic`, which is refused if the name has another ID when it is applied. The client gets `UNKNOWN_TOPIC_ID`.
+An older release could not read that entry. So until the upgrade is final, the leader refuses to log it, and the drop goes by the name.
 
-**Test.** `a_deletion_by_id_that_is_overtaken_spares_the_next_topic_of_that_name`, in `fuzz/src/kafka/mod.rs`, is expected to fail.
+**Tests.** `a_deletion_by_id_that_is_overtaken_spares_the_next_topic_of_that_name`, in `fuzz/src/kafka/mod.rs`, and `a_drop_by_id_is_not_logged_before_its_version`.
+
+**Cost.** One more kind of change in the API and in the control group's log.

@@ -213,6 +213,7 @@ type AlterClusterRequest struct {
 	//	*AlterClusterRequest_Barrier
 	//	*AlterClusterRequest_CreateTableWithChanges_
 	//	*AlterClusterRequest_AlterStream_
+	//	*AlterClusterRequest_DropTopic_
 	//	*AlterClusterRequest_AlterUser
 	//	*AlterClusterRequest_TrustDisks
 	//	*AlterClusterRequest_DeclareLost_
@@ -354,6 +355,15 @@ func (x *AlterClusterRequest) GetAlterStream() *AlterClusterRequest_AlterStream 
 	return nil
 }
 
+func (x *AlterClusterRequest) GetDropTopic() *AlterClusterRequest_DropTopic {
+	if x != nil {
+		if x, ok := x.Change.(*AlterClusterRequest_DropTopic_); ok {
+			return x.DropTopic
+		}
+	}
+	return nil
+}
+
 func (x *AlterClusterRequest) GetAlterUser() *AlterUser {
 	if x != nil {
 		if x, ok := x.Change.(*AlterClusterRequest_AlterUser); ok {
@@ -437,6 +447,10 @@ type AlterClusterRequest_AlterStream_ struct {
 	AlterStream *AlterClusterRequest_AlterStream `protobuf:"bytes,15,opt,name=alter_stream,json=alterStream,proto3,oneof"`
 }
 
+type AlterClusterRequest_DropTopic_ struct {
+	DropTopic *AlterClusterRequest_DropTopic `protobuf:"bytes,16,opt,name=drop_topic,json=dropTopic,proto3,oneof"`
+}
+
 type AlterClusterRequest_AlterUser struct {
 	AlterUser *AlterUser `protobuf:"bytes,20,opt,name=alter_user,json=alterUser,proto3,oneof"`
 }
@@ -477,6 +491,8 @@ func (*AlterClusterRequest_Barrier) isAlterClusterRequest_Change() {}
 func (*AlterClusterRequest_CreateTableWithChanges_) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_AlterStream_) isAlterClusterRequest_Change() {}
+
+func (*AlterClusterRequest_DropTopic_) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_AlterUser) isAlterClusterRequest_Change() {}
 
@@ -2582,6 +2598,60 @@ func (x *AlterClusterRequest_AlterStream) GetIfRevision() uint64 {
 	return 0
 }
 
+// Drops a stream, or fails as `unknown_stream` if its name no longer has this ID. It is for
+// Kafka's clients, and needs cluster version 3.
+type AlterClusterRequest_DropTopic struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id            uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlterClusterRequest_DropTopic) Reset() {
+	*x = AlterClusterRequest_DropTopic{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlterClusterRequest_DropTopic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlterClusterRequest_DropTopic) ProtoMessage() {}
+
+func (x *AlterClusterRequest_DropTopic) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlterClusterRequest_DropTopic.ProtoReflect.Descriptor instead.
+func (*AlterClusterRequest_DropTopic) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 5}
+}
+
+func (x *AlterClusterRequest_DropTopic) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AlterClusterRequest_DropTopic) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // Creates a table together with its change stream, which gets one event for each put, add, delete
 // and expiry of a row, in the same commit. `docs/tables.md` describes the events.
 type AlterClusterRequest_CreateTableWithChanges struct {
@@ -2597,7 +2667,7 @@ type AlterClusterRequest_CreateTableWithChanges struct {
 
 func (x *AlterClusterRequest_CreateTableWithChanges) Reset() {
 	*x = AlterClusterRequest_CreateTableWithChanges{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[25]
+	mi := &file_kore_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2679,7 @@ func (x *AlterClusterRequest_CreateTableWithChanges) String() string {
 func (*AlterClusterRequest_CreateTableWithChanges) ProtoMessage() {}
 
 func (x *AlterClusterRequest_CreateTableWithChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[25]
+	mi := &file_kore_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2692,7 @@ func (x *AlterClusterRequest_CreateTableWithChanges) ProtoReflect() protoreflect
 
 // Deprecated: Use AlterClusterRequest_CreateTableWithChanges.ProtoReflect.Descriptor instead.
 func (*AlterClusterRequest_CreateTableWithChanges) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 5}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 6}
 }
 
 func (x *AlterClusterRequest_CreateTableWithChanges) GetTable() string {
@@ -2656,7 +2726,7 @@ type TopicConfigs_Entry struct {
 
 func (x *TopicConfigs_Entry) Reset() {
 	*x = TopicConfigs_Entry{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[26]
+	mi := &file_kore_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2738,7 @@ func (x *TopicConfigs_Entry) String() string {
 func (*TopicConfigs_Entry) ProtoMessage() {}
 
 func (x *TopicConfigs_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[26]
+	mi := &file_kore_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2772,7 @@ var File_kore_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/user.proto\"\xd5\f\n" +
+	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/user.proto\"\xcf\r\n" +
 	"\x13AlterClusterRequest\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x06R\bchangeId\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x12#\n" +
@@ -2717,7 +2787,9 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\abarrier\x18\n" +
 	" \x01(\v2\r.kore.v1.UnitH\x00R\abarrier\x12p\n" +
 	"\x19create_table_with_changes\x18\v \x01(\v23.kore.v1.AlterClusterRequest.CreateTableWithChangesH\x00R\x16createTableWithChanges\x12M\n" +
-	"\falter_stream\x18\x0f \x01(\v2(.kore.v1.AlterClusterRequest.AlterStreamH\x00R\valterStream\x123\n" +
+	"\falter_stream\x18\x0f \x01(\v2(.kore.v1.AlterClusterRequest.AlterStreamH\x00R\valterStream\x12G\n" +
+	"\n" +
+	"drop_topic\x18\x10 \x01(\v2&.kore.v1.AlterClusterRequest.DropTopicH\x00R\tdropTopic\x123\n" +
 	"\n" +
 	"alter_user\x18\x14 \x01(\v2\x12.kore.v1.AlterUserH\x00R\talterUser\x12!\n" +
 	"\vtrust_disks\x18\x1e \x01(\bH\x00R\n" +
@@ -2749,7 +2821,10 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\vif_revision\x18\x05 \x01(\x04H\x01R\n" +
 	"ifRevision\x88\x01\x01B\r\n" +
 	"\v_partitionsB\x0e\n" +
-	"\f_if_revision\x1ax\n" +
+	"\f_if_revision\x1a/\n" +
+	"\tDropTopic\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\rR\x02id\x1ax\n" +
 	"\x16CreateTableWithChanges\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x120\n" +
@@ -2976,7 +3051,7 @@ func file_kore_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_kore_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_kore_v1_cluster_proto_goTypes = []any{
 	(NodeState)(0),                                     // 0: kore.v1.NodeState
 	(Slowness_Bottleneck)(0),                           // 1: kore.v1.Slowness.Bottleneck
@@ -3006,57 +3081,59 @@ var file_kore_v1_cluster_proto_goTypes = []any{
 	(*AlterClusterRequest_DeclareLost)(nil),            // 25: kore.v1.AlterClusterRequest.DeclareLost
 	(*AlterClusterRequest_CreateStream)(nil),           // 26: kore.v1.AlterClusterRequest.CreateStream
 	(*AlterClusterRequest_AlterStream)(nil),            // 27: kore.v1.AlterClusterRequest.AlterStream
-	(*AlterClusterRequest_CreateTableWithChanges)(nil), // 28: kore.v1.AlterClusterRequest.CreateTableWithChanges
-	(*TopicConfigs_Entry)(nil),                         // 29: kore.v1.TopicConfigs.Entry
-	(*CallOptions)(nil),                                // 30: kore.v1.CallOptions
-	(*Unit)(nil),                                       // 31: kore.v1.Unit
-	(*AlterUser)(nil),                                  // 32: kore.v1.AlterUser
-	(*RecoveryStatus)(nil),                             // 33: kore.v1.RecoveryStatus
+	(*AlterClusterRequest_DropTopic)(nil),              // 28: kore.v1.AlterClusterRequest.DropTopic
+	(*AlterClusterRequest_CreateTableWithChanges)(nil), // 29: kore.v1.AlterClusterRequest.CreateTableWithChanges
+	(*TopicConfigs_Entry)(nil),                         // 30: kore.v1.TopicConfigs.Entry
+	(*CallOptions)(nil),                                // 31: kore.v1.CallOptions
+	(*Unit)(nil),                                       // 32: kore.v1.Unit
+	(*AlterUser)(nil),                                  // 33: kore.v1.AlterUser
+	(*RecoveryStatus)(nil),                             // 34: kore.v1.RecoveryStatus
 }
 var file_kore_v1_cluster_proto_depIdxs = []int32{
-	30, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
+	31, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
 	26, // 1: kore.v1.AlterClusterRequest.create_stream:type_name -> kore.v1.AlterClusterRequest.CreateStream
 	23, // 2: kore.v1.AlterClusterRequest.set_node_state:type_name -> kore.v1.AlterClusterRequest.SetNodeState
 	24, // 3: kore.v1.AlterClusterRequest.choose_voters:type_name -> kore.v1.AlterClusterRequest.ChooseVoters
-	31, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
-	28, // 5: kore.v1.AlterClusterRequest.create_table_with_changes:type_name -> kore.v1.AlterClusterRequest.CreateTableWithChanges
+	32, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
+	29, // 5: kore.v1.AlterClusterRequest.create_table_with_changes:type_name -> kore.v1.AlterClusterRequest.CreateTableWithChanges
 	27, // 6: kore.v1.AlterClusterRequest.alter_stream:type_name -> kore.v1.AlterClusterRequest.AlterStream
-	32, // 7: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
-	25, // 8: kore.v1.AlterClusterRequest.declare_lost:type_name -> kore.v1.AlterClusterRequest.DeclareLost
-	5,  // 9: kore.v1.Retention.compaction:type_name -> kore.v1.Compaction
-	29, // 10: kore.v1.TopicConfigs.entries:type_name -> kore.v1.TopicConfigs.Entry
-	11, // 11: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
-	10, // 12: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
-	10, // 13: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
-	12, // 14: kore.v1.ClusterMap.settings:type_name -> kore.v1.ClusterSettings
-	13, // 15: kore.v1.ClusterMap.members:type_name -> kore.v1.Member
-	14, // 16: kore.v1.ClusterMap.control:type_name -> kore.v1.Placement
-	14, // 17: kore.v1.ClusterMap.partitions:type_name -> kore.v1.Placement
-	15, // 18: kore.v1.ClusterMap.tables:type_name -> kore.v1.TableInfo
-	17, // 19: kore.v1.ClusterMap.streams:type_name -> kore.v1.StreamInfo
-	16, // 20: kore.v1.ClusterMap.dropping:type_name -> kore.v1.PendingDrop
-	0,  // 21: kore.v1.Member.state:type_name -> kore.v1.NodeState
-	4,  // 22: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
-	6,  // 23: kore.v1.StreamInfo.configs:type_name -> kore.v1.TopicConfigs
-	22, // 24: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
-	21, // 25: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
-	21, // 26: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
-	19, // 27: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
-	20, // 28: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
-	1,  // 29: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
-	2,  // 30: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
-	33, // 31: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
-	0,  // 32: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
-	4,  // 33: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
-	6,  // 34: kore.v1.AlterClusterRequest.CreateStream.configs:type_name -> kore.v1.TopicConfigs
-	4,  // 35: kore.v1.AlterClusterRequest.AlterStream.retention:type_name -> kore.v1.Retention
-	6,  // 36: kore.v1.AlterClusterRequest.AlterStream.configs:type_name -> kore.v1.TopicConfigs
-	4,  // 37: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	28, // 7: kore.v1.AlterClusterRequest.drop_topic:type_name -> kore.v1.AlterClusterRequest.DropTopic
+	33, // 8: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
+	25, // 9: kore.v1.AlterClusterRequest.declare_lost:type_name -> kore.v1.AlterClusterRequest.DeclareLost
+	5,  // 10: kore.v1.Retention.compaction:type_name -> kore.v1.Compaction
+	30, // 11: kore.v1.TopicConfigs.entries:type_name -> kore.v1.TopicConfigs.Entry
+	11, // 12: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
+	10, // 13: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
+	10, // 14: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
+	12, // 15: kore.v1.ClusterMap.settings:type_name -> kore.v1.ClusterSettings
+	13, // 16: kore.v1.ClusterMap.members:type_name -> kore.v1.Member
+	14, // 17: kore.v1.ClusterMap.control:type_name -> kore.v1.Placement
+	14, // 18: kore.v1.ClusterMap.partitions:type_name -> kore.v1.Placement
+	15, // 19: kore.v1.ClusterMap.tables:type_name -> kore.v1.TableInfo
+	17, // 20: kore.v1.ClusterMap.streams:type_name -> kore.v1.StreamInfo
+	16, // 21: kore.v1.ClusterMap.dropping:type_name -> kore.v1.PendingDrop
+	0,  // 22: kore.v1.Member.state:type_name -> kore.v1.NodeState
+	4,  // 23: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
+	6,  // 24: kore.v1.StreamInfo.configs:type_name -> kore.v1.TopicConfigs
+	22, // 25: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
+	21, // 26: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
+	21, // 27: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
+	19, // 28: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
+	20, // 29: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
+	1,  // 30: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
+	2,  // 31: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
+	34, // 32: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
+	0,  // 33: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
+	4,  // 34: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
+	6,  // 35: kore.v1.AlterClusterRequest.CreateStream.configs:type_name -> kore.v1.TopicConfigs
+	4,  // 36: kore.v1.AlterClusterRequest.AlterStream.retention:type_name -> kore.v1.Retention
+	6,  // 37: kore.v1.AlterClusterRequest.AlterStream.configs:type_name -> kore.v1.TopicConfigs
+	4,  // 38: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_cluster_proto_init() }
@@ -3078,6 +3155,7 @@ func file_kore_v1_cluster_proto_init() {
 		(*AlterClusterRequest_Barrier)(nil),
 		(*AlterClusterRequest_CreateTableWithChanges_)(nil),
 		(*AlterClusterRequest_AlterStream_)(nil),
+		(*AlterClusterRequest_DropTopic_)(nil),
 		(*AlterClusterRequest_AlterUser)(nil),
 		(*AlterClusterRequest_TrustDisks)(nil),
 		(*AlterClusterRequest_DeclareLost_)(nil),
@@ -3100,7 +3178,7 @@ func file_kore_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_cluster_proto_rawDesc), len(file_kore_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -136,6 +136,11 @@ pub enum MetadataChange {
         poll: Collection,
         highest: u32,
     },
+    /// Drops a stream only if the name still has this ID, as a Kafka client may ask.
+    DropTopic {
+        name: Name,
+        id: StreamId,
+    },
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -151,7 +156,9 @@ impl MetadataChange {
     /// The name of the table or stream that it drops, if it drops one.
     pub fn dropped_name(&self) -> Option<&Name> {
         match self {
-            Self::DropTable { name } | Self::DropStream { name } => Some(name),
+            Self::DropTable { name } | Self::DropStream { name } | Self::DropTopic { name, .. } => {
+                Some(name)
+            }
             _ => None,
         }
     }
@@ -224,7 +231,10 @@ impl ClusterMap {
                 self.set_topic_configs(id, configs);
             }
             MetadataChange::AlterStream { name, change } => self.alter_stream(&name, change)?,
-            MetadataChange::DropStream { name } => {
+            MetadataChange::DropTopic { name, id } if self.catalog.stream(&name)?.id != id => {
+                return Err(Invalid::UnknownStream(name).into());
+            }
+            MetadataChange::DropStream { name } | MetadataChange::DropTopic { name, .. } => {
                 let id = self.catalog.stream(&name)?.id;
                 if let Some(table) = self.catalog.changed_table_of(id) {
                     let why =

@@ -147,6 +147,7 @@ impl<'a> Permission<'a> {
             MetadataChange::CreateStream { name, .. }
             | MetadataChange::CreateTopic { name, .. }
             | MetadataChange::AlterStream { name, .. }
+            | MetadataChange::DropTopic { name, .. }
             | MetadataChange::DropStream { name } => Self::stream(Right::Admin, name),
             _ => Self::cluster(Right::Admin),
         })

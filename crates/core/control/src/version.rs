@@ -12,7 +12,7 @@ use derive_more::Display;
 use kore_model::{Invalid, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterMap;
+use crate::{ClusterMap, MetadataChange};
 
 /// A set of formats and features, like Kafka's `metadata.version`. Each includes the earlier ones.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,6 +54,8 @@ impl ClusterVersion {
     pub const SAVED_PAUSES: Self = Self(3);
     /// A replacement takes its predecessor's place among a group's leaving replicas too.
     pub const REPLACED_WHILE_LEAVING: Self = Self(3);
+    /// The control group's log may hold a drop that names its stream's ID.
+    pub const DROPS_BY_ID: Self = Self(3);
     /// The highest version that this build can follow.
     pub const LATEST: Self = Self(3);
 }
@@ -90,6 +92,16 @@ impl ClusterMap {
         }
         let (what, current) = (what.into(), self.cluster_version.0);
         Err(Invalid::NeedsUpgrade { what, needed: needed.0, current })
+    }
+
+    /// Refuses a change that some node could not read in the log.
+    pub fn check_loggable(&self, change: &MetadataChange) -> Result<(), Invalid> {
+        match change {
+            MetadataChange::DropTopic { .. } => {
+                self.require(ClusterVersion::DROPS_BY_ID, "a drop by ID")
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The nodes that have yet to mark their directories with the target.
@@ -189,6 +201,15 @@ mod tests {
         assert_eq!(map.require(NEW, "this"), Ok(()));
         assert!(refusal(&mut map, OLD).contains("cannot go from 2 to 1"));
         assert_eq!(map.first().cluster_version, OLD, "the control group's log replays from it");
+    }
+
+    #[test]
+    fn a_drop_by_id_is_not_logged_before_its_version() {
+        let change = MetadataChange::DropTopic { name: "s".into(), id: kore_model::StreamId(1) };
+        let mut map = restarted();
+        assert!(matches!(map.check_loggable(&change), Err(Invalid::NeedsUpgrade { .. })));
+        map.cluster_version = ClusterVersion::DROPS_BY_ID;
+        assert_eq!(map.check_loggable(&change), Ok(()));
     }
 
     #[test]

@@ -17,7 +17,7 @@ use kafka_protocol::messages::{
     CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, CreateTopicsResponse,
     DeleteTopicsRequest, DeleteTopicsResponse,
 };
-use kore_control::{ClusterMap, MetadataChange, Right, StreamChange};
+use kore_control::{ClusterMap, ClusterVersion, MetadataChange, Right, StreamChange};
 use kore_model::{Invalid, NotAttempted, Response, TopicConfigs, limits};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
@@ -172,7 +172,7 @@ impl<H: BrokerBackend> Broker<H> {
         let asked = by_name.chain(request.topics.into_iter().map(|it| (it.name, it.topic_id)));
         let mut latest = None;
         for (name, id) in asked {
-            // A drop goes by the name, which an older map may give to another topic than has it now.
+            // An older map may lack the topic, or give its name to another.
             while latest.is_none() && Instant::now() < deadline {
                 latest = self.backend.latest_map().await;
                 if latest.is_none() {
@@ -182,9 +182,10 @@ impl<H: BrokerBackend> Broker<H> {
             let map = latest.clone();
             let topic = map.as_deref().ok_or(Code::RequestTimedOut);
             let topic = topic.and_then(|map| Topic::find(map, name.as_ref(), id));
-            let dropped = match topic.map(|it| MetadataChange::DropStream { name: it.name.clone() })
-            {
-                Ok(change) => self.alter_cluster(change, deadline).await,
+            let is_by_id = !id.is_nil()
+                && map.as_ref().is_some_and(|it| it.cluster_version >= ClusterVersion::DROPS_BY_ID);
+            let dropped = match topic {
+                Ok(topic) => self.drop_topic(topic, is_by_id, deadline).await,
                 Err(code) => Err(code.into()),
             };
             // A drop takes a while.
@@ -200,6 +201,24 @@ impl<H: BrokerBackend> Broker<H> {
     fn check_free(&self, name: &str) -> Result<(), KafkaError> {
         let is_taken = Topic::named(&self.backend.map(), name).is_ok();
         if is_taken { Err(Invalid::AlreadyExists(name.into()).into()) } else { Ok(()) }
+    }
+
+    /// Others may drop the topic and use its name again first. A drop by ID then spares the new one.
+    async fn drop_topic(
+        &self,
+        topic: Topic<'_>,
+        is_by_id: bool,
+        deadline: Instant,
+    ) -> Result<(), KafkaError> {
+        let (name, id) = (topic.name.clone(), topic.stream.id);
+        if !is_by_id {
+            return self.alter_cluster(MetadataChange::DropStream { name }, deadline).await;
+        }
+        let dropped = self.alter_cluster(MetadataChange::DropTopic { name, id }, deadline).await;
+        dropped.map_err(|why| match why.code {
+            Code::UnknownTopicOrPartition => Code::UnknownTopicId.into(),
+            _ => why,
+        })
     }
 
     /// Commits a metadata change. If need be, it waits for the name of a just-deleted topic to

@@ -10,7 +10,7 @@ use kore_control::{
 };
 use kore_model::{
     Bottleneck, ClockState, ClockStatus, CopyDate, Invalid, LogIndex, NodeId, RecoveryStatus,
-    Slowness, Term, Timestamp, limits,
+    Slowness, StreamId, Term, Timestamp, limits,
 };
 use prost::Message;
 use serde::Serialize;
@@ -238,6 +238,9 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
                 })
             }
             MetadataChange::DropStream { name } => Kind::DropStream(name.into()),
+            MetadataChange::DropTopic { name, id } => {
+                Kind::DropTopic(alter_cluster_request::DropTopic { name: name.into(), id: id.0 })
+            }
             MetadataChange::AlterUser { name, change } => Kind::AlterUser((name, change).into()),
             MetadataChange::DeclareLost(lost) => {
                 Kind::DeclareLost(alter_cluster_request::DeclareLost { nodes: node_numbers(&lost) })
@@ -311,6 +314,9 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
                 MetadataChange::AlterStream { name: alter.name.into(), change }
             }
             Kind::DropStream(name) => MetadataChange::DropStream { name: name.into() },
+            Kind::DropTopic(topic) => {
+                MetadataChange::DropTopic { name: topic.name.into(), id: StreamId(topic.id) }
+            }
             Kind::AlterUser(alter) => {
                 let (name, change) = alter.try_into()?;
                 MetadataChange::AlterUser { name, change }

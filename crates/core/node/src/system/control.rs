@@ -165,6 +165,9 @@ impl ControlReplica {
             || self.map.must_delay(&proposal.change, is_whole_log);
         match &mut self.replica {
             Some(replica) if replica.can_propose() && !is_busy => {
+                if let Err(why) = self.map.check_loggable(&proposal.change) {
+                    return cx.refuse(caller, why.into());
+                }
                 propose(replica, &proposal, cx);
                 let (token, dropped) = (proposal.token, proposal.change.dropped_name().cloned());
                 self.waiting.push_back(PendingChange {

@@ -166,7 +166,9 @@ pub fn describe_change(change: &MetadataChange) -> String {
             format!("create stream {name}")
         }
         MetadataChange::AlterStream { name, change } => format!("alter stream {name}: {change:?}"),
-        MetadataChange::DropStream { name } => format!("drop stream {name}"),
+        MetadataChange::DropStream { name } | MetadataChange::DropTopic { name, .. } => {
+            format!("drop stream {name}")
+        }
         MetadataChange::AlterUser { name, change } => match change {
             UserChange::Create(user) => {
                 let tokens: Vec<_> = user.tokens.iter().map(|(hash, _)| hash).collect();

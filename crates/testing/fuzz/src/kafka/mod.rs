@@ -57,7 +57,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue 554")]
     fn a_deletion_by_id_that_is_overtaken_spares_the_next_topic_of_that_name() {
         let mut all = ask(RigHost::new(), frame(12, MetadataRequest::default().with_topics(None)));
         let id = MetadataResponse::decode(&mut all, 12).unwrap().topics[0].topic_id;
@@ -69,6 +68,9 @@ mod tests {
         let topics = vec![DeleteTopicState::default().with_topic_id(id)];
         let mut deleted = ask(host, frame(6, DeleteTopicsRequest::default().with_topics(topics)));
         let deleted = DeleteTopicsResponse::decode(&mut deleted, 6).unwrap();
-        assert_ne!(deleted.responses[0].error_code, 0, "known issue 554");
+        assert_eq!(
+            deleted.responses[0].error_code,
+            kafka_protocol::ResponseError::UnknownTopicId.code()
+        );
     }
 }
