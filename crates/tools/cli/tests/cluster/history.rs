@@ -209,8 +209,11 @@ async fn a_stream_kept_by_bytes_says_where_it_now_begins() {
     // The limit counts each event's key and framing too.
     assert!(first_kept(&kore, "audit").await <= end - 99);
     // Until then, a replica that still has the first event gives it to its peers' readers.
+    // Its first segment may be longer than theirs, and then goes only after more events.
     for node in 0..3 {
         until("they go at every replica", async || {
+            write(&kore, "audit", end..end + 5).await;
+            end += 5;
             let fetch = Fetch { direct: true, ..Fetch::new("audit", FIRST, Start::OLDEST) };
             ask(&kore, node, fetch).await.is_ok_and(|page| page.first.0 > 0)
         })
