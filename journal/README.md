@@ -415,10 +415,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-496-commit-time-after-a-pause](bug-496-commit-time-after-a-pause.md) | An event that is stamped just after a pause has too early a commit time. | A leader that nobody could replace checks its time before every entry. | Open if a follower fails just then, cannot reach the other, or is the one that is paused. |
 | [bug-470-events-aged-by-a-stop](bug-470-events-aged-by-a-stop.md) | An event that is stamped just after a reboot is aged by the stop before it. | Retention goes by what the partition's log knows of its doubts. | Fixed. Events may be kept longer after a doubt. |
 | [bug-471-events-aged-by-a-pause](bug-471-events-aged-by-a-pause.md) | An event that is stamped just after a pause is aged by it. | Retention allows for the node's last pause, and for those in the log. | Fixed. Events may be kept longer after a pause. |
-| [bug-414-pause-before-a-stop](bug-414-pause-before-a-stop.md) | `--after-pause` did nothing if all machines had rebooted since the pause. | The pause is the clocks' lead before the stop. | Fixed. |
+| [bug-414-pause-before-a-stop](bug-414-pause-before-a-stop.md) | `--after-pause` did nothing if all machines had rebooted since the pause. | The pause counts in a leap over a stop too. | Fixed. |
 | [bug-540-pause-that-no-lead-shows](bug-540-pause-that-no-lead-shows.md) | It also did nothing if the clocks had no lead before the stop. | The whole leap may then be the pause. | Fixed. |
 | [bug-541-pause-taken-for-a-stop](bug-541-pause-taken-for-a-stop.md) | A reboot that puts slow clocks right makes a short stop seem longer. | None. | Open. |
-| [bug-545-lead-taken-for-the-pause](bug-545-lead-taken-for-the-pause.md) | `--after-pause` takes any lead of the clocks before a stop for the whole pause. | None. | Open. |
+| [bug-545-lead-taken-for-the-pause](bug-545-lead-taken-for-the-pause.md) | `--after-pause` took any lead of the clocks before a stop for the whole pause. | Ignore the lead, and wait for the whole leap. | Fixed. |
 | [bug-245-past-the-memory-limit](bug-245-past-the-memory-limit.md) | A follower that was past its memory limit never learned of deletes. | It may load as much as it will free. | Fixed. |
 | [bug-246-needed-but-held](bug-246-needed-but-held.md) | With one link cut, a follower at its disk limit did not help deletes to commit. | It reports the partition as full. | Fixed. |
 | [bug-247-deletes-refused-as-busy](bug-247-deletes-refused-as-busy.md) | Near a memory limit, deletes that freed memory were refused as busy. | What they free counts. | Fixed. |

@@ -6,7 +6,7 @@
 
 **Cause.** The clocks show a stop of 25 s, and [a stop of under 30 s is believed](bug-061-guessed-stop.md) with no operator. By the time that one gives `--after-pause`, there is no leap left.
 
-After a longer stop, that flag [keeps the lifetimes](bug-540-pause-that-no-lead-shows.md), unless the clocks had been [put right in part](bug-545-lead-taken-for-the-pause.md).
+After a longer stop, that flag [keeps the lifetimes](bug-540-pause-that-no-lead-shows.md).
 
 **Why it is not fixed.** The nodes read the same as after a true stop of 25 s. To doubt every stop would make each short power cut wait for an operator.
 

@@ -209,7 +209,7 @@ type AcceptClocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also declares that they are ahead of cluster time because all machines were paused. No key is
 	// then found after its TTL. Any key may have been put after the pause, so none ends sooner:
-	// requests for it wait for the length of the pause instead.
+	// requests for it wait for the length of the pause instead, and of any stop that is in doubt.
 	AfterPause    bool `protobuf:"varint,1,opt,name=after_pause,json=afterPause,proto3" json:"after_pause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

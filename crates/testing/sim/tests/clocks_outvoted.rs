@@ -236,7 +236,7 @@ fn nor_is_one_found_late_if_the_operator_says_that_they_were_paused() -> Judgeme
     Ok(())
 }
 
-/// The leap is then a pause and a stop. The clocks' lead before the stop tells them apart.
+/// The leap is then a pause and a stop. Nothing tells them apart, so requests wait for both.
 #[test]
 fn nor_if_all_machines_reboot_before_the_operator_says_so() -> Judgement {
     for seed in 0..5 {
@@ -262,7 +262,11 @@ fn nor_if_all_machines_reboot_before_the_operator_says_so() -> Judgement {
         let older = get("older", older_end + 2 * SECOND)?;
         assert!(!matches!(older, Response::Row(Some(_))), "the key outlived its TTL");
         assert_ne!(get("newer", newer_end - 3 * SECOND)?, Response::Row(None), "it went early");
-        assert_eq!(get("older", older_end + 45 * SECOND)?, Response::Row(None));
+        let newer = get("newer", newer_end + 2 * SECOND)?;
+        assert!(!matches!(newer, Response::Row(Some(_))), "the newer key outlived its TTL");
+        let (pause, stop) = (30 * SECOND, MINUTE);
+        assert_eq!(get("older", older_end + pause + stop)?, Response::Row(None));
+        assert_eq!(get("newer", newer_end + stop)?, Response::Row(None));
     }
     Ok(())
 }
@@ -320,7 +324,6 @@ fn nor_is_one_found_late_if_the_pause_came_while_a_stop_was_in_doubt() -> Judgem
 
 /// The clocks are put right by 10 s of the 30 before the stop, and by the rest in it.
 #[test]
-#[should_panic(expected = "known issue 545")]
 fn a_lead_that_is_a_part_of_the_pause_ends_no_key_early() {
     let is_alive = |error_ms| -> Judgement<bool> {
         let mut world = World::new(Shape::plain(3, 1), 0)?;
@@ -336,12 +339,11 @@ fn a_lead_that_is_a_part_of_the_pause_ends_no_key_early() {
         Ok(get_at(&mut world, "lease", end - 3 * SECOND)? != Response::Row(None))
     };
     assert!(is_alive(0).unwrap());
-    assert!(is_alive(-20_000).unwrap(), "known issue 545: the key went early");
+    assert!(is_alive(-20_000).unwrap(), "the key went early");
 }
 
 /// The clocks are 5 s fast before the stop, and the pause comes while that is in doubt.
 #[test]
-#[should_panic(expected = "known issue 545")]
 fn a_lead_that_is_no_part_of_the_pause_prolongs_no_key() {
     let is_found = |error_ms| -> Judgement<bool> {
         let mut world = World::new(Shape::plain(3, 1), 0)?;
@@ -358,7 +360,7 @@ fn a_lead_that_is_no_part_of_the_pause_prolongs_no_key() {
         Ok(matches!(get_at(&mut world, "lease", end + 2 * SECOND)?, Response::Row(Some(_))))
     };
     assert!(!is_found(0).unwrap());
-    assert!(!is_found(5_000).unwrap(), "known issue 545: the key outlived its TTL");
+    assert!(!is_found(5_000).unwrap(), "the key outlived its TTL");
 }
 
 /// The clocks stay slow until the reboot. Returns the ends of the keys from before and after the pause.
