@@ -461,6 +461,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-520-old-copy-beside-an-empty-disk](bug-520-old-copy-beside-an-empty-disk.md) | An old copy beside a late volume lost what the third replica lacked. | None. Waiting made a power cut with one empty disk need an operator. | Open. |
 | [bug-521-lone-copy-beside-one-late-volume](bug-521-lone-copy-beside-one-late-volume.md) | A lone replica's old copy led while the only other control voter's volume was late. | Only a control replica that could be elected alone vouches for the map. | Fixed. |
 | [bug-522-advice-to-recover-after-a-reboot](bug-522-advice-to-recover-after-a-reboot.md) | A cluster of one advised `recover` for 2 s after every reboot. | It only says that it is catching up. | Fixed. |
+| [bug-523-upgrade-that-raised-nothing](bug-523-upgrade-that-raised-nothing.md) | `kore cluster upgrade` succeeded at the old version just after a restart. | It waits for a node's report, and otherwise fails. | Fixed. |
 | [bug-295-accepted-in-silence](bug-295-accepted-in-silence.md) | `accept-clocks` reported success though no node had said so. | Wait for a report. | Fixed. |
 | [bug-460-two-rows-one-version](bug-460-two-rows-one-version.md) | The expiry of a Kafka producer's rows made replicas differ, or stopped them all. | Each row has a version of its own. | Fixed. |
 | [bug-440-failed-question](bug-440-failed-question.md) | A failed question about a committed batch said "not attempted". | Its outcome is unknown. | Fixed. |

@@ -19,6 +19,8 @@ This cannot be undone. Afterwards no node can go back to a release that lacks th
 const POLL: Duration = Duration::from_millis(100);
 /// Each node has only to write one small file, and to report that.
 const MARK_TIMEOUT: Duration = Duration::from_secs(60);
+/// A node that has restarted reports its versions within a second of the control group having a leader.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The cluster's version, and those that its nodes last reported.
 #[derive(Serialize)]
@@ -48,8 +50,24 @@ pub async fn upgrade(
     output: Output,
 ) -> Result<(), Failure> {
     let mut map = client.latest_map().await?;
-    let newest = map.nodes().map(|(_, member)| member.versions.max);
-    let target = to.map_or(newest.fold(map.target_cluster_version, Ord::max), ClusterVersion);
+    // With nothing to raise it to, the reports may be from before the nodes were restarted.
+    let deadline = Instant::now() + REPORT_TIMEOUT;
+    while to.is_none()
+        && newest(&map) == map.cluster_version
+        && newest(&map) < ClusterVersion::LATEST
+    {
+        if Instant::now() > deadline {
+            let why = format!(
+                "no node has reported that it can follow a cluster version above {}",
+                map.cluster_version
+            );
+            return Err(Failure::new(Kind::NotAttempted, why)
+                .advise("Nothing was changed. Repeat this once the nodes run the new release."));
+        }
+        sleep(POLL).await;
+        map = client.latest_map().await?;
+    }
+    let target = to.map_or(newest(&map), ClusterVersion);
     if target != map.target_cluster_version {
         let refused = |why| kore_client::Error::NotAttempted(NotAttempted::Invalid(why));
         map.check_upgrade(target).map_err(refused)?;
@@ -77,6 +95,11 @@ pub async fn upgrade(
         map = client.latest_map().await?;
     }
     Ok(output.print(&Versions::of(&map))?)
+}
+
+/// The highest version that any node has reported, or the target if that is higher.
+fn newest(map: &ClusterMap) -> ClusterVersion {
+    map.nodes().map(|(_, member)| member.versions.max).fold(map.target_cluster_version, Ord::max)
 }
 
 impl Versions {

@@ -146,3 +146,21 @@ async fn the_old_release_refuses_a_cluster_whose_upgrade_is_final() {
     expect_too_old(&mut kore, 2);
     assert_eq!(kore.client.latest_map().await.unwrap().members.len(), 3);
 }
+
+/// The map has the node's last report until the control group leads again, and a little longer.
+#[tokio::test]
+async fn an_upgrade_succeeds_only_if_it_leaves_nothing_to_raise() {
+    let mut options = Kore::options(1);
+    Old.install(&mut options);
+    let mut kore = Kore::start_with(options).await;
+    kore.run("cluster upgrade --yes").failed(4, &["no node has reported", "above 1"]);
+    assert_eq!(kore.run("cluster upgrade --to 1 --json").json()["cluster_version"], 1);
+
+    kore.nodes.kill(0);
+    kore.nodes.forget_flush_records();
+    New.install(kore.nodes.options_mut());
+    kore.nodes.restart(0).unwrap();
+    until("the upgrade succeeds", async || kore.run("cluster upgrade --yes").code == 0).await;
+    assert_eq!(kore.run("cluster version --json").json()["cluster_version"], 3);
+    assert_eq!(kore.run("cluster upgrade --json").json()["cluster_version"], 3);
+}
