@@ -137,6 +137,12 @@ impl Envelope {
         matches!(self.body, PeerMessage::Heartbeat(_))
     }
 
+    /// Whether it belongs to a round of ReadIndex. A leader that gets only these logs entries, but commits none.
+    pub fn is_read_index(&self) -> bool {
+        use crate::replica::Message::{ReadIndex, ReadIndexAck};
+        matches!(self.body, PeerMessage::Replica(ReadIndex(_) | ReadIndexAck(..)))
+    }
+
     /// Whether the two are one kind of message, such as a vote. The simulator loses one kind at a time.
     pub fn is_like(&self, other: &Self) -> bool {
         match (&self.body, &other.body) {

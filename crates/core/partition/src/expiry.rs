@@ -18,7 +18,7 @@ use crate::output::Outputs;
 use crate::part::ChangeRef;
 use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
-use crate::{ApplyOutput, BatchPart, Decide, KeyRef, Partition, PartitionCommand, rare};
+use crate::{ApplyOutput, BatchPart, KeyRef, Partition, rare};
 
 /// The most rows, and the most request IDs, that one command expires: a few milliseconds of work.
 /// This affects the replicated state, so all replicas must use the same value.
@@ -28,21 +28,6 @@ impl Partition {
     /// Whether [`crate::PartitionCommand::Sweep`] would do anything at `now`.
     pub fn has_expired(&self, now: Timestamp) -> bool {
         self.request_ids.expired(now).is_some() || self.tables_due(now).next().is_some()
-    }
-
-    /// Whether the command would start a lifetime, or be evaluated against a row that has one.
-    pub fn needs_time(&self, command: &PartitionCommand) -> bool {
-        let (PartitionCommand::Prepare { sub_batch, .. }
-        | PartitionCommand::Decide(Decide { sub_batch, .. })) = command
-        else {
-            return false;
-        };
-        let sub_batch = sub_batch.open();
-        sub_batch.id.is_some_and(|id| id.lifetime.is_chosen())
-            || sub_batch.parts().any(|(_, part)| {
-                matches!(part, BatchPart::Write(_, ChangeRef::Put { ttl: Some(_), .. }))
-                    || row_observed(&part).is_some_and(|key| self.has_ttl(key))
-            })
     }
 
     pub fn has_ttl(&self, key: KeyRef) -> bool {

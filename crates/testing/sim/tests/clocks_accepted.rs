@@ -60,7 +60,7 @@ fn accept_while_the_leader_is_paused(world: &mut World, has_sweep: bool) -> Judg
     world.cluster.kill(followers[0]);
     world.run_for(5 * SECOND)?;
     if has_sweep {
-        put(world, "brief", SECOND / 1000)?;
+        leases::begin_a_sweep(world)?;
     }
     world.cluster.pause(leader);
     world.run_for(15 * SECOND)?;
@@ -89,7 +89,7 @@ fn nor_does_it_show_an_expired_key_that_was_put_in_doubt() -> Judgement {
         put(&mut world, "lease", MINUTE)?;
         let leader = world.cluster.leaders(PartitionId(0).into())[0];
         begin_to_accept(&mut world, HostId((leader.0 + 2) % 3), HostId((leader.0 + 1) % 3))?;
-        put(&mut world, "brief", SECOND / 1000)?;
+        leases::begin_a_sweep(&mut world)?;
         world.cluster.pause(leader);
         world.run_for(30 * SECOND)?;
         world.cluster.resume_machine(leader, 30 * SECOND);

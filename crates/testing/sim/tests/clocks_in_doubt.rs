@@ -293,7 +293,7 @@ fn a_leader_that_is_paused_in_doubt_shows_no_key_long_after_its_ttl() -> Judgeme
         let made = world.now();
         put(&mut world, "lease", MINUTE)?;
         if has_sweep {
-            put(&mut world, "brief", SECOND / 1000)?;
+            leases::begin_a_sweep(&mut world)?;
         }
         pause_the_leader(&mut world, Duration::ZERO)?;
         let mut get_at = |age| {

@@ -249,7 +249,7 @@ fn a_key_that_is_put_just_before_one_machine_is_paused_does_not_outlive_its_ttl(
         }
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         if case == 3 {
-            put(&mut world, "brief", SECOND / 1000)?;
+            leases::begin_a_sweep(&mut world)?;
         }
         let paused = if case == 2 { follower } else { leader };
         world.cluster.pause(paused);
@@ -293,7 +293,7 @@ fn a_paused_leader_shows_no_expired_key_though_the_follower_that_checked_it_dies
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         put(&mut world, "lease", 20 * SECOND)?;
-        put(&mut world, "brief", SECOND / 1000)?;
+        leases::begin_a_sweep(&mut world)?;
         pause_the_leader(&mut world, Duration::ZERO)?;
         world.run_for(5 * SECOND)?;
         let answer = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;

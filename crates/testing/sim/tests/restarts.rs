@@ -347,8 +347,12 @@ fn a_complete_replica_does_not_wait_for_an_entry_that_only_a_dead_node_has() {
         world.cluster.kill(B);
         world.run_for(A_MOMENT)?;
         // C misses one write, which therefore does not commit.
-        lag(&mut world, C);
+        world.cluster.network.intercept(|packet| match packet.envelope.group() {
+            P0 if packet.to == node(C) && !packet.envelope.is_read_index() => Delivery::Drop,
+            _ => Delivery::Pass,
+        });
         log_an_entry(&mut world, A, A_MOMENT)?;
+        lag(&mut world, C);
         boot(&mut world, B)?;
         world.expect("B has a floor", |world| replica(world, B).waiting_for.is_empty())?;
         world.cluster.cut_power(A);
@@ -372,6 +376,7 @@ fn a_group_recovers_from_a_power_cut_at_the_end_of_a_move() {
 
         // The next entry reaches only C.
         world.cluster.network.intercept(|packet| match packet.envelope.group() {
+            P0 if packet.envelope.is_read_index() => Delivery::Pass,
             P0 if packet.to == node(A) => Delivery::Hold,
             P0 if packet.to != node(C) => Delivery::Drop,
             _ => Delivery::Pass,
@@ -800,7 +805,7 @@ fn alter(world: &mut World, change: MetadataChange) -> Judgement {
     Ok(())
 }
 
-/// The batch has a generated ID, since a leader logs none with a chosen ID until a quorum has answered.
+/// The network must pass ReadIndex, since a leader logs no batch until a quorum has checked its time.
 fn log_an_entry(world: &mut World, leader: HostId, timeout: Duration) -> Judgement {
     let before = replica(world, leader).last_index;
     let id = RequestId::Generated(GeneratedId::new(wall_clock(world.now()), PartitionId(0), 7));

@@ -351,10 +351,28 @@ fn a_woken_leader_that_knows_a_follower_to_be_down_gives_an_event_the_right_time
 }
 
 #[test]
+fn so_does_one_whose_follower_fails_as_the_pause_begins() -> Judgement {
+    for seed in 0..6 {
+        assert!(Waking::new(seed, LEADER, kill, Duration::ZERO)?.has_right_time(), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn so_does_one_whose_followers_cannot_reach_each_other() -> Judgement {
+    for seed in 0..6 {
+        assert!(Waking::new(seed, LEADER, cut, 2 * SECOND)?.has_right_time(), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "known issue 496")]
-fn so_does_one_whose_followers_cannot_reach_each_other() {
-    let is_right = |seed| Waking::new(seed, LEADER, cut, 2 * SECOND).unwrap().has_right_time();
-    assert!((0..6).all(is_right), "known issue 496: its time is too early");
+fn so_does_a_leader_whose_only_follower_wakes() {
+    for (seed, delay) in (0..6).flat_map(|seed| (0..8).map(move |it| (seed, it * SECOND / 20))) {
+        let waking = Waking::after(delay, seed, FOLLOWER, kill, 2 * SECOND).unwrap();
+        assert!(waking.has_right_time(), "known issue 496: its time is too early");
+    }
 }
 
 const LEADER: usize = 0;

@@ -67,13 +67,6 @@ impl RaftGroup {
         self.voters_led().filter(|&voter| voter != cx.id()).filter(is_silent).collect()
     }
 
-    /// Whether too few of the other voters have answered lately to elect a leader without us.
-    pub fn is_irreplaceable(&self, cx: &Context) -> bool {
-        let silent = self.silent_voters(cx);
-        let others = self.voters_led().filter(|it| *it != cx.id() && !silent.contains(it));
-        !self.membership().has_quorum(&Vec::from_iter(others))
-    }
-
     /// The voters that have yet to sync what our log held one to two windows ago. It is empty
     /// unless we lead.
     pub(super) fn lagging_voters(&self) -> Vec<NodeId> {

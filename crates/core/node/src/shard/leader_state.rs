@@ -226,7 +226,6 @@ impl LeaderState {
     pub fn flush_lingering(
         &mut self,
         partition: &Partition,
-        raft: &RaftGroup,
         routes: &mut LeaderRoutes,
         cx: &mut Context,
     ) {
@@ -236,7 +235,7 @@ impl LeaderState {
             partition,
             actions: &mut self.actions,
         });
-        self.run_actions(partition, raft, routes, cx);
+        self.run_actions(partition, routes, cx);
         self.entries.stop_lingering(now);
         self.paused_until = now;
     }
@@ -352,21 +351,18 @@ impl LeaderState {
     pub fn run_actions(
         &mut self,
         partition: &Partition,
-        raft: &RaftGroup,
         routes: &mut LeaderRoutes,
         cx: &mut Context,
     ) {
-        // We would then lead on after a pause, and our events would have too early a time.
-        let is_irreplaceable = !self.actions.is_empty() && raft.is_irreplaceable(cx);
         for action in self.actions.drain(..) {
             if let TxnAction::Propose(PartitionCommand::Decide(decide)) = &action
                 && !decide.participants.is_empty()
             {
                 self.hot_detector.count();
             }
-            // Our machine may have been paused, and only a follower can tell.
-            if matches!(&action, TxnAction::Propose(it) if is_irreplaceable || partition.needs_time(it))
-            {
+            // Our machine may have been paused, and only a follower can tell. Almost any command can
+            // start a lifetime or publish an event, if only by releasing a lock that a batch waits for.
+            if matches!(action, TxnAction::Propose(_)) {
                 self.entries.wait_for(self.reads.want_round());
             }
             run_action(

@@ -282,9 +282,9 @@ impl PartitionReplica {
                 let partition = &self.applier.partition;
                 let is_ending = self.raft.transferee().is_some();
                 if is_ending {
-                    leader_state.flush_lingering(partition, &self.raft, routes, cx);
+                    leader_state.flush_lingering(partition, routes, cx);
                 }
-                leader_state.run_actions(partition, &self.raft, routes, cx);
+                leader_state.run_actions(partition, routes, cx);
                 leader_state.advance_rounds(partition, &mut self.raft, cx);
                 while self.raft.can_propose()
                     && let Some(entry) = leader_state.next_entry(partition, cx)

@@ -8,7 +8,9 @@ use kore_model::{
     Batch, ClockState, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response,
     Timestamp,
 };
-use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wall_clock};
+use kore_sim::{
+    CALL_TIMEOUT, Cluster, Delivery, HostId, Judgement, Packet, Shape, TABLE, World, wall_clock,
+};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const MINUTE: Duration = Duration::from_secs(60);
@@ -21,6 +23,22 @@ pub fn accept(world: &mut World) -> Judgement {
     world.cluster.accept_clocks(HostId(0));
     world.run_for(2 * SECOND)?;
     assert!(are_all(world, ClockState::Following));
+    Ok(())
+}
+
+/// Returns once a follower has checked the time for a sweep, and its answer is on the way. A leader
+/// that is paused now logs that sweep as it wakes, by its old time.
+pub fn begin_a_sweep(world: &mut World) -> Judgement {
+    put(world, "brief", SECOND / 1000)?;
+    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    let leader = world.cluster[leader].process().expect("it leads").node;
+    world.cluster.network.intercept(move |Packet { to, envelope, .. }| {
+        let is_check = envelope.is_read_index() && envelope.group() == PartitionId(0).into();
+        if is_check && *to == leader { Delivery::Copy } else { Delivery::Pass }
+    });
+    world.expect("a follower answers", |world| !world.cluster.network.held.is_empty())?;
+    world.cluster.network.held.clear();
+    world.cluster.network.heal();
     Ok(())
 }
 
