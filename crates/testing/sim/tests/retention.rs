@@ -367,11 +367,28 @@ fn so_does_one_whose_followers_cannot_reach_each_other() -> Judgement {
 }
 
 #[test]
-#[should_panic(expected = "known issue 496")]
-fn so_does_a_leader_whose_only_follower_wakes() {
+fn so_does_a_leader_whose_only_follower_wakes() -> Judgement {
     for (seed, delay) in (0..6).flat_map(|seed| (0..8).map(move |it| (seed, it * SECOND / 20))) {
-        let waking = Waking::after(delay, seed, FOLLOWER, kill, 2 * SECOND).unwrap();
-        assert!(waking.has_right_time(), "known issue 496: its time is too early");
+        let waking = Waking::after(delay, seed, FOLLOWER, kill, 2 * SECOND)?;
+        assert!(waking.has_right_time(), "seed {seed}, after {delay:?}");
+    }
+    Ok(())
+}
+
+/// The follower that checks the leader's time is as far behind.
+#[test]
+#[should_panic(expected = "known issue 496")]
+fn so_does_a_leader_that_wakes_with_its_follower() {
+    for seed in 0..6 {
+        let mut story = Story::new(seed).unwrap();
+        let world = &mut story.world;
+        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let hosts = [0, 1, 2].map(|it| HostId((leader.0 + it) % 3));
+        hosts[..2].iter().for_each(|&host| world.cluster.pause(host));
+        world.run_for(30 * SECOND).unwrap();
+        hosts[..2].iter().for_each(|&host| world.cluster.resume_machine(host, 30 * SECOND));
+        let is_right = Waking::append(story, hosts).unwrap().has_right_time();
+        assert!(is_right, "known issue 496: its time is too early");
     }
 }
 
@@ -422,7 +439,11 @@ impl Waking {
         if !delay.is_zero() {
             world.run_for(delay)?;
         }
+        Self::append(story, hosts)
+    }
 
+    fn append(mut story: Story, hosts: [HostId; 3]) -> Judgement<Self> {
+        let world = &mut story.world;
         let (sent, event) = (world.now(), Event::new("", world.history.next_id().label(0)));
         let id = GeneratedId::new(wall_clock(sent), PartitionId(0), 0);
         let batch = Batch::new().with_id(RequestId::Generated(id)).append(TRIMMED, event);
@@ -445,7 +466,9 @@ impl Waking {
         Ok(())
     }
 
-    fn has_right_time(&self) -> bool {
+    fn has_right_time(mut self) -> bool {
+        // Another replica may have answered.
+        self.story.world.run_for(SECOND).unwrap();
         let (bytes, _) =
             self.story.world.cluster.stored(self.hosts[LEADER], self.story.id(TRIMMED));
         let time = kore_records::decode(bytes.into()).last().expect("it is kept").unwrap().time;

@@ -327,6 +327,10 @@ impl LeaderState {
         if cx.now.instant < self.paused_until || self.time.must_ask_quorum(cx) {
             return None;
         }
+        // An event gets the earlier bound as its commit time.
+        if cx.state.clock.is_some_and(|it| it.awaits_end_of_tie(cx.now.instant)) {
+            return None;
+        }
         if let Some(retime) = self.time.next_retime(partition, cx) {
             let entry = EntryBuilder::new(&PartitionCommand::Retime(retime.into()));
             return Some(entry.finish(retime.time));

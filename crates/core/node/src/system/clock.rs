@@ -48,6 +48,8 @@ pub(crate) struct NodeClocks {
     /// The furthest that the monotonic clocks show cluster time to have come. If that is past a
     /// time that we have just used, our machine was paused.
     pub reached: ClockReading,
+    /// Since when the earlier bound has been far behind that, as it is in a tie with a woken peer.
+    pub tied: Option<Instant>,
     /// Each peer that we hear has told us its time since this instant.
     pub checked: Instant,
     /// The same, as of the last time that we heard a majority, and our time then. That may be
@@ -85,6 +87,12 @@ impl NodeClocks {
         self.checked < since && theirs.is_none_or(|theirs| theirs > limit)
     }
 
+    /// Whether the earlier bound may be the time of a peer that has yet to learn of its pause. A tie
+    /// that heartbeats do not settle is not awaited for long.
+    pub fn awaits_end_of_tie(&self, now: Instant) -> bool {
+        self.tied.is_some_and(|since| now - since < CONFIRMATION_TIME)
+    }
+
     /// Whether our wall clock has jumped forward, as it does after a suspension, and our neighbours
     /// have yet to say if that time had passed by `since`. Those that stay silent are not awaited for long.
     pub fn may_have_woken(&self, since: Instant, now: Now) -> bool {
@@ -106,6 +114,7 @@ impl NodeClocks {
             leaps: LeapSums::default(),
             stop: None,
             reached: clock.earliest,
+            tied: None,
             checked: now.instant,
             confirmed: now.instant,
             confirmed_time: now.wall,
