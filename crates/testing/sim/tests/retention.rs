@@ -315,6 +315,12 @@ fn nor_if_its_followers_cannot_reach_each_other() -> Judgement {
     (0..6).try_for_each(|seed| Waking::new(seed, LEADER, cut, 2 * SECOND)?.keeps_it_for_its_age())
 }
 
+/// No check shows this pause, so the event has too early a commit time.
+#[test]
+fn nor_by_a_pause_of_its_leader_and_a_follower() -> Judgement {
+    (0..6).try_for_each(|seed| Waking::with_a_follower(seed)?.keeps_it_for_its_age())
+}
+
 #[test]
 fn nor_by_a_pause_of_the_only_follower_that_is_left() -> Judgement {
     for (seed, delay) in (0..6).flat_map(|seed| (0..8).map(move |it| (seed, it * SECOND / 20))) {
@@ -380,14 +386,7 @@ fn so_does_a_leader_whose_only_follower_wakes() -> Judgement {
 #[should_panic(expected = "known issue 496")]
 fn so_does_a_leader_that_wakes_with_its_follower() {
     for seed in 0..6 {
-        let mut story = Story::new(seed).unwrap();
-        let world = &mut story.world;
-        let leader = world.cluster.leaders(PartitionId(0).into())[0];
-        let hosts = [0, 1, 2].map(|it| HostId((leader.0 + it) % 3));
-        hosts[..2].iter().for_each(|&host| world.cluster.pause(host));
-        world.run_for(30 * SECOND).unwrap();
-        hosts[..2].iter().for_each(|&host| world.cluster.resume_machine(host, 30 * SECOND));
-        let is_right = Waking::append(story, hosts).unwrap().has_right_time();
+        let is_right = Waking::with_a_follower(seed).unwrap().has_right_time();
         assert!(is_right, "known issue 496: its time is too early");
     }
 }
@@ -439,6 +438,19 @@ impl Waking {
         if !delay.is_zero() {
             world.run_for(delay)?;
         }
+        Self::append(story, hosts)
+    }
+
+    /// No fault struck, but the leader was paused with a follower.
+    fn with_a_follower(seed: u64) -> Judgement<Self> {
+        let mut story = Story::new(seed)?;
+        story.set(TRIMMED, Retention { age: Self::AGE, ..SHORT })?;
+        let world = &mut story.world;
+        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let hosts = [0, 1, 2].map(|it| HostId((leader.0 + it) % 3));
+        hosts[..2].iter().for_each(|&host| world.cluster.pause(host));
+        world.run_for(30 * SECOND)?;
+        hosts[..2].iter().for_each(|&host| world.cluster.resume_machine(host, 30 * SECOND));
         Self::append(story, hosts)
     }
 
