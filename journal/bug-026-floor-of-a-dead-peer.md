@@ -14,4 +14,4 @@ round.
 
 **Cost.** None.
 
-**Review.** The test had come to pass without the fix, since a leader with no quorum no longer logs a batch with a chosen ID. It now uses a generated ID, and checks that the entry is logged.
+**Review.** The test had come to pass without the fix, since a leader with no quorum no longer logs a batch with a chosen ID. Nor does it log any other, since [bug 496](bug-496-commit-time-after-a-pause.md). So the test lets ReadIndex through, and checks that the entry is logged.

@@ -7,11 +7,11 @@ and it goes on leading. It learned the time from heartbeats in about 0.3 s, and 
 leadership then, the lifetimes that it had just begun ended early.
 
 Only a round trip between a request's arrival and its use of the time can show a pause. So the answer to a ReadIndex now has the follower's time. The leader
-does not count one that is over 100 ms ahead of its own, until heartbeats have been exchanged since the round began. A command waits for such a round if it has a chosen ID,
-puts a TTL, or depends on a row that has one. Later commands keep their order behind it. A get of such a row is not left to its client to confirm.
+does not count one that is over 100 ms ahead of its own, until heartbeats have been exchanged since the round began. A command waited for such a round if it had a chosen ID,
+put a TTL, or depended on a row that had one. A get of such a row is not left to its client to confirm.
 
 We considered asking only while a voter is absent, which would cost a healthy cluster nothing. But a voter can fail as the pause begins, and the leader then wakes
-without knowing of it. All other commands do [wait only then](bug-496-commit-time-after-a-pause.md).
+without knowing of it. Since [bug 496](bug-496-commit-time-after-a-pause.md), every command waits.
 
 The tests are `a_paused_leader_that_dies_as_it_wakes_shortens_no_lifetime` and `a_leader_that_wakes_shows_no_key_that_expired_in_its_pause`.
 
