@@ -1,6 +1,8 @@
 //! A replica removes an event only if its stream's settings allowed that at some moment, however
 //! stale the replica's own map is.
 
+mod leases;
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,8 +13,8 @@ use kore_model::{
     Response, Retention, StreamId,
 };
 use kore_sim::{
-    CALL_TIMEOUT, Cluster, Delivery, FOR_EVER, HostId, Judgement, OperationId, Packet, Shape,
-    SimRng, Time, World, wall_clock,
+    CALL_TIMEOUT, CallId, Cluster, Delivery, FOR_EVER, HostId, Judgement, OperationId, Packet,
+    Shape, SimRng, Time, World, wall_clock,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -322,6 +324,14 @@ fn nor_by_a_pause_of_its_leader_and_a_follower() -> Judgement {
 }
 
 #[test]
+fn nor_by_one_that_begins_just_after_the_check_of_its_time() -> Judgement {
+    for (seed, fault) in (0..6).flat_map(|seed| [kill as Fault, cut].map(|it| (seed, it))) {
+        Waking::amid_an_append(seed, fault)?.keeps_it_for_its_age()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn nor_by_a_pause_of_the_only_follower_that_is_left() -> Judgement {
     for (seed, delay) in (0..6).flat_map(|seed| (0..8).map(move |it| (seed, it * SECOND / 20))) {
         Waking::after(delay, seed, FOLLOWER, kill, 2 * SECOND)?.keeps_it_for_its_age()?;
@@ -425,41 +435,63 @@ impl Waking {
         fault: Fault,
         notice: Duration,
     ) -> Judgement<Self> {
-        let mut story = Story::new(seed)?;
-        story.set(TRIMMED, Retention { age: Self::AGE, ..SHORT })?;
+        let (mut story, hosts) = Self::set_up(seed)?;
         let world = &mut story.world;
-        let leader = world.cluster.leaders(PartitionId(0).into())[0];
-        let hosts = [0, 1, 2].map(|it| HostId((leader.0 + it) % 3));
         fault(world, hosts);
         world.run_for(notice)?;
-        world.cluster.pause(hosts[paused]);
-        world.run_for(30 * SECOND)?;
-        world.cluster.resume_machine(hosts[paused], 30 * SECOND);
+        Self::pause(world, &[hosts[paused]])?;
         if !delay.is_zero() {
             world.run_for(delay)?;
         }
-        Self::append(story, hosts)
+        let call = Self::begin_append(world, CALL_TIMEOUT);
+        Self::finish(story, hosts, call)
     }
 
     /// No fault struck, but the leader was paused with a follower.
     fn with_a_follower(seed: u64) -> Judgement<Self> {
-        let mut story = Story::new(seed)?;
-        story.set(TRIMMED, Retention { age: Self::AGE, ..SHORT })?;
-        let world = &mut story.world;
-        let leader = world.cluster.leaders(PartitionId(0).into())[0];
-        let hosts = [0, 1, 2].map(|it| HostId((leader.0 + it) % 3));
-        hosts[..2].iter().for_each(|&host| world.cluster.pause(host));
-        world.run_for(30 * SECOND)?;
-        hosts[..2].iter().for_each(|&host| world.cluster.resume_machine(host, 30 * SECOND));
-        Self::append(story, hosts)
+        let (mut story, hosts) = Self::set_up(seed)?;
+        Self::pause(&mut story.world, &hosts[..2])?;
+        let call = Self::begin_append(&mut story.world, CALL_TIMEOUT);
+        Self::finish(story, hosts, call)
     }
 
-    fn append(mut story: Story, hosts: [HostId; 3]) -> Judgement<Self> {
+    /// The event came before the leader's pause, and a follower's check was on its way. So it gets the old
+    /// time. It counts as sent when the leader wakes.
+    fn amid_an_append(seed: u64, fault: Fault) -> Judgement<Self> {
+        let (mut story, hosts) = Self::set_up(seed)?;
         let world = &mut story.world;
-        let (sent, event) = (world.now(), Event::new("", world.history.next_id().label(0)));
-        let id = GeneratedId::new(wall_clock(sent), PartitionId(0), 0);
+        world.run_for(SECOND)?;
+        let call = Self::begin_append(world, 30 * SECOND + CALL_TIMEOUT);
+        leases::await_a_check(world)?;
+        fault(world, hosts);
+        Self::pause(world, &[hosts[LEADER]])?;
+        Self::finish(story, hosts, call)
+    }
+
+    fn set_up(seed: u64) -> Judgement<(Story, [HostId; 3])> {
+        let mut story = Story::new(seed)?;
+        story.set(TRIMMED, Retention { age: Self::AGE, ..SHORT })?;
+        let leader = story.world.cluster.leaders(PartitionId(0).into())[0];
+        Ok((story, [0, 1, 2].map(|it| HostId((leader.0 + it) % 3))))
+    }
+
+    fn pause(world: &mut World, hosts: &[HostId]) -> Judgement {
+        hosts.iter().for_each(|&host| world.cluster.pause(host));
+        world.run_for(30 * SECOND)?;
+        hosts.iter().for_each(|&host| world.cluster.resume_machine(host, 30 * SECOND));
+        Ok(())
+    }
+
+    fn begin_append(world: &mut World, timeout: Duration) -> CallId {
+        let event = Event::new("", world.history.next_id().label(0));
+        let id = GeneratedId::new(wall_clock(world.now()), PartitionId(0), 0);
         let batch = Batch::new().with_id(RequestId::Generated(id)).append(TRIMMED, event);
-        let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
+        let operation = world.history.begin(Request::Batch(batch));
+        world.begin_call(0, operation, timeout)
+    }
+
+    fn finish(mut story: Story, hosts: [HostId; 3], call: CallId) -> Judgement<Self> {
+        let (sent, response) = (story.world.now(), story.world.finish(call)?);
         assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
         Ok(Self { story, hosts, sent })
     }

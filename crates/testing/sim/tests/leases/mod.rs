@@ -26,10 +26,14 @@ pub fn accept(world: &mut World) -> Judgement {
     Ok(())
 }
 
-/// Returns once a follower has checked the time for a sweep, and its answer is on the way. A leader
-/// that is paused now logs that sweep as it wakes, by its old time.
+/// A leader that is paused just after this logs a sweep as it wakes, by its old time.
 pub fn begin_a_sweep(world: &mut World) -> Judgement {
     put(world, "brief", SECOND / 1000)?;
+    await_a_check(world)
+}
+
+/// Returns once a follower has checked the leader's time, and its answer is on the way.
+pub fn await_a_check(world: &mut World) -> Judgement {
     let leader = world.cluster.leaders(PartitionId(0).into())[0];
     let leader = world.cluster[leader].process().expect("it leads").node;
     world.cluster.network.intercept(move |Packet { to, envelope, .. }| {
