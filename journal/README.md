@@ -412,7 +412,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-497-starts-that-differ](bug-497-starts-that-differ.md) | A Kafka consumer with a rack looped at a deleted offset, and a reader failed if replicas' starts differed. | The leader redirects only for an offset that it has. A replica reads from a peer what it has deleted. | Fixed. |
 | [bug-510-doubt-of-a-lost-history](bug-510-doubt-of-a-lost-history.md) | A doubt in a history that was lost stopped a replica's retention. | It gives up that history's clock with its events. | Fixed. |
 | [bug-511-end-of-a-lagging-peer](bug-511-end-of-a-lagging-peer.md) | A page that was read from a lagging peer ended before acknowledged events. | It ends no earlier than the serving replica does. | Fixed. |
-| [bug-496-commit-time-after-a-pause](bug-496-commit-time-after-a-pause.md) | An event that is stamped just after a pause has too early a commit time. | A leader that nobody could replace checks its time before every entry. | Open if a follower fails just then, cannot reach the other, or is the one that is paused. |
+| [bug-496-commit-time-after-a-pause](bug-496-commit-time-after-a-pause.md) | An event that is stamped just after a pause has too early a commit time. | A follower checks the time before every entry, and a leader waits out a tie. | Open if a majority is paused, or a paused machine's time prevails. |
 | [bug-470-events-aged-by-a-stop](bug-470-events-aged-by-a-stop.md) | An event that is stamped just after a reboot is aged by the stop before it. | Retention goes by what the partition's log knows of its doubts. | Fixed. Events may be kept longer after a doubt. |
 | [bug-471-events-aged-by-a-pause](bug-471-events-aged-by-a-pause.md) | An event that is stamped just after a pause is aged by it. | Retention allows for the node's last pause, and for those in the log. | Fixed. Events may be kept longer after a pause. |
 | [bug-414-pause-before-a-stop](bug-414-pause-before-a-stop.md) | `--after-pause` did nothing if all machines had rebooted since the pause. | The pause counts in a leap over a stop too. | Fixed. |

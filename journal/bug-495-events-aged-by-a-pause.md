@@ -5,7 +5,7 @@
 **How it showed.** One replica of three was down, and the leader's virtual machine was paused for 30 s. As it woke, it stamped an event with its old time. The stream kept events for 18 s, so the
 acknowledged event was deleted at once. The same happened if the followers could not reach each other, or if the only follower that was left woke from a pause.
 
-**Cause.** A follower [checks its leader's time](bug-160-woken-leader.md) only for some commands. But every event gets the time of its entry, and retention went by that alone.
+**Cause.** A follower [checked its leader's time](bug-160-woken-leader.md) only for some commands. But every event gets the time of its entry, and retention went by that alone.
 That the time itself is too early is [bug 496](bug-496-commit-time-after-a-pause.md).
 
 ## Fix
@@ -16,7 +16,7 @@ Retention may be late, so the rule is on the deleting side, and costs no round t
 - **A node that finds a pause of its own moves its last notes,** by the leap. It also [allows for that pause](bug-471-events-aged-by-a-pause.md) as before.
 - **Events from before the node's start go by their commit times,** whether it finds them, replays them or gets them from the leader. So do those that a snapshot skips. A restart or a restore therefore keeps nothing longer.
 
-We considered a check of the time before every entry, which would slow every write of a healthy cluster, and misses a paused follower. We also considered having the log confirm each event's time afterwards.
+Bug 496 has since added a check of the time before every entry. That misses a paused majority, and a pause just after the check. We considered having the log confirm each event's time afterwards.
 That would reach every replica, but needs a new entry about once a second in each partition, and a change of format.
 
 ## An estimate that was undone
@@ -28,7 +28,7 @@ The notes of a log whose events were deleted on request before they had been wri
 
 ## Tests
 
-`an_event_is_not_aged_by_a_pause_of_its_leader` and the three after it, in `sim/tests/retention.rs`. Each checks that every running replica keeps the event for its age, and then deletes it.
+`an_event_is_not_aged_by_a_pause_of_its_leader` and the five after it, in `sim/tests/retention.rs`. Each checks that every running replica keeps the event for its age, and then deletes it.
 In the store, `each_segment_ages_from_the_arrival_of_its_last_event` and the two after it, and `an_event_lags_from_its_arrival`.
 
 For 498, `a_replica_that_restarts_or_is_replaced_keeps_an_event_no_longer` and `what_a_replica_finds_replays_or_backfills_ages_from_its_commit`. For 499, `a_log_that_is_trimmed_before_it_is_written_keeps_no_old_marks`.

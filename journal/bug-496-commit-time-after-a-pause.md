@@ -1,42 +1,56 @@
 # Bug 496: an event that is stamped just after a pause has too early a commit time
 
-**This is open in part. A leader that nobody could replace checks its time before every entry. In the other cases the time is too early by the pause, so a read from a time can start after the event.**
+**A follower now checks its leader's time before every entry, and a leader waits out a tie with a woken peer. That is open if no check can show the pause: the time is then too early by it, so a read from a time can start after the event.**
 
 It was first a part of [bug 495](bug-495-events-aged-by-a-pause.md), in which retention deleted such an event early. That fix leaves the time as it is.
 
-## What is fixed
+**How it showed.** A virtual machine was paused for 30 s. An event that was sent as it woke got the time from before the pause, in these cases:
 
-A paused leader is replaced, and its entries never commit, unless too few other voters are left to elect one. So every command waits for [a follower's check](bug-160-woken-leader.md) while the voters that have answered in the
-last second are no majority without the leader. Retention no longer needs that wait, but a read from a time does.
+1. It was the leader's, and nobody replaced the leader. One follower was down, or the two could not reach each other.
+2. It was a follower's, and the other follower was down. The vote on the time was then a tie, and an event gets its earlier bound.
 
-The test is `a_woken_leader_that_knows_a_follower_to_be_down_gives_an_event_the_right_time`, in `sim/tests/retention.rs`.
+## Fix
 
-**Cost.** While one replica of three is down, every entry of its partitions takes one more round trip, with no sync. So does every entry of a partition with two replicas.
+- **Every command waits for [a follower's check](bug-160-woken-leader.md),** in `LeaderState::run_actions`. At first, only a leader that knew a follower to be down did that.
+  But a follower can fail as the pause begins, and a leader cannot tell whether its followers reach each other.
+- **A leader logs nothing while the earlier bound is over a second behind a time that a node has reached.** Heartbeats settle such a tie in about 0.3 s. If they do not, the leader goes on after 4 s.
 
-These are medians and ranges of alternating runs of `kore bench`, with 3 nodes, 16 partitions and 1 ms added to each round trip. The machine was overloaded, so only the second row is clear of the noise.
+So an event's time is no earlier than its batch's arrival. A pause can still come between the check and the commit. The call is then open all through that pause, and retention goes by the event's arrival.
+
+## Tests
+
+`a_woken_leader_that_knows_a_follower_to_be_down_gives_an_event_the_right_time` and the three after it, in `sim/tests/retention.rs`.
+
+Some tests relied on a leader that logs an entry with no check. None showed a loss of service, and each reaches its state in another way now:
+
+| tests | they need | set-up |
+|---|---|---|
+| Those of [bug 26](bug-026-floor-of-a-dead-peer.md) and [bug 34](bug-034-floor-of-a-former-voter.md) | an entry that never commits | The network passes ReadIndex, and loses the entry. |
+| Five of clocks and one of health | a sweep that a woken leader logs by its old time | The pause begins while a follower's answer is on its way. |
+| Two mutants of [bug 495](bug-495-events-aged-by-a-pause.md) | an event with the old time | The same. |
+
+## Cost
+
+Every logged step of a batch takes one more round trip to the nearest follower, with no sync, so locks are held for longer. Commands that linger share fewer entries, as each waits for its own round.
+A jump of a node's wall clock now holds all of its writes up once, as it [held some](bug-162-paused-majority.md).
+
+These are medians and ranges of five alternating runs of `kore bench`, with 3 healthy nodes, 16 partitions, and 1 ms added to each round trip and sync. The machine was overloaded, so the figures are rough.
 
 | run | before | after |
 |---|---|---|
-| `transfers`, 32 clients, 100,000 accounts, 1 ms added to each sync, one node stopped, 5 runs | 3,647/s (1,803–3,729) | 2,988/s (1,775–3,939) |
-| The same with 16 accounts, whose locks are now held for longer | 858/s (790–931) | 638/s (317–735) |
-| `orders` at 2,000/s with `kill-hot-leader`, 3 runs: p50 | 21 ms (19–25) | 26 ms (21–28) |
-| The same: p99 | 137 ms (92–159) | 95 ms (72–1,000) |
+| `transfers`, 32 clients, 100,000 accounts | 2,153/s (1,519–2,371) | 1,544/s (1,427–1,882) |
+| The same: CPU for each | 333 µs (328–409) | 473 µs (375–504) |
+| The same with 16 accounts | 599/s (509–681) | 413/s (346–469) |
+| The same: CPU for each | 1,485 µs (1,351–1,553) | 2,135 µs (1,881–2,232) |
+| `orders` at 2,000/s: p50 | 56 ms (31–92) | 35 ms (26–308) |
+| The same: CPU for each | 484 µs (374–590) | 454 µs (421–514) |
 
-An order puts a key with a TTL, so that command waited already. In the simulator, with one node down, a jump of another's wall clock now holds all writes up once, for up to 0.25 s.
+The rows of `orders` are within the noise, and one run of each build had updates that failed. At 20 updates a second, with 20 and 40 ms added to each round trip, its median went from
+123 and 243 ms to 144 and 293 ms, in one run each. That is from six round trips to seven. Capacity was not measured.
 
 ## What is open
 
-Each case needs a paused machine, and lasts until heartbeats have spread the time, which takes about 0.3 s.
+The paused machines are [a majority of the partition](bug-162-paused-majority.md), or [their time prevails](bug-331-time-of-a-paused-machine.md). The follower that checks the leader's time is then as far behind, or is outvoted.
+The first lasts until heartbeats have spread the time, which takes about 0.3 s if the other nodes can be heard. The second can last long. The nodes cannot wait for the others, as those may have failed.
 
-| case | what is left to try |
-|---|---|
-| A follower fails as the pause begins, so the leader wakes without knowing of it. | Check the time before every entry: see below. |
-| The followers cannot reach each other, even one way. Both answer the leader, but they cannot elect another. | The same. |
-| One follower is down, and the other wakes. The vote on the time is a tie, and an event gets its earlier bound. | Hold entries for a few seconds while the bounds are far apart. |
-| The paused machines are [a majority of the partition](bug-162-paused-majority.md), or [their time prevails](bug-331-time-of-a-paused-machine.md) for a while, which can be long. | No check can show the pause. |
-
-The test is `so_does_one_whose_followers_cannot_reach_each_other`, which is expected to fail.
-
-**To check before every entry,** let every command wait for a round in `LeaderState::run_actions`, and delete `is_irreplaceable`. Every write of a healthy cluster would then pay the cost above.
-In a trial, that mended the first two cases, and the simulator passed 60 seeds each of its plain runs, `--timers`, `--moves` and `--backups`. Three scripted tests failed, and have not been diagnosed:
-`a_complete_replica_does_not_wait_for_an_entry_that_only_a_dead_node_has`, `a_group_recovers_from_a_power_cut_at_the_end_of_a_move`, and one of keys in doubt in `sim/tests/health.rs`.
+The test is `so_does_a_leader_that_wakes_with_its_follower`, which is expected to fail.

@@ -128,6 +128,7 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 | `8cb85351` with the fixes of 422 and 423 | 4221 | 5 | 360 s | 43 | 199 | 807,012 | 136,585 | passed |
 | `8cb85351` with the rest of 470's fix, and 471's | 4711 | 3 | 360 s | 51 | 194 | 1,332,450 | 288,697 | passed |
 | `9ad2fe2e` with the fix of 495 | 4961 | 4 | 360 s | 52 | 207 | 1,142,506 | 229,171 | passed |
+| `bd99a85c` with the rest of 496's fix | 4962 | 5 | 360 s | 44 | 184 | 564,743 | 81,833 | passed |
 | `9ad2fe2e` with the fixes of 425 and 426 | 4260 | 5 | 360 s, 5 replicas | 46 | 201 | 1,293,473 | 235,099 | passed |
 | a build with the fix of 495 | 4950 | 5 | 360 s | 51 | 220 | 1,025,314 | 184,310 | passed |
 | a build with the fixes of 497 to 499 | 4971 | 5 | 360 s | 47 | 226 | 832,760 | 149,708 | passed |

@@ -1,5 +1,5 @@
 //! Bounds how young a segment's events can be. A commit time alone does not: a leader that wakes from
-//! a pause of its machine, or whose only follower does, goes by the old time for a moment.
+//! a pause of its machine can go by the old time for a moment.
 //!
 //! An event is no younger than the time at which this process first had it. That says little of one
 //! from before the process started, or from before a snapshot, so those go by their commit times.
