@@ -29,6 +29,9 @@ Some tests relied on a leader that logs an entry with no check. None showed a lo
 | Five of clocks and one of health | a sweep that a woken leader logs by its old time | The pause begins while a follower's answer is on its way. |
 | Two mutants of [bug 495](bug-495-events-aged-by-a-pause.md) | an event with the old time | The same. |
 
+A leader that is cut off now logs fewer entries that never commit. The random runs still catch 51 of the 52 mutants that they judged. The other, `sim-damage-unnoticed`, has nothing to do with such entries, and only one seed in about 2,000 caught it before.
+A test of the store judges it now.
+
 ## Cost
 
 Every logged step of a batch takes one more round trip to the nearest follower, with no sync, so locks are held for longer. Commands that linger share fewer entries, as each waits for its own round.
