@@ -20,6 +20,7 @@ So an event's time is no earlier than its batch's arrival. A pause can still com
 ## Tests
 
 `a_woken_leader_that_knows_a_follower_to_be_down_gives_an_event_the_right_time` and the three after it, in `sim/tests/retention.rs`.
+`a_leader_waits_only_four_seconds_for_a_tie_to_end` pins the limit.
 
 Some tests relied on a leader that logs an entry with no check. None showed a loss of service, and each reaches its state in another way now:
 

@@ -391,6 +391,30 @@ fn so_does_a_leader_whose_only_follower_wakes() -> Judgement {
     Ok(())
 }
 
+/// Nothing shows which of the two times is right: the leader has stalled, and both wall clocks are wrong.
+#[test]
+fn a_leader_waits_only_four_seconds_for_a_tie_to_end() -> Judgement {
+    for seed in 0..6 {
+        let (mut story, hosts) = Waking::set_up(seed)?;
+        let world = &mut story.world;
+        kill(world, hosts);
+        world.cluster.pause(hosts[FOLLOWER]);
+        world.run_for(20 * SECOND)?;
+        world.cluster.pause(hosts[LEADER]);
+        world.run_for(10 * SECOND)?;
+        world.cluster.resume(hosts[LEADER]);
+        world.cluster.resume_machine(hosts[FOLLOWER], 30 * SECOND);
+        leases::set_clocks(world, 3, -leases::HOUR_MS);
+        let woke = world.now();
+        world.run_for(2 * SECOND)?;
+        let call = Waking::begin_append(world, 10 * SECOND);
+        let (response, waited) = (world.finish(call)?, world.now() - woke);
+        assert!(matches!(response, Response::Final(Ok(_))), "seed {seed}: {response:?}");
+        assert!((4 * SECOND..5 * SECOND).contains(&waited), "seed {seed}: {waited:?}");
+    }
+    Ok(())
+}
+
 /// The follower that checks the leader's time is as far behind.
 #[test]
 #[should_panic(expected = "known issue 496")]
