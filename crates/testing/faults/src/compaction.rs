@@ -65,6 +65,8 @@ struct Test {
 
 /// What one replica gave during the faults, from its start to at least `end`.
 struct Replay {
+    /// Where its own events began. It would read any earlier offset from a peer.
+    oldest: Offset,
     end: Offset,
     events: Log,
 }
@@ -106,7 +108,8 @@ impl Args {
         for node in test.nodes().await? {
             for (stream, due) in [(COMPACTED, &live), (TRIMMED, &retained)] {
                 wait::until(&format!("node {node} has just what is due of {stream}"), || async {
-                    let events = test.replay(node, stream).await?.events;
+                    let Replay { oldest, events, .. } = test.replay(node, stream).await?;
+                    check_kept(oldest, due)?;
                     let wrong =
                         events.iter().find(|&(offset, event)| due.get(offset) != Some(event));
                     ensure!(
@@ -192,6 +195,12 @@ impl Test {
     /// Reads one replica, until it has no more.
     async fn replay(&self, node: NodeId, stream: &str) -> Result<Replay> {
         let end = self.client.end_offset(stream, PARTITION).await.context(Refusal)?;
+        let refusal = |answer| anyhow!("node {node} gives {answer:?}").context(Refusal);
+        let fetch = Fetch::new(stream, PARTITION, Start::OLDEST);
+        let oldest = match self.client.fetch_from(node, fetch).await {
+            Some(Ok(page)) => page.first,
+            other => return Err(refusal(other)),
+        };
         let (mut next, mut events) = (Offset(0), Log::new());
         loop {
             let fetch = Fetch::new(stream, PARTITION, Start::Offset(next));
@@ -203,7 +212,7 @@ impl Test {
                     next = first;
                     continue;
                 }
-                other => return Err(anyhow!("node {node} gives {other:?}").context(Refusal)),
+                other => return Err(refusal(other)),
             };
             for record in page.records() {
                 events.extend(record.map(|it| [(it.offset, it.event)])?);
@@ -211,7 +220,7 @@ impl Test {
             next = page.next;
             if next >= page.end {
                 ensure!(next >= end, Refusal);
-                return Ok(Replay { end: next, events });
+                return Ok(Replay { oldest, end: next, events });
             }
         }
     }
@@ -226,8 +235,14 @@ impl Replay {
         let live = live_events(log);
         let lost = live.range(..self.end).find(|(offset, _)| !self.events.contains_key(offset));
         ensure!(lost.is_none(), "a replay to {} lacked {lost:?}", self.end);
-        Ok(())
+        check_kept(self.oldest, &live)
     }
+}
+
+fn check_kept(oldest: Offset, due: &Log) -> Result<()> {
+    let deleted = due.range(..oldest).next();
+    ensure!(deleted.is_none(), "a replica began at {oldest}, and so had deleted {deleted:?}");
+    Ok(())
 }
 
 /// Each key's latest event, unless that is a tombstone.
