@@ -264,6 +264,8 @@ fn nor_if_all_machines_reboot_before_the_operator_says_so() -> Judgement {
         assert_ne!(get("newer", newer_end - 3 * SECOND)?, Response::Row(None), "it went early");
         let newer = get("newer", newer_end + 2 * SECOND)?;
         assert!(!matches!(newer, Response::Row(Some(_))), "the newer key outlived its TTL");
+        let older = get("older", older_end + 45 * SECOND)?;
+        assert!(!matches!(older, Response::Row(Some(_))), "the key came back");
         let (pause, stop) = (30 * SECOND, MINUTE);
         assert_eq!(get("older", older_end + pause + stop)?, Response::Row(None));
         assert_eq!(get("newer", newer_end + stop)?, Response::Row(None));
