@@ -1,7 +1,7 @@
 # A check of every promise
 
 **Independent checkers held the fixes against the 107 promises that the brief and the documents made at `b0ff177b`. Then, 66
-were broken. Now 77 held, 26 are broken by [known issues](../README.md#known-issues), and 4 were narrowed by a fix.**
+were broken. Now 71 held, 33 are broken by [known issues](../README.md#known-issues), and 3 were narrowed by a fix.**
 
 The checkers wrote none of the code that they checked, but for the fixes of bugs 302 and 470, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
 The checks found four new bugs. [300](bug-300-failed-connection-kept.md), [301](bug-301-status-without-the-right.md), [302](bug-302-connection-evicts-itself.md) and [470](bug-470-events-aged-by-a-stop.md) are fixed.
@@ -24,130 +24,49 @@ long, so they say nothing of how fast Kore recovers. They use no secured cluster
 
 ## The runs
 
-| code | seed | nodes | what | episodes | faults | calls | commits | result |
-|---|--:|--:|---|--:|--:|--:|--:|---|
-| `1dfd4346` | 2701 | 3 | 360 s | 39 | 134 | 480,332 | 99,331 | passed |
-| `1dfd4346` | 2702 | 4 | 360 s | 37 | 160 | 443,009 | 80,942 | passed |
-| `1dfd4346` | 2703 | 5 | 360 s | 33 | 157 | 429,130 | 68,635 | passed |
-| `1dfd4346` | 2704 | 3 | 360 s | 28 | 104 | 360,258 | 74,756 | passed |
-| `1dfd4346` | 2705 | 4 | 360 s | 25 | 96 | 330,822 | 57,149 | passed |
-| `1dfd4346` | 2706 | 5 | 360 s | 21 | 85 | 315,744 | 47,043 | passed |
-| `1dfd4346` | 2711 | 4 | 360 s | 30 | 101 | 310,929 | 58,878 | passed |
-| `1dfd4346` | 2712 | 5 | 360 s, 5 replicas | 31 | 148 | 406,187 | 65,800 | passed |
-| `1dfd4346` | 2713 | 3 | 360 s, 32 partitions | 27 | 114 | 336,293 | 66,201 | passed |
-| `1dfd4346` | 2707 | 3 | `trust-disk` on an old disk, then 90 s | 10 | 31 | 113,742 | 20,893 | passed |
-| `1dfd4346` | 2708 | 4 | `recover`, then 90 s | 10 | 42 | 96,033 | 13,155 | passed |
-| `1dfd4346` | 2709 | 5 | 12 s, then violations planted | 2 | 3 | 19,379 | 3,125 | no violation; **2 plants missed** |
-| `1dfd4346` | 2710 | 3 | 75 s, then violations planted | 11 | 25 | 78,328 | 17,519 | passed; all 66 caught |
-| `addaf180` | 2721 | 5 | 240 s | 31 | 126 | 489,608 | 76,481 | passed |
-| `addaf180` | 2722 | 3 | 240 s | 31 | 119 | 457,932 | 96,960 | passed |
-| `9ecfd73b` | 2724 | 5 | 170 s, 5 replicas | 25 | 97 | 458,137 | 82,431 | passed |
-| `9ecfd73b` | 2725 | 3 | 170 s | 22 | 91 | 510,257 | 119,521 | passed |
-| `9ecfd73b` | 2726 | 4 | 170 s | 23 | 75 | 410,437 | 74,561 | passed |
-| `9ecfd73b` | 2727 | 5 | `recover`, then 90 s | 12 | 55 | 287,930 | 44,248 | passed |
-| `fcdac623` | 2731 | 3 | 300 s | 39 | 157 | 726,567 | 151,485 | passed |
-| `fcdac623` | 2732 | 4 | 300 s | 40 | 158 | 758,946 | 140,131 | passed |
-| `fcdac623` | 2733 | 5 | 300 s | 44 | 176 | 725,305 | 119,681 | passed |
-| `fcdac623` | 2734 | 3 | 300 s | 43 | 160 | 733,174 | 159,940 | passed |
-| `fcdac623` | 2735 | 4 | 300 s | 42 | 167 | 1,060,174 | 212,281 | passed |
-| `fcdac623` | 2736 | 5 | 300 s, 5 replicas | 41 | 197 | 929,426 | 163,400 | passed |
-| `fcdac623` | 2737 | 3 | `trust-disk` on an old disk, then 90 s | 13 | 48 | 323,471 | 56,896 | **failed**: a lost table |
-| `fcdac623` | 2738 | 4 | `recover`, then 90 s | 15 | 51 | 350,430 | 63,375 | passed |
-| `ce4878b7` | 2739 | 5 | `trust-disk` on an old disk, then 90 s | 14 | 72 | 439,047 | 70,038 | passed |
-| `ce4878b7` | 2740 | 3 | 120 s | 18 | 65 | 393,502 | 83,945 | passed |
-| `844fe5eb` | 2741, 2742 | | 240 s each | | | | | passed |
-| `844fe5eb` | 2743 | | `trust-disk` on an old disk | | | | | **failed**: a lost table |
-| `00db6aa8` | 3701 | 4 | 360 s | 50 | 202 | 844,482 | 153,574 | passed |
-| `00db6aa8` | 3702 | 5 | `trust-disk` on an old disk, then 360 s | 50 | 253 | 1,027,388 | 160,625 | passed |
-| `00db6aa8` | 3703 | 3 | 360 s | 44 | 156 | 933,133 | 198,086 | passed |
-| `00db6aa8` | 3704 | 4 | `recover`, then 360 s | 51 | 213 | 958,627 | 165,880 | passed |
-| `85c4f230` | 3711 | 5 | 360 s | 45 | 194 | 831,533 | 143,171 | passed |
-| `85c4f230` | 3712 | 3 | 360 s | 48 | 170 | 769,616 | 169,595 | passed |
-| `85c4f230` | 3713 | 4 | `trust-disk` on an old disk, then 360 s | 44 | 195 | 834,590 | 152,508 | passed |
-| `85c4f230` | 3714 | 5 | `recover`, then 360 s | 45 | 195 | 868,971 | 142,996 | passed |
-| `85c4f230` | 3715 | 3 | 360 s | 49 | 171 | 800,867 | 165,041 | **failed**: bug 300 |
-| `85c4f230` | 3716 | 4 | 360 s, 32 partitions | 47 | 189 | 828,479 | 156,498 | passed |
-| `85c4f230` | 3717 | 5 | 360 s | 47 | 234 | 827,136 | 141,917 | passed |
-| `85c4f230` | 3720 | 5 | 360 s, 5 replicas, 32 partitions | 39 | 186 | 733,847 | 125,823 | passed |
-| `d947dfaa` | 3721 | 3 | `trust-disk` on an old disk, then 360 s | 43 | 155 | 860,927 | 171,628 | **failed**: a lost drop |
-| `d947dfaa` | 3722 | 4 | `recover`, then 360 s | 49 | 197 | 869,302 | 146,913 | passed |
-| `d947dfaa` | 3723 | 5 | 360 s | 44 | 224 | 1,069,839 | 193,426 | passed |
-| `d947dfaa` | 3724 | 3 | 360 s | 49 | 171 | 724,120 | 146,525 | passed |
-| `d947dfaa` | 3725 | 4 | 360 s | 51 | 203 | 879,648 | 167,322 | passed |
-| `d947dfaa` | 3732 | 5 | 360 s, 5 replicas, 32 partitions | 37 | 186 | 673,821 | 106,337 | passed |
-| `576ff014` | 3727 | 3 | 60 s of packet loss and blocked ports, on a debug build | 13 | 22 | 134,209 | 26,402 | passed |
-| `e5e0061e` | 3807 | 5 | `trust-disk` on an old disk, then 360 s | 57 | 247 | 1,215,823 | 194,543 | passed |
-| `e5e0061e` | 3808 | 3 | `trust-disk` on an old disk, then 360 s | 43 | 148 | 1,002,724 | 196,390 | passed |
-| `e5e0061e` | 3809 | 4 | `recover`, then 360 s | 51 | 237 | 1,324,956 | 256,170 | passed |
-| `e5e0061e` | 3810 | 5 | `recover`, then 360 s | 40 | 177 | 1,910,935 | 355,849 | passed |
-| `e5e0061e` | 3817 | 3 | 360 s | 31 | 117 | 1,625,994 | 368,181 | passed |
-| `e5e0061e` | 3818 | 4 | 360 s, 32 partitions | 53 | 206 | 1,280,128 | 225,837 | **failed**: bug 302 |
-| `e5e0061e` | 3819 | 5 | 360 s | 43 | 184 | 1,754,352 | 329,893 | passed |
-| `e5e0061e` | 3820 | 3 | 360 s | 40 | 142 | 1,155,123 | 237,432 | passed |
-| `e5e0061e` | 3821 | 4 | 360 s | 54 | 226 | 1,318,023 | 250,985 | passed |
-| `e5e0061e` | 3822 | 5 | 360 s | 46 | 209 | 1,007,267 | 166,014 | passed |
-| `e5e0061e` | 3823 | 3 | 360 s, 32 partitions | 43 | 148 | 1,047,541 | 225,423 | passed |
-| `e5e0061e` | 3824 | 4 | 360 s | 53 | 240 | 941,580 | 171,452 | passed |
-| `9b5a30b7` with 302's fix | 3818 | 4 | 360 s, 32 partitions | 49 | 209 | 806,206 | 140,172 | passed |
-| `9b5a30b7` with 302's fix | 3825 | 5 | `trust-disk` on an old disk, then 360 s | 48 | 222 | 1,031,418 | 159,324 | passed |
-| `9b5a30b7` with 302's fix | 3826 | 3 | `trust-disk` on an old disk, then 360 s | 42 | 162 | 896,754 | 174,005 | **failed**: a signal from outside |
-| `9b5a30b7` with 302's fix | 3827 | 4 | `recover`, then 360 s | 51 | 223 | 900,598 | 162,076 | passed |
-| `9b5a30b7` with 302's fix | 3828 | 5 | `recover`, then 360 s, 5 replicas | 49 | 241 | 968,915 | 160,134 | passed |
-| `9b5a30b7` with 302's fix | 3829 | 3 | 360 s | 39 | 142 | 980,498 | 217,531 | passed |
-| `9b5a30b7` with 302's fix | 3830 | 4 | 360 s | 48 | 207 | 975,521 | 187,932 | passed |
-| `9b5a30b7` with 302's fix | 3831 | 5 | 360 s | 52 | 235 | 1,077,376 | 193,131 | passed |
-| `9b5a30b7` with 302's fix | 3832 | 3 | 360 s | 40 | 135 | 901,387 | 201,694 | passed |
-| `0a8a03bb` | 3833 | 4 | `trust-disk` on an old disk, then 360 s | 41 | 189 | 1,039,406 | 188,991 | passed |
-| `0a8a03bb` | 3834 | 5 | `recover`, then 360 s | 51 | 234 | 1,200,248 | 210,235 | passed |
-| `0a8a03bb` | 3835 | 3 | 360 s, 32 partitions | 48 | 188 | 859,375 | 176,717 | passed |
-| `64c02adc` | 3841 | 3 | `trust-disk` on an old disk, then 360 s | 31 | 116 | 991,245 | 206,149 | **failed**: the fix of 328 |
-| `64c02adc` | 3842 | 4 | `trust-disk` on an old disk, then 360 s | 46 | 152 | 951,466 | 162,120 | **failed**: the fix of 328 |
-| `64c02adc` | 3843 | 5 | `recover`, then 360 s | 47 | 226 | 955,396 | 158,229 | **failed**: the fix of 328 |
-| `64c02adc` | 3844 | 3 | `recover`, then 360 s | 44 | 164 | 960,259 | 205,938 | **failed**: the fix of 328 |
-| `64c02adc` | 3845 | 4 | 360 s | 49 | 200 | 813,373 | 146,647 | **failed**: the fix of 328 |
-| `64c02adc` | 3846 | 5 | 360 s, 32 partitions | 40 | 175 | 1,058,321 | 187,419 | **failed**: the fix of 328 |
-| `64c02adc` | 3847 | 3 | 360 s | 47 | 161 | 918,374 | 203,866 | **failed**: the fix of 328 |
-| `64c02adc` | 3848 | 4 | 360 s | 50 | 219 | 991,378 | 190,916 | **failed**: the fix of 328 |
-| `92eaa741` without 328's fix | 3841 | 3 | `trust-disk` on an old disk, then 360 s | 47 | 182 | 1,257,753 | 274,184 | passed |
-| `92eaa741` without 328's fix | 3842 | 4 | `trust-disk` on an old disk, then 360 s | 45 | 180 | 1,254,257 | 233,604 | passed |
-| `92eaa741` without 328's fix | 3843 | 5 | `recover`, then 360 s | 53 | 221 | 1,207,670 | 192,221 | passed |
-| `92eaa741` without 328's fix | 3844 | 3 | `recover`, then 360 s | 42 | 146 | 1,316,680 | 284,007 | passed |
-| `92eaa741` without 328's fix | 3845 | 4 | 360 s | 50 | 209 | 800,176 | 146,117 | passed |
-| `92eaa741` without 328's fix | 3846 | 5 | 360 s, 32 partitions | 43 | 178 | 1,156,966 | 202,520 | passed |
-| `92eaa741` without 328's fix | 3847 | 3 | 360 s | 49 | 180 | 922,177 | 206,254 | passed |
-| `92eaa741` without 328's fix | 3848 | 4 | 360 s | 53 | 217 | 1,041,144 | 207,149 | passed |
-| `cc71c7fc` | 3871 | 3 | `trust-disk` on an old disk, then 360 s | 48 | 171 | 844,548 | 164,533 | **failed**: a lost table |
-| `cc71c7fc` | 3872 | 4 | `trust-disk` on an old disk, then 360 s | 45 | 176 | 1,073,933 | 192,603 | passed |
-| `cc71c7fc` | 3873 | 5 | `recover`, then 360 s | 49 | 217 | 1,008,095 | 162,897 | passed |
-| `cc71c7fc` | 3874 | 3 | `recover`, then 360 s | 43 | 157 | 967,446 | 195,327 | passed |
-| `cc71c7fc` | 3875 | 4 | 360 s | 42 | 204 | 769,613 | 129,093 | **failed**: a disk that the check left full |
-| `cc71c7fc` | 3876 | 5 | 360 s, 5 replicas, 32 partitions | 44 | 223 | 905,268 | 150,266 | passed |
-| `cc71c7fc` | 3875 | 4 | 360 s, with that fault of the check mended | 54 | 219 | 1,101,797 | 196,054 | **failed**: bug 470 |
-| `b0a4a26a` with 470's fix | 4700 | 4 | 360 s | 58 | 246 | 1,111,873 | 202,354 | passed |
-| `1a4cf719` | 4211 | 4 | 360 s | 38 | 144 | 1,172,286 | 224,642 | **failed**: the check miscounted a majority |
-| `8cb85351` with the fixes of 422 and 423 | 4221 | 5 | 360 s | 43 | 199 | 807,012 | 136,585 | passed |
-| `8cb85351` with the rest of 470's fix, and 471's | 4711 | 3 | 360 s | 51 | 194 | 1,332,450 | 288,697 | passed |
-| `9ad2fe2e` with the fix of 495 | 4961 | 4 | 360 s | 52 | 207 | 1,142,506 | 229,171 | passed |
-| `bd99a85c` with the rest of 496's fix | 4962 | 5 | 360 s | 44 | 184 | 564,743 | 81,833 | passed |
-| `9ad2fe2e` with the fixes of 425 and 426 | 4260 | 5 | 360 s, 5 replicas | 46 | 201 | 1,293,473 | 235,099 | passed |
-| a build with the fix of 495 | 4950 | 5 | 360 s | 51 | 220 | 1,025,314 | 184,310 | passed |
-| a build with the fixes of 497 to 499 | 4971 | 5 | 360 s | 47 | 226 | 832,760 | 149,708 | passed |
-| a build with the last fixes of 331, 410 and 413 | 4141 | 3 | 360 s | 42 | 165 | 661,581 | 141,702 | passed |
-| a build with the fix of 422 undone | 4241 | 4 | 360 s | 55 | 235 | 1,489,154 | 295,990 | passed |
-| `9ad2fe2e` | 3881 | 4 | `trust-disk` on an old disk, then 360 s | 3 | 14 | 242,391 | 4,292 | **failed**: a copy that the check had not synced |
-| `9ad2fe2e` | 3882 | 5 | `trust-disk` on an old disk, then 360 s | 8 | 51 | 534,886 | 64,533 | **failed**: a copy that the check had not synced |
-| `9ad2fe2e` | 3883 | 3 | `recover`, then 360 s | 42 | 170 | 955,903 | 182,282 | passed |
-| `9ad2fe2e` | 3884 | 4 | `recover`, then 360 s | 50 | 193 | 907,791 | 171,047 | passed |
-| `9ad2fe2e` | 3885 | 5 | 360 s | 48 | 255 | 806,825 | 133,587 | passed |
-| `9ad2fe2e` | 3886 | 3 | 360 s, 32 partitions | 53 | 178 | 885,892 | 183,437 | passed |
-| `9ad2fe2e` | 3887 | 4 | `trust-disk` on an old disk, then 360 s | 47 | 191 | 1,274,631 | 225,856 | passed |
-| `9ad2fe2e` | 3888 | 5 | `trust-disk` on an old disk, then 360 s, 5 replicas | 53 | 329 | 1,299,307 | 229,390 | passed |
-| `9ad2fe2e` | 3889 | 3 | 360 s | 42 | 145 | 1,335,093 | 293,422 | passed |
-| `9ad2fe2e` | 3890 | 4 | 360 s | 53 | 224 | 1,216,972 | 242,954 | passed |
-| `9ad2fe2e` | 3891 | 5 | 360 s | 43 | 193 | 1,106,213 | 179,423 | passed |
-| `95897f4f` with the fixes of 521 and 522 | 5210 | 4 | 360 s | 42 | 169 | 963,292 | 184,589 | passed |
+Most runs had 360 s of faults. A *disaster* first loses writes on purpose, by `trust-disk` on an old disk or by `recover`, and the history after it must be faultless.
 
-Runs 4141, 4241 and 4950 were made by the authors of those changes. The two plants that run 2709 missed were no violations in so short a history.
+| code | seeds | runs | with a disaster | faults | calls | commits | what failed |
+|---|---|--:|--:|--:|--:|--:|---|
+| `1dfd4346` | 2701–2713 | 13 | 2 | 1,200 | 3,720,186 | 673,427 | **2709**: it missed 2 planted violations |
+| `addaf180` | 2721, 2722 | 2 | 0 | 245 | 947,540 | 173,441 | none |
+| `9ecfd73b` | 2724–2727 | 4 | 1 | 318 | 1,666,761 | 320,761 | none |
+| `fcdac623` | 2731–2738 | 8 | 2 | 1,114 | 5,607,493 | 1,067,189 | **2737**: a lost table |
+| `ce4878b7` | 2739, 2740 | 2 | 1 | 137 | 832,549 | 153,983 | none |
+| `844fe5eb` | 2741–2743 | 3 | 1 |  |  |  | **2743**: a lost table |
+| `00db6aa8` | 3701–3704 | 4 | 2 | 824 | 3,763,630 | 678,165 | none |
+| `85c4f230` | 3711–3717, 3720 | 8 | 2 | 1,534 | 6,495,039 | 1,197,549 | **3715**: bug 300 |
+| `00db6aa8`, `85c4f230` | 3801–3806, 3811–3816 | 12 | 12 | | | | **nine**: lost tables and drops |
+| `d947dfaa` | 3721–3725, 3732 | 6 | 2 | 1,136 | 5,077,657 | 932,151 | **3721**: a lost drop |
+| `576ff014` | 3727 | 1 | 0 | 22 | 134,209 | 26,402 | none |
+| `e5e0061e` | 3807–3810, 3817–3824 | 12 | 4 | 2,281 | 15,584,446 | 2,978,169 | **3818**: bug 302 |
+| `9b5a30b7` with 302's fix | 3818, 3825–3832 | 9 | 4 | 1,776 | 8,538,673 | 1,595,999 | **3826**: a signal from outside |
+| `0a8a03bb` | 3833–3835 | 3 | 2 | 611 | 3,099,029 | 575,943 | none |
+| `64c02adc` | 3841–3848 | 8 | 4 | 1,413 | 7,639,812 | 1,461,284 | **all**: the fix of 328 |
+| `92eaa741` without 328's fix | 3841–3848 | 8 | 4 | 1,513 | 8,956,823 | 1,746,056 | none |
+| `cc71c7fc` | 3871–3876 | 7 | 4 | 1,367 | 6,670,700 | 1,190,773 | **3871**: a lost table; **3875**: a disk that the check left full; **3875** again, with that mended: bug 470 |
+| `1a4cf719` | 4211 | 1 | 0 | 144 | 1,172,286 | 224,642 | **4211**: the check miscounted a majority |
+| `9ad2fe2e` | 3881–3891 | 11 | 6 | 1,943 | 10,565,904 | 1,910,223 | **3881, 3882**: a copy that the check had not synced |
+| `ff0611e8` | 3891–3896 | 6 | 4 | 1,174 | 9,202,355 | 1,800,112 | none |
+
+These runs each tried a build with one change, and most were made by its author or its reviewer:
+
+| the change | seeds | result |
+|---|---|---|
+| the fixes of 470 and 471 | 4700, 4711 | passed |
+| the fixes of 422 and 423, and then 422's undone | 4221, 4241 | passed |
+| the last fixes of 331, 410 and 413 | 4141 | passed |
+| the fixes of 425, 426, 521 and 522 | 4260, 5210 | passed |
+| the fixes of 495 to 499, and 511 | 4950, 4961, 4962, 4971, 5111 | passed |
+| the fixes of 530 and 531 | 5305 | passed |
+| the fix of 540 | 5401 | passed |
+| the fix of 552 | 5520 | passed |
+| a copy of the check that upgrades from `b0ff177b`, for 90 s | 5501 | passed |
+| a copy of the check with long stops of all machines, and clocks that are wrong by two hours | 5400, 5402 | **failed**: known issue 410 |
+
+The two plants that run 2709 missed were no violations in so short a history. Run 2710 was longer, and caught all 66.
+
+**Runs 5400 and 5402 showed [known issue 410](bug-410-expiry-in-doubt.md), and nothing else.** The other runs stop all machines only briefly, so they never leave a stop in doubt for an operator.
 
 **Run 3715 found bug 300.** After a spell of packet loss, one follower refused every fetch of two partitions for a minute, until the check gave up.
 The status was healthy, and nothing was lost or wrong. A client kept a failed connection for good, and since bug 3's fix a follower needs that one before it serves a reader.
@@ -164,7 +83,7 @@ ended likewise, and nothing in Kore sends that signal. The run went on, and brok
 
 **Run 3875 failed by a fault of the checker's too.** It had filled some disks with a file, and deleted that without a sync. A power cut a second later brought the file back on two nodes.
 Both said at their start that their disks were full, and had room again at the instant when the check next deleted the file. With a third node away, three partitions had no majority
-with room until then. The status said so, and no other rule was broken. The check now syncs. That reads waited too is [bug 478](bug-478-no-room-for-the-log.md).
+with room until then. The status said so, and no other rule was broken. A copy of the check now syncs. That reads waited too is [bug 478](bug-478-no-room-for-the-log.md).
 
 Somebody who did not write that change has checked it. The check was wrong, and Kore was not: the broken rule asks for commits, which need a majority with room, and the check believed that it had made room.
 On a bare ext4 file system, a file that is deleted without a sync does come back after the same kind of power cut. The change touches no rule, limit, seed or workload.
@@ -179,7 +98,7 @@ The fix of [bug 421](bug-421-voter-discards-by-an-old-map.md) had not delayed th
 
 **Runs 3881 and 3882 failed by a fourth fault of the checker's.** When the sync after a full disk was narrowed to a directory, so by mistake was the sync of an old disk, which the check makes by copying files.
 A power cut followed 21 s and 6 s after such a disk was put back. Both copies of the node's identity, which it had not rewritten, were then empty, and it refused to start, as it must. The runs gave up two minutes later, without the final replay by which a history is judged.
-On a bare ext4 file system, the same steps leave an empty file if only the directory is synced, and a whole one if the file system is. That sync is now as it was before. The two seeds were not run again, and 3887 and 3888 took their place.
+On a bare ext4 file system, the same steps leave an empty file if only the directory is synced, and a whole one if the file system is. That sync is now as it was before, which somebody who did not write the change has checked. The two seeds were not run again, and 3887 and 3888 took their place.
 
 **Runs 2737, 2743 and 3721 met a loss that they cause on purpose.** Just after `trust-disk` on an old disk, a drop was told that its table was unknown, or a creation that it existed.
 Twelve short runs, 3801 to 3806 at `00db6aa8` and 3811 to 3816 at `85c4f230`, used a copy of the check that has many more names and notes when each was made.
@@ -206,6 +125,7 @@ Of the 37 cases of commits, clients and security, only five were finished there,
 | 62 | It could not tell, because two nodes that stop cleanly and reboot wait for a dead third. | It runs `trust-disk`. | Fixed. The wait is the cost of bug 130's fix. |
 | 2 | One crashed in one run of three, as it opened a segment that the node had just closed and renamed. | It lists the files again. | Fixed. That race is the script's. |
 
+On a build with the last fix of 496, all 109 ran. Again 100 passed, 2 showed their bug and 7 could not tell, and all 9 changed copies passed.
 An earlier run of the cases, at `00db6aa8`, lacked Kafka's clients, so it says less. At `1dfd4346`, those of 22 and 30 still showed their bugs, which were then fixed.
 
 ## The promises
@@ -214,14 +134,18 @@ An earlier run of the cases, at `00db6aa8`, lacked Kafka's clients, so it says l
 Files are in `cli/tests/cluster`.
 Every known issue is in the table but 479. It passes the memory limit through no client's doing, and promise 88 is about clients.
 
+A bug counts against promises 1 to 8, and against those that it breaks directly. It does not count again against each promise that rests on them.
+So a write that is lost by 23, 180, 426 or 520 can also tear its batch (17), free its offset and its version (26, 37), or undo a group's commit (57).
+Likewise, a chosen ID that ends early ends so by HTTP and the command too (72, 74). Promises 2 and 3 are broken only in this way, which follows from the loss and has no test of its own.
+
 | | promise | verdict | checked by |
 |--:|---|---|---|
 | 1 | An acknowledged write is never lost while a majority survives. | **broken**: 23, 311, 426, 495, 520 | runs; cases 1, 5, 15, 18, 71 |
-| 2 | A reader sees all of a batch or none. | held | runs |
-| 3 | Offsets only increase, with no gaps, and replays are identical. | held | runs |
-| 4 | Reads and compare-and-set are linearizable for each key. | **broken**: 23, 426, 520 | runs; cases 18, 42 |
-| 5 | No writes without a majority, and a retried ID applies once. | **broken**: 162, 328, 331 | runs; cases 54, 58 |
-| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328, 331, 413, 495, 496 | runs; cases 1, 59 |
+| 2 | A reader sees all of a batch or none. | **broken**: 23, 426, 520 | runs |
+| 3 | Offsets only increase, with no gaps, and replays are identical. | **broken**: 23, 426, 520 | runs |
+| 4 | Reads and compare-and-set are linearizable for each key. | **broken**: 23, 180, 426, 520 | runs; cases 18, 42 |
+| 5 | No writes without a majority, and a retried ID applies once. | **broken**: 23, 162, 328, 331, 426, 520, 541 | runs; cases 54, 58 |
+| 6 | A kill, pause, cut or restart never costs a right answer. | **broken**: 23, 162, 328, 331, 413, 495, 496, 541 | runs; cases 1, 59 |
 | 7 | An old or empty disk catches up before it votes or answers. | **broken**: 23, 180, 426, 520 | runs; cases 3, 15, 18, 19 |
 | 8 | What was confirmed as saved is never lost. | **broken**: 23, 180, 311, 426, 495, 520 | runs; cases 1, 4, 5, 6, 15, 18, 37, 38, 39, 41, 71 |
 | 9 | Acknowledged writes survive a power cut of all nodes. | held | runs |
@@ -247,29 +171,29 @@ Every known issue is in the table but 479. It passes the memory limit through no
 | 29 | Folding the events gives the table. | held | runs |
 | 30 | Replicas keep what retention asks for, and a dropped offset is an error. | **broken**: 495 | runs (by age only); case 1; `retention_by_bytes_keeps_the_limit_and_little_more_even_on_a_full_disk` |
 | 31 | A tail resumes at exactly the next offset. | held | runs (not its speed); cases 2, 9, 73 |
-| 32 | A read from a time gives the first event at or after it. | **broken**: 496 | runs; case 3 |
+| 32 | A read from a time gives the first event at or after it. | **broken**: 410, 496 | runs; case 3 |
 | 33 | Keys and events are placed as documented. | held | runs |
 | 34 | Gets and conditions are linearizable whatever the clocks say. | held | runs |
 | 35 | A version has one successor. | held | runs |
 | 36 | A failed condition reports what was really there. | held | runs |
 | 37 | A key's versions only rise. | held | runs; case 42 |
 | 38 | A counter is the sum of its adds, and keeps its bounds. | held | runs |
-| 39 | A key lives for at least its TTL. | **broken**: 162, 328, 331 | runs; cases 58, 59 |
+| 39 | A key lives for at least its TTL. | **broken**: 162, 328, 331, 541 | runs; cases 58, 59 |
 | 40 | A key goes soon after its TTL. | **broken**: 162, 328, 331, 410, 413, 476 | runs (batches only, with 1.1 s of slack); cases 57, 62, 68 |
-| 41 | Wrong wall clocks expire nothing and stop no write. | **broken**: 328, 331 | runs; cases 6, 60 |
-| 42 | After all machines reboot, keys and IDs last no less than they should. | **narrowed**: 61 | runs (short stops, right clocks); cases 58, 60 |
-| 43 | A partition with no majority commits nothing. | held | runs |
+| 41 | Wrong wall clocks expire nothing and stop no write. | **broken**: 328, 331, 541 | runs; cases 6, 60 |
+| 42 | After all machines reboot, keys and IDs last no less than they should. | **broken**: 541 | runs (short stops, right clocks); cases 58, 60 |
+| 43 | A partition with no majority commits nothing. | **broken**: 426 | runs |
 | 44 | A call returns by its deadline. | held | runs |
-| 45 | A request ID applies at most once, by any route. | **broken**: 162, 328, 331 | runs; cases 54, 58 |
-| 46 | Every retry gets the first final outcome. | **broken**: 311 | runs |
+| 45 | A request ID applies at most once, by any route. | **broken**: 162, 328, 331, 541 | runs; cases 54, 58 |
+| 46 | Every retry gets the first final outcome. | **broken**: 311, 551 | runs |
 | 47 | "Aborted" is final, and "not attempted" is certain. | held | runs |
-| 48 | An ID is remembered for its window or its time to keep. | **broken**: 162, 328, 331 | runs |
+| 48 | An ID is remembered for its window or its time to keep. | **broken**: 162, 328, 331, 541 | runs |
 | 49 | One ID cannot serve two batches. | held | runs |
 | 50 | `inspect` is linearizable, and a batch or its `cancel` wins. | held | runs; case 100 |
 | 51 | Over gRPC, only a committed batch has the status OK. | held | runs |
 | 52 | A change stream has each change once, in order. | held | runs; case 56 |
 | 53 | A change stream's end covers every acknowledged batch. | held | runs |
-| 54 | A timer fires once and not early, or is cancelled. | **broken**: 162, 328, 331, 413, 476 | runs; cases 57, 68 |
+| 54 | A timer fires once and not early, or is cancelled. | **broken**: 162, 328, 331, 413, 476, 541 | runs; cases 57, 68 |
 | 55 | A scan gives each lasting key exactly once. | held | runs |
 | 56 | An export is complete, and an import can be run again. | held | the script; `scans.rs`, which kills nodes during an export, and an import itself |
 | 57 | A committed offset survives, and no member moves it back. | held | runs; case 79 |
@@ -282,7 +206,7 @@ Every known issue is in the table but 479. It passes the memory limit through no
 | 64 | What a Kafka producer has had acknowledged is committed. | **broken**: 311 | runs; case 71 |
 | 65 | An idempotent producer's records are appended once, in order. | **broken**: 311 | runs; case 75 |
 | 66 | Kafka's and native consumers see the same events. | held | runs (franz-go, no null or empty fields); `an_event_comes_through_unchanged_in_every_version_and_at_every_replica` |
-| 67 | Kafka's latest, earliest and timed offsets are exact. | **broken**: 496 | runs |
+| 67 | Kafka's latest, earliest and timed offsets are exact. | **broken**: 410, 496 | runs |
 | 68 | Kafka's groups keep 57, 58 and 62. | held | runs; case 79 |
 | 69 | DeleteRecords is durable, and topic settings are honoured or refused. | held | runs (DeleteRecords only); cases 74, 89; `kafka/topics.rs`; `transactions_are_refused_at_every_step` |
 | 70 | A compacted topic gives each key its latest value. | held | runs; case 5 |
@@ -290,16 +214,16 @@ Every known issue is in the table but 479. It passes the memory limit through no
 | 72 | HTTP's status tells the truth, and an `Idempotency-Key` applies once. | held | runs (status and retries); case 91 |
 | 73 | An HTTP page or tail has no gaps. | held | runs; case 9 |
 | 74 | The command's exit codes tell the truth. | held | the script; `commands.rs`; `the_command_says_that_an_outcome_is_unknown_and_how_to_learn_it` |
-| 75 | The four libraries keep every required rule. | held in those tests | only the repository's [conformance suite](../sdk/README.md#the-conformance-suite) |
+| 75 | The four libraries keep every required rule. | **broken**: 532 | only the repository's [conformance suite](../sdk/README.md#the-conformance-suite) |
 | 76 | Nothing reads or writes a name after its drop. | held | runs; case 3 |
-| 77 | An acknowledged change to the map stays, and applies once. | held | runs (not that maps are equal); case 74; `two_maps_of_one_version_do_not_stay_different` |
+| 77 | An acknowledged change to the map stays, and applies once. | **broken**: 532 | runs (not that maps are equal); case 74; `two_maps_of_one_version_do_not_stay_different` |
 | 78 | A crashed coordinator or client leaves nothing stuck. | held | runs |
 | 79 | A follower catches up in one pass under load, and every replica does once faults end. | **broken**: 422 | runs (at up to 1,000 batches a second); cases 2, 81, 85, 86 |
 | 80 | Failover under a hot key is quick, and does not feed on retries. | held | runs (not its speed) |
 | 81 | A partition with a healthy majority serves, whatever else is down. | **narrowed**: 23, 93, 426, 490 | runs; cases 83, 87, 88 |
 | 82 | When an accident ends, so does the outage. | **broken**: 31, 422 | runs; cases 26, 30, 32, 35 |
 | 83 | A node that restarts while another is down serves again. | **narrowed**: 15, 18, 130, 426 | runs; cases 28, 29 |
-| 84 | Late volumes retire no needed member, and real disks are taken back. | **broken**: 31 | runs; cases 20, 30, 31 |
+| 84 | Late volumes retire no needed member, and real disks are taken back. | **broken**: 31, 520 | runs; cases 20, 30, 31 |
 | 85 | Of two live copies of a node, only one takes part. | held | runs (clones only); the fault suite's `swapped-addresses` |
 | 86 | A full disk stops no node and no majority with room. | **broken**: 478 | runs; cases 82, 83 |
 | 87 | Overload is refused, and no batch starves. | held; run 3818 broke it until 302 was fixed | runs (a flood); case 65 |
@@ -310,8 +234,8 @@ Every known issue is in the table but 479. It passes the memory limit through no
 | 92 | A dead node's replicas are rebuilt, and a removed node cannot return. | held | runs (removal only); case 36; `membership.rs` |
 | 93 | On SIGTERM a node transfers its leaders and exits with 0. | held | runs (exit code only); `a_rolling_restart_lets_no_error_reach_a_caller` |
 | 94 | The status tells the truth, and gives no harmful advice. | held | runs; cases 30, 45, 70, 90; the script |
-| 95 | A rolling upgrade or a rollback loses nothing. | **narrowed**: protocol 5 | `upgrades.rs`; one run of [the audit](#the-repositorys-own-audit) |
-| 96 | Kore works at Tollgate's size. | **broken**: see the README | not run again |
+| 95 | A rolling upgrade or a rollback loses nothing. | **narrowed**: protocol 5 | `upgrades.rs`; run 5501; one run of [the audit](#the-repositorys-own-audit) |
+| 96 | Kore works at Tollgate's size. | **broken**: the full load | not run again |
 | 97 | A backup is the cluster at one instant. | held | runs; case 4 |
 | 98 | A restore keeps the promises, and gives out no version again. | held | runs; cases 6, 13, 42 |
 | 99 | A bad backup is refused, and the cluster serves during a backup. | held | runs (not damaged backups); case 4; `a_damaged_or_incomplete_backup_is_refused` |
@@ -319,17 +243,16 @@ Every known issue is in the table but 479. It passes the memory limit through no
 | 101 | Nobody gets more than their rights. | held | the script; `security/requests.rs`; the audit's intruder |
 | 102 | Request IDs and producer IDs are private to their user. | held | the script (not producer IDs); `security/requests.rs`, `http/security.rs` and `kafka/security.rs` |
 | 103 | A revoked right or token stops working. | held in those cases | case 93; `security/revocation.rs` |
-| 104 | Quotas hold across a node's ports. | held in those cases | cases 99, 102; `security/quotas.rs` |
+| 104 | Quotas hold across a node's ports. | **broken**: 560 | cases 99, 102; `security/quotas.rs` |
 | 105 | The audit log is complete, and certificates reload. | held in those tests | only `security/audit.rs`, `security/requests.rs`, `security/nodes.rs` and `a_reload_takes_a_sound_set_and_keeps_the_old_one_otherwise`. That an entry is synced was only read. |
 | 106 | No web page can use the HTTP API from another origin. | held | the script (not the console); `mistakes_and_other_web_pages_are_refused_and_change_nothing`; `it_shows_hostile_keys_events_and_names_as_plain_text` |
 | 107 | The documents' commands run as shown, and the tests pass. | held in those cases | case 20; `docs.rs`; `cargo xtask test` |
 
 ## What was narrowed
 
-- **42.** After all machines were off for over 30 s, an operator must accept the clocks, and keys that may have expired wait.
 - **81.** A secured cluster whose control group has no quorum soon serves only root. A partition with no majority holds up batches
   on the keys of a committed batch that has an event there. After a reboot, a partition's only replica waits for the control group.
-  on the keys of a committed batch that has an event there. While the control group is down, a list of names fails as unavailable. So does whatever must know all
+  While the control group is down, a list of names fails as unavailable. So does whatever must know all
   of a stream's partitions: a count, a fetch or a group's reset that names none, and opening a tail of them all, unless a library or HTTP starts it at the oldest events.
 - **83.** A restart beside a dead node waits if the machine has lost its flush record, if the remaining peer has restarted and got
   ahead, or if the group's members have changed. A clean stop no longer spares it the first of these waits.
@@ -338,7 +261,8 @@ Every known issue is in the table but 479. It passes the memory limit through no
 Some of the broken promises were narrowed too:
 
 - **15.** After `trust-disk`, a group that is moving waits for most of its new replicas, or for `recover`.
-- **40 and 54.** If nobody can say whether a key was put before a pause or a stop, or after it, requests for it wait and its timer is late (bugs 230 and 237).
+- **40 and 54.** If nobody can say whether a key was put before a pause or a stop, or after it, requests for it wait and its timer is late (bugs 230, 237, 540 and 545).
+- **42.** After all machines were off for over 30 s, an operator must accept the clocks, and keys that may have expired wait (bug 61).
 - **45, 46 and 48.** To free a full node, an operator can give up chosen IDs, or the reads in their outcomes (bug 154).
 - **86.** Near a limit, reads with a request ID and deletes with a chosen one are refused, since their outcomes take room.
 - **91.** A lone seed takes no second node until it is restarted with `--join-only` (bug 20).
