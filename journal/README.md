@@ -473,7 +473,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-490-counted-without-the-control-group](bug-490-counted-without-the-control-group.md) | Without the control group, a reset or a fetch missed partitions, and lists were stale. | They need the latest map. | Fixed. |
 | [bug-530-tail-at-a-cut-off-leader](bug-530-tail-at-a-cut-off-leader.md) | A tail that opened at a cut-off former leader never began. | The node says that it does not lead. | Fixed. |
 | [bug-531-tail-of-a-remade-stream](bug-531-tail-of-a-remade-stream.md) | A stale map denied a tail a stream that had been made again. | Rust asks the control group, and a node stops the tail as unavailable. | Fixed. |
-| [bug-532-tail-by-the-last-map](bug-532-tail-by-the-last-map.md) | A library still does so while the control group is silent. | None. | Open. |
+| [bug-532-tail-by-the-last-map](bug-532-tail-by-the-last-map.md) | A library still did so while the control group was silent. | The tail ends as unavailable. | Fixed. |
+| [bug-533-member-by-the-last-map](bug-533-member-by-the-last-map.md) | A group's member is still denied such a stream. | None. | Open. |
 | [bug-461-checked-add-overtaken](bug-461-checked-add-overtaken.md) | The event of an add overtook that of an earlier one, which had checked the counter. | Such an add locks as a put does. | Fixed. |
 | [bug-480-commit-after-a-drop](bug-480-commit-after-a-drop.md) | A batch committed to a table after its drop was acknowledged. | The drop waits for the batches that have voted. | Fixed. |
 | [bug-481-old-map-denies-a-new-table](bug-481-old-map-denies-a-new-table.md) | A leader with an old map aborted a batch, and refused reads, for a table that had been made again. | It answers that it is busy. | Fixed. |

@@ -9,7 +9,7 @@ A Rust client that had its map from that node opened `tail_from` on the old stre
 
 **Fix.** `tail_from` asks the control group first, as the other libraries do. So does a Rust tail that is told that its stream is unknown, since a stale node's map would have it subscribe again for ever.
 A tail over HTTP, or over gRPC with no `stream_id`, stops as unavailable if its stream is gone before its first page. The retry resolves the name again.
-A client's last map still serves while the control group is silent, which is [known issue 532](bug-532-tail-by-the-last-map.md).
+A client's last map still serves while the control group is silent, which led to [bug 532](bug-532-tail-by-the-last-map.md).
 
 **Tests.** `no_tail_is_denied_a_stream_that_was_made_again` and `nor_does_a_node_that_wakes_deny_it_to_its_own_readers`, in `cut_off`, fail without the fix.
 

@@ -214,9 +214,9 @@ Likewise, a chosen ID that ends early ends so by HTTP and the command too (72, 7
 | 72 | HTTP's status tells the truth, and an `Idempotency-Key` applies once. | held | runs (status and retries); case 91 |
 | 73 | An HTTP page or tail has no gaps. | held | runs; case 9 |
 | 74 | The command's exit codes tell the truth. | held | the script; `commands.rs`; `the_command_says_that_an_outcome_is_unknown_and_how_to_learn_it` |
-| 75 | The four libraries keep every required rule. | **broken**: 532 | only the repository's [conformance suite](../sdk/README.md#the-conformance-suite) |
+| 75 | The four libraries keep every required rule. | **broken**: 533 | only the repository's [conformance suite](../sdk/README.md#the-conformance-suite) |
 | 76 | Nothing reads or writes a name after its drop. | held | runs; case 3 |
-| 77 | An acknowledged change to the map stays, and applies once. | **broken**: 532 | runs (not that maps are equal); case 74; `two_maps_of_one_version_do_not_stay_different` |
+| 77 | An acknowledged change to the map stays, and applies once. | **broken**: 533 | runs (not that maps are equal); case 74; `two_maps_of_one_version_do_not_stay_different` |
 | 78 | A crashed coordinator or client leaves nothing stuck. | held | runs |
 | 79 | A follower catches up in one pass under load, and every replica does once faults end. | **broken**: 422 | runs (at up to 1,000 batches a second); cases 2, 81, 85, 86 |
 | 80 | Failover under a hot key is quick, and does not feed on retries. | held | runs (not its speed) |

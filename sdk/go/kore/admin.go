@@ -64,7 +64,7 @@ func (c *Client) DropStream(ctx context.Context, name string) error {
 
 // Partitions returns how many partitions the stream has. It needs the control group.
 func (c *Client) Partitions(ctx context.Context, stream string) (uint32, error) {
-	info, err := c.streamWith(ctx, stream, everyPartition)
+	info, _, err := c.streamWith(ctx, stream, everyPartition)
 	return info.GetPartitions(), err
 }
 
@@ -83,14 +83,15 @@ func (c *Client) change(ctx context.Context, change *korepb.AlterClusterRequest)
 // stream looks a stream up in the latest map, because a cached one could have a stream that has been
 // dropped and created again. The cached map serves while the control group has no quorum.
 func (c *Client) stream(ctx context.Context, name string) (*korepb.StreamInfo, error) {
-	return c.streamWith(ctx, name, 0)
+	info, _, err := c.streamWith(ctx, name, 0)
+	return info, err
 }
 
 // everyPartition asks streamWith for all of a stream's partitions, which no cached map is sure to have.
 const everyPartition = ^uint32(0)
 
 // streamWith is like stream, but the cached map serves only if it has this partition.
-func (c *Client) streamWith(ctx context.Context, name string, partition uint32) (*korepb.StreamInfo, error) {
+func (c *Client) streamWith(ctx context.Context, name string, partition uint32) (info *korepb.StreamInfo, mayBeStale bool, err error) {
 	cached := c.router.clusterMap.Load().streams[name]
 	if partition >= cached.GetPartitions() {
 		cached = nil
@@ -103,11 +104,11 @@ func (c *Client) streamWith(ctx context.Context, name string, partition uint32) 
 	m, err := c.latestMap(barrier)
 	switch {
 	case err != nil && cached != nil && IsRetryable(err):
-		return cached, nil
+		return cached, true, nil
 	case err != nil:
-		return nil, err
+		return nil, false, err
 	case m.streams[name] == nil:
-		return nil, invalid(UnknownStream, "%s", name)
+		return nil, false, invalid(UnknownStream, "%s", name)
 	}
-	return m.streams[name], nil
+	return m.streams[name], false, nil
 }

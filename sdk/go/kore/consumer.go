@@ -337,7 +337,7 @@ func (c *Consumer) restartReading() {
 		return
 	}
 	if from := c.owned.positions(); len(from) > 0 {
-		c.tail = c.client.startTail(c.stream, from, false)
+		c.tail = c.client.startTail(c.stream, from, tailOptions{})
 	}
 	if generations := c.owned.uninitialized(); len(generations) > 0 {
 		ctx, cancel := context.WithCancel(c.ctx)

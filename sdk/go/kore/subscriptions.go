@@ -30,11 +30,17 @@ const (
 type subscriptions struct {
 	client *Client
 	stream *korepb.StreamInfo
-	// isWhole is set if the partitions that the stream gains are read too.
-	isWhole bool
+	tailOptions
 	cursors map[uint32]*cursor
 	open    map[*subscription]bool
 	events  chan subscriptionEvent
+}
+
+type tailOptions struct {
+	// isWhole is set if the partitions that the stream gains are read too.
+	isWhole bool
+	// mayBeStale is set if the control group did not confirm the stream, until that gives a page.
+	mayBeStale bool
 }
 
 type cursor struct {
@@ -64,8 +70,8 @@ type subscriptionEvent struct {
 	push *korepb.Push
 }
 
-func newSubscriptions(c *Client, stream *korepb.StreamInfo, from map[uint32]Start, isWhole bool) *subscriptions {
-	s := &subscriptions{client: c, stream: stream, isWhole: isWhole, cursors: map[uint32]*cursor{}, open: map[*subscription]bool{}, events: make(chan subscriptionEvent)}
+func newSubscriptions(c *Client, stream *korepb.StreamInfo, from map[uint32]Start, options tailOptions) *subscriptions {
+	s := &subscriptions{client: c, stream: stream, tailOptions: options, cursors: map[uint32]*cursor{}, open: map[*subscription]bool{}, events: make(chan subscriptionEvent)}
 	for partition, start := range from {
 		s.cursors[partition] = &cursor{next: start}
 	}
@@ -130,6 +136,7 @@ func (s *subscriptions) receive(ctx context.Context, event subscriptionEvent, ou
 		}
 	}
 	if len(accepted) > 0 {
+		s.mayBeStale = false
 		out.put(ctx, accepted)
 	}
 	return hasMoved || len(event.push.Stops) > 0, s.stop(ctx, from, event.push.Stops)
@@ -159,6 +166,10 @@ func (s *subscriptions) stop(ctx context.Context, from *subscription, stops []*k
 	// Either the stream has been dropped, or the node's map does not have it yet.
 	if isStreamUnknown {
 		if m, err := s.client.latestMap(ctx); err == nil && m.streams[s.stream.Name].GetId() != s.stream.Id {
+			// The name may have been another stream's since before the tail was opened.
+			if s.mayBeStale && m.streams[s.stream.Name] != nil {
+				return &NotAttemptedError{Reason: Unavailable, Detail: "the tail was opened by a stale map"}
+			}
 			return invalid(UnknownStream, "%s", s.stream.Name)
 		}
 	}

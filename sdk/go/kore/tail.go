@@ -69,7 +69,7 @@ func (c *Client) Tail(ctx context.Context, stream string, start Start) (*Tail, e
 	if start == Oldest() {
 		needed = 0
 	}
-	info, err := c.streamWith(ctx, stream, needed)
+	info, mayBeStale, err := c.streamWith(ctx, stream, needed)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func (c *Client) Tail(ctx context.Context, stream string, start Start) (*Tail, e
 	for partition := range info.Partitions {
 		from[partition] = start
 	}
-	return c.tailFrom(ctx, info, from, true)
+	return c.tailFrom(ctx, info, from, tailOptions{isWhole: true, mayBeStale: mayBeStale})
 }
 
 // TailFrom reads the given partitions, each from its own start.
@@ -85,7 +85,7 @@ func (c *Client) TailFrom(ctx context.Context, stream string, from map[uint32]St
 	if len(from) == 0 {
 		return nil, invalid(Malformed, "a tail needs a partition")
 	}
-	info, err := c.streamWith(ctx, stream, slices.Max(slices.Collect(maps.Keys(from))))
+	info, mayBeStale, err := c.streamWith(ctx, stream, slices.Max(slices.Collect(maps.Keys(from))))
 	if err != nil {
 		return nil, err
 	}
@@ -94,15 +94,15 @@ func (c *Client) TailFrom(ctx context.Context, stream string, from map[uint32]St
 			return nil, invalid(UnknownPartition, "%s has %d partitions, and no partition %d", stream, info.Partitions, partition)
 		}
 	}
-	return c.tailFrom(ctx, info, from, false)
+	return c.tailFrom(ctx, info, from, tailOptions{mayBeStale: mayBeStale})
 }
 
-func (c *Client) tailFrom(ctx context.Context, stream *korepb.StreamInfo, from map[uint32]Start, isWhole bool) (*Tail, error) {
+func (c *Client) tailFrom(ctx context.Context, stream *korepb.StreamInfo, from map[uint32]Start, options tailOptions) (*Tail, error) {
 	from, err := c.resolveEnds(ctx, stream.Name, from)
 	if err != nil {
 		return nil, err
 	}
-	return c.startTail(stream, from, isWhole), nil
+	return c.startTail(stream, from, options), nil
 }
 
 // resolveEnds replaces each End with its offset, so that no later event can be missed.
@@ -132,10 +132,10 @@ func (c *Client) resolveEnds(ctx context.Context, stream string, from map[uint32
 	return resolved, failure
 }
 
-func (c *Client) startTail(stream *korepb.StreamInfo, from map[uint32]Start, isWhole bool) *Tail {
+func (c *Client) startTail(stream *korepb.StreamInfo, from map[uint32]Start, options tailOptions) *Tail {
 	ctx, cancel := context.WithCancel(c.router.ctx)
 	t := &Tail{queue: newPageQueue(), cancel: cancel}
-	subscriptions := newSubscriptions(c, stream, from, isWhole)
+	subscriptions := newSubscriptions(c, stream, from, options)
 	go func() {
 		defer cancel()
 		t.queue.end(subscriptions.run(ctx, t.queue))
@@ -145,6 +145,7 @@ func (c *Client) startTail(stream *korepb.StreamInfo, from map[uint32]Start, isW
 
 // Poll waits for events through any outage, and returns those that have arrived. If the context ends
 // first, it returns the context's error, and no event is lost. Any other error ends the tail.
+// After a retryable one, open another.
 func (t *Tail) Poll(ctx context.Context) ([]Record, error) {
 	for t.damage == nil {
 		select {
@@ -221,7 +222,7 @@ func (c *Client) resolveOffsets(ctx context.Context, stream *korepb.StreamInfo, 
 			times[partition] = start
 		}
 	}
-	tail := c.startTail(stream, times, false)
+	tail := c.startTail(stream, times, tailOptions{})
 	defer tail.Close()
 	for len(offsets) < len(from) {
 		select {

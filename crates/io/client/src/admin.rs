@@ -194,11 +194,12 @@ impl Client {
     }
 
     /// Like [`Self::latest_map`], but any node's map serves while the control group does not answer.
-    pub(crate) async fn latest_or_any_map(&self) -> Result<Arc<ClusterMap>, Error> {
+    /// It also returns whether the map may be stale.
+    pub(crate) async fn latest_or_any_map(&self) -> Result<(Arc<ClusterMap>, bool), Error> {
         let limit = (self.timeout / 2).min(BARRIER_TIMEOUT);
         match self.with_timeout(limit).latest_map().await {
-            Ok(map) => Ok(map),
-            Err(_) => self.describe().await,
+            Ok(map) => Ok((map, false)),
+            Err(_) => Ok((self.describe().await?, true)),
         }
     }
 

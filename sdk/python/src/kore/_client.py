@@ -152,17 +152,17 @@ class AsyncClient:
         Opening a tail of all partitions needs the control group, unless the start is `Start.OLDEST`.
         """
         if not isinstance(start, Start):
-            info = await self._requests.stream(stream, max(start, default=0))
+            info, may_be_stale = await self._requests.stream_with(stream, max(start, default=0))
         elif start == Start.OLDEST:
-            info = await self._requests.stream(stream)
+            info, may_be_stale = await self._requests.stream_with(stream, 0)
         else:
             # A partition that a stale map lacks would be taken for a new one, and read from its first event.
-            info = (await self._requests.latest_map(self._requests.timeout)).stream(stream)
+            info, may_be_stale = (await self._requests.latest_map(self._requests.timeout)).stream(stream), False
         starts = dict.fromkeys(range(info.partitions), start) if isinstance(start, Start) else start
         if not starts or not all(0 <= it < info.partitions for it in starts):
             raise NotAttemptedError(Reason.UNKNOWN_PARTITION, f"{stream} has {info.partitions} partitions")
         starts = await resolve_ends(self._requests, stream, starts)
-        return AsyncTail(self._requests, info, starts, is_whole=isinstance(start, Start))
+        return AsyncTail(self._requests, info, starts, is_whole=isinstance(start, Start), may_be_stale=may_be_stale)
 
     async def join(self, config: GroupConfig) -> AsyncConsumer:
         """Joins a consumer group."""

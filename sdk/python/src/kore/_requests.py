@@ -94,20 +94,24 @@ class Requests(Caller):
             raise unexpected_response()
         return response.end_offset
 
-    async def stream(self, name: str, partition: int = 0) -> StreamInfo:
+    async def stream(self, name: str) -> StreamInfo:
+        return (await self.stream_with(name, 0))[0]
+
+    async def stream_with(self, name: str, partition: int) -> tuple[StreamInfo, bool]:
         """Uses the latest map, because the stream may have been dropped and created again.
 
         The cached map serves while the control group has no quorum, if it has this partition.
+        It also returns whether the stream is from that map, and so may be stale.
         """
         cached = self.router.map.streams.get(name)
         if cached is not None and partition >= cached.partitions:
             cached = None
         try:
-            return (await self.latest_map(self.timeout if cached is None else SILENCE_TIMEOUT)).stream(name)
+            return (await self.latest_map(self.timeout if cached is None else SILENCE_TIMEOUT)).stream(name), False
         except KoreError as error:
             if cached is None or not is_outage(error):
                 raise
-            return cached
+            return cached, True
 
     async def group(self, request: GroupRequest, expected: str, hold: float = 0) -> GroupResponse:
         name = request.group.encode()

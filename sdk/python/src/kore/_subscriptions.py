@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from ._codec import frame, refusal_of
 from ._connection import DIAL_ERRORS, TAIL_OPENING, Connection
-from ._errors import KoreError, NotAttemptedError, Reason, is_outage
+from ._errors import KoreError, NotAttemptedError, Reason, is_outage, unavailable
 from ._requests import Requests
 from ._values import Start
 from ._waiting import SILENCE_TIMEOUT, STALL_THRESHOLD, Signal
@@ -60,10 +60,18 @@ class _Subscription:
 
 class Subscriptions:
     def __init__(
-        self, requests: Requests, stream: StreamInfo, starts: Mapping[int, Start], ready: Signal, is_whole: bool = False
+        self,
+        requests: Requests,
+        stream: StreamInfo,
+        starts: Mapping[int, Start],
+        ready: Signal,
+        is_whole: bool = False,
+        may_be_stale: bool = False,
     ) -> None:
         """`ready` is notified when `take` may have something new. With `is_whole`, new partitions are read too."""
         self._is_whole = is_whole
+        # The stream is from a map that the control group did not confirm, and has given no page yet.
+        self._may_be_stale = may_be_stale
         self._requests, self._router, self._stream, self._ready = requests, requests.router, stream, ready
         # A partition is in `_offsets` once its start has been resolved.
         self._starts = dict(starts)
@@ -131,6 +139,9 @@ class Subscriptions:
                 return
             raise
         if latest.stream(self._stream.name).id != self._stream.id:
+            # The name may have been another stream's since before the tail was opened.
+            if self._may_be_stale:
+                raise unavailable("the tail was opened by a stale map")
             raise NotAttemptedError(Reason.UNKNOWN_STREAM, self._stream.name)
 
     def _assign(self) -> bool:
@@ -208,6 +219,7 @@ class Subscriptions:
                 self._drop(subscription)
                 continue
             self._offsets[partition] = next
+            self._may_be_stale = False
             self._pages.append(page)
             self._queued_bytes += len(page.batches) + _PAGE_OVERHEAD_BYTES
         if self._pages:

@@ -28,9 +28,10 @@ class AsyncTail:
         starts: Mapping[int, Start],
         ready: Signal | None = None,
         is_whole: bool = False,
+        may_be_stale: bool = False,
     ) -> None:
         self._ready = ready or Signal()
-        self._subscriptions = Subscriptions(requests, stream, starts, self._ready, is_whole)
+        self._subscriptions = Subscriptions(requests, stream, starts, self._ready, is_whole, may_be_stale)
         self._damage: DamagedPageError | None = None
         # Where each partition's pages have ended. That is past its last record if compaction has removed the rest.
         self._ends: dict[int, int] = {}
@@ -38,7 +39,7 @@ class AsyncTail:
     async def poll(self, timeout: Duration | None = None) -> list[Record]:
         """Waits for events through any outage, and returns those that have arrived, or none at the timeout.
 
-        Cancelling it loses no event. An error ends the tail.
+        Cancelling it loses no event. An error ends the tail. After a retryable one, open another.
         """
         deadline = None if timeout is None else monotonic() + to_seconds(timeout)
         records = self._take()

@@ -3,6 +3,9 @@
 //! Each partition's events come in order, and no failure skips or repeats one. A tail waits for a
 //! partition that is down, and meanwhile delivers the others. It ends only after an error that a
 //! retry cannot fix, such as a dropped stream. See `journal/tails.md`.
+//!
+//! There is one exception. A tail that opened without the control group may find, before its first
+//! page, that its map was stale and the stream has been made again. It then ends as unavailable.
 
 mod queue;
 mod task;
@@ -51,14 +54,15 @@ impl Client {
     /// partition that a stale map lacks for a new one, and deliver events from before its start.
     pub async fn tail(&self, stream: impl Into<Name>, start: Start) -> Result<Tail, Error> {
         let name = stream.into();
-        let StreamInfo { partitions, .. } = if start == Start::OLDEST {
-            self.latest_or_any_map().await?;
-            self.stream_with(&name, StreamPartition(0)).await?
+        let (StreamInfo { partitions, .. }, may_be_stale) = if start == Start::OLDEST {
+            let (_, may_be_stale) = self.latest_or_any_map().await?;
+            (self.stream_with(&name, StreamPartition(0)).await?, may_be_stale)
         } else {
-            self.stream(&name).await?
+            (self.stream(&name).await?, false)
         };
         let all = (0..partitions).map(|p| ReadPosition { partition: StreamPartition(p), start });
-        Ok(Tail { pages: Some(self.open_tail(name, all.collect(), true).await?), current: None })
+        let pages = self.open_tail(name, all.collect(), true, may_be_stale).await?;
+        Ok(Tail { pages: Some(pages), current: None })
     }
 
     /// Tails some partitions, each from its own position.
@@ -68,8 +72,9 @@ impl Client {
         from: Vec<ReadPosition>,
     ) -> Result<Tail, Error> {
         // A stale map may give this name to a stream that has been dropped.
-        self.latest_or_any_map().await?;
-        Ok(Tail { pages: Some(self.tail_pages(stream, from).await?), current: None })
+        let (_, may_be_stale) = self.latest_or_any_map().await?;
+        let pages = self.open_tail(stream.into(), from, false, may_be_stale).await?;
+        Ok(Tail { pages: Some(pages), current: None })
     }
 
     /// Like [`Self::tail_from`], but it yields whole pages, and does not wait for the control group.
@@ -79,7 +84,7 @@ impl Client {
         stream: impl Into<Name>,
         from: Vec<ReadPosition>,
     ) -> Result<Pages, Error> {
-        self.open_tail(stream.into(), from, false).await
+        self.open_tail(stream.into(), from, false, false).await
     }
 
     async fn open_tail(
@@ -87,6 +92,7 @@ impl Client {
         name: Name,
         from: Vec<ReadPosition>,
         is_whole: bool,
+        may_be_stale: bool,
     ) -> Result<Pages, Error> {
         // A consumer comes here at every rewind, so this does not wait for the control group.
         self.describe().await?;
@@ -95,7 +101,7 @@ impl Client {
         let pinned: Vec<_> = from.into_iter().map(|from| self.pin_end(&name, from)).collect();
         let from = try_join_all(pinned).await?;
         let (reader, pushes) = queue::new();
-        let task = TailTask::new(self.clone(), name, stream, from, is_whole);
+        let task = TailTask::new(self.clone(), name, stream, from, is_whole, may_be_stale);
         let task = AbortOnDrop::spawn(task.run(reader));
         Ok(Pages { pushes, current: Default::default(), _task: task })
     }

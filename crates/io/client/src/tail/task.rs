@@ -55,6 +55,8 @@ pub struct TailTask {
     client: Client,
     name: Name,
     stream: StreamInfo,
+    /// The stream is from a map that the control group did not confirm, and has given no page yet.
+    may_be_stale: bool,
     /// If the tail is of the whole stream, how many partitions it has so far.
     whole: Option<u32>,
     subscriptions: TailSubscriptions,
@@ -71,11 +73,13 @@ impl TailTask {
         stream: StreamInfo,
         from: Vec<ReadPosition>,
         is_whole: bool,
+        may_be_stale: bool,
     ) -> Self {
         Self {
             client,
             name,
             stream,
+            may_be_stale,
             whole: is_whole.then_some(from.len() as u32),
             subscriptions: TailSubscriptions::new(from),
             listeners: BTreeMap::new(),
@@ -172,6 +176,7 @@ impl TailTask {
         pages.retain(|page| self.subscriptions.accept_page(id, page));
         let needs_reassignment = pages.len() < offered || !stops.is_empty();
         if !pages.is_empty() {
+            self.may_be_stale = false;
             reader.send(Ok(pages)).await;
         }
         if needs_reassignment {
@@ -214,9 +219,14 @@ impl TailTask {
         }
         // Either the stream has been dropped, or the node's map does not have it yet.
         if is_stream_unknown
-            && let Ok(map) = self.client.latest_or_any_map().await
-            && map.catalog.stream(&self.name)?.id != self.stream.id
+            && let Ok((map, is_unconfirmed)) = self.client.latest_or_any_map().await
+            && let id = map.catalog.stream(&self.name).ok().map(|it| it.id)
+            && id != Some(self.stream.id)
         {
+            // The name may have been another stream's since before the tail was opened.
+            if self.may_be_stale && (id.is_some() || is_unconfirmed) {
+                return Err(NotAttempted::Unavailable { partition: None }.into());
+            }
             return Err(Invalid::UnknownStream(self.name.clone()).into());
         }
         Ok(())

@@ -12,6 +12,7 @@ mod readers;
 mod recording;
 mod short_ids;
 mod slow_node;
+mod stale_tail;
 mod writers;
 
 use std::path::PathBuf;
@@ -73,6 +74,7 @@ struct Drivers {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
+        stale_tail::run(&self.kore, &self.libraries).await?;
         fast_clock::run(&self.kore, &self.libraries).await?;
         late_copy::run(&self.kore, &self.libraries).await?;
         slow_node::run(&self.kore, &self.libraries).await?;

@@ -96,10 +96,8 @@ async fn no_tail_is_denied_a_stream_that_was_made_again() {
     assert_eq!(soon(tail.next()).await.unwrap().unwrap().record.offset.0, 0);
 }
 
-/// The reader can get no other map while it opens its tail.
-#[tokio::test]
-#[should_panic(expected = "known issue 532")]
-async fn nor_is_one_that_opens_while_the_control_group_is_silent() {
+/// Returns a client that can get no map but one from before the stream was made again.
+async fn with_only_a_stale_node() -> (Kore, Client) {
     let mut kore = Kore::start(3).await;
     kore.settle().await;
     kore.nodes.stop(2).unwrap();
@@ -109,11 +107,38 @@ async fn nor_is_one_that_opens_while_the_control_group_is_silent() {
     let connect =
         async || Client::builder().timeout(TEST_TIMEOUT).connect([kore.nodes.address(2)]).await;
     until("it is up", async || connect().await.is_ok()).await;
-    let tail = connect().await.unwrap().tail_from(STREAM, first_partition()).await;
+    let client = connect().await.unwrap();
+    (kore, client)
+}
+
+#[tokio::test]
+async fn nor_is_one_that_opens_while_the_control_group_is_silent() {
+    let (mut kore, client) = with_only_a_stale_node().await;
+    let tail = client.tail_from(STREAM, first_partition()).await;
 
     (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
     let first = async { soon(tail?.next()).await.unwrap() }.await;
-    assert!(first.as_ref().err().is_none_or(Error::is_retryable), "known issue 532: {first:?}");
+    assert!(first.as_ref().err().is_none_or(Error::is_retryable), "{first:?}");
+    let mut tail = client.tail_from(STREAM, first_partition()).await.unwrap();
+    assert_eq!(soon(tail.next()).await.unwrap().unwrap().record.offset.0, 0);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 533")]
+async fn nor_is_a_member_that_joins_while_the_control_group_is_silent() {
+    let (mut kore, client) = with_only_a_stale_node().await;
+    let restart = async {
+        // A member waits 5 s for the control group, and then for its coordinator.
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
+    };
+    let (member, ()) = tokio::join!(client.consumer("ledger", STREAM).join(), restart);
+    let mut member = member.unwrap();
+    let mut first = Ok(Vec::new());
+    while first.as_ref().is_ok_and(Vec::is_empty) {
+        first = soon(member.poll()).await;
+    }
+    assert!(first.as_ref().err().is_none_or(Error::is_retryable), "known issue 533: {first:?}");
 }
 
 /// The requests wait in the node's sockets while it is frozen, so they come before the new map.

@@ -399,7 +399,8 @@ public final class GroupConsumer implements AutoCloseable {
       stopFetching();
     } else {
       stopReading();
-      subscriptions = from.isEmpty() ? null : new Subscriptions(router, stream, from, ready, false);
+      subscriptions =
+          from.isEmpty() ? null : new Subscriptions(router, stream, from, ready, false, false);
     }
     Map<Integer, Integer> generations = owned.uninitialized();
     if (!generations.isEmpty()) {

@@ -239,7 +239,7 @@ public final class KoreClient implements AutoCloseable {
 
   /** Returns how many partitions the stream has. It needs the control group. */
   public int partitions(String stream) {
-    return Metadata.stream(router, stream, Metadata.EVERY_PARTITION, timeout).getPartitions();
+    return Metadata.stream(router, stream, Metadata.EVERY_PARTITION, timeout).info().getPartitions();
   }
 
   /**
@@ -249,10 +249,10 @@ public final class KoreClient implements AutoCloseable {
   public Tail tail(String stream, Start start) {
     // A partition that a stale map lacks would be taken for new, and read from its first event.
     int needed = start == Start.OLDEST ? 0 : Metadata.EVERY_PARTITION;
-    StreamInfo info = Metadata.stream(router, stream, needed, timeout);
+    Metadata.Found found = Metadata.stream(router, stream, needed, timeout);
     return tail(
-        info,
-        IntStream.range(0, info.getPartitions())
+        found,
+        IntStream.range(0, found.info().getPartitions())
             .boxed()
             .collect(Collectors.toMap(it -> it, it -> start)),
         true);
@@ -267,10 +267,12 @@ public final class KoreClient implements AutoCloseable {
     return tail(Metadata.stream(router, stream, last, timeout), from, false);
   }
 
-  private Tail tail(StreamInfo stream, Map<Integer, Start> from, boolean isWhole) {
+  private Tail tail(Metadata.Found found, Map<Integer, Start> from, boolean isWhole) {
+    StreamInfo stream = found.info();
     // This refuses a partition that the stream does not have.
     from.keySet().forEach(partition -> router.map.groupOf(stream, partition));
-    return new Tail(router, stream, Tail.resolveEnds(router, stream, from, timeout), isWhole);
+    Map<Integer, Start> starts = Tail.resolveEnds(router, stream, from, timeout);
+    return new Tail(router, stream, starts, isWhole, found.mayBeStale());
   }
 
   /** Joins a consumer group. */

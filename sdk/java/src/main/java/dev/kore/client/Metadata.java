@@ -45,11 +45,14 @@ final class Metadata extends Call<Long> {
    * dropped and created again. The cached map serves while the control group has no quorum.
    */
   static StreamInfo stream(Router router, String name, long timeout) {
-    return stream(router, name, 0, timeout);
+    return stream(router, name, 0, timeout).info();
   }
 
+  /** A stream may be stale if it is from a map that the control group did not confirm. */
+  record Found(StreamInfo info, boolean mayBeStale) {}
+
   /** The same, but the cached map serves only if it has this partition. */
-  static StreamInfo stream(Router router, String name, int partition, long timeout) {
+  static Found stream(Router router, String name, int partition, long timeout) {
     StreamInfo cached = router.map.streams.get(name);
     if (cached != null && partition >= cached.getPartitions()) {
       cached = null;
@@ -65,9 +68,9 @@ final class Metadata extends Call<Long> {
       if (cached == null || !e.isRetryable()) {
         throw e;
       }
-      return cached;
+      return new Found(cached, true);
     }
-    return latest.stream(name);
+    return new Found(latest.stream(name), false);
   }
 
   private static CompletableFuture<ClusterMap> awaitMap(

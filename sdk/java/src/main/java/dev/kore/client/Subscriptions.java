@@ -85,12 +85,21 @@ final class Subscriptions {
   private NotAttemptedException failure;
   private boolean isCheckingName;
 
+  /** The stream is from a map that the control group did not confirm, and has given no page yet. */
+  private boolean mayBeStale;
+
   /** When the JVM's last pause ended. Silence before it does not count against a node. */
   private long awakeSince;
 
   /** It raises the signal whenever {@link #take} may have something new. */
   Subscriptions(
-      Router router, StreamInfo stream, Map<Integer, Start> from, Signal ready, boolean isWhole) {
+      Router router,
+      StreamInfo stream,
+      Map<Integer, Start> from,
+      Signal ready,
+      boolean isWhole,
+      boolean mayBeStale) {
+    this.mayBeStale = mayBeStale;
     this.isWhole = isWhole;
     this.router = router;
     this.stream = stream;
@@ -300,6 +309,7 @@ final class Subscriptions {
         drop(from);
       } else {
         cursor.next = Start.atOffset(page.getNextOffset());
+        mayBeStale = false;
         queued.add(page);
         queuedBytes += size(page);
       }
@@ -346,7 +356,12 @@ final class Subscriptions {
               synchronized (this) {
                 isCheckingName = false;
                 StreamInfo latest = map == null ? stream : map.streams.get(stream.getName());
-                if (latest == null || latest.getId() != stream.getId()) {
+                if (mayBeStale && latest != null && latest.getId() != stream.getId()) {
+                  // The name may have been another stream's since before the tail was opened.
+                  end(
+                      NotAttemptedException.passing(
+                          Reason.UNAVAILABLE, "the tail was opened by a stale map"));
+                } else if (latest == null || latest.getId() != stream.getId()) {
                   end(NotAttemptedException.invalid(Reason.UNKNOWN_STREAM, stream.getName()));
                 }
               }

@@ -22,15 +22,21 @@ public final class Tail implements AutoCloseable {
   /** Ends the tail, because reading on would skip events. */
   private DamagedPageException damage;
 
-  Tail(Router router, StreamInfo stream, Map<Integer, Start> from, boolean isWhole) {
-    subscriptions = new Subscriptions(router, stream, from, ready, isWhole);
+  Tail(
+      Router router,
+      StreamInfo stream,
+      Map<Integer, Start> from,
+      boolean isWhole,
+      boolean mayBeStale) {
+    subscriptions = new Subscriptions(router, stream, from, ready, isWhole, mayBeStale);
   }
 
   /**
    * Returns the events that have arrived, as soon as there are any, or none after the timeout. An
    * outage only delays them.
    *
-   * @throws NotAttemptedException if the tail cannot go on, as when its stream has been dropped
+   * @throws NotAttemptedException if the tail cannot go on, as when its stream has been dropped.
+   *     After a retryable one, open another tail
    * @throws DamagedPageException if a node sent damaged events
    */
   public List<StreamRecord> poll(Duration timeout) throws InterruptedException {
@@ -93,7 +99,7 @@ public final class Tail implements AutoCloseable {
                 times.put(partition, start);
               }
             });
-    try (var tail = new Tail(router, stream, times, false)) {
+    try (var tail = new Tail(router, stream, times, false, false)) {
       while (offsets.size() < from.size()) {
         if (Time.now() >= deadline || !tail.ready.await(deadline)) {
           throw router.unavailable();
