@@ -443,3 +443,27 @@ fn disk_state(wal: &Wal, is_new: bool) -> DiskState {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kore_node::DiskState::{Damaged, Intact};
+    use kore_storage::MemoryDisk;
+
+    use super::*;
+
+    /// The machine's record of the last flush shows such a loss too, but only until it reboots.
+    #[test]
+    fn a_log_that_was_cut_at_damage_does_not_pass_for_intact() {
+        let disk = MemoryDisk::new();
+        let open = || Wal::open(Arc::new(disk.clone()), WalConfig { segment_bytes: 4096 }).unwrap();
+        let mut wal = open();
+        for _ in 0..20 {
+            wal.flush(&[bytes::Bytes::from(vec![7; 600])]).unwrap();
+        }
+        drop(wal);
+        assert_eq!(disk_state(&open(), false), Intact);
+
+        disk.delete("wal/0000000001.wal");
+        assert_eq!(disk_state(&open(), false), Damaged);
+    }
+}
