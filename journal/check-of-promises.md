@@ -187,7 +187,7 @@ Likewise, a chosen ID that ends early ends so by HTTP and the command too (72, 7
 | 45 | A request ID applies at most once, by any route. | **broken**: 162, 328, 331, 541 | runs; cases 54, 58 |
 | 46 | Every retry gets the first final outcome. | **broken**: 311, 551 | runs |
 | 47 | "Aborted" is final, and "not attempted" is certain. | held | runs |
-| 48 | An ID is remembered for its window or its time to keep. | **broken**: 162, 328, 331, 541 | runs |
+| 48 | An ID is remembered for its window or its time to keep. | **broken**: 162, 328, 331, 541, 590 | runs |
 | 49 | One ID cannot serve two batches. | held | runs |
 | 50 | `inspect` is linearizable, and a batch or its `cancel` wins. | held | runs; case 100 |
 | 51 | Over gRPC, only a committed batch has the status OK. | held | runs |

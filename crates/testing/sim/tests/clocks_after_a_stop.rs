@@ -131,6 +131,18 @@ fn nor_does_an_old_id_get_an_abort() -> Judgement {
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "known issue 590")]
+fn nor_is_an_old_id_run_if_the_clocks_come_back_behind() {
+    let mut world = with_a_key().unwrap();
+    let id = RequestId::Generated(GeneratedId::new(wall_clock(world.now()), PartitionId(0), 7));
+    set_clocks(&mut world, 3, -3 * HOUR_MS);
+    restart_all(&mut world, Cluster::cut_power, 2 * HOUR).unwrap();
+    let batch = Batch::new().put(Key::new(TABLE, "order"), "paid").with_id(id);
+    let response = world.call(Request::Batch(batch), SECOND).unwrap();
+    assert!(!matches!(response, Response::Final(_)), "known issue 590: {response:?}");
+}
+
 /// The two of five that are up first have clocks that are less than a short stop ahead.
 #[test]
 fn the_first_machines_to_boot_do_not_set_the_time() -> Judgement {
