@@ -100,6 +100,11 @@ async fn no_tail_is_denied_a_stream_that_was_made_again() {
 async fn with_only_a_stale_node() -> (Kore, Client) {
     let mut kore = Kore::start(3).await;
     kore.settle().await;
+    until("the node has the stream", async || {
+        let client = Client::builder().timeout(TEST_TIMEOUT).connect([kore.nodes.address(2)]).await;
+        client.is_ok_and(|it| it.map().catalog.stream(&STREAM.into()).is_ok())
+    })
+    .await;
     kore.nodes.stop(2).unwrap();
     make_again(&kore.client.with_timeout(TEST_TIMEOUT)).await;
     (0..2).for_each(|node| kore.nodes.stop(node).map(drop).unwrap());
