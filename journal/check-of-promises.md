@@ -22,9 +22,35 @@ It has not been kept. Each of the nine now has tests in this repository, which t
 The machine was overloaded throughout, so the runs committed 100 to 1,000 batches a second. Their waits are
 long, so they say nothing of how fast Kore recovers. They use no secured cluster, and none of Kore's libraries.
 
-## The runs
+## The last runs
 
-Most runs had 360 s of faults. A *disaster* first loses writes on purpose, by `trust-disk` on an old disk or by `recover`, and the history after it must be faultless.
+All sixteen passed at the first try, with 13,180,789 calls, 2,383,944 commits and 3,132 faults. `a06f38f0` has the last change to the server, and `b2c386c6` adds the fix of bug 532 to the libraries.
+A *disaster* first loses writes on purpose, by `trust-disk` on an old disk or by `recover`, and the history after it must be faultless.
+
+| code | seed | nodes | what | episodes | faults | calls | commits | result |
+|---|--:|--:|---|--:|--:|--:|--:|---|
+| `a06f38f0` | 3901 | 3 | `trust-disk` on an old disk, then 360 s | 54 | 193 | 730,316 | 137,463 | passed |
+| `a06f38f0` | 3902 | 4 | `trust-disk` on an old disk, then 360 s | 49 | 208 | 865,624 | 148,813 | passed |
+| `a06f38f0` | 3903 | 5 | `recover`, then 360 s | 50 | 209 | 912,192 | 139,657 | passed |
+| `a06f38f0` | 3904 | 3 | `recover`, then 360 s | 45 | 184 | 745,246 | 144,511 | passed |
+| `a06f38f0` | 3905 | 4 | 360 s | 50 | 191 | 946,354 | 175,421 | passed |
+| `a06f38f0` | 3906 | 5 | 360 s, 32 partitions | 46 | 218 | 904,218 | 140,592 | passed |
+| `a06f38f0` | 3907 | 3 | 360 s | 50 | 203 | 947,997 | 204,185 | passed |
+| `a06f38f0` | 3908 | 4 | 360 s | 50 | 200 | 1,048,327 | 205,266 | passed |
+| `a06f38f0` | 3909 | 5 | 360 s | 47 | 221 | 762,686 | 127,004 | passed |
+| `a06f38f0` | 3910 | 3 | 360 s | 44 | 146 | 591,546 | 116,100 | passed |
+| `a06f38f0` | 3911 | 4 | 360 s, 32 partitions | 41 | 192 | 649,240 | 109,643 | passed |
+| `a06f38f0` | 3912 | 5 | 360 s, 5 replicas | 41 | 222 | 721,879 | 118,057 | passed |
+| `b2c386c6` | 3913 | 3 | `trust-disk` on an old disk, then 360 s | 47 | 175 | 698,830 | 131,720 | passed |
+| `b2c386c6` | 3914 | 4 | `recover`, then 360 s | 48 | 223 | 919,995 | 164,369 | passed |
+| `b2c386c6` | 3915 | 5 | 360 s | 45 | 214 | 989,718 | 167,772 | passed |
+| `b2c386c6` | 3916 | 3 | 360 s, 32 partitions | 40 | 133 | 746,621 | 153,371 | passed |
+
+The three runs with `trust-disk` used a copy of the check that logs each change of a name, and syncs the directory after it frees a full disk. It differs in nothing else.
+
+## Earlier runs
+
+Most had 360 s of faults.
 
 | code | seeds | runs | with a disaster | faults | calls | commits | what failed |
 |---|---|--:|--:|--:|--:|--:|---|
@@ -108,6 +134,12 @@ Eight creations were also refused, each after a drop in those same seconds, and 
 The three long runs kept no such notes, and are explained only by their likeness to these. The `trust-disk` runs from 3807 on noted every change of a name. Only 3871 met such a loss, of a table that was made 0.8 s before the disk went back, while the surviving replica was away.
 
 ## The cases
+
+**At `a06f38f0`, 99 of the 109 passed, 2 showed their bug, and 8 could not tell. All 9 changed copies passed.** The table below explains all but one of those ten.
+
+That one is a case of bug 83, whose set-up failed. It stops one follower, fills the other's disk a second later, and expects one more put to commit. The script did not keep the answer.
+A copy that prints it passed 30 runs of 30. Without that second, and with the number of earlier puts varied, the set-up failed in 11 runs of 36. Each time the full node could not write its log, so no majority had room.
+The put's outcome was unknown, the status said why, and writes went on once there was room. Promise 86 allows that for a write, and [bug 478](bug-478-no-room-for-the-log.md) is the same for reads. So that is the likely cause.
 
 At `85c4f230`, and again at `e5e0061e`, 100 of the 109 passed unchanged, 2 showed their bug, and 7 could not tell. At `9b5a30b7` with 302's fix it was the same, but that one case of bug 2
 could not tell either. Each changed copy below passes there, and fails at `b0ff177b`.
