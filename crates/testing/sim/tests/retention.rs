@@ -425,6 +425,15 @@ fn so_does_a_leader_that_wakes_with_its_follower() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue 410")]
+fn an_event_that_commits_in_a_doubt_has_the_right_time() {
+    let mut reboot = Reboot::new(3, 60 * SECOND, 6 * SECOND).unwrap();
+    reboot.heal(8 * SECOND).unwrap();
+    let age = reboot.seeming_age();
+    assert!(age < 30 * SECOND, "known issue 410: it seems {age:?} old");
+}
+
 const LEADER: usize = 0;
 const FOLLOWER: usize = 2;
 type Fault = fn(&mut World, [HostId; 3]);
