@@ -3,7 +3,7 @@
 **This is open. The batch still runs at most once, and its caller gets the true outcome.**
 
 **How it shows.** In the simulator's seed 70003956. All machines stopped, and came back with their wall clocks five minutes behind. The first copy of a batch from during the stop then arrived, a second
-after its generated ID's window had closed. It should have been too old, and it committed. Seed 70117721 of `--timers` is alike.
+after its generated ID's window had closed. It should have been too old, and it committed. Seed 70117721 of `--timers` is alike. In 70215409 of `--compaction`, the clocks were set back during the doubt.
 
 **Cause.** While a stop is in doubt, [an ID waits](bug-329-abort-of-an-old-id.md) if most wall clocks put it past its window. Clocks that show a time before the stop say nothing of its length, so no ID waits.
 The log's time leaves the stop out. So no earlier outcome of that ID has been forgotten, and nobody has been told that it was too old.

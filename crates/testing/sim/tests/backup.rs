@@ -52,3 +52,9 @@ fn disk_snapshots_from_different_moments_tear_a_batch_and_a_replica_says_so() ->
 fn an_incremental_backup_reuses_no_event_that_old_disks_have_replaced() -> Judgement {
     (0..8).try_for_each(kore_sim::back_up_across_a_rollback)
 }
+
+/// In this run, the first copy of a put arrives during the last read, and its caller has given up.
+#[test]
+fn a_batch_that_arrives_after_the_others_are_settled_is_judged_too() -> Judgement {
+    kore_sim::run_with_backups(70_305_023, None).map(drop)
+}

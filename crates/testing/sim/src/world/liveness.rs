@@ -29,8 +29,12 @@ impl World {
     pub fn recover_and_judge(&mut self) -> Judgement {
         self.recover()?;
         self.history.came_to_rest();
-        self.ask_again()?;
+        let early: BTreeSet<_> = self.history.unsettled().collect();
+        self.ask_again(&early)?;
         self.read_everything()?;
+        // The network may have held a batch's first copy until now, and that read may have seen it.
+        let late = self.history.unsettled().filter(|id| !early.contains(id)).collect();
+        self.ask_again(&late)?;
         self.poll("the cluster comes to rest", Self::check_at_rest)?;
         self.history.judge()
     }
@@ -224,8 +228,8 @@ impl World {
 
     /// Resends each batch of unknown outcome until it has a final one, unless its ID is too old or
     /// was reused.
-    fn ask_again(&mut self) -> Judgement {
-        for id in self.history.unsettled().collect::<Vec<_>>() {
+    fn ask_again(&mut self, unsettled: &BTreeSet<OperationId>) -> Judgement {
+        for &id in unsettled {
             self.retry_until(id, |response| {
                 matches!(
                     response,
