@@ -1,7 +1,7 @@
 # A check of every promise
 
 **Independent checkers held the fixes against the 107 promises that the brief and the documents made at `b0ff177b`. Then, 66
-were broken. Now 71 held, 33 are broken by [known issues](../README.md#known-issues), and 3 were narrowed by a fix.**
+were broken. Now 70 held, 34 are broken by [known issues](../README.md#known-issues), and 3 were narrowed by a fix.**
 
 The checkers wrote none of the code that they checked, but for the fixes of bugs 302 and 470, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
 The checks found four new bugs. [300](bug-300-failed-connection-kept.md), [301](bug-301-status-without-the-right.md), [302](bug-302-connection-evicts-itself.md) and [470](bug-470-events-aged-by-a-stop.md) are fixed.
@@ -270,7 +270,7 @@ Likewise, a chosen ID that ends early ends so by HTTP and the command too (72, 7
 | 96 | Kore works at Tollgate's size. | **broken**: the full load | not run again |
 | 97 | A backup is the cluster at one instant. | held | runs; case 4 |
 | 98 | A restore keeps the promises, and gives out no version again. | held | runs; cases 6, 13, 42 |
-| 99 | A bad backup is refused, and the cluster serves during a backup. | held | runs (not damaged backups); case 4; `a_damaged_or_incomplete_backup_is_refused` |
+| 99 | A bad backup is refused, and the cluster serves during a backup. | **broken**: 591 | runs (not damaged backups); case 4; `a_damaged_or_incomplete_backup_is_refused` |
 | 100 | A secured node needs TLS and a token on every port. | held | the script; `security/nodes.rs`, which also tries TLS 1.2 |
 | 101 | Nobody gets more than their rights. | held | the script; `security/requests.rs`; the audit's intruder |
 | 102 | Request IDs and producer IDs are private to their user. | held | the script (not producer IDs); `security/requests.rs`, `http/security.rs` and `kafka/security.rs` |

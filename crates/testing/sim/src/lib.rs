@@ -33,7 +33,7 @@ mod traffic;
 mod workload;
 mod world;
 
-pub use backup::back_up_across_a_rollback;
+pub use backup::{back_up, back_up_across_a_rollback};
 pub use cluster::{
     Cluster, Delivery, DiskCopy, DiskDamage, Endpoint, Host, HostId, Network, NetworkConditions,
     Packet, Process,

@@ -1,8 +1,11 @@
 //! Backups under faults, each restored and checked against the history. And disk snapshots, which
 //! are not a backup.
 
-use kore_model::{Append, Batch, Event, Key, Request, RequestId, StreamPartition};
-use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World};
+use std::time::Duration;
+
+use kore_control::{GroupId, MetadataChange, PlacementChange};
+use kore_model::{Append, Batch, Event, Key, PartitionId, Request, RequestId, StreamPartition};
+use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World};
 use rayon::prelude::*;
 
 #[test]
@@ -57,4 +60,71 @@ fn an_incremental_backup_reuses_no_event_that_old_disks_have_replaced() -> Judge
 #[test]
 fn a_batch_that_arrives_after_the_others_are_settled_is_judged_too() -> Judgement {
     kore_sim::run_with_backups(70_305_023, None).map(drop)
+}
+
+#[test]
+#[should_panic(expected = "known issue 591")]
+fn a_replica_whose_log_was_truncated_after_a_restart_keeps_the_state_at_a_cut() {
+    let (mut world, _) = with_one_truncated_replica().unwrap();
+    if let Err(violation) = kore_sim::back_up(&mut world) {
+        let why = violation.to_string();
+        assert!(!why.ends_with("has the state at the cut"), "known issue 591: {why}");
+        panic!("{why}");
+    }
+}
+
+#[test]
+fn it_does_once_it_has_restarted_again() -> Judgement {
+    let (mut world, host) = with_one_truncated_replica()?;
+    world.cluster.kill(host);
+    world.recover()?;
+    kore_sim::back_up(&mut world)
+}
+
+/// A leader restarts with entries that never commit, and then becomes the only replica. Returns its host.
+fn with_one_truncated_replica() -> Judgement<(World, HostId)> {
+    const GROUP: GroupId = GroupId::Partition(PartitionId(0));
+    let mut world = World::new(Shape::plain(3, 1), 1)?;
+    world.recover()?;
+    let host = world.cluster.leaders(GROUP)[0];
+    world.run_for(Duration::from_secs(1))?;
+    world.cluster.network.intercept(|packet| match packet.envelope.group() {
+        GROUP if !packet.envelope.is_read_index() => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    for _ in 0..60 {
+        let label = world.history.next_id().label(0);
+        let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+        let batch = batch.put(Key::new(TABLE, label.clone()), label);
+        let operation = world.history.begin(Request::Batch(batch));
+        world.send_copy(host, operation, CALL_TIMEOUT);
+        world.run_for(Duration::from_millis(3))?;
+    }
+    world.cluster.kill(host);
+    world.cluster.start(host);
+    // Its probation ends while it still has those entries.
+    world.cluster.network.intercept(|packet| match packet.envelope.group() {
+        GROUP if !format!("{:?}", packet.envelope).contains("Recovery") => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    world.expect("its probation ends", |world| {
+        world.cluster.status(host).iter().any(|it| it.group == GROUP && !it.on_probation)
+    })?;
+    world.cluster.network.heal();
+    world.cluster.isolate(host);
+    world.expect("another leads", |it| !it.cluster.leaders(GROUP).is_empty())?;
+    world.run_for(Duration::from_secs(1))?;
+    world.cluster.network.heal();
+    world.recover()?;
+
+    let to: Vec<_> = world.cluster[host].node().into_iter().collect();
+    let change = PlacementChange { group: GROUP, after: 0, to: to.clone() };
+    world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT)?;
+    world.expect("it is the only voter", |world| {
+        world.cluster.status(host).iter().any(|it| it.group == GROUP && it.voters == to)
+    })?;
+    world.run_for(Duration::from_secs(1))?;
+    world.alter_cluster(MetadataChange::FinishMoves(vec![(GROUP, 1)]), CALL_TIMEOUT)?;
+    world.recover()?;
+    Ok((world, host))
 }

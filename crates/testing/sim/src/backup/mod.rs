@@ -127,6 +127,11 @@ pub fn back_up_across_a_rollback(seed: u64) -> Judgement {
     Ok(())
 }
 
+/// Takes a backup of a cluster that is well.
+pub fn back_up(world: &mut World) -> Judgement {
+    Backups::new(SimRng::new(0)).take_one(world).map(drop)
+}
+
 impl Backups {
     fn new(rng: SimRng) -> Self {
         Self {
