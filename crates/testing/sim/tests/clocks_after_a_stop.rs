@@ -135,7 +135,8 @@ fn nor_does_an_old_id_get_an_abort() -> Judgement {
 #[should_panic(expected = "known issue 590")]
 fn nor_is_an_old_id_run_if_the_clocks_come_back_behind() {
     let mut world = with_a_key().unwrap();
-    let id = RequestId::Generated(GeneratedId::new(wall_clock(world.now()), PartitionId(0), 7));
+    let during_the_stop = wall_clock(world.now() + 2 * SECOND);
+    let id = RequestId::Generated(GeneratedId::new(during_the_stop, PartitionId(0), 7));
     set_clocks(&mut world, 3, -3 * HOUR_MS);
     restart_all(&mut world, Cluster::cut_power, 2 * HOUR).unwrap();
     let batch = Batch::new().put(Key::new(TABLE, "order"), "paid").with_id(id);
