@@ -19,6 +19,8 @@ the other tasks of its thread.
 A partition that is already too large to fit twice, as after an upgrade or on a smaller disk, is not rewritten until enough of it
 has been deleted. Compacting a file in place would lift that, and needs another format.
 
+The fix is not whole. Fast overwrites can still take the room that is kept, which is [bug 593](bug-593-waste-takes-the-room.md).
+
 **Test.** The fault scenario `large-rewrites`, `a_new_checkpoint_file_that_fills_the_disk_is_given_up_and_written_later` in
 `sim/tests/catch_up.rs`, and the tests of `server/src/disk/rewrite_room.rs`.
 

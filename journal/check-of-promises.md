@@ -257,7 +257,7 @@ Likewise, a chosen ID that ends early ends so by HTTP and the command too (72, 7
 | 83 | A node that restarts while another is down serves again. | **narrowed**: 15, 18, 130, 426 | runs; cases 28, 29 |
 | 84 | Late volumes retire no needed member, and real disks are taken back. | **broken**: 31, 520 | runs; cases 20, 30, 31 |
 | 85 | Of two live copies of a node, only one takes part. | held | runs (clones only); the fault suite's `swapped-addresses` |
-| 86 | A full disk stops no node and no majority with room. | **broken**: 478 | runs; cases 82, 83 |
+| 86 | A full disk stops no node and no majority with room. | **broken**: 478, 593 | runs; cases 82, 83; the fault suite's `large-rewrites` |
 | 87 | Overload is refused, and no batch starves. | held; run 3818 broke it until 302 was fixed | runs (a flood); case 65 |
 | 88 | No client takes a node past its memory limit. | held in those cases | runs (no hostile client); cases 92, 96, 97; `memory.rs` |
 | 89 | No input, fault or disk makes a node panic. | held | runs (faults only, no hostile input); cases 10, 40, 91, 98 |

@@ -167,4 +167,20 @@ mod tests {
         assert_eq!(assessment(650), (RewriteRoom::Scarce, true));
         assert_eq!(assessment(700), (RewriteRoom::Lacking, true));
     }
+
+    /// Checkpoints go to the old files without asking for room, so overwrites can take a disk as far
+    /// as its reserve. The sizes are the megabytes of `journal/bug-593-waste-takes-the-room.md`.
+    #[test]
+    #[should_panic(expected = "known issue 593")]
+    fn a_disk_that_overwrites_have_filled_still_has_room_for_a_rewrite() {
+        let (disk, reserve, without_waste, largest) = (900, 45, 734, 54);
+        let mut state =
+            LedgerState { largest: [(WorkerId(1), largest)].into(), ..LedgerState::default() };
+        let free = |bytes| FreeSpace { bytes, reserve };
+        let is_near = |used| state.assess(used, 67_000, free(disk - used), 17).is_near;
+        assert!(!is_near(without_waste));
+        assert!(is_near(disk - reserve));
+        let is_begun = state.reserve(PartitionId(0), largest, &DraftSizes::new(), free(reserve));
+        assert!(is_begun, "known issue 593: only a rewrite can make room, and it is refused");
+    }
 }
