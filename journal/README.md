@@ -132,6 +132,7 @@ Read these five first:
 | [review-of-the-tutorial](review-of-the-tutorial.md) | Can a new user build the tutorial in each language? | Yes, in all four. The docs did not lead to three of the libraries, and left out steps and names. | Fixed, but for three that it lists. |
 | [audit-of-promises](audit-of-promises.md) | Do the promises hold under a second, independent fault test? | It found none broken. It lists what it did not attack, and a planted bug that it misses. | Stands. |
 | [check-of-promises](check-of-promises.md) | Do the 107 promises hold after the fixes? | Most held. It gives each promise its verdict and what checked it, and lists every run. | Stands. |
+| [runs-after-the-fixes](runs-after-the-fixes.md) | Do the long tests pass after the fixes? | No write was lost or doubled. The simulator and the fault suite found three rare bugs, which are open. | A record. |
 | [unreleased-work](unreleased-work.md) | What became of the work after `b0ff177b`? | Its fixes were taken, and its features were left out. | A record. |
 
 ## Benchmarks
