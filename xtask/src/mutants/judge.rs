@@ -15,7 +15,7 @@ pub enum Judge {
     Model(String),
     /// Another test in `crates/core/commit/tests/protocol`, with its module.
     Protocol(String),
-    /// A script in `crates/testing/sim/tests`.
+    /// A script in `crates/testing/sim/tests/sim`.
     Trap(String),
     /// A unit test of `crates/core/node`.
     Unit(String),
@@ -66,7 +66,8 @@ impl Judge {
             Self::Model(name) => protocol(format!("model::scenarios::{name}")),
             Self::Protocol(name) => protocol(name.clone()),
             Self::Trap(name) => {
-                test(&format!("--release -p kore-sim --test {}", file_of_script(sh, name)?), name)
+                let module = file_of_script(sh, name)?;
+                test("--release -p kore-sim --test sim", &format!("{module}::{name}"))
             }
             Self::Unit(name) => test("-p kore-node --lib", name),
             // With the features that the cluster tests have, so that both share one build.
@@ -114,7 +115,7 @@ impl fmt::Display for Judge {
 /// The name of the simulator's test file that has this script.
 fn file_of_script(sh: &Shell, name: &str) -> Result<String> {
     let has_it = |text: String| text.contains(&format!("fn {name}("));
-    let files = sh.read_dir("crates/testing/sim/tests")?;
+    let files = sh.read_dir("crates/testing/sim/tests/sim")?;
     let file = files.iter().find(|it| sh.read_file(it).is_ok_and(has_it));
     let stem = file.and_then(|it| it.file_stem()?.to_str());
     Ok(stem.with_context(|| format!("the simulator has no test {name}"))?.into())

@@ -3,14 +3,12 @@
 //!
 //! The simulator itself fails a run in which a node says that a time has come which has not.
 
-mod leases;
-
 use kore_model::{
     Batch, ClockState, GeneratedId, Key, NotAttempted, PartitionId, Request, RequestId, Response,
 };
 use kore_sim::{CALL_TIMEOUT, Cluster, Judgement, Shape, TABLE, World, wall_clock};
 
-use self::leases::{
+use crate::leases::{
     HOUR, HOUR_MS, MONTH_MS, SECOND, are_all, has, keeps_time, put, put_dated, restart_all,
     set_clocks, waits, with_a_key,
 };

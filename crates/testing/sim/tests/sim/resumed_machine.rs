@@ -2,17 +2,14 @@
 //! as an old disk does.
 
 #[expect(dead_code, reason = "these stories have no clean stop")]
-mod order;
-mod trap;
-
 use std::time::Duration;
 
 use kore_control::GroupId;
 use kore_model::{Request, Response};
 use kore_sim::{CALL_TIMEOUT, Delivery, Judgement, Packet, World};
 
-use self::order::{A_MOMENT, commit, order};
-use self::trap::{A, B, C, NODE_C, an_order_that_is_pending, cut_off, lagging, only_b_knows};
+use crate::order::{A_MOMENT, commit, order};
+use crate::trap::{A, B, C, NODE_C, an_order_that_is_pending, cut_off, lagging, only_b_knows};
 
 /// C has heard heartbeats that A's process does not remember sending.
 #[test]

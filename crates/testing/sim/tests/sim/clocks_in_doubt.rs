@@ -1,7 +1,5 @@
 //! Keys are put while the length of a stop is in doubt, and a second stop or a pause follows.
 
-mod leases;
-
 use std::time::Duration;
 
 use kore_model::{
@@ -10,8 +8,8 @@ use kore_model::{
 };
 use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World};
 
-use self::leases::{
-    HOUR, HOUR_MS, MINUTE, SECOND, accept, are_all, claim, has, keeps_time, lasts_a_minute,
+use crate::leases::{
+    self, HOUR, HOUR_MS, MINUTE, SECOND, accept, are_all, claim, has, keeps_time, lasts_a_minute,
     pause_the_leader, put, reboot_two_of_three, restart_all, set_clocks, waits, with_a_key,
 };
 

@@ -1,7 +1,5 @@
 //! Machines reboot, and only the wall clocks can say for how long they were off.
 
-mod leases;
-
 use std::time::Duration;
 
 use kore_control::ClusterVersion;
@@ -10,7 +8,7 @@ use kore_model::{
 };
 use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wall_clock};
 
-use self::leases::{
+use crate::leases::{
     HOUR, HOUR_MS, MINUTE, MONTH_MS, SECOND, accept, are_all, claim, has, keeps_time,
     lasts_a_minute, put, reboot_two_of_three, restart_all, set_clocks, waits, with_a_key,
 };

@@ -1,7 +1,5 @@
 //! What the stories of clocks share. They put keys with TTLs, and see how long those last.
 
-#![allow(dead_code, reason = "no file of stories uses all of it")]
-
 use std::time::Duration;
 
 use kore_model::{

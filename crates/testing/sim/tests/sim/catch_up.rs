@@ -1,14 +1,12 @@
 //! A follower that is too far behind for the log installs a snapshot's metadata, follows the log
 //! from there, and fetches the snapshot's data meanwhile.
 
-mod lagging;
-
 use std::time::Duration;
 
 use kore_model::{Key, LogIndex, PartitionId, Resource, Response};
 use kore_sim::{Delivery, Judgement, Packet, Shape, TABLE};
 
-use self::lagging::{A_MOMENT, GROUP, LOG_BYTES, ROW_BYTES, ROWS, Story};
+use crate::lagging::{A_MOMENT, GROUP, LOG_BYTES, ROW_BYTES, ROWS, Story};
 
 #[test]
 fn one_pass_is_enough_while_writes_go_on() -> Judgement {

@@ -1,7 +1,5 @@
 //! What the stories of catching up share. A follower falls behind the log, and needs a snapshot.
 
-#![allow(dead_code, reason = "no file of stories uses all of it")]
-
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;

@@ -1,16 +1,13 @@
 //! A copy of a disk runs on another machine. Its original must undo nothing that the copy wrote.
 
 #[expect(dead_code, reason = "these stories have no clean stop")]
-mod order;
-mod trap;
-
 use std::time::Duration;
 
 use kore_model::Response;
 use kore_sim::{HostId, Judgement, World};
 
-use self::order::{A_MOMENT, replica, status, update};
-use self::trap::{A, B, C, NODE_C, an_order_that_is_pending, cut_off, lagging, only_b_knows};
+use crate::order::{A_MOMENT, replica, status, update};
+use crate::trap::{A, B, C, NODE_C, an_order_that_is_pending, cut_off, lagging, only_b_knows};
 
 /// A's machine stays up, and knows nothing of the process that runs on another. That one's restart
 /// does not make its machine the disk's own.

@@ -3,17 +3,14 @@
 //! A and B commit a write that C misses. A forgets it, B goes away, and C comes back. A and C are
 //! a majority, and neither has the write. They must wait for B.
 
-mod order;
-mod trap;
-
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange};
 use kore_model::{NodeId, PartitionId, Request, Response};
 use kore_sim::{CALL_TIMEOUT, Cluster, Delivery, DiskDamage, HostId, Judgement, Shape, World};
 
-use self::order::{A_MOMENT, boot, commit, order, replica, status, stop_cleanly, terminate};
-use self::trap::{
+use crate::order::{A_MOMENT, boot, commit, order, replica, status, stop_cleanly, terminate};
+use crate::trap::{
     A, B, C, NODE_C, an_order_that_is_pending, cut_off, lagging, nothing_is_answered, only_b_knows,
 };
 

@@ -1,8 +1,6 @@
 //! A replica removes an event only if its stream's settings allowed that at some moment, however
 //! stale the replica's own map is.
 
-mod leases;
-
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +14,8 @@ use kore_sim::{
     CALL_TIMEOUT, CallId, Cluster, Delivery, FOR_EVER, HostId, Judgement, OperationId, Packet,
     Shape, SimRng, Time, World, wall_clock,
 };
+
+use crate::leases;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The first is cut by age or by size, and the second is compacted.

@@ -2,8 +2,6 @@
 //! since grown, so that copy names none of the peers that could show it to be old.
 
 #[expect(dead_code, reason = "these stories have no clean stop")]
-mod order;
-
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, PlacementChange};
@@ -12,7 +10,7 @@ use kore_node::LocalReplicaStatus;
 use kore_sim::lost_majority::recover;
 use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, World};
 
-use self::order::{A_MOMENT, P0, commit, order, replica, status};
+use crate::order::{A_MOMENT, P0, commit, order, replica, status};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);

@@ -1,14 +1,12 @@
 //! An operator accepts the wall clocks, while machines are paused or a partition has no leader.
 
-mod leases;
-
 use std::time::Duration;
 
 use kore_model::{ClockState, Key, PartitionId, Request, Response};
 use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World};
 
-use self::leases::{
-    HOUR_MS, MINUTE, SECOND, accept, an_hour_behind, are_all, claim, confirm_lifetimes, has,
+use crate::leases::{
+    self, HOUR_MS, MINUTE, SECOND, accept, an_hour_behind, are_all, claim, confirm_lifetimes, has,
     lasts_a_minute, pause_the_leader, put, restart_all, set_clocks,
 };
 

@@ -3,8 +3,6 @@
 //! At no time has more than one node forgotten anything. The tests make the planner's changes
 //! themselves, so that they choose the nodes.
 
-mod order;
-
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, PlacementChange};
@@ -15,7 +13,7 @@ use kore_sim::{
     CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World, wall_clock,
 };
 
-use self::order::{
+use crate::order::{
     A_MOMENT, P0, boot, commit, order, replica, status, stop_cleanly, terminate, update,
 };
 

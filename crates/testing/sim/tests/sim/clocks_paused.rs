@@ -1,15 +1,13 @@
 //! The machines of a partition's replicas are paused, and all their clocks with them.
 
-mod leases;
-
 use std::time::Duration;
 
 use kore_model::{Batch, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response};
 use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World, wall_clock};
 
-use self::leases::{
-    HOUR, HOUR_MS, MINUTE, SECOND, an_hour_behind, claim, has, lasts_a_minute, pause_the_leader,
-    put, set_clocks,
+use crate::leases::{
+    self, HOUR, HOUR_MS, MINUTE, SECOND, an_hour_behind, claim, has, lasts_a_minute,
+    pause_the_leader, put, set_clocks,
 };
 
 /// With one node down, nobody can replace the paused leader, and it wakes to a batch.

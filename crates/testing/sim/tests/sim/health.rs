@@ -1,7 +1,5 @@
 //! Healthy means that every partition can commit, and that any one node can be stopped now.
 
-mod leases;
-
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, NodeState};
@@ -13,7 +11,7 @@ use kore_sim::{
 };
 use kore_wire::{NodeStatus, ReplicaStatus, pb};
 
-use self::leases::{MINUTE, SECOND};
+use crate::leases::{self, MINUTE, SECOND};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);

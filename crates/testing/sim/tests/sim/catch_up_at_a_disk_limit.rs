@@ -1,8 +1,6 @@
 //! A follower catches up while it or its sender is short of disk. Deletes must go on, since only
 //! they make room.
 
-mod lagging;
-
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +11,7 @@ use kore_model::{
 };
 use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, STREAM, Shape, World, wall_clock};
 
-use self::lagging::{A_MOMENT, LOG_BYTES, ROW_BYTES, ROWS, Story, value};
+use crate::lagging::{A_MOMENT, LOG_BYTES, ROW_BYTES, ROWS, Story, value};
 
 /// B takes no entries, so it never sees the deletes that would make room for them.
 #[test]

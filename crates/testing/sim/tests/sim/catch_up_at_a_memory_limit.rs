@@ -1,8 +1,6 @@
 //! A follower catches up while it is short of memory. It loads only what fits, and must still learn
 //! of deletes.
 
-mod lagging;
-
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -10,7 +8,7 @@ use kore_model::{LogIndex, Request, Response};
 use kore_node::MemoryRoom;
 use kore_sim::{CALL_TIMEOUT, Judgement, Shape, lost_majority};
 
-use self::lagging::{A_MOMENT, GROUP, LOG_BYTES, ROW_BYTES, ROWS, Story, room_for_rows, value};
+use crate::lagging::{A_MOMENT, GROUP, LOG_BYTES, ROW_BYTES, ROWS, Story, room_for_rows, value};
 
 /// Its peers then delete most of the rows, but still have them in their files.
 #[test]

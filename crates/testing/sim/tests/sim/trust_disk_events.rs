@@ -1,8 +1,6 @@
 //! After `trust-disk`, replicas keep the events that both histories share, and take none of the
 //! lost history's.
 
-mod trusted;
-
 use std::time::Duration;
 
 use kore_control::{MetadataChange, PlacementChange};
@@ -11,7 +9,7 @@ use kore_node::LocalReplicaStatus;
 use kore_sim::lost_majority::recover;
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, World};
 
-use self::trusted::{
+use crate::trusted::{
     A, A_MOMENT, B, C, GROUP, LARGE_LOG, MANY, SMALL_LOG, epoch, is_blank, leave_c_behind, row,
     term, trust, world, world_of, write,
 };

@@ -1,13 +1,11 @@
 //! A paused machine's time must lose the vote, though the nodes that ran on are few or away.
 
-mod leases;
-
 use std::time::Duration;
 
 use kore_model::{Key, Request, Response};
 use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World};
 
-use self::leases::{
+use crate::leases::{
     HOUR_MS, MINUTE, SECOND, accept, claim, confirm_lifetimes, keeps_time, lasts_a_minute,
     pause_the_leader, put, restart_all, set_clocks,
 };

@@ -1,14 +1,12 @@
 //! After `trust-disk` has lost changes to the map, no new table shows a lost one's rows, and no
 //! lost map drops a new table.
 
-mod trusted;
-
 use kore_control::{GroupId, MetadataChange};
 use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_sim::lost_majority::recover;
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, World, wall_clock};
 
-use self::trusted::{
+use crate::trusted::{
     A, A_MOMENT, B, C, GROUP, MANY, SMALL_LOG, create, go_on_without_b, has_left_probation, key,
     leave_c_behind, lose_saved_map, trust, world, world_of, write,
 };

@@ -1,7 +1,5 @@
 //! What the stories of `trust-disk` share. A disk forgets some writes, and an operator trusts it.
 
-#![allow(dead_code, reason = "no file of stories uses all of it")]
-
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange};

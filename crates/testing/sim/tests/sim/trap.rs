@@ -1,7 +1,5 @@
 //! What the stories of old disks share. A and B commit a write that C misses, and A forgets it.
 
-#![allow(dead_code, reason = "no file of stories uses all of it")]
-
 use kore_control::GroupId;
 use kore_model::{Batch, Key, NodeId, Request, RequestId, Response};
 use kore_sim::{Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World};

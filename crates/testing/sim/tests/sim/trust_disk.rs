@@ -1,15 +1,13 @@
 //! An operator trusts a disk that did forget. What it forgot may be lost, but the replicas must
 //! come to agree, and nothing that is acknowledged afterwards may be lost.
 
-mod trusted;
-
 use std::time::Duration;
 
 use kore_control::{ClusterVersion, GroupId, MetadataChange, NodeState};
 use kore_model::{Batch, Key, NodeId, Request, RequestId, Response};
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
-use self::trusted::{
+use crate::trusted::{
     A, A_MOMENT, B, C, GROUP, LARGE_LOG, MANY, SMALL_LOG, create, epoch, go_on_without_b,
     has_left_probation, is_blank, leave_c_behind, lose_saved_map, row, term, trust, world,
     world_of, write,
