@@ -1,6 +1,5 @@
 //! A copy of a disk runs on another machine. Its original must undo nothing that the copy wrote.
 
-#[expect(dead_code, reason = "these stories have no clean stop")]
 use std::time::Duration;
 
 use kore_model::Response;

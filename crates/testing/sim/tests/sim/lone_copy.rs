@@ -1,7 +1,6 @@
 //! A node comes back on a copy of its disk from when it had a group's only replica. The group has
 //! since grown, so that copy names none of the peers that could show it to be old.
 
-#[expect(dead_code, reason = "these stories have no clean stop")]
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, PlacementChange};

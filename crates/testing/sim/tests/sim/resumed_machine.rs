@@ -1,7 +1,6 @@
 //! A machine is resumed from a snapshot of its memory. Its process has not restarted, but must wait
 //! as an old disk does.
 
-#[expect(dead_code, reason = "these stories have no clean stop")]
 use std::time::Duration;
 
 use kore_control::GroupId;
