@@ -26,7 +26,7 @@ most a few partitions at a time, so the tail that waits in memory is small. The 
 each piece, so the sender keeps no state and pacing is local.
 
 A transfer resumes from its last piece after lost messages. If its sender dies or
-[needs the disk](bug-171-transfer-fills-its-sender.md), or the receiver dies, that partition starts again; those already fetched do not.
+[needs the disk](bugs/bug-171-transfer-fills-its-sender.md), or the receiver dies, that partition starts again; those already fetched do not.
 
 ## Wrong guesses
 
@@ -68,7 +68,7 @@ row have failed it, it writes them again whenever they grow old, and no longer c
 transfers that its shard may run (`c63a821`). A story covers this
 (`a_transfer_that_nobody_serves_does_not_pin_the_log`). 2,000 random seeds never reached it.
 
-[healing-at-size.md](healing-at-size.md) has the measurements.
+[healing-at-size.md](runs/healing-at-size.md) has the measurements.
 
 ## A replica that never finishes restoring
 
@@ -101,4 +101,4 @@ has 3.4 GB, and the hot merchant has 30% of the updates. Every run was verified,
 The machine is nearly full at this rate, so the CPU that the fixes take shows as latency. Its host was also busier during most runs of the later commits: the one quiet
 run took 26.3 s. At 60,000 updates a second, no run of six had caught up when it ended, 45 s after the restart. They were verified too.
 
-This job spreads its table over 512 partitions, so `b0ff177b` needs only one pass too. [Bug 81](bug-081-hot-follower.md) took one large, hot partition.
+This job spreads its table over 512 partitions, so `b0ff177b` needs only one pass too. [Bug 81](bugs/bug-081-hot-follower.md) took one large, hot partition.

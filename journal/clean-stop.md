@@ -4,7 +4,7 @@
 wait for those. It may come back at any address. Where an old disk cannot be
 ruled out, nodes still wait, for one command or for a setting that is off by default.
 
-**The [flush record](flush-record.md) has replaced this,** since [bug 130](bug-130-copy-from-before-trust.md). The record and its model
+**The [flush record](flush-record.md) has replaced this,** since [bug 130](bugs/bug-130-copy-from-before-trust.md). The record and its model
 are gone, and a clean stop only syncs a last mark.
 
 ## The problem

@@ -23,7 +23,7 @@ These were argued, and only the last was built (`6619b71`).
 | **Evict the stalest holder.** | Chosen. An honest request is the freshest while it arrives, so pushing it out takes a budget's worth of real bytes in that time. |
 
 The price is that honest clients who together overfill a budget lose connections, where they might have
-waited. They retry under the same request IDs. One connection [does not evict itself](bug-302-connection-evicts-itself.md).
+waited. They retry under the same request IDs. One connection [does not evict itself](bugs/bug-302-connection-evicts-itself.md).
 
 A framed call that arrives whole, and an answer that the socket takes at once, touch no budget. That is
 by construction: the main job has not been timed before and after.
@@ -46,5 +46,5 @@ half-send a request. The accounts are a pure type with a property test instead, 
 
 - Whole requests that wait in a shard or at a home have fixed bounds, and so do HTTP bodies.
 - Kafka's fetch sessions and consumer groups refuse newcomers when full, though large ones first. Only
-  a secured node can [keep room for other users](bug-184-one-client-fills-the-pools.md).
+  a secured node can [keep room for other users](bugs/bug-184-one-client-fills-the-pools.md).
 - Each gRPC connection may also hold HTTP/2's window of 1 MiB while its client reads no answers.

@@ -62,5 +62,5 @@ lock, wherever the ID lives (`Plan::lookup`). A refusal therefore costs a log en
 ## Since then
 
 Lifetimes no longer start by the wall clocks while a stop is in doubt, and no stop of over 30 s is believed without an
-operator. A leap now moves lifetimes with it. See [bug 58](bug-058-leaps-of-cluster-time.md) and
-[bug 61](bug-061-guessed-stop.md).
+operator. A leap now moves lifetimes with it. See [bug 58](bugs/bug-058-leaps-of-cluster-time.md) and
+[bug 61](bugs/bug-061-guessed-stop.md).

@@ -4,7 +4,7 @@
 in its header how far it is clean and whether it lost a tombstone. A log that finds itself with events that are
 not clean to its last lost tombstone discards them, and backfills them.
 
-Replicas have since come to [agree before they purge](bug-005-tombstones-out-of-step.md), and the marks remain for old disks.
+Replicas have since come to [agree before they purge](bugs/bug-005-tombstones-out-of-step.md), and the marks remain for old disks.
 
 The options below were argued, and only the chosen one was built.
 

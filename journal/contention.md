@@ -22,7 +22,7 @@ the pending adds end.
 | Abort it, and count no pending credit | This is O'Neil's rule, and needs no retry. But a client could deposit, be answered, and then be refused the withdrawal. Not built. |
 | Always lock exclusively | It needs no new rule, but near the floor every add would take turns again. Not built. |
 | Retry, and lock exclusively after eight conflicts | `de2286e`. One exclusive add makes others conflict, and then they lock exclusively too. |
-| **Retry, and lock exclusively after half a second** | It stays strictly serializable. It now does so in [only one attempt of eight](bug-151-escrow-convoy.md). |
+| **Retry, and lock exclusively after half a second** | It stays strictly serializable. It now does so in [only one attempt of eight](bugs/bug-151-escrow-convoy.md). |
 
 | 1,000 clients, two accounts, transfers a second | a faster VM | a slower VM |
 |---|--:|--:|

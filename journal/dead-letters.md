@@ -22,7 +22,7 @@ The choices below were argued, and not measured against each other.
 | Have the server count deliveries, as Kafka's share groups do. | none | State for each event in the log. |
 
 A refund that overtakes its payment is worse than a partition that waits for a second. Attempts are counted in memory.
-An event that crashes the process was at first never given up on, so the coordinator now [counts crashes](bug-270-crashing-event.md).
+An event that crashes the process was at first never given up on, so the coordinator now [counts crashes](bugs/bug-270-crashing-event.md).
 
 ## How the event is found
 
@@ -64,4 +64,4 @@ and its load did not wait for the members. At first each retry also opened the m
 core, the members then did not clear their backlog in the test's 60 seconds, in five runs of five. Now a paused
 partition's pages wait in the client, up to 16 MiB (`client/src/group/read_ahead.rs`), as Kafka's consumer keeps them.
 The same test then passed on a fifth of a core in two runs of two, which took 58 s and 64 s in all.
-That was too close to its limit, so the test now [bounds the failing events](review-of-test-changes.md) in the backlog.
+That was too close to its limit, so the test now [bounds the failing events](runs/review-of-test-changes.md) in the backlog.

@@ -6,7 +6,7 @@ smaller.
 ## The problem
 
 Full runs failed on stalls that short ones never showed, even at 57,000 updates a second
-([baseline.md](baseline.md)). Once the CPU could bear 150,000, the failure was plain. For ten or
+([baseline.md](runs/baseline.md)). Once the CPU could bear 150,000, the failure was plain. For ten or
 twenty seconds the disk took 1,200 MB/s at a millisecond a write. Then it fell to about 450, at 10 to
 20 ms a write, on both of the VMs that we use.
 

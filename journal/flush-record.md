@@ -9,7 +9,7 @@ A replica may vote again only once its peers' responses, with its own disk, cove
 process of its node had a part in. Three sets of responses do:
 
 1. **Every holder's,** if the map names every member of the newest membership that they report. One that is retired, or
-   whose volume is late, is passed over, unless the disk [may be a copy](bug-132-original-after-its-clone.md) whose original could go on with it.
+   whose volume is late, is passed over, unless the disk [may be a copy](bugs/bug-132-original-after-its-clone.md) whose original could go on with it.
 2. **Those that show a leader to be the latest.**
 3. **A quorum's, if the disk is complete.** The disk must hold all that the last process acted on, that process must have been
    past probation in the group, and no later process may have run.
@@ -48,8 +48,8 @@ is copied. For bug 20 a group grows from one seed, which is then emptied. It has
 
 These restarts now wait for an absent replica, and did not before:
 
-- after a [clean stop and a reboot](bug-130-copy-from-before-trust.md);
-- after a [long pause of a virtual machine](bug-023-resumed-machine.md);
+- after a [clean stop and a reboot](bugs/bug-130-copy-from-before-trust.md);
+- after a [long pause of a virtual machine](bugs/bug-023-resumed-machine.md);
 - in a container that gets a new `/dev/shm`, or with the data directory at another path;
 - after a quick reboot, if a peer had happened to see the process end and its port closed ever since;
 - if the remaining peer has restarted and got ahead of our log, or the group's members have changed, while we were down.
@@ -59,5 +59,5 @@ attestor had fallen silent. No restart waits two seconds for a silent neighbour.
 
 ## What it cannot see
 
-- A copy on another machine, which is why [that copy holds back](bug-132-original-after-its-clone.md).
-- Memory that is restored along with the disk restores the record too. See [bug 23](bug-023-resumed-machine.md).
+- A copy on another machine, which is why [that copy holds back](bugs/bug-132-original-after-its-clone.md).
+- Memory that is restored along with the disk restores the record too. See [bug 23](bugs/bug-023-resumed-machine.md).

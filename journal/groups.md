@@ -98,7 +98,7 @@ The simulator found nothing in 6,000 seeds, of which 40% have groups. It catches
 - When a coordinator cannot tell whether its batch committed, it starts over for all the groups of
   that partition. They lose nothing, but their sessions begin afresh.
 - A reset has no request ID. A copy that was delayed until the group had run and emptied again
-  would be applied again. That has [since been fixed](bug-107-late-reset.md).
+  would be applied again. That has [since been fixed](bugs/bug-107-late-reset.md).
 - Positions never expire, as Kafka's do after a week.
 - A group's partition is down when it has no majority. Its members go on reading what they hold, and
   can save nothing.

@@ -30,7 +30,7 @@ extended the model before the code. The model found a stale session that a new c
 | before, on separate machines | 15,000 to 24,000 |
 | twenty four-core VMs | 57,000, at about 9 µs of the leader's thread for each |
 | ten eight-core VMs, `d30471e` | 70,000, with no failed update |
-| forty eight-core VMs | 75,000, with 0.03 to 0.14% of them failing: see [forty-machines](forty-machines.md) |
+| forty eight-core VMs | 75,000, with 0.03 to 0.14% of them failing: see [forty-machines](runs/forty-machines.md) |
 
 On three nodes on one machine at 130,000 updates a second, an update cost 147.5 to 148.1 µs with remote
 coordinators and 145.4 to 146.5 without. The hot merchant's updates take one more round trip. So it is used only

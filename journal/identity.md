@@ -44,7 +44,7 @@ A clone and its original are each a majority with one other replica, so the othe
   the later one, since it cannot tell which is which.
 - **Ordered epochs, saved by each peer.** Chosen. Probation already makes a clone hear from every other
   replica, so all of them have fenced the original before the clone takes part. Replicas that come later, or come back,
-  [learn that from their peers](bug-282-original-and-a-new-voter.md).
+  [learn that from their peers](bugs/bug-282-original-and-a-new-voter.md).
 
 The fence holds in both directions: a vote that is meant for the clone must not reach the original. It is
 saved before it counts, or a peer that restarted would let the original back in. That costs two syncs and a
@@ -52,7 +52,7 @@ sync of the directory for each peer that restarts. A newer process is accepted o
 node's address. Without that, a stray clone, which can be sent nothing, would stop a sound node.
 
 An epoch is one more than the last on disk, or the wall clock in milliseconds if that is greater. The clock
-only saves an old disk from [starting twice](bug-033-old-disk-exits.md). Safety does not rest on it.
+only saves an old disk from [starting twice](bugs/bug-033-old-disk-exits.md). Safety does not rest on it.
 
 ## Clients
 

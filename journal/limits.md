@@ -65,7 +65,7 @@ So a node that is near its limit now rewrites any file that is a tenth waste, an
 eighth of the usual log. Two tests in `limits.rs` waited in vain for a minute before that change.
 
 A node whose live rows alone filled 90% of its limit stayed behind, even if its peers had since deleted them, until
-[bug 86](bug-086-behind-after-deletes.md) was fixed. Rewrites could fill the disk until [bug 82](bug-082-rewrites-fill-the-disk.md) was.
+[bug 86](bugs/bug-086-behind-after-deletes.md) was fixed. Rewrites could fill the disk until [bug 82](bugs/bug-082-rewrites-fill-the-disk.md) was.
 
 ## A wrong guess: how long to rest
 

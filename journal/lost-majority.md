@@ -32,7 +32,7 @@ These were weighed by argument, and only the last was built.
    entries, so no other code knows about recovery.
 
 An order names the replica's term and the group's placement, and a replica that has a leader ignores it,
-unless it is [a leader that cannot commit](bug-361-leader-ignores-a-recovery.md). So a
+unless it is [a leader that cannot commit](bugs/bug-361-leader-ignores-a-recovery.md). So a
 late or repeated order does nothing, and the command can be interrupted.
 
 ## Two damaged logs
@@ -70,6 +70,6 @@ everywhere within the lost tail leaves no trace.
 
 - There is no exhaustive model of these rules. They are checked by the simulator and the fault suite.
 - Lost nodes that are only cut off go on serving until they meet a survivor. Nothing can fence them from outside.
-- A survivor that lacks old events cannot backfill them. Its group [regains its replicas](review-of-recovery.md),
-  but counts as incomplete until retention or [`kore stream trim`](bug-111-unnamed-gaps.md) has passed the gap.
+- A survivor that lacks old events cannot backfill them. Its group [regains its replicas](runs/review-of-recovery.md),
+  but counts as incomplete until retention or [`kore stream trim`](bugs/bug-111-unnamed-gaps.md) has passed the gap.
 - Salvage is by whole flushes, and holds at most an eighth of the memory limit.

@@ -59,4 +59,4 @@ These were known from reading, and mended later.
 
 A fetch that gives no number, or an old one, can still be served from the old stream by such a replica.
 Closing that would put the control group on the path of every fetch, or keep a name reserved for as
-long as any node is down. It has since been closed in another way: a replica [first catches up with its leader](bug-003-stale-replica-reads.md).
+long as any node is down. It has since been closed in another way: a replica [first catches up with its leader](bugs/bug-003-stale-replica-reads.md).

@@ -133,4 +133,4 @@ argued only.
   set off probation. This is argued, not modelled.
 - A firewall that answers for a live node with "connection refused" can fool a witness.
 
-The last two became bugs [23](bug-023-resumed-machine.md) and [18](bug-018-attestor-behind-a-proxy.md).
+The last two became bugs [23](bugs/bug-023-resumed-machine.md) and [18](bugs/bug-018-attestor-behind-a-proxy.md).

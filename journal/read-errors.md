@@ -44,7 +44,7 @@ read first, and if neither copy can be read the node stops there.
 3. **Search for the next record batch.** Chosen. The checksum does not cover the first offset, and a
    value may itself be a record batch, so a find must lead without a gap to the end that the index
    gives. A producer can end its own record batch with a forged one, so a find must also have
-   [the segment's salt](bug-110-forged-behind-a-lost-header.md).
+   [the segment's salt](bugs/bug-110-forged-behind-a-lost-header.md).
 
 The first version looped for ever in the scrub, which asks from inside the hole before a segment. The
 existing tests hung, and showed it.

@@ -37,7 +37,7 @@ post-quantum key exchange. `aws-lc-rs` has one, and is a change of a few lines i
 In a table, they would need a read from another partition for each login, and a cache to invalidate. In
 the map, which every node has in memory, a check is a look-up and a scan of the user's grants, and
 nothing is cached. At first a node that was cut off went by old users, because with a lease an outage of the control
-group locks everybody out. That was [bug 93](bug-093-revoked-token-works.md), and there is a lease now.
+group locks everybody out. That was [bug 93](bugs/bug-093-revoked-token-works.md), and there is a lease now.
 
 An old disk is worse than a cut, as it can bring back a token that was revoked long ago. So a node that
 starts lets no user in until it has a current map. Root is therefore a file on each node.

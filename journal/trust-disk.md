@@ -73,8 +73,8 @@ These were weighed by argument, and only the last was built.
 - Nothing compares logs in a group that was never trusted, or compares the bytes of entries. If *all* the
   old replicas of a partition that has moved come back on old disks, they need no trust and begin no epoch.
 
-Several of these have since been fixed. A diverged replica keeps the events that both histories share ([210](bug-210-diverged-replica-drops-shared-events.md)), no sound copy is
-discarded ([141](bug-141-correct-copy-discarded.md), [144](bug-144-far-behind-at-an-epoch.md)), and no hole is filled from the other log ([44](bug-044-hole-filled-with-lost-events.md)).
+Several of these have since been fixed. A diverged replica keeps the events that both histories share ([210](bugs/bug-210-diverged-replica-drops-shared-events.md)), no sound copy is
+discarded ([141](bugs/bug-141-correct-copy-discarded.md), [144](bugs/bug-144-far-behind-at-an-epoch.md)), and no hole is filled from the other log ([44](bugs/bug-044-hole-filled-with-lost-events.md)).
 
 ## The cases that were left open at first
 
@@ -100,4 +100,4 @@ disk can hold entries that the lost history went on to overwrite, and the new ep
 events at offsets where a replica's store still had the lost history's, and the store kept what it had. Replicas then replayed different
 events (seeds 1710 and 69477, of 103,500). The store is now truncated before a replica applies anything in a term of a later epoch.
 
-One more of those seeds, 21001, was [bug 37](bug-037-discarded-replica-returns.md).
+One more of those seeds, 21001, was [bug 37](bugs/bug-037-discarded-replica-returns.md).

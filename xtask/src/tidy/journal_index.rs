@@ -1,17 +1,16 @@
-//! Checks that each journal entry has a row in the index, and opens with its decision.
+//! Checks that each journal entry has a row in its folder's index, and opens with its decision.
 
 use super::Tree;
 
-const INDEX: &str = "journal/README.md";
-
 pub fn violations(tree: &Tree) -> Vec<String> {
-    let index = tree.text(INDEX).unwrap_or_default();
     let mut violations = Vec::new();
-    for (path, text) in tree.files().filter(|&(path, _)| path != INDEX) {
-        let entry = path.strip_prefix("journal/").and_then(|file| file.strip_suffix(".md"));
-        let Some(entry) = entry else { continue };
-        if !index.contains(&format!("\n| [{entry}]({entry}.md) |")) {
-            violations.push(format!("{path} has no row in {INDEX}"));
+    for (path, text) in tree.files().filter(|(path, _)| path.starts_with("journal/")) {
+        let entry = path.strip_suffix(".md").and_then(|stem| stem.rsplit_once('/'));
+        let Some((folder, entry)) = entry.filter(|&(_, entry)| entry != "README") else { continue };
+        let index = format!("{folder}/README.md");
+        let row = format!("\n| [{entry}]({entry}.md) |");
+        if !tree.text(&index).is_some_and(|rows| rows.contains(&row)) {
+            violations.push(format!("{path} has no row in {index}"));
         }
         let mut paragraphs = text.split("\n\n").skip(1);
         if !paragraphs.next().is_some_and(is_decision) {
@@ -32,14 +31,21 @@ mod tests {
     #[test]
     fn an_entry_with_no_row_or_no_decision_is_found() {
         let tree = Tree::of(&[
-            (INDEX, "# Journal\n| [a](a.md) | Why? |\n| [b](b.md) | How? |\nSee [c](c.md)."),
+            (
+                "journal/README.md",
+                "# Journal\n| [a](a.md) | Why? |\n| [b](b.md) | How? |\nSee [c](c.md).",
+            ),
             ("journal/a.md", "# A\n\n**Decision.** This."),
             ("journal/b.md", "# B\n\n## The problem"),
             ("journal/c.md", "# C\n\n**Decision.** That."),
+            ("journal/runs/README.md", "# Runs\n| [d](d.md) | When? |"),
+            ("journal/runs/a.md", "# A\n\n**Result.** This."),
+            ("journal/runs/d.md", "# D\n\n**Result.** That."),
         ]);
         let expected = [
             "journal/b.md does not open with its decision, in bold",
             "journal/c.md has no row in journal/README.md",
+            "journal/runs/a.md has no row in journal/runs/README.md",
         ];
         assert_eq!(violations(&tree), expected);
     }

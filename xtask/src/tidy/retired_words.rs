@@ -1,6 +1,6 @@
 //! Checks that no name, comment or page uses a word that Kore has retired.
 //!
-//! The journal is exempt, because it is a record, and so is the glossary, which translates it.
+//! The journal is exempt, because it is a record.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use super::Tree;
 
 const LIST: &str = "xtask/retired-words.toml";
-const EXEMPT: [&str; 4] = ["journal/", "docs/glossary.md", LIST, "xtask/src/tidy/retired_words.rs"];
+const EXEMPT: [&str; 3] = ["journal/", LIST, "xtask/src/tidy/retired_words.rs"];
 /// Other projects' names are in these.
 const FOREIGN_FILES: [&str; 2] = ["Cargo.lock", "go.sum"];
 

@@ -5,7 +5,7 @@
 //! its peers have met it, it passes over none that could be such a quorum, and an operator's trust
 //! counts only with the word that the original is gone.
 //!
-//! See `journal/bug-132-original-after-its-clone.md`.
+//! See `journal/bugs/bug-132-original-after-its-clone.md`.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,5 +1,5 @@
 //! Keeps catching up from taking more memory than the node has. See
-//! `journal/bug-174-catching-up-past-the-memory-limit.md`.
+//! `journal/bugs/bug-174-catching-up-past-the-memory-limit.md`.
 //!
 //! The driver measures memory several times a second. Between two readings the shards together load
 //! at most half of the room that was left, so they stop in time however fast their peers send.

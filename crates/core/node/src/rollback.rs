@@ -12,7 +12,7 @@
 //! - The hypervisor has counted a resume.
 //!
 //! Every instant here is by the machine's monotonic clock, which all its processes share.
-//! See `journal/bug-023-resumed-machine.md`.
+//! See `journal/bugs/bug-023-resumed-machine.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;

@@ -3,7 +3,7 @@
 //! Nobody can say whether such a row has aged by a second stop in doubt, or by a pause. So its
 //! lifetime has the later end, and it is neither used nor deleted from the earlier end on.
 //!
-//! See `journal/bug-230-two-stops-in-doubt.md` and `journal/bug-237-pause-that-nobody-can-place.md`.
+//! See `journal/bugs/bug-230-two-stops-in-doubt.md` and `journal/bugs/bug-237-pause-that-nobody-can-place.md`.
 
 use std::time::Duration;
 

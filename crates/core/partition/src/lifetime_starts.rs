@@ -1,5 +1,5 @@
 //! When a partition's latest lifetimes began, for a new leader that finds that the last one's time
-//! was behind. See `journal/bug-162-paused-majority.md`.
+//! was behind. See `journal/bugs/bug-162-paused-majority.md`.
 //!
 //! This is no part of the replicated state. A replica that has loaded a checkpoint knows less, so as
 //! leader it would move more lifetimes than it must, but never fewer.

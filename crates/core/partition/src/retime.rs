@@ -8,7 +8,7 @@
 //! - An event's time cannot move, so retention is told of the doubts and the leaps: see [`EventClock`].
 //! - An ID that was too old stays too old, and event times never fall, even if the time is set back.
 //!
-//! See `journal/bug-058-leaps-of-cluster-time.md`.
+//! See `journal/bugs/bug-058-leaps-of-cluster-time.md`.
 
 use std::time::Duration;
 

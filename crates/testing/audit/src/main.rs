@@ -1,6 +1,6 @@
 //! A second fault test, written from the documents alone. It shares no workload, fault or checking
 //! code with `kore-faults` and `kore-check`, so a blind spot of theirs need not be one of its own.
-//! See `journal/audit-of-promises.md`.
+//! See `journal/runs/audit-of-promises.md`.
 
 mod check;
 mod cluster;

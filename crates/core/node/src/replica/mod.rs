@@ -468,7 +468,7 @@ impl RaftGroup {
         // vote too, the term could have two leaders.
         //
         // Exception: a candidate whose commit index is past our applied index may be a new voter
-        // that we have yet to hear of. See `journal/review-of-groups.md`. So may one that has committed
+        // that we have yet to hear of. See `journal/runs/review-of-groups.md`. So may one that has committed
         // in a later epoch, at any index, since our membership may be of a history that was lost.
         let is_ahead = message.commit > self.applied()
             || divergence::epoch(message.commit_term) > divergence::epoch(self.last_log_id().term);

@@ -7,8 +7,8 @@
 //! - Its leader tells it which events have been deleted, in a [`StateSummary`].
 //! - If the group has no quorum without it, it passes its limit, as far as the machine has room.
 //!
-//! See `journal/bug-173-behind-at-the-disk-limit.md` and
-//! `journal/bug-174-catching-up-past-the-memory-limit.md`.
+//! See `journal/bugs/bug-173-behind-at-the-disk-limit.md` and
+//! `journal/bugs/bug-174-catching-up-past-the-memory-limit.md`.
 
 use std::time::Duration;
 

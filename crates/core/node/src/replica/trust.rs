@@ -5,7 +5,7 @@
 //! longer log, the replica takes that log as its floor, for as long as the peer goes on responding.
 //! Nor does it overrule [later voters](super::later_voters), even silent ones.
 //!
-//! See `journal/bug-203-trust-outvotes-a-longer-log.md`.
+//! See `journal/bugs/bug-203-trust-outvotes-a-longer-log.md`.
 
 use kore_model::NodeId;
 

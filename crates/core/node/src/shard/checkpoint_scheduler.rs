@@ -7,7 +7,7 @@
 //!
 //! A new file lies beside the old one until it is complete, so the driver must first reserve room
 //! for it. While that is refused, checkpoints are appended to the old file if they can be. See
-//! `journal/bug-082-rewrites-fill-the-disk.md`.
+//! `journal/bugs/bug-082-rewrites-fill-the-disk.md`.
 
 use std::ops::Range;
 use std::time::Duration;

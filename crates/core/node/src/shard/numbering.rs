@@ -9,7 +9,7 @@
 //!   another map, or the control group's leader confirms this one. It then logs the map's, which
 //!   drops what the lost history had made.
 //!
-//! See `journal/bug-211-lost-history-recovered-later.md`.
+//! See `journal/bugs/bug-211-lost-history-recovered-later.md`.
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::Reservations;

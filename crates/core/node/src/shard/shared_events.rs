@@ -9,7 +9,7 @@
 //! - A replica that is leaving the group gets the offsets with the leader's history, even if it is
 //!   starting over.
 //!
-//! See `journal/bug-210-diverged-replica-drops-shared-events.md`.
+//! See `journal/bugs/bug-210-diverged-replica-drops-shared-events.md`.
 
 use kore_model::Term;
 use kore_partition::{EpochStart, Partition, rare};

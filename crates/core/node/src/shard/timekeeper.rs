@@ -17,7 +17,7 @@
 //! takes an upper bound, so that a lifetime may grow, but never shrinks. A quorum tells it how long
 //! they have had the log's last command, so that the time without a leader is not in that bound.
 //!
-//! See `journal/bug-058-leaps-of-cluster-time.md`.
+//! See `journal/bugs/bug-058-leaps-of-cluster-time.md`.
 
 use std::cell::Cell;
 use std::mem::take;

@@ -3,7 +3,7 @@
 //! A lifetime begins by a time that a quorum of its partition has checked. So it is wrong only if
 //! that whole quorum was paused, and then every later quorum has a node that was.
 //!
-//! See `journal/bug-162-paused-majority.md`.
+//! See `journal/bugs/bug-162-paused-majority.md`.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! Tells the group's coordinator of a handler's calls, so that it can count those that crash. See
-//! `journal/bug-270-crashing-event.md`.
+//! `journal/bugs/bug-270-crashing-event.md`.
 //!
 //! A crash makes a partition change its owner, and the next owner meets the same events first. So a
 //! member announces calls only until it has committed events in each of their partitions.

@@ -4,11 +4,11 @@
 //! Events do not name their producer, and nothing that is stored gives the batch's commit time. So:
 //!
 //! - An offset is given only by a search that has seen every event that the stream partition ever had,
-//!   and has found the records exactly once. See `journal/bug-311-offset-never-kept.md`.
+//!   and has found the records exactly once. See `journal/bugs/bug-311-offset-never-kept.md`.
 //! - An earlier record batch counts as stored only if its timestamps match too, and as not stored only
-//!   if no event from its time is missing. See `journal/bug-431-old-retry-refused.md`.
+//!   if no event from its time is missing. See `journal/bugs/bug-431-old-retry-refused.md`.
 //! - Producers' timestamps are in no order, so they do not show which events are missing. See
-//!   `journal/bug-485-missing-records-taken-for-never-stored.md`.
+//!   `journal/bugs/bug-485-missing-records-taken-for-never-stored.md`.
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};

@@ -13,7 +13,7 @@
 //! - Every new reader needs a fresh answer. One that goes on from its last page does not, because
 //!   events never change within an epoch.
 //!
-//! See `journal/bug-003-stale-replica-reads.md`.
+//! See `journal/bugs/bug-003-stale-replica-reads.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -1,5 +1,5 @@
 //! Tells a volume that is not mounted yet from an empty disk, where `/etc/fstab` names the volume.
-//! See `journal/bug-031-two-late-volumes.md`.
+//! See `journal/bugs/bug-031-two-late-volumes.md`.
 
 use std::path::{Path, PathBuf};
 

@@ -2,7 +2,7 @@
 //!
 //! Replaying a `ClientHello` costs its sender nothing, and costs the node a key exchange and a
 //! signature. In a single queue, thousands of those would delay a peer's handshake beyond its
-//! timeout. See `journal/review-of-security.md`.
+//! timeout. See `journal/runs/review-of-security.md`.
 
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;

@@ -2,7 +2,7 @@
 //! so itself. Only the replicas' files still show that tombstones were purged.
 //!
 //! The mark is an ordinary change of a stream's settings, so every release can apply it. See
-//! `journal/bug-268-compaction-off-before-the-upgrade.md`.
+//! `journal/bugs/bug-268-compaction-off-before-the-upgrade.md`.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,5 +1,5 @@
 //! Keeps a [`FormerCluster`] in the runtime directory, which does not go with a lost disk. An empty
-//! node then knows whom to ask besides its seeds. See `journal/bug-180-all-seeds-emptied.md`.
+//! node then knows whom to ask besides its seeds. See `journal/bugs/bug-180-all-seeds-emptied.md`.
 //!
 //! - The file only ever holds up the founding of a cluster, and may be deleted at any time.
 //! - It counts only for the same address, seeds and path, under the same parent directory. So a test

@@ -1,5 +1,5 @@
 //! Stops a cluster that turns out to have been founded in the place of one that was running. See
-//! `journal/bug-180-all-seeds-emptied.md`.
+//! `journal/bugs/bug-180-all-seeds-emptied.md`.
 //!
 //! - The proof is an invitation from another cluster's process that has expected a node here since
 //!   before the founding. Had it come in time, this node would have joined that cluster.

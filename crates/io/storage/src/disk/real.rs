@@ -1,7 +1,7 @@
 //! [`Disk`] on the operating system's file system.
 //!
 //! It keeps to the directory that it has locked, whatever is later mounted on that path. See
-//! `journal/bug-224-mounted-over-a-running-node.md`.
+//! `journal/bugs/bug-224-mounted-over-a-running-node.md`.
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;

@@ -4,7 +4,7 @@
 //! An event is no younger than the time at which this process first had it. That says little of one
 //! from before the process started, or from before a snapshot, so those go by their commit times.
 //!
-//! See `journal/bug-495-events-aged-by-a-pause.md`.
+//! See `journal/bugs/bug-495-events-aged-by-a-pause.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -11,7 +11,7 @@
 //! not clean that far. It compacts those events, or its backfill replaces them ([`super::consistency`]).
 //!
 //! None of this is on disk. A restart only delays a purge. See
-//! `journal/bug-005-tombstones-out-of-step.md`.
+//! `journal/bugs/bug-005-tombstones-out-of-step.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

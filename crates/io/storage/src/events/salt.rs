@@ -4,7 +4,7 @@
 //! in its header, and each of its record batches has that in place of the leader epoch, which no
 //! checksum covers. A read puts the leader epoch back, so the salt never leaves the node.
 //!
-//! See `journal/bug-110-forged-behind-a-lost-header.md`.
+//! See `journal/bugs/bug-110-forged-behind-a-lost-header.md`.
 
 use kore_model::Offset;
 use kore_records::RecordBatch;

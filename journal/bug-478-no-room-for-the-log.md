@@ -1,12 +1,0 @@
-# Bug 478: a replica with no room for its log does not help to serve reads
-
-**This is open. It costs time, and gives no wrong answer.**
-
-**How it shows.** One replica is down, and another restarts on a file system that something else has filled. Gets wait, as writes must, until there is room or the first returns.
-The status says that the disk is full, and that there is no majority. [A check of every promise](check-of-promises.md) met this in run 3875.
-
-**Cause.** A replica takes part only as its log is synced. Its votes and a new leader's first entry go into that log, for which it has no room of its own.
-
-**What is left to try.** A node could keep room for those records, as it does for its peers' epochs. It would have to take the entries that it lacks too, before it could acknowledge a new leader's.
-
-**Test.** `a_replica_with_no_room_for_its_log_still_helps_to_serve_reads`, in `sim/tests/near_limit.rs`, is expected to fail. It first shows that the same get is served if there is room.

@@ -1,0 +1,343 @@
+# Bugs
+
+Each entry says how a bug showed, what caused it, how it was fixed and which test shows it. The open ones are the
+[known issues](../../docs/known-issues.md). Numbers are not consecutive, and related bugs are listed together.
+
+| entry | what happened | fix | status |
+|---|---|---|---|
+| [bug-001-stale-retention](bug-001-stale-retention.md) | Retention and compaction went by a stale map, and new replicas copied the loss. | Confirm the settings with the control group before deleting, and ask every peer. | Fixed. |
+| [bug-002-oversized-record-batch](bug-002-oversized-record-batch.md) | Readers and backups stopped for good at a record batch of over 16 MiB. | The store splits new ones, and reads old ones in parts. | Fixed. |
+| [bug-003-stale-replica-reads](bug-003-stale-replica-reads.md) | An old, empty or cut-off replica gave wrong offsets, and a dropped stream's events. | It first catches up with an end offset from its leader. | Fixed. |
+| [bug-004-backup-lacks-deleted-events](bug-004-backup-lacks-deleted-events.md) | A backup lacked the events that were deleted while it ran, and verified. | Hold them until they are copied, or else fail. | Fixed. |
+| [bug-005-tombstones-out-of-step](bug-005-tombstones-out-of-step.md) | Replicas purged tombstones out of step: live keys became unreadable, deleted ones returned, and holes never filled. | Purge only once every replica has compacted past the tombstone. | Fixed. |
+| [bug-006-restore-forgets-time](bug-006-restore-forgets-time.md) | A restore forgot cluster time, and deleted fresh events or refused every write. | Keep the time in the manifest. | Fixed. |
+| [bug-007-foreign-files](bug-007-foreign-files.md) | Another cluster's checkpoint was served. | Tag each file's number with its cluster. | Fixed. |
+| [bug-008-forged-record-batch](bug-008-forged-record-batch.md) | A forged record batch counted as events after a flipped bit. | Take nothing from inside the damaged record batch. | Fixed. |
+| [bug-009-reads-during-a-move](bug-009-reads-during-a-move.md) | Tails stalled and fetches failed during a move. | Leaving replicas hand their readers on, and new ones read from peers. | Fixed. |
+| [bug-010-damaged-spare-segment](bug-010-damaged-spare-segment.md) | A flipped bit in an unused segment of the log stopped the node. | Make the segment again. | Fixed. |
+| [bug-450-failed-sync-left-in-the-cache](bug-450-failed-sync-left-in-the-cache.md) | After a failed sync, the next process trusted bytes that were only in the page cache. | Recovery reads them from the device. | Fixed. |
+| [bug-451-foreign-log](bug-451-foreign-log.md) | A node replayed another cluster's log, and took its map. | An empty file in `wal/` names the cluster. | Fixed. |
+| [bug-011-look-up-by-time](bug-011-look-up-by-time.md) | A look-up by time in a compacted stream gave earlier events. | Pass over record batches with no events. | Fixed. |
+| [bug-012-backfill-races-a-close](bug-012-backfill-races-a-close.md) | A backfill that raced the closing of a segment panicked. | Check the segment again under the lock. | Fixed. |
+| [bug-013-failed-restore](bug-013-failed-restore.md) | Nodes started from a restore that had failed early, and founded an empty cluster. | Mark the directory first. | Fixed. |
+| [bug-014-missing-checkpoint-directory](bug-014-missing-checkpoint-directory.md) | A node spun when its directory of checkpoints was gone. | Make the directory again. | Fixed. |
+| [bug-015-copy-from-a-clean-stop](bug-015-copy-from-a-clean-stop.md) | An old copy from a clean stop undid writes. | A peer's word that no later process has run counts only if such a process could not have passed that peer over. | Fixed. |
+| [bug-016-founder-returns](bug-016-founder-returns.md) | A founder that got its partition back led an empty log. | A founder that returns with no log counts as incomplete, and the floor covers whatever any peer has applied. | Fixed. |
+| [bug-017-voter-that-the-map-lacks](bug-017-voter-that-the-map-lacks.md) | An old disk did not ask a voter that only a log named. | A round does not end while the newest reported membership has a member that the map does not name. | Fixed. |
+| [bug-018-attestor-behind-a-proxy](bug-018-attestor-behind-a-proxy.md) | Behind a proxy or a firewall, an old disk was attested. | Attestors are removed, and a record in the machine's memory shows that a disk is complete. | Fixed. |
+| [bug-019-lost-log-passes](bug-019-lost-log-passes.md) | A log that was deleted or wholly unreadable passed for a complete one. | A file outside the log records how far it was synced. | Fixed. |
+| [bug-020-emptied-seed](bug-020-emptied-seed.md) | A seed with an empty disk founded a second cluster. | A node that could found one alone takes no members, and members invite empty nodes. | Fixed. |
+| [bug-021-flipped-bit-always-trusted](bug-021-flipped-bit-always-trusted.md) | Where disks are always trusted, one flipped bit lost a write. | A log that does not reach its flush record is not excused, even by `trust-disk --always on`. | Fixed. |
+| [bug-022-always-off](bug-022-always-off.md) | `trust-disk --always off` was acknowledged before it held. | The command succeeds only once every member has the map. | Fixed. |
+| [bug-023-resumed-machine](bug-023-resumed-machine.md) | A machine that is resumed from a snapshot of its memory undoes writes. | It starts again if a peer's echo, its clock, its kernel or the hypervisor shows that. What remains cannot be told from a pause or a restart. | Open. |
+| [bug-024-known-old-disk](bug-024-known-old-disk.md) | A disk that was known to be old did not count as having lost data. | A disk that its machine or a peer shows to be old counts as having lost data, until it has caught up. | Fixed. |
+| [bug-025-map-goes-back](bug-025-map-goes-back.md) | A log that was cut back to an older map made the node delete a partition. | The map is also saved with the checkpoints. | Fixed. |
+| [bug-026-floor-of-a-dead-peer](bug-026-floor-of-a-dead-peer.md) | A restarted replica waited for good for an uncommitted entry. | A complete disk may measure its floor again with a quorum, and the status names the peers that a floor waits for. | Fixed. |
+| [bug-027-lone-voter-term](bug-027-lone-voter-term.md) | A lone voter wrote two entries with one term and index. | A leader changes the membership only once an entry of its term has committed. | Fixed. |
+| [bug-028-second-sigterm](bug-028-second-sigterm.md) | A second SIGTERM undid a clean stop. | A process that has met no peer leaves its disk as complete as it found it. | Fixed. |
+| [bug-029-stop-during-a-repair](bug-029-stop-during-a-repair.md) | A restart just as a repair began left a sound majority down. | A node's marks say which of its replicas are on probation, so that a new replica makes no other wait. | Fixed. |
+| [bug-030-replaced-disk-and-moved-peers](bug-030-replaced-disk-and-moved-peers.md) | A disk from before its replacement never rejoined. | Until a node has been ready, it asks its seeds whether it is retired. | Fixed. |
+| [bug-031-two-late-volumes](bug-031-two-late-volumes.md) | Two late volumes that are mounted together stop the cluster. | An empty node waits for a volume that `/etc/fstab` lists. Otherwise the status gives a way out that loses nothing. | Open. |
+| [bug-032-all-addresses-change](bug-032-all-addresses-change.md) | Nodes that all got new addresses never found each other. | Nodes pass on where they have found others. | Fixed. |
+| [bug-033-old-disk-exits](bug-033-old-disk-exits.md) | A node on an old disk exited if its clock was once ahead. | It starts again in place, with a higher epoch. | Fixed. |
+| [bug-034-floor-of-a-former-voter](bug-034-floor-of-a-former-voter.md) | After a power cut at the end of a move, nobody could be elected. | A replica that is not a voter of the newest membership adds to the floor only what it has applied. | Fixed. |
+| [bug-035-moved-node-locked-out](bug-035-moved-node-locked-out.md) | A newcomer at a moved node's old address locked that node out. | A replaced member may join again at another address. | Fixed. |
+| [bug-036-removed-node-returns](bug-036-removed-node-returns.md) | A removed node could become a member again. | A removed member gives up its address. | Fixed. |
+| [bug-037-discarded-replica-returns](bug-037-discarded-replica-returns.md) | After `recover`, a restart lost later writes, or stopped the partition. | Replay drops a discarded replica's state. | Fixed. |
+| [bug-038-two-survivors-rebuild](bug-038-two-survivors-rebuild.md) | `recover` rebuilt a group on two survivors, which could erase it. | A rebuild needs the consent of every survivor. | Fixed. |
+| [bug-039-recovery-from-a-stale-map](bug-039-recovery-from-a-stale-map.md) | `recover` deleted tables and undid writes that running nodes had. | Maps spread beyond neighbours, and a plan takes the newest. | Fixed. |
+| [bug-040-commit-after-a-lost-vote](bug-040-commit-after-a-lost-vote.md) | After `recover`, the survivor panicked at every start. | Such a Commit is a tear, and its outcome is kept. | Fixed. |
+| [bug-041-trust-during-a-move](bug-041-trust-during-a-move.md) | After `trust-disk` during a move, old events could never be read. | The leader sends leaving replicas its term history. | Fixed. |
+| [bug-042-version-used-twice](bug-042-version-used-twice.md) | A stale compare-and-set committed after a restore. | A restored group begins an epoch. | Fixed. |
+| [bug-043-table-number-used-twice](bug-043-table-number-used-twice.md) | A new table had the rows of a lost one. | The skip depends on the epoch. | Fixed, with bug 143. |
+| [bug-044-hole-filled-with-lost-events](bug-044-hole-filled-with-lost-events.md) | Replicas differed for good after one copy was trusted twice. | Stores are marked with the first term of their epoch. | Fixed. |
+| [bug-045-healthy-with-one-copy](bug-045-healthy-with-one-copy.md) | The status was healthy after `recover`, with one copy. | Redundancy is judged by the settings and the members. | Fixed. |
+| [bug-046-restoring-across-an-epoch](bug-046-restoring-across-an-epoch.md) | A restoring replica fetched checkpoints for ever after `trust-disk`. | A snapshot of a later epoch replaces the backlog. | Fixed. |
+| [bug-047-stuck-at-one-replica](bug-047-stuck-at-one-replica.md) | After a recovery, complete partitions kept one replica. | Replicas with no source are not counted as incoming. | Fixed. |
+| [bug-048-partition-given-to-the-dead](bug-048-partition-given-to-the-dead.md) | `recover` gave a partition to a dead member. | Spares are taken from the available members. | Fixed. |
+| [bug-049-removal-waits-for-the-dead](bug-049-removal-waits-for-the-dead.md) | `remove` of a control voter never ended. | The control group falls back to three voters. | Fixed. |
+| [bug-050-removed-by-its-checkpoint](bug-050-removed-by-its-checkpoint.md) | A trusted replica won every election, and stepped down at once. | It does not campaign. | Fixed. |
+| [bug-051-restart-soon-after-trust](bug-051-restart-soon-after-trust.md) | The trusted node waited again after one restart. | A log that was discarded on purpose is not a loss. | Fixed. |
+| [bug-052-gap-in-a-compacted-stream](bug-052-gap-in-a-compacted-stream.md) | DeleteRecords was refused, so the status stayed unhealthy. | The runbook uses `kore stream trim`. | Fixed. |
+| [bug-053-recover-again-by-address](bug-053-recover-again-by-address.md) | After the fence, the same command failed with "no node at". | It also looks among the lost nodes. | Fixed. |
+| [bug-054-copy-outlives-its-id](bug-054-copy-outlives-its-id.md) | One request with a short-lived chosen ID was applied twice. | No copy is sent that could outlive the ID. | Fixed. |
+| [bug-055-commit-after-too-old](bug-055-commit-after-too-old.md) | A batch committed after a cancel had said that it never would. | "Too old" waits for a copy that has voted. | Fixed. |
+| [bug-056-change-stream-order](bug-056-change-stream-order.md) | A change stream published balances that never existed. | Adds to its table lock exclusively. | Fixed. |
+| [bug-057-expired-key-found](bug-057-expired-key-found.md) | A get returned a key long after its TTL, and its timer did not fire. | Reads wait for an expired row to go, and late puts do not keep it. | Fixed. |
+| [bug-058-leaps-of-cluster-time](bug-058-leaps-of-cluster-time.md) | `accept-clocks` with right clocks ran a chosen ID twice, and ended TTLs early. | A leap of cluster time moves lifetimes with it. | Fixed. |
+| [bug-059-paused-machine](bug-059-paused-machine.md) | One paused machine ended TTLs early, or set cluster time back. | The later clock wins a tie, and the woken leader corrects its lifetimes. | Fixed. |
+| [bug-060-minority-sets-the-time](bug-060-minority-sets-the-time.md) | After a reboot, a minority of wrong clocks set the time, and the next reboot stopped the cluster. | A stop is believed only from a majority of clocks. | Fixed. |
+| [bug-061-guessed-stop](bug-061-guessed-stop.md) | After a reboot, old IDs were run, expired keys were found, and time could leap. | What depends on a stop in doubt waits. Only an operator confirms a long one. | Fixed. |
+| [bug-062-prolonged-lease](bug-062-prolonged-lease.md) | One wrong clock at a reboot made a lease of a second last for weeks. | Lifetimes start by the saved time, and move when the stop is known. | Fixed. |
+| [bug-063-events-of-adds](bug-063-events-of-adds.md) | The events of an add and of a later put were in the wrong order. | The counter stays locked until the events have offsets. | Fixed. |
+| [bug-064-escrow-abort-value](bug-064-escrow-abort-value.md) | An escrow add's abort counted a deposit that was aborted. | The abort waits for the undecided adds. | Fixed. |
+| [bug-065-adds-starve](bug-065-adds-starve.md) | An unbounded add starved while escrow adds went on. | It locks exclusively after half a second. | Fixed. |
+| [bug-066-retry-near-a-limit](bug-066-retry-near-a-limit.md) | Near a limit, the retry of a committed batch was refused. | The ID is looked up before the refusal. | Fixed. |
+| [bug-067-participant-outage-blocks-gets](bug-067-participant-outage-blocks-gets.md) | A get waited for a partition that its key was not on. | Home lets the participant apply its part. | Fixed. |
+| [bug-068-expiry-backlog](bug-068-expiry-backlog.md) | One table's expiries delayed the timers of the others. | The tables share each sweep, and sweeps follow each other while rows are due. | Fixed. |
+| [bug-069-legal-batch-refused](bug-069-legal-batch-refused.md) | A valid batch of 50,000 events closed its connection. | The bound on elements covers it. | Fixed. |
+| [bug-070-time-set-back](bug-070-time-set-back.md) | After `accept-clocks` set the time back, writes were too old and the status was healthy. | Clients date IDs by the highest time, and lifetimes follow the time back. | Fixed. |
+| [bug-071-false-duplicates](bug-071-false-duplicates.md) | New records under old sequence numbers were acknowledged, and never written. | The producer's row lists its last five record batches. | Fixed. |
+| [bug-072-cancelled-commit](bug-072-cancelled-commit.md) | A commit that was never polled left its offsets for the next. | The commit is noted when it is called. | Fixed. |
+| [bug-073-added-partitions](bug-073-added-partitions.md) | Tails and groups silently missed the events of added partitions. | Pushes give the count, and the coordinator commits offset 0. | Fixed. |
+| [bug-074-unknown-new-partition](bug-074-unknown-new-partition.md) | Consumers ended with `unknown_partition`. | The node waits for the map, and libraries retry. | Fixed. |
+| [bug-075-sequence-gap](bug-075-sequence-gap.md) | A producer that gave up on a record batch was refused for ever. | A gap that stays open is skipped. | Fixed. |
+| [bug-076-one-link-cut](bug-076-one-link-cut.md) | A follower said that a healthy partition had no leader. | It asks the other replicas. | Fixed. |
+| [bug-077-empty-record-batch](bug-077-empty-record-batch.md) | KafkaJS stopped at a record batch with no records. | A fetch reads on to the next record. | Fixed. |
+| [bug-078-commit-of-a-lost-partition](bug-078-commit-of-a-lost-partition.md) | A Kafka member moved the offset of a partition that it had lost. | The commit is checked against the assignment. | Fixed. |
+| [bug-079-refused-join](bug-079-refused-join.md) | One refused JoinGroup made a native group's offsets expire. | Only an admitted member changes the protocol. | Fixed. |
+| [bug-080-compacted-lag](bug-080-compacted-lag.md) | A group that had caught up kept a lag. | The position follows the page's end. | Fixed. |
+| [bug-081-hot-follower](bug-081-hot-follower.md) | A follower of a hot partition never caught up. | A transfer outruns the writes, and keeps what it has loaded when its backlog overflows. | Fixed. |
+| [bug-082-rewrites-fill-the-disk](bug-082-rewrites-fill-the-disk.md) | Rewriting checkpoints filled the disks, and the cluster stopped for good. | A new checkpoint file is begun only if it fits, and is given up if the disk fills all the same. | Fixed. |
+| [bug-083-full-sender](bug-083-full-sender.md) | One full disk stopped a partition whose other replicas were sound. | A sender that sends nothing is replaced, whatever it answers. | Fixed. |
+| [bug-084-repair-fills-survivors](bug-084-repair-fills-survivors.md) | The repair of one absent node filled or killed all the others. | The planner plans no move that would take a node past 80% of its memory or its disk limit. | Fixed. |
+| [bug-085-backlog-pins-the-log](bug-085-backlog-pins-the-log.md) | A restoring follower's own backlog held it at its disk limit. | A restoring follower that is short of room drops its backlog, and a transfer goes on at the limit. | Fixed. |
+| [bug-086-behind-after-deletes](bug-086-behind-after-deletes.md) | A node at its disk limit stayed behind after the data had been deleted. | A follower at its disk limit installs a snapshot that is smaller than its own state. | Fixed. |
+| [bug-087-stuck-requests-crowd-out](bug-087-stuck-requests-crowd-out.md) | Requests for a dead partition had a sound one's batches refused. | They get half of each budget. | Fixed. |
+| [bug-088-blocked-port](bug-088-blocked-port.md) | A node whose port was blocked kept leading. | A node that gets no heartbeat from any neighbour for two seconds transfers its leaderships. | Fixed. |
+| [bug-089-delete-records-near-the-limit](bug-089-delete-records-near-the-limit.md) | DeleteRecords was refused near the disk limit. | A put of a stream's start offset does not count as adding data. | Fixed. |
+| [bug-090-large-packets](bug-090-large-packets.md) | The status was healthy while a link dropped all large packets. | A system worker's connection begins with 9,000 bytes of padding, and has as much every second. | Fixed. |
+| [bug-091-duration-stops-a-node](bug-091-duration-stops-a-node.md) | One HTTP request with an odd duration stopped a node. | Durations are added up with a check. | Fixed. |
+| [bug-092-outcomes-past-the-limit](bug-092-outcomes-past-the-limit.md) | A reader's stored outcomes took every replica past its memory limit. | Outcomes count against the limit. | Fixed. |
+| [bug-093-revoked-token-works](bug-093-revoked-token-works.md) | A revoked token still worked at a node that was cut off, and the revocation was called confirmed. | Users are served for 15 seconds after the map was last confirmed. | Fixed. |
+| [bug-094-huge-group-entry](bug-094-huge-group-entry.md) | A group's coordinator proposed an entry that no peer accepted. | What waits to be saved is bounded, and so is any batch. | Fixed. |
+| [bug-095-huge-map](bug-095-huge-map.md) | Topic settings made the map too large for any client. | Their sum is bounded. | Fixed. |
+| [bug-096-offsets-pass-the-limit](bug-096-offsets-pass-the-limit.md) | Committed offsets grew past the memory limit. | Near the limit, new rows count against an allowance. | Fixed. |
+| [bug-097-memory-spikes](bug-097-memory-spikes.md) | Single requests took hundreds of megabytes outside every budget. | Each is counted before it is kept. | Fixed. |
+| [bug-098-relayed-tails](bug-098-relayed-tails.md) | Relayed tails used up the file descriptors, and the node stopped. | They share a reserve of their own. | Fixed. |
+| [bug-099-health-watches](bug-099-health-watches.md) | Health watches took every subscription of a node. | They have their own pool, and count against quotas. | Fixed. |
+| [bug-100-long-chosen-id](bug-100-long-chosen-id.md) | On a secured cluster, a long chosen ID could not be inspected or cancelled. | The node forwards the call. | Fixed. |
+| [bug-101-stranger-fills-the-log](bug-101-stranger-fills-the-log.md) | A stranger's odd HTTP/2 frames filled the node's log. | `h2` logs only errors. | Fixed. |
+| [bug-102-group-requests-escape-the-quota](bug-102-group-requests-escape-the-quota.md) | Group requests escaped the quota of bytes. | They are charged their size. | Fixed. |
+| [bug-103-kafka-stage](bug-103-kafka-stage.md) | The `kafka` stage of CI failed now and then. | Three faults of the test are mended. | Fixed. |
+| [bug-104-damaged-majority-scenario](bug-104-damaged-majority-scenario.md) | A fault scenario failed with "No such file or directory". | The scenario keeps the log that it will damage. | Fixed. |
+| [bug-105-simulator-false-alarms](bug-105-simulator-false-alarms.md) | The simulator raised four kinds of false alarm. | A better search, and three missing steps. | Fixed. |
+| [bug-106-late-offset-commit](bug-106-late-offset-commit.md) | A late OffsetCommit took an offset back. | It is dropped if its connection has been closed. | Fixed. |
+| [bug-107-late-reset](bug-107-late-reset.md) | A late copy of a group's reset could be applied again. | Only one copy can run. | Fixed. |
+| [bug-108-go-fast-clock](bug-108-go-fast-clock.md) | Go did not retry after `id_from_future`. | It follows the rule of the other libraries. | Fixed. |
+| [bug-109-races-in-the-rigs](bug-109-races-in-the-rigs.md) | Three races in the test rigs failed runs by chance. | Each is closed. | Fixed. |
+| [bug-110-forged-behind-a-lost-header](bug-110-forged-behind-a-lost-header.md) | A forged record batch counted as events if the header around it was lost. | Each segment has a salt. | Fixed. |
+| [bug-111-unnamed-gaps](bug-111-unnamed-gaps.md) | Consumers stopped at events that no replica had, and nothing named the offsets. | The status lists them, and `kore stream trim` passes them. | Fixed. |
+| [bug-260-unclean-replica-after-a-purge](bug-260-unclean-replica-after-a-purge.md) | A new replica served a key whose tombstone its peers had purged. | Serve only what is clean to the peers' purge. | Fixed. |
+| [bug-261-gaps-took-in-readable-events](bug-261-gaps-took-in-readable-events.md) | The list of gaps reached to the end of a damaged segment. | Leave out what can be salvaged. | Fixed. |
+| [bug-262-lost-read-costs-the-cut](bug-262-lost-read-costs-the-cut.md) | One lost read cost a backup its whole cut. | Ask again while the replica has the state. | Fixed. |
+| [bug-263-replayed-cut](bug-263-replayed-cut.md) | A backup lacked events that were deleted between its cut and a restart. | Keep nothing for a replayed Cut. | Fixed. |
+| [bug-264-purge-of-an-unheard-peer](bug-264-purge-of-an-unheard-peer.md) | An old disk served a key whose tombstone an unheard peer had purged. | Bound the purge by how far the others are clean. | Fixed. |
+| [bug-265-compaction-turned-off](bug-265-compaction-turned-off.md) | A deleted key came back once compaction was turned off. | The map remembers that the stream was compacted. | Fixed. |
+| [bug-266-start-ahead-of-the-log](bug-266-start-ahead-of-the-log.md) | A backup lacked events that a lagging replica had heard were deleted. | Catch up before giving up a hole. | Fixed. |
+| [bug-267-retention-lowered-at-the-cut](bug-267-retention-lowered-at-the-cut.md) | A backup lacked events that a retention from after its cut had deleted. | Take a new cut. | Fixed. |
+| [bug-268-compaction-off-before-the-upgrade](bug-268-compaction-off-before-the-upgrade.md) | A stream whose compaction was turned off before the upgrade had no mark. | A node that stores a purge adds the mark. | Fixed. |
+| [bug-269-cut-lost-from-the-log](bug-269-cut-lost-from-the-log.md) | A backup lacked events after a power cut took its Cut from a log. | Keep nothing for a Cut from before probation ended. | Fixed. |
+| [bug-292-created-during-a-cut](bug-292-created-during-a-cut.md) | A backup lacked events of a stream that was created during its cut, and altered or dropped after it. | Take a new cut. | Fixed. |
+| [bug-310-leader-of-a-later-epoch](bug-310-leader-of-a-later-epoch.md) | A thawed follower served events that a recovery had lost. | The leader answers only for its own epoch. | Fixed. |
+| [bug-300-failed-connection-kept](bug-300-failed-connection-kept.md) | One refused connection kept a follower from serving readers. | Open the connection again. | Fixed. |
+| [bug-120-late-retry-offset](bug-120-late-retry-offset.md) | A late Kafka retry got a negative offset. | The partition keeps the last five offsets. | Fixed. |
+| [bug-311-offset-never-kept](bug-311-offset-never-kept.md) | A late Kafka retry of a record batch from before cluster version 3 got a negative offset. | Search the stored events, or say in the client's own way that there is no offset. | Open in part. |
+| [bug-431-old-retry-refused](bug-431-old-retry-refused.md) | A late Kafka retry from before cluster version 3 was refused, and the Java client stored it again. | Look for its records first. | Fixed. |
+| [bug-485-missing-records-taken-for-never-stored](bug-485-missing-records-taken-for-never-stored.md) | It was still refused if its records were gone and older timestamps were left. | Judge what is missing by commit times. | Fixed. |
+| [bug-486-skipped-record-batch-acknowledged](bug-486-skipped-record-batch-acknowledged.md) | A skipped Kafka record batch was acknowledged with a later one's offset. | The producer's row marks the gap. | Fixed. |
+| [bug-487-new-topic-denied](bug-487-new-topic-denied.md) | A cut-off node denied a new topic, and librdkafka skipped its events. | Deny only by the latest map. | Fixed. |
+| [bug-291-offset-of-another-copy](bug-291-offset-of-another-copy.md) | A late Kafka retry got the offset of another producer's records. | Search all events, or give no offset. | Fixed. |
+| [bug-312-backfill-across-a-recovery](bug-312-backfill-across-a-recovery.md) | A peer's late answer could fill a hole with events that a recovery had lost. | A hole counts only in the epoch in which it was found. | Fixed. |
+| [bug-313-backfill-across-a-truncation](bug-313-backfill-across-a-truncation.md) | A backfill could store lost events just after their offsets were truncated. | A truncation voids its log's holes. | Fixed. |
+| [bug-314-cached-pages-of-a-lost-history](bug-314-cached-pages-of-a-lost-history.md) | Cached pages outlived a truncation. | It empties the caches. | Fixed. |
+| [bug-293-first-epoch-fills-from-any](bug-293-first-epoch-fills-from-any.md) | A replica in epoch 0 filled a hole with the events of a later epoch. | Epoch 0 is no exception. | Fixed. |
+| [bug-294-starting-over-in-epoch-0](bug-294-starting-over-in-epoch-0.md) | A replica that was starting over filled a hole with lost events. | Its events are of no epoch. | Fixed. |
+| [bug-390-leaving-while-starting-over](bug-390-leaving-while-starting-over.md) | A replica that left its group while starting over destroyed the shared events. | It goes by the gap at which it diverged. | Fixed. |
+| [bug-130-copy-from-before-trust](bug-130-copy-from-before-trust.md) | A copy from a clean stop could undo what a later process wrote. | The record of a clean stop no longer shows that a disk is complete. | Fixed. |
+| [bug-131-old-id-with-few-clocks](bug-131-old-id-with-few-clocks.md) | An old ID was run after a reboot, while most clocks were unheard. | If no majority of the wall clocks is heard, those that are heard bound a stop of up to 30 s for request IDs. | Fixed. |
+| [bug-132-original-after-its-clone](bug-132-original-after-its-clone.md) | An original undid what its clone wrote. | A copy voids the original's flush record, or holds back until the peers have met it or the original is said to be gone. | Fixed. |
+| [bug-140-trust-reaches-another-node](bug-140-trust-reaches-another-node.md) | Trust went to whichever node was at an address. | The request names its node. | Fixed. |
+| [bug-141-correct-copy-discarded](bug-141-correct-copy-discarded.md) | A replica that was away across an epoch discarded a correct copy. | Terms from before the last epoch are kept. | Fixed, with bug 144. |
+| [bug-142-rival-maps](bug-142-rival-maps.md) | Two maps had one version, or a lost map undid a recovery. | Heartbeats carry a digest, and the control group moves past a rival. | Fixed. |
+| [bug-143-table-numbers-can-meet](bug-143-table-numbers-can-meet.md) | A lost epoch and a new one could give out one table number. | An epoch reserves its numbers with every partition. | Fixed. |
+| [bug-144-far-behind-at-an-epoch](bug-144-far-behind-at-an-epoch.md) | A replica that missed many elections before an epoch discarded a correct copy. | Old terms are folded, and checkpoints keep the history. | Fixed. |
+| [bug-145-transfer-from-a-slow-disk](bug-145-transfer-from-a-slow-disk.md) | A snapshot from a slow disk started again and again. | A chunk is read once. | Fixed. |
+| [bug-146-old-copy-that-was-starting-over](bug-146-old-copy-that-was-starting-over.md) | A group went on although two of its disks were known to be old. | Such a replica counts as lost. | Fixed. |
+| [bug-151-escrow-convoy](bug-151-escrow-convoy.md) | Escrow adds near their floor all fell back to exclusive locks, and ran out of time. | They lock exclusively in one attempt of eight. | Fixed. |
+| [bug-154-chosen-ids-cannot-be-deleted](bug-154-chosen-ids-cannot-be-deleted.md) | Outcomes under chosen IDs could hold a cluster at its memory limit. | `kore cluster forget`. | Fixed. |
+| [bug-155-forwards-fill-the-pool](bug-155-forwards-fill-the-pool.md) | Forwards to many dead partitions crowd out others until their deadlines. | They leave a quarter of the pool, and are ended early if it runs short. | Fixed. |
+| [bug-153-copy-delayed-past-its-id](bug-153-copy-delayed-past-its-id.md) | A copy that is delayed past its chosen ID's time was applied again. | Each copy has a date, and an old one is not run. | Fixed. |
+| [bug-160-woken-leader](bug-160-woken-leader.md) | A leader that woke from a pause used its old time for about 0.3 s. | A follower checks the time before it is used. | Fixed. |
+| [bug-161-lifetimes-that-grow](bug-161-lifetimes-that-grow.md) | A pause or a stop prolonged lifetimes that began before it. | Followers vouch for a leader's time, a counter's version says how old its lifetime is, and a restore keeps the doubt. | Fixed. |
+| [bug-162-paused-majority](bug-162-paused-majority.md) | A majority that is paused together confirms its own old time. | The next leader moves its lifetimes. It can still show an expired key as it wakes. | Open. |
+| [bug-163-backlog-without-a-log](bug-163-backlog-without-a-log.md) | A replica whose log was damaged kept a full backlog, and never caught up. | A backlog goes with its log. | Fixed. |
+| [bug-170-one-down-and-one-full](bug-170-one-down-and-one-full.md) | With one node down and one at its disk limit, even deletes timed out. | Once a replica is at its disk limit, a replica that is down counts as having no room. | Fixed. |
+| [bug-171-transfer-fills-its-sender](bug-171-transfer-fills-its-sender.md) | A slow transfer kept its sender's file from being rewritten. | A peer pins no file on a node near its limit. | Fixed. |
+| [bug-172-given-up-draft](bug-172-given-up-draft.md) | A follower at its limit stayed restoring after it gave a draft up. | The old file's size counts again. | Fixed. |
+| [bug-180-all-seeds-emptied](bug-180-all-seeds-emptied.md) | Seeds that are all emptied at once, and cut off from the other members, found a second cluster. | `kore cluster init` with `--join-only` closes it. Other command lines are guarded, and cannot be made safe. | Open. |
+| [bug-173-behind-at-the-disk-limit](bug-173-behind-at-the-disk-limit.md) | A follower that is behind at its disk limit misses some deletes. | It passes the limit if the quorum needs it, and is told what was deleted. | Fixed. |
+| [bug-174-catching-up-past-the-memory-limit](bug-174-catching-up-past-the-memory-limit.md) | Catching up can take a node past its memory limit. | It stops at 95% of the limit. | Fixed. |
+| [bug-181-describe-escapes-the-quota](bug-181-describe-escapes-the-quota.md) | Requests for the cluster map counted against no quota. | They have a bucket of their own. | Fixed. |
+| [bug-182-reads-on-many-partitions](bug-182-reads-on-many-partitions.md) | Large reads away from home were bounded for each partition, and not for a node. | A shard's leaders share one budget. | Fixed. |
+| [bug-183-admin-log-flood](bug-183-admin-log-flood.md) | Any admin could push others' actions out of `admin.log`. | Each user has a share of one more file. | Fixed. |
+| [bug-184-one-client-fills-the-pools](bug-184-one-client-fills-the-pools.md) | One client's small groups or fetch sessions kept others' off a node. | Nobody gets more than four times what is still free. | Fixed. |
+| [bug-190-link-to-a-replacement](bug-190-link-to-a-replacement.md) | The Rust client took a replacement for the node that it had replaced. | It closes that connection. | Fixed. |
+| [bug-191-calls-sent-after-their-deadlines](bug-191-calls-sent-after-their-deadlines.md) | The Rust client sent calls whose callers had given up. | A call's wait counts against its timeout. | Fixed. |
+| [bug-192-founder-with-no-entry](bug-192-founder-with-no-entry.md) | A founder that never had an entry counted as having forgotten. | A node remembers which of the groups that it founded it has left and been given again. | Fixed. |
+| [bug-200-resumed-and-restarted](bug-200-resumed-and-restarted.md) | A resumed machine undid writes if its process restarted. | What shows a resume is kept with the flush record. | Fixed. |
+| [bug-201-two-containers-of-one-name](bug-201-two-containers-of-one-name.md) | An original could undo what its copy wrote in another container of the same name. | Within one boot, another file system for the flush records is another machine. | Fixed. |
+| [bug-202-distrust-not-synced](bug-202-distrust-not-synced.md) | A power cut could undo an acknowledged `trust-disk --always off`. | The command waits until every member has synced the map. | Fixed. |
+| [bug-203-trust-outvotes-a-longer-log](bug-203-trust-outvotes-a-longer-log.md) | Trusted disks discarded writes that a running replica still had. | They give way to a longer log while its replica responds. | Fixed. |
+| [bug-204-always-trusted-in-a-move](bug-204-always-trusted-in-a-move.md) | With `--always on`, a majority waited after a restart in joint consensus. | A new voter counts before it knows that it is one. | Fixed. |
+| [bug-205-nobody-to-elect](bug-205-nobody-to-elect.md) | Old disks left a group with nobody to elect, and no command helped. | `recover` rebuilds a group in which no replica could win. | Fixed. |
+| [bug-391-lost-membership-denies-a-vote](bug-391-lost-membership-denies-a-vote.md) | A replica of a lost history ignored the only candidate, and `recover` did not end. | A commit in a later epoch is ahead at any index. | Fixed. |
+| [bug-392-trusted-as-it-starts](bug-392-trusted-as-it-starts.md) | Disks that are trusted as they start overrule nodes that are running. | For two seconds, they wait for every peer. | Fixed. |
+| [bug-393-every-known-peer-is-old](bug-393-every-known-peer-is-old.md) | They still do, if every peer that they know is old too. | Trust counts only two seconds after a start. | Fixed. |
+| [bug-401-trust-answered-too-soon](bug-401-trust-answered-too-soon.md) | `trust-disk` succeeded, and a power cut undid it. | It is answered once its effect is saved. | Fixed. |
+| [bug-400-lone-seed-killed-as-it-grows](bug-400-lone-seed-killed-as-it-grows.md) | A lone seed that was killed as it grew started with unsafe flags. | It counts the members by its whole log. | Fixed. |
+| [bug-206-rival-map-holds-trust-back](bug-206-rival-map-holds-trust-back.md) | Trust waited for ever for a map that the node refused. | It does not wait for a rival map. | Fixed. |
+| [bug-193-lone-node-behind-its-map](bug-193-lone-node-behind-its-map.md) | A lone node acknowledged changes to the map that it never made. | It restores its saved map. | Fixed. |
+| [bug-220-invitations](bug-220-invitations.md) | Invitations took in a stranger at a lost seed's address, and missed the successor of a removed seed. | A member invites at every seed that is no member, and only a node with the same seeds accepts. | Fixed. |
+| [bug-271-stale-node-and-a-new-partition](bug-271-stale-node-and-a-new-partition.md) | A node that had not heard of a new partition ended processors, or made dead letters. | Check all the request's partitions against the latest map. | Fixed. |
+| [bug-270-crashing-event](bug-270-crashing-event.md) | An event that crashed its processor never became a dead letter. | The coordinator counts the handler's calls that never returned. | Fixed. |
+| [bug-273-rust-member-lags](bug-273-rust-member-lags.md) | A Rust member that committed after each poll fell several commits behind. | Bound a tail's queue in bytes. | Fixed. |
+| [bug-272-new-partition-called-unknown](bug-272-new-partition-called-unknown.md) | A node that was behind called a new partition unknown, over HTTP and in a reset. | Look partitions up as names are. | Fixed. |
+| [bug-274-blamed-for-another-processor](bug-274-blamed-for-another-processor.md) | A healthy event became a dead letter when another processor crashed its process. | An event that has crashed has the process to itself. | Fixed. |
+| [bug-275-outage-counted-as-a-crash](bug-275-outage-counted-as-a-crash.md) | Outages, rebalances and orderly stops were counted as crashes. | Say that a call has returned until the coordinator hears it. | Fixed. |
+| [bug-276-resumed-http-tail](bug-276-resumed-http-tail.md) | An HTTP tail that was resumed missed the events of added partitions. | `*` in its list adds all other partitions. | Fixed. |
+| [bug-277-handlers-wait-for-each-other](bug-277-handlers-wait-for-each-other.md) | After a kill, a handler that hung or waited for another stopped all the processors of its process. | No wait for a turn takes over a minute. | Fixed. |
+| [bug-278-frequent-kills](bug-278-frequent-kills.md) | Frequent kills made dead letters of healthy events. | A process must live for 10 seconds before an event's last attempt. | Fixed. |
+| [bug-250-freed-memory-kept](bug-250-freed-memory-kept.md) | An idle node stayed near its memory limit after the memory had been freed. | Near the limit, the gauge has the allocator return free memory. | Fixed. |
+| [bug-251-empty-protocols](bug-251-empty-protocols.md) | A Kafka member with many empty protocols took eight times what it counted for. | Each protocol counts for its own size. | Fixed. |
+| [bug-252-abort-without-room](bug-252-abort-without-room.md) | A batch that had to abort was refused as contended, if some participants had no room for its reads. | Any vote against ends it, and the ID is prepared alone. | Fixed. |
+| [bug-253-readers-starve](bug-253-readers-starve.md) | Younger batches could take the room for reads from an older one, in every attempt. | The oldest has a reserve. | Fixed. |
+| [bug-254-forgetting-after-a-leap](bug-254-forgetting-after-a-leap.md) | After a leap of time, `forget ids` gave up IDs whose calls could still be resending. | The leap moves the time at which they were stored. | Fixed. |
+| [bug-255-freed-reads-in-libraries](bug-255-freed-reads-in-libraries.md) | After `forget values`, Go and Java reported a committed batch's outcome as unknown. | They accept a replay with no reads. | Fixed. |
+| [bug-256-crashed-calls-undercounted](bug-256-crashed-calls-undercounted.md) | The calls that a group remembers as crashed took six times what they counted for. | Each counts for its own size. | Fixed. |
+| [bug-257-long-call-after-forgetting](bug-257-long-call-after-forgetting.md) | After `forget ids`, a long call's own resend could be applied twice. | Such a partition runs no copy that is over 30 seconds old. | Fixed. |
+| [bug-194-lone-node-reuses-numbers](bug-194-lone-node-reuses-numbers.md) | A lone node on an old disk gave out table numbers again. | It waits for an operator, and then begins an epoch. | Fixed. |
+| [bug-210-diverged-replica-drops-shared-events](bug-210-diverged-replica-drops-shared-events.md) | A replica that had diverged destroyed the last copy of old events. | It keeps the events from before the gap. | Fixed. |
+| [bug-211-lost-history-recovered-later](bug-211-lost-history-recovered-later.md) | A lost history that is recovered later had rows under a new table's number. | A partition records its history's reservations, and drops what a lost one made. | Fixed. |
+| [bug-212-leader-with-a-lost-map](bug-212-leader-with-a-lost-map.md) | A leader with a lost map dropped a new table. | It serves and drops nothing by a map of another history. | Fixed. |
+| [bug-213-restart-before-the-first-flush](bug-213-restart-before-the-first-flush.md) | A founder that restarted before its first flush counted as having forgotten. | A sound log with no mark has discarded nothing. | Fixed. |
+| [bug-214-old-voters-outrank-a-newer-map](bug-214-old-voters-outrank-a-newer-map.md) | Old copies of the control voters dropped tables that other nodes had. | Their leader goes on from a newer map. | Fixed. |
+| [bug-215-old-lone-replica-goes-on](bug-215-old-lone-replica-goes-on.md) | An old copy of a lone replica went on alone, though its group had grown. | A group of known old copies waits for a newer map or an operator. | Fixed. |
+| [bug-216-trust-during-a-move-loses-later-writes](bug-216-trust-during-a-move-loses-later-writes.md) | Old disks that were trusted during a move undid later writes. | Trust waits for a majority of the new replicas, and yields to their log. | Fixed. |
+| [bug-217-time-in-doubt-runs-fast](bug-217-time-in-doubt-runs-fast.md) | Nodes in doubt pushed each other's time ahead. | They ignore a bound that rounding can explain. | Fixed. |
+| [bug-218-lost-log-returns-in-replay](bug-218-lost-log-returns-in-replay.md) | A group that was rebuilt from a lost log never served after a restart. | Replay forgets the lost log where the next begins. | Fixed. |
+| [bug-219-trusted-replica-waits-again](bug-219-trusted-replica-waits-again.md) | A trusted replica waited again after a restart, because another had yet to catch up. | A disk counts as old group by group. | Fixed. |
+| [bug-221-backup-of-a-lost-history](bug-221-backup-of-a-lost-history.md) | A backup could copy the events of an epoch that began twice from the wrong history. | It names the epoch by its first term. | Fixed. |
+| [bug-222-two-nodes-never-healthy](bug-222-two-nodes-never-healthy.md) | A recovered cluster of two was never healthy again. | A lost member and its successor count as one node. | Fixed. |
+| [bug-223-old-id-after-a-long-stop](bug-223-old-id-after-a-long-stop.md) | An old ID was run after a long stop, while most clocks were unheard. | The clocks that are heard bound a stop of any length. | Fixed. |
+| [bug-224-mounted-over-a-running-node](bug-224-mounted-over-a-running-node.md) | A node wrote to a volume that was mounted over it, and destroyed its identity. | It keeps to the directory that it has locked. | Fixed. |
+| [bug-225-note-of-a-deleted-cluster](bug-225-note-of-a-deleted-cluster.md) | A new cluster waited for a member of one that had been deleted. | A member whose directory on this machine is gone is not asked. | Fixed. |
+| [bug-226-copy-of-an-empty-directory](bug-226-copy-of-an-empty-directory.md) | A copy of an empty directory took the original's place, and led an empty log. | It takes a new disk ID. | Fixed. |
+| [bug-227-ordered-cluster-stopped](bug-227-ordered-cluster-stopped.md) | A cluster that `kore cluster init` had founded stopped as a second one. | The order counts as `--join-only` does. | Fixed. |
+| [bug-228-stopped-by-another-cluster](bug-228-stopped-by-another-cluster.md) | A wrong address in an older cluster stopped a younger one's seed. | The caller must have expected a node there since before the founding. | Fixed. |
+| [bug-240-stuck-offset-fetches](bug-240-stuck-offset-fetches.md) | Stuck fetches of one group's offsets held up all others. | A group has a quarter of the turns. | Fixed. |
+| [bug-241-receipts-near-the-limit](bug-241-receipts-near-the-limit.md) | The outcomes of deletes were unbounded near a memory limit. | They have an allowance. | Fixed. |
+| [bug-242-waiting-for-room](bug-242-waiting-for-room.md) | The status did not say that a repair waited for room. | It names the partitions. | Fixed. |
+| [bug-243-senders-in-turn](bug-243-senders-in-turn.md) | A slow transfer began again for ever if each sender in turn came near its disk limit. | A sender keeps its file, and new data is refused. | Fixed. |
+| [bug-244-slow-senders](bug-244-slow-senders.md) | Many transfers from slow disks began again for ever. | A late chunk doubles the timeout. | Fixed. |
+| [bug-230-two-stops-in-doubt](bug-230-two-stops-in-doubt.md) | A key that was put during a stop in doubt outlived its TTL by an outage or a second stop. | It ages by the outage, and waits for the length of the second stop. | Fixed. |
+| [bug-231-copy-of-a-later-call](bug-231-copy-of-a-later-call.md) | A delayed copy of an application's retry was applied again. | No dated copy runs after 2 minutes. | Fixed. |
+| [bug-290-no-date-yet](bug-290-no-date-yet.md) | Batches with chosen IDs failed at once if their client had no date. | A refused date does not use the retry budget. | Fixed. |
+| [bug-233-clock-that-keeps-jumping](bug-233-clock-that-keeps-jumping.md) | A leader whose wall clock kept jumping served no read. | A round waits for one exchange of heartbeats at most. | Fixed. |
+| [bug-234-one-paused-follower](bug-234-one-paused-follower.md) | One paused follower prolonged lifetimes, if the leader failed. | The age of the log's last command bounds a correction. | Fixed. |
+| [bug-235-pause-forgotten](bug-235-pause-forgotten.md) | A follower that restarted forgot its pause, so lifetimes ended early. | It saves the pause with its time. | Fixed. |
+| [bug-236-pause-in-doubt](bug-236-pause-in-doubt.md) | One paused machine ended a doubt, or prolonged the lifetimes that began in it. | A woken node hears its neighbours again, and a leader asks its followers. | Fixed. |
+| [bug-237-pause-that-nobody-can-place](bug-237-pause-that-nobody-can-place.md) | Keys that were put just before a pause outlived their TTLs, if no follower could vouch for them. | They wait for the length of the pause. | Fixed. |
+| [bug-238-read-across-a-retime](bug-238-read-across-a-retime.md) | A read that waited while the clocks were accepted showed an expired key. | Its time moves with the rows. | Fixed. |
+| [bug-239-scans-that-wait](bug-239-scans-that-wait.md) | Scans that waited for one key held up all others. | They back off, and get half of the places. | Fixed. |
+| [bug-320-accepted-during-a-pause](bug-320-accepted-during-a-pause.md) | Accepting the clocks while a leader was paused prolonged every lifetime. | The node that accepts them says how far the time leapt. | Fixed. |
+| [bug-321-log-age-by-a-stale-time](bug-321-log-age-by-a-stale-time.md) | A leader that was paused as a doubt ended shortened lifetimes. | The log's age counts only as far as its time has caught up. | Fixed. |
+| [bug-322-call-keeps-no-date](bug-322-call-keeps-no-date.md) | In Go, Java and Python, a call whose undated copy was lost ended as unknown. | It takes the first date that it learns. | Fixed. |
+| [bug-323-epoch-hides-a-pause](bug-323-epoch-hides-a-pause.md) | Accepting the clocks while a majority was paused ended its next lifetimes early. | The next leader moves the unconfirmed lifetimes by all that it cannot account for. | Fixed. |
+| [bug-324-moved-date-that-is-ahead](bug-324-moved-date-that-is-ahead.md) | After `forget ids`, a resend was applied twice if its client's date was ahead. | A date that has moved on is odd, and such a partition runs none. | Fixed. |
+| [bug-325-accepted-stop-without-a-leader](bug-325-accepted-stop-without-a-leader.md) | A stop did not age the keys of a partition that had no leader until the clocks were accepted. | The node that accepts them sums the leaps over stops. | Fixed. |
+| [bug-326-leap-taken-for-a-stop](bug-326-leap-taken-for-a-stop.md) | Replicas that were off while the time was set forward expired their keys by the leap. | A log in doubt goes by the same sums. | Fixed. |
+| [bug-327-tie-taken-for-a-leap-back](bug-327-tie-taken-for-a-leap-back.md) | A paused node's vote made a leap back of accepted clocks, and lifetimes ended early. | The leap goes by the furthest clock. | Fixed. |
+| [bug-330-copied-time-outvotes](bug-330-copied-time-outvotes.md) | Machines that took their time from a paused one outvoted those that had run. | A copied time has no vote against a later one. | Fixed. |
+| [bug-331-time-of-a-paused-machine](bug-331-time-of-a-paused-machine.md) | A paused machine's time prevails if no other node has run without a break. | Save the reasons to doubt a time, and let a steady time win a tie. | Open in part. |
+| [bug-328-stop-believed-too-soon](bug-328-stop-believed-too-soon.md) | A majority that reboots with wrong clocks overrules the nodes that ran on. | Wait 3 s for them, with no time at all. | Open in part. |
+| [bug-329-abort-of-an-old-id](bug-329-abort-of-an-old-id.md) | While a stop was in doubt, a batch whose ID was too old could get an abort. | It waits, as it would to commit. | Fixed. |
+| [bug-370-tie-that-wrong-clocks-decide](bug-370-tie-that-wrong-clocks-decide.md) | With one node paused and one down, wrong wall clocks let keys outlive their TTLs. | Either wall clock, or the gap between them, can show the pause. | Fixed. |
+| [bug-371-slow-clock-hid-a-second-stop](bug-371-slow-clock-hid-a-second-stop.md) | With a node down, one slow clock hid a second stop, and keys outlived their TTLs. | Either bound of the stop can show it. | Fixed. |
+| [bug-373-pause-at-the-end-of-a-doubt](bug-373-pause-at-the-end-of-a-doubt.md) | Keys outlived their TTLs if a doubt ended just as their paused leader woke. | The leap that ends a doubt is checked for a gap too. | Fixed. |
+| [bug-372-doubt-below-version-3](bug-372-doubt-below-version-3.md) | The fix of 328 let an older cluster show expired keys while a node stayed down. | That fix was undone. | Fixed. |
+| [bug-410-expiry-in-doubt](bug-410-expiry-in-doubt.md) | A row that is put while a stop is in doubt says too early a time. | A scan says so, and an export fails. No more is possible. | Open in part. |
+| [bug-411-bounds-that-swap](bug-411-bounds-that-swap.md) | A clock that was fast and then slow hid a second stop. | Bounds that are apart may hide one. | Fixed. |
+| [bug-412-fast-clock-hid-a-pause](bug-412-fast-clock-hid-a-pause.md) | A fast clock hid a pause at the end of a doubt. | A jump of a peer's clock shows it. | Fixed. |
+| [bug-413-all-machines-paused](bug-413-all-machines-paused.md) | A pause of all machines together counts towards no lifetime. | Count a suspension, and let an operator say that there was a pause. | Open in part. |
+| [bug-495-events-aged-by-a-pause](bug-495-events-aged-by-a-pause.md) | An event that is stamped just after a pause is aged by that pause. | A replica ages an event from when it first had it. | Open after a restart or a snapshot. |
+| [bug-497-starts-that-differ](bug-497-starts-that-differ.md) | A Kafka consumer with a rack looped at a deleted offset, and a reader failed if replicas' starts differed. | The leader redirects only for an offset that it has. A replica reads from a peer what it has deleted. | Fixed. |
+| [bug-510-doubt-of-a-lost-history](bug-510-doubt-of-a-lost-history.md) | A doubt in a history that was lost stopped a replica's retention. | It gives up that history's clock with its events. | Fixed. |
+| [bug-511-end-of-a-lagging-peer](bug-511-end-of-a-lagging-peer.md) | A page that was read from a lagging peer ended before acknowledged events. | It ends no earlier than the serving replica does. | Fixed. |
+| [bug-496-commit-time-after-a-pause](bug-496-commit-time-after-a-pause.md) | An event that is stamped just after a pause has too early a commit time. | A follower checks the time before every entry, and a leader waits out a tie. | Open if a majority is paused, or a paused machine's time prevails. |
+| [bug-470-events-aged-by-a-stop](bug-470-events-aged-by-a-stop.md) | An event that is stamped just after a reboot is aged by the stop before it. | Retention goes by what the partition's log knows of its doubts. | Fixed. Events may be kept longer after a doubt. |
+| [bug-471-events-aged-by-a-pause](bug-471-events-aged-by-a-pause.md) | An event that is stamped just after a pause is aged by it. | Retention allows for the node's last pause, and for those in the log. | Fixed. Events may be kept longer after a pause. |
+| [bug-414-pause-before-a-stop](bug-414-pause-before-a-stop.md) | `--after-pause` did nothing if all machines had rebooted since the pause. | The pause counts in a leap over a stop too. | Fixed. |
+| [bug-540-pause-that-no-lead-shows](bug-540-pause-that-no-lead-shows.md) | It also did nothing if the clocks had no lead before the stop. | The whole leap may then be the pause. | Fixed. |
+| [bug-541-pause-taken-for-a-stop](bug-541-pause-taken-for-a-stop.md) | A reboot that puts slow clocks right makes a short stop seem longer. | None. | Open. |
+| [bug-545-lead-taken-for-the-pause](bug-545-lead-taken-for-the-pause.md) | `--after-pause` took any lead of the clocks before a stop for the whole pause. | Ignore the lead, and wait for the whole leap. | Fixed. |
+| [bug-245-past-the-memory-limit](bug-245-past-the-memory-limit.md) | A follower that was past its memory limit never learned of deletes. | It may load as much as it will free. | Fixed. |
+| [bug-246-needed-but-held](bug-246-needed-but-held.md) | With one link cut, a follower at its disk limit did not help deletes to commit. | It reports the partition as full. | Fixed. |
+| [bug-247-deletes-refused-as-busy](bug-247-deletes-refused-as-busy.md) | Near a memory limit, deletes that freed memory were refused as busy. | What they free counts. | Fixed. |
+| [bug-248-too-large-to-hold-twice](bug-248-too-large-to-hold-twice.md) | A follower cannot replace a state that its machine cannot hold twice. | It unloads the old state, which stays in its checkpoint. | Fixed. |
+| [bug-249-restart-past-the-memory-limit](bug-249-restart-past-the-memory-limit.md) | A node that restarted past its memory limit never took part again. | It takes a few small entries. | Fixed. |
+| [bug-279-unreleased-layout](bug-279-unreleased-layout.md) | A directory of a development build looked damaged. | Its identity shows the layout, and the node refuses it before it reads on. | Fixed. |
+| [bug-280-waits-for-a-lost-volume](bug-280-waits-for-a-lost-volume.md) | An attempt on bug 31 made an empty disk wait for a volume that was gone. | The attempt is undone. | Fixed. |
+| [bug-281-full-backlog-of-an-earlier-epoch](bug-281-full-backlog-of-an-earlier-epoch.md) | A replica with a full backlog never entered its group's new epoch. | It drops the backlog from memory. | Fixed. |
+| [bug-282-original-and-a-new-voter](bug-282-original-and-a-new-voter.md) | The original of a clone formed a majority with a new voter. | A new replica either meets the clone, or saves its epoch on a peer's word. | Fixed. |
+| [bug-283-map-of-a-lost-log](bug-283-map-of-a-lost-log.md) | After a recovery and a restart, the control group applied no change. | Replay drops the map along with a log that was given up. | Fixed. |
+| [bug-284-lost-log-looks-whole-again](bug-284-lost-log-looks-whole-again.md) | A log that was given up looked whole at the snapshot that replaced it. | A commit index that has gone back to 0 shows it. | Fixed. |
+| [bug-285-needed-unnoticed](bug-285-needed-unnoticed.md) | A leader did not notice that it needed its follower at the disk limit. | It goes by the answers to its heartbeats. | Fixed. |
+| [bug-286-trickle-holds-writes](bug-286-trickle-holds-writes.md) | A transfer that slowed to a trickle held up a partition's writes. | It must keep half of its last rate. | Fixed. |
+| [bug-287-waits-for-memory-unsaid](bug-287-waits-for-memory-unsaid.md) | The status did not say that a follower waited for memory. | It says so. | Fixed. |
+| [bug-475-keys-in-doubt-unsaid](bug-475-keys-in-doubt-unsaid.md) | The status did not say that keys waited in a doubt. | It names their partitions. | Fixed. |
+| [bug-476-accepted-with-no-leader](bug-476-accepted-with-no-leader.md) | Timers fire late if the clocks are accepted while their partition has no leader. | None. | Open. |
+| [bug-477-new-table-with-a-lost-number](bug-477-new-table-with-a-lost-number.md) | A new table can be refused because a lost one had its number. | None. | Open. |
+| [bug-478-no-room-for-the-log](bug-478-no-room-for-the-log.md) | A replica with no room for its log does not help to serve reads. | None. | Open. |
+| [bug-479-two-states-past-the-limit](bug-479-two-states-past-the-limit.md) | A follower passes its memory limit while it holds two states. | None. | Open. |
+| [bug-500-lost-drop-stays-busy](bug-500-lost-drop-stays-busy.md) | A name whose drop the map has lost is refused as busy for good. | None. | Open. |
+| [bug-560-terms-escape-the-quota](bug-560-terms-escape-the-quota.md) | A user's requests for a partition's term count against no quota. | None. | Open. |
+| [bug-590-old-id-behind-slow-clocks](bug-590-old-id-behind-slow-clocks.md) | A batch can run after its ID's window, if all machines reboot with their clocks behind. | None. | Open. |
+| [bug-591-cut-after-a-truncation](bug-591-cut-after-a-truncation.md) | A replica whose log was truncated after a restart keeps no state for a backup, which can then give up. | None. A restart ends it. | Open. |
+| [bug-592-late-first-copy-unjudged](bug-592-late-first-copy-unjudged.md) | The simulator missed a batch that arrived during its last read. | It asks for that outcome too. | Fixed. |
+| [bug-593-waste-takes-the-room](bug-593-waste-takes-the-room.md) | Fast overwrites can take the room that is kept for a rewrite, and the node then cannot free its waste. | None. A larger disk ends it. | Open. |
+| [bug-561-trim-refused-when-secured](bug-561-trim-refused-when-secured.md) | On a secured cluster, nobody could run `kore stream trim`. | It needs `admin:cluster`, and is audited. | Fixed. |
+| [bug-301-status-without-the-right](bug-301-status-without-the-right.md) | The status called a sound cluster down if its user lacked the right. | Fail with the refusal. | Fixed. |
+| [bug-302-connection-evicts-itself](bug-302-connection-evicts-itself.md) | A connection that asked for too much at once got nothing, however often it tried. | Only the calls that do not fit are refused. | Fixed. |
+| [bug-315-status-over-quota](bug-315-status-over-quota.md) | The status called a sound cluster down if its user was over a quota. | Fail with the refusal. | Fixed. |
+| [bug-316-slow-refusal-taken-for-lost](bug-316-slow-refusal-taken-for-lost.md) | A recovery offered to remove a survivor that had yet to admit its user. | Ask a silent node again, for longer. | Fixed. |
+| [bug-360-leaving-voter-discards-its-replica](bug-360-leaving-voter-discards-its-replica.md) | A voter whose volume was late during a move discarded its replica. | Its replacement is leaving in its place. | Fixed. |
+| [bug-402-leaving-voter-below-version-3](bug-402-leaving-voter-below-version-3.md) | It still did below cluster version 3. | There, its replacement waits for the move. | Fixed. |
+| [bug-361-leader-ignores-a-recovery](bug-361-leader-ignores-a-recovery.md) | A recovery did not end while a survivor was restoring. | A leader that cannot commit obeys the order. | Fixed. |
+| [bug-362-sender-that-was-removed](bug-362-sender-that-was-removed.md) | A follower waited over a minute for a checkpoint that its sender could never write. | A sender with no leader says that it is behind. | Fixed. |
+| [bug-380-old-disk-forgets-a-clone](bug-380-old-disk-forgets-a-clone.md) | An old disk formed a majority with the original of a clone. | Every replica on probation saves the epochs that its peers have accepted. | Fixed. |
+| [bug-381-kept-replica-misses-a-clone](bug-381-kept-replica-misses-a-clone.md) | So did a leaving replica whose move was undone. | A learner saves the epochs that its leader has accepted. | Fixed. |
+| [bug-420-passed-over-and-kept](bug-420-passed-over-and-kept.md) | So did a leaving voter or learner that was kept. | Votes and changes of membership carry the epochs. | Fixed. |
+| [bug-421-voter-discards-by-an-old-map](bug-421-voter-discards-by-an-old-map.md) | A voter discarded its replica when its map caught up. | A learner votes only once its map has the move. | Fixed. |
+| [bug-422-learner-ahead-of-old-voters](bug-422-learner-ahead-of-old-voters.md) | A move never ended after every voter came back on an old disk. | None. A new epoch erased writes, and was undone. | Open. |
+| [bug-423-incoming-voter-retired](bug-423-incoming-voter-retired.md) | A late volume retired the voter that a move had just added. | Count the incoming voters too. | Fixed. |
+| [bug-425-retired-learner-promoted](bug-425-retired-learner-promoted.md) | A learner that ended unseen was promoted just as it was replaced. | It may be promoted or replaced, never both. | Fixed. |
+| [bug-426-copy-of-a-lone-replica](bug-426-copy-of-a-lone-replica.md) | A copy from when a group had one replica led beside the real leader. | A replica with no peer waits until its map is known to be current. | Fixed in part. |
+| [bug-505-lone-copy-beside-late-volumes](bug-505-lone-copy-beside-late-volumes.md) | That copy still led while the other control voters' volumes were late. | A control replica that has lost its majority does not vouch for the map. | Fixed. |
+| [bug-520-old-copy-beside-an-empty-disk](bug-520-old-copy-beside-an-empty-disk.md) | An old copy beside a late volume lost what the third replica lacked. | None. Waiting made a power cut with one empty disk need an operator. | Open. |
+| [bug-521-lone-copy-beside-one-late-volume](bug-521-lone-copy-beside-one-late-volume.md) | A lone replica's old copy led while the only other control voter's volume was late. | Only a control replica that could be elected alone vouches for the map. | Fixed. |
+| [bug-522-advice-to-recover-after-a-reboot](bug-522-advice-to-recover-after-a-reboot.md) | A cluster of one advised `recover` for 2 s after every reboot. | It only says that it is catching up. | Fixed. |
+| [bug-523-upgrade-that-raised-nothing](bug-523-upgrade-that-raised-nothing.md) | `kore cluster upgrade` succeeded at the old version just after a restart. | It waits for a node's report, and otherwise fails. | Fixed. |
+| [bug-295-accepted-in-silence](bug-295-accepted-in-silence.md) | `accept-clocks` reported success though no node had said so. | Wait for a report. | Fixed. |
+| [bug-460-two-rows-one-version](bug-460-two-rows-one-version.md) | The expiry of a Kafka producer's rows made replicas differ, or stopped them all. | Each row has a version of its own. | Fixed. |
+| [bug-440-failed-question](bug-440-failed-question.md) | A failed question about a committed batch said "not attempted". | Its outcome is unknown. | Fixed. |
+| [bug-441-relayed-tail-from-the-end](bug-441-relayed-tail-from-the-end.md) | An HTTP tail from the end skipped events that committed after its response began. | The node finds the ends of relayed partitions first. | Fixed. |
+| [bug-443-abandoned-start-in-java](bug-443-abandoned-start-in-java.md) | A Java member that started at the end could skip events. | An abandoned fetch of start offsets commits nothing. | Fixed. |
+| [bug-442-partitions-by-a-stale-map](bug-442-partitions-by-a-stale-map.md) | The Rust client and the command missed a stream's new partitions, by a stale node's map. | They send a barrier first. | Fixed. |
+| [bug-444-replay-meets-a-new-partition](bug-444-replay-meets-a-new-partition.md) | A replay of dead letters panicked if their stream gained a partition. | Those letters are left for the next replay. | Fixed. |
+| [bug-445-tail-denies-a-new-partition](bug-445-tail-denies-a-new-partition.md) | In Go, Java and Python, a tail could call a new partition unknown. | It waits for the latest map. | Fixed. |
+| [bug-490-counted-without-the-control-group](bug-490-counted-without-the-control-group.md) | Without the control group, a reset or a fetch missed partitions, and lists were stale. | They need the latest map. | Fixed. |
+| [bug-530-tail-at-a-cut-off-leader](bug-530-tail-at-a-cut-off-leader.md) | A tail that opened at a cut-off former leader never began. | The node says that it does not lead. | Fixed. |
+| [bug-531-tail-of-a-remade-stream](bug-531-tail-of-a-remade-stream.md) | A stale map denied a tail a stream that had been made again. | Rust asks the control group, and a node stops the tail as unavailable. | Fixed. |
+| [bug-532-tail-by-the-last-map](bug-532-tail-by-the-last-map.md) | A library still did so while the control group was silent. | The tail ends as unavailable. | Fixed. |
+| [bug-533-member-by-the-last-map](bug-533-member-by-the-last-map.md) | A group's member is still denied such a stream. | None. | Open. |
+| [bug-461-checked-add-overtaken](bug-461-checked-add-overtaken.md) | The event of an add overtook that of an earlier one, which had checked the counter. | Such an add locks as a put does. | Fixed. |
+| [bug-480-commit-after-a-drop](bug-480-commit-after-a-drop.md) | A batch committed to a table after its drop was acknowledged. | The drop waits for the batches that have voted. | Fixed. |
+| [bug-481-old-map-denies-a-new-table](bug-481-old-map-denies-a-new-table.md) | A leader with an old map aborted a batch, and refused reads, for a table that had been made again. | It answers that it is busy. | Fixed. |
+| [bug-482-lost-drop-unsaid](bug-482-lost-drop-unsaid.md) | A name whose drop the map had lost was refused as busy, and the status said nothing. | The status names it. | Fixed. |
+| [bug-488-offsets-of-a-dropped-stream](bug-488-offsets-of-a-dropped-stream.md) | A coordinator with an old map gave a group a dropped stream's offsets, and lost a commit. | The leader refuses such a batch. | Fixed. |
+| [bug-550-position-in-a-dropped-stream](bug-550-position-in-a-dropped-stream.md) | A Rust member and `kore stream fetch` went on in a new stream from their place in the dropped one. | They keep the stream's ID. | Fixed. |
+| [bug-551-retry-after-a-drop](bug-551-retry-after-a-drop.md) | A retry is refused, and does not get its outcome, once one of its names has been dropped. | None. `inspect` gives it. | Open. |
+| [bug-552-deletion-by-an-old-id](bug-552-deletion-by-an-old-id.md) | DeleteTopics with a dropped topic's ID deleted the topic that had its name. | The node waits for the latest map. | Fixed. |
+| [bug-553-records-of-a-dropped-topic](bug-553-records-of-a-dropped-topic.md) | DeleteRecords succeeded and deleted nothing, at a node that had missed a drop. | The leader confirms the topic's ID. | Fixed. |
+| [bug-554-overtaken-deletion](bug-554-overtaken-deletion.md) | A deletion by ID that is overtaken deleted the next topic of that name. | The drop carries the ID. | Fixed. |

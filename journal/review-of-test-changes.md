@@ -1,61 +1,0 @@
-# Review of changes to the tests
-
-**An independent review read every edit to an existing test, checker or fault scenario since `7fcc41c`. Four had
-made a check looser than it needed to be, and are narrowed again. The rest are as strict as before.**
-
-A change that adds a feature often edits the tests that it breaks, and its author is the worst judge of whether
-they still catch as much. The review took each edit that removed or altered a line, and asked which wrong behaviour
-would pass now that failed before. It read the edits, and did not plant bugs to confirm its judgements.
-
-## Narrowed
-
-| edit | what could pass | now |
-|---|---|---|
-| The client libraries' limit on a pause went from twice the Rust client's longest to three times the quickest calls' (`cd1a6c0`). | The new limit also judges Rust, but is often higher: 2.1 s in place of 1.6 s, with the figures in [client-libraries](client-libraries.md). The planted bugs paused for 2.4 s and 3.0 s. | The lower of the two limits holds. |
-| The timers' checker lets a timer remain if its time is still to come, in a run where a stop's length was in doubt (`fff1655`). | Any wrong expiry in the far future, in such a run. | No timer may be set for later than the furthest jump of a clock in that run, plus its TTL. |
-| The simulator's second native member became static in every run (`04db77d`). | Nothing, but no run had four dynamic members any more, and fewer had two. | It is static in 40% of runs. The random draws are the same. |
-| The test of private request IDs ignored the replay mark on both the first response and the retry's (`6ec0c22`). | A retry that was not marked. | The retry must be marked. |
-
-## As strict as before
-
-| edit | why |
-|---|---|
-| Other assertions on retries accept `Replayed`. | They still compare the whole outcome. Those in `edge`, `commands` and the HTTP tests require the mark. |
-| The fault suite reads a failed unary call from its gRPC error's details. | Only the details count. An error without them is an unknown outcome, as every error was. `grpc_errors` tests the codes. |
-| The simulator's search does not branch on unbounded adds that commute. | It only prunes. A history passes once a whole order has run, so a mistake here is a false alarm. |
-| Replicas are compared within each round of reads. | Each round has its own stream, and acknowledged events are still looked for in every copy. |
-| The trust-disk scenario's load moved to `lossy.rs`. | Its load, limits and checks are the same. It now counts only its own diverged replicas. |
-| The damage to a log's last write waits until the log grows, and looks in eight files. | It can no longer hit a file that was made ahead of need. |
-| Two new faults excuse a log without its truncation point. | Both put back or damage a disk, like the four that did before. |
-| The simulator's operator keeps a node down that it names as lost. | Starting it was the simulator's mistake, which Kore rightly refused. The seed is kept. |
-| A test of S3 uses wrong credentials in place of none. | It expects the same failure, and stays on loopback. |
-| Six mutants have new quotes. | Each removes the same rule. |
-| `commit` became `commit_outcome`, outcomes and metrics were renamed, and dropping needs `--yes`. | The expected values changed with the names, and none was dropped. |
-
-## What remains
-
-- The fault suite, the simulator's main oracle and the commit model drop the replay mark. Only the timers' checker
-  requires that at most one response to a batch lacks it.
-- One of Go's tests was split before its first commit, so the review could not compare it with the original. Its tests
-  of remote coordinators and of follower reads both check exact counts and offsets. The second does not check that the
-  tail went back to the leader, though its name says so.
-- The limit on a pause has no ceiling. If every library's calls paused for a whole freeze, it would pass. It has since been given one of 5 seconds, and each fault lasts for 6.
-- A library may answer that it lacks `inspect` or `scan`, and skip those cases. That has since been taken back.
-
-## What the whole suite then found
-
-- **A copy of a lone node could start beside its original.** Since a node may change its address, only its peers
-  turned a copy away. The test that expected a refusal waited for ever. A lone node now
-  [checks for itself](clean-stop.md#addresses), that test has a time limit, and `cargo xtask test` ends any stage after an hour.
-- **A retry opened the member's tail three times.** See [dead-letters](dead-letters.md#evidence).
-- **A processor panicked on a compacted stream,** if a page ended with offsets that had no event.
-- **A Python tail's poll could wait for ever after the tail had ended,** if a page with no events hid the error.
-
-Two tests were themselves wrong, and the reviewer replaced them:
-
-- **`clean-stop-trap` failed by chance after `clock-jump`.** The node had started with its clock 100 s ahead, so its
-  old disk took the same epoch number as the process that it had forgotten, and lost the tie. It stopped, and asked to
-  be started again, [as designed](identity.md). The scenario now allows that once, and only while such a lead lasts.
-- **The dead letters' test under load measured a speed.** Even with faster retries it failed in one run of three on a
-  machine with a load of 150. It appends at the same rate and has the same limits, but a partition that is 25 batches
-  with failing events behind gets only good events until it gains.

@@ -1,0 +1,21 @@
+# Runs and reviews
+
+Each entry records what was run or read, on which commit, and what it found. The [design decisions](../README.md) have their own index.
+
+| entry | question | result | status |
+|---|---|---|---|
+| [healing-at-size](healing-at-size.md) | Do catch-up and restart work with gigabytes? | Yes: an empty node took in 10 GB under load in one pass, in about 43 s. Under 150 MB/s of writes that was shown only with the data in memory. | Measurements. |
+| [bugs-found](bugs-found.md) | Which bugs did testing find? | This lists each bug, with how it was found and its fix. Most came from the simulator, and the worst lost acknowledged writes after a disk was damaged or replaced. | A record. |
+| [review-of-groups](review-of-groups.md) | Do groups and Kafka's protocol keep their promises? | They do now. The review found duplicates and false offsets with librdkafka, and a removed voter that could win an election. | Fixed. |
+| [review-of-test-changes](review-of-test-changes.md) | Are the tests as strict as before the latest features? | Four edits had loosened a check, and are narrowed again. | A record. |
+| [review-of-the-defect-fixes](review-of-the-defect-fixes.md) | Are the later fixes and remote coordinators sound? | The review found no torn or repeated batch. It found five other faults, and two tests that had been weakened. | Fixed. |
+| [review-of-security](review-of-security.md) | Can a secured cluster be broken into? | The review found no way in, but several ways to crowd others out. | Fixed, but for bug 560. |
+| [review-of-recovery](review-of-recovery.md) | Are clean stops, recovery and escrow adds sound? | The review found a damaged node that deleted its own data, escrow adds that ignored a TTL, and four lesser faults. | Fixed. It lists what remains. |
+| [review-of-readability](review-of-readability.md) | Can a reader who knows Raft and Kafka follow the docs into the code? | Yes. The tour had left out how a killed process is noticed, and used some words before it explained them. | Fixed. |
+| [review-of-the-tutorial](review-of-the-tutorial.md) | Can a new user build the tutorial in each language? | Yes, in all four. The docs did not lead to three of the libraries, and left out steps and names. | Fixed, but for three that it lists. |
+| [audit-of-promises](audit-of-promises.md) | Do the promises hold under a second, independent fault test? | It found none broken. It lists what it did not attack, and a planted bug that it misses. | Stands. |
+| [check-of-promises](check-of-promises.md) | Do the 107 promises hold after the fixes? | Most held. It gives each promise its verdict and what checked it, and lists every run. | Stands. |
+| [runs-after-the-fixes](runs-after-the-fixes.md) | Do the long tests pass after the fixes? | No write was lost or doubled. The simulator and the fault suite found three rare bugs, which are open. | A record. |
+| [unreleased-work](unreleased-work.md) | What became of the work after `b0ff177b`? | Its fixes were taken, and its features were left out. | A record. |
+| [baseline](baseline.md) | What are later versions measured against? | The commit tagged `baseline`, the first that did the main job from start to finish. | Measurements. |
+| [forty-machines](forty-machines.md) | What happened to the whole job on forty VMs? | It commits 249,000 a second, and is limited by packets. A hot partition's follower could never catch up, which is fixed. | Measurements. |
