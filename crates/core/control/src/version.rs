@@ -57,7 +57,7 @@ impl ClusterVersion {
     /// The control group's log may hold a drop that names its stream's ID.
     pub const DROPS_BY_ID: Self = Self(3);
     /// The highest version that this build can follow.
-    pub const LATEST: Self = Self(3);
+    pub const LATEST: Self = Self(4);
 }
 
 /// The cluster versions with which one node can work.

@@ -25,7 +25,7 @@ use crate::shared::peer_frames::{self, FrameReader, malformed};
 
 /// The version of the peer protocol. Raise it whenever an existing message changes its layout. No
 /// rolling upgrade crosses that, so prefer a new variant behind a cluster version.
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 /// Every version opens with these five bytes and a frame. No HTTP request starts with a `K`.
 pub const MAGIC: [u8; 5] = [b'K', b'O', b'R', b'E', VERSION];
 /// The time allowed for a whole handshake, connecting included.

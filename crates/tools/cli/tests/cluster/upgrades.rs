@@ -79,7 +79,7 @@ fn expect_too_old(kore: &mut Kore, node: usize) {
     assert_eq!(kore.nodes.await_end(node).and_then(|it| it.code()), Some(1));
     let log = std::fs::read_to_string(kore.nodes.log_file(node)).unwrap();
     let last = log.lines().rev().take(5).collect::<String>();
-    assert!(last.contains("too old: its cluster needs cluster version 3"), "{last}");
+    assert!(last.contains("too old: its cluster needs cluster version 4"), "{last}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -99,7 +99,7 @@ async fn no_caller_sees_an_error_through_a_rollback_and_an_upgrade() {
 
     roll(&mut kore, &[0, 1, 2], New, &load).await;
     assert_eq!(kore.run("cluster version --json").json()["cluster_version"], 1);
-    assert_eq!(kore.run("cluster upgrade --yes --json").json()["cluster_version"], 3);
+    assert_eq!(kore.run("cluster upgrade --yes --json").json()["cluster_version"], 4);
     committed(kore.client.commit_outcome(escrow()).await);
     kore.run(&format!("backup create {}", backups.path().display())).text();
     roll(&mut kore, &[0], New, &load).await;
@@ -122,7 +122,7 @@ async fn the_old_release_refuses_a_cluster_whose_upgrade_is_final() {
     kore.nodes.restart(2).unwrap();
     until("no node is silent", async || kore.run("cluster upgrade --yes").code == 0).await;
     committed(kore.client.commit_outcome(escrow()).await);
-    kore.run("cluster upgrade --to 1 --yes").failed(4, &["cannot go from 3 to 1"]);
+    kore.run("cluster upgrade --to 1 --yes").failed(4, &["cannot go from 4 to 1"]);
 
     // The mark alone stops it, with no peer to ask, and before it opens its write-ahead log.
     kore.nodes.kill_all();
@@ -161,6 +161,6 @@ async fn an_upgrade_succeeds_only_if_it_leaves_nothing_to_raise() {
     New.install(kore.nodes.options_mut());
     kore.nodes.restart(0).unwrap();
     until("the upgrade succeeds", async || kore.run("cluster upgrade --yes").code == 0).await;
-    assert_eq!(kore.run("cluster version --json").json()["cluster_version"], 3);
-    assert_eq!(kore.run("cluster upgrade --json").json()["cluster_version"], 3);
+    assert_eq!(kore.run("cluster version --json").json()["cluster_version"], 4);
+    assert_eq!(kore.run("cluster upgrade --json").json()["cluster_version"], 4);
 }
