@@ -9,7 +9,7 @@ use crate::context::WorkerState;
 use crate::{DiskState, Incarnation, NodeConfig, Now, WorkerId};
 
 pub const SHARDS: usize = 2;
-pub const NOW: Now = Now { instant: Instant(0), wall: Timestamp(0) };
+pub const NOW: Now = Now { instant: Instant(0), wall: Timestamp(0), is_synchronised: false };
 
 /// A worker of node 3, which has a new disk, in a cluster of three nodes and one partition.
 pub fn worker_state(worker: WorkerId) -> WorkerState {

@@ -21,6 +21,8 @@ pub struct Now {
     /// The monotonic time. All the workers of a node share one clock.
     pub instant: Instant,
     pub wall: Timestamp,
+    /// Whether the kernel says that NTP or PTP keeps `wall` right, or the operator has said so.
+    pub is_synchronised: bool,
 }
 
 /// The driver's handle for a request that awaits its reply. The reply may come from any worker.

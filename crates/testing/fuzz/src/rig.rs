@@ -95,7 +95,7 @@ impl Rig {
             envelopes: Vec::new(),
             responses: Vec::new(),
             published: BTreeMap::new(),
-            now: Now { instant: Instant(0), wall: EPOCH },
+            now: Now { instant: Instant(0), wall: EPOCH, is_synchronised: false },
             pending_inputs: VecDeque::new(),
             callers: 0,
             unanswered: BTreeSet::new(),
@@ -156,7 +156,7 @@ impl Rig {
 
     /// One tick comes, `span` after the last, and all that follows from it is done.
     pub fn pass(&mut self, span: Duration) {
-        self.now = Now { instant: self.now.instant + span, wall: self.now.wall + span };
+        self.now = Now { instant: self.now.instant + span, wall: self.now.wall + span, ..self.now };
         (0..self.nodes.len()).for_each(|node| self.tell_all(node, || Input::Tick));
         while !self.pending_inputs.is_empty() {
             self.iterate();

@@ -64,6 +64,7 @@ impl Args {
             nodes: self.nodes.get(),
             partitions: self.partitions,
             dir: self.dir,
+            flags: vec!["--trust-clock".into()],
             ..Options::new(std::env::current_exe()?)
         };
         let mut cluster = Cluster::launch(options)?;

@@ -196,7 +196,8 @@ mod tests {
             transfer_bytes_per_second: 1,
             backlog_bytes: 1 << 20,
         };
-        let now = Now { instant: Default::default(), wall: Default::default() };
+        let now =
+            Now { instant: Default::default(), wall: Default::default(), is_synchronised: false };
         let node = &mut WorkerState::new(&config, WorkerId::SYSTEM, map);
         let cx = &mut Context { now, state: node, effects: &mut Vec::new() };
         let mut follower = RaftGroup::new(GroupId::Control, LogStorage::default(), LogIndex(0), cx);

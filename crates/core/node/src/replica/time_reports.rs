@@ -118,7 +118,8 @@ mod tests {
     use super::*;
     use crate::Now;
 
-    const NOW: Now = Now { instant: Instant(1_000_000), wall: Timestamp(1_000_000) };
+    const NOW: Now =
+        Now { instant: Instant(1_000_000), wall: Timestamp(1_000_000), is_synchronised: false };
 
     /// The follower may have woken to that epoch, and would then not know of its pause.
     #[test]

@@ -4,9 +4,9 @@
 //! node then wakes as if only its process had been stopped. See `journal/bugs/bug-413-all-machines-paused.md`.
 
 use std::fs::read_to_string;
-use std::sync::LazyLock;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{LazyLock, OnceLock};
 use std::time::{self, Duration, SystemTime};
 
 use kore_model::{Instant, Timestamp};
@@ -14,11 +14,15 @@ use kore_node::{Boot, Now};
 use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::clock_sync::{SyncCache, SyncSource};
+
 /// Linux lets a sleep end this much late, and nearly always does. So a thread that has something
 /// due sleeps that much less, and treats what is due within this time as due now.
 pub const TIMER_SLACK: Duration = Duration::from_micros(50);
 
 static CLOCK: LazyLock<Clock> = LazyLock::new(|| Clock::new(read_us));
+static SYNC_SOURCE: OnceLock<SyncSource> = OnceLock::new();
+static SYNC_CACHE: SyncCache = SyncCache::new();
 
 /// A monotonic clock that counts the time for which the machine was suspended.
 struct Clock {
@@ -87,7 +91,15 @@ pub fn wall() -> Timestamp {
 /// A worker reads this before it acts on any input, so it acts by no time that lacks a suspension.
 pub fn now() -> Now {
     CLOCK.note_suspension(read_us);
-    Now { instant: instant(), wall: wall() }
+    let read = || (instant(), wall());
+    let reading @ (instant, wall) = read();
+    let ask = || SYNC_SOURCE.get().is_some_and(SyncSource::ask);
+    Now { instant, wall, is_synchronised: SYNC_CACHE.covers(reading, read, ask) }
+}
+
+/// Until this is called, the wall clock counts as unsynchronised.
+pub fn set_sync_source(source: SyncSource) {
+    SYNC_SOURCE.get_or_init(|| source);
 }
 
 /// Identifies this boot of the machine and says how long ago it was. `None` if the kernel does not

@@ -1,6 +1,7 @@
 //! Thin wrappers of the operating system: clocks, threads, sockets, epoll and `/proc`.
 
 pub mod clock;
+pub mod clock_sync;
 pub mod generation;
 pub mod keepalives;
 pub mod machine;

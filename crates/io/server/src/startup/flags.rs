@@ -14,6 +14,7 @@ use serde::Deserialize;
 use crate::Error;
 use crate::api::HttpSettings;
 use crate::disk::flusher::FlusherSettings;
+use crate::os::clock_sync::SyncSource;
 use crate::os::machine;
 use crate::security::SecuritySettings;
 use crate::shared::load::FastGets;
@@ -126,6 +127,13 @@ pub struct ServeArgs {
     /// nodes coordinate them [default: 4000]
     #[arg(long, value_name = "N")]
     pub hot_partition_rate: Option<NonZero<u32>>,
+    /// Take this machine's clock for synchronised, where a sandbox hides the kernel's word on that.
+    /// After a stop of all machines, such clocks say how long it was, so keep them right
+    #[arg(long)]
+    pub trust_clock: bool,
+    /// The clock counts as synchronised only while this file exists. For tests
+    #[arg(long, value_name = "FILE", hide = true)]
+    pub clock_sync_file: Option<PathBuf>,
     /// Add this to every sync of the log, to try out a slower disk
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
@@ -217,6 +225,7 @@ pub struct ServerConfig {
     pub disk_limit_grows: bool,
     pub catch_up_bytes_per_second: u64,
     pub hot_partition_rate: u32,
+    pub clock_sync: SyncSource,
     pub fsync_delay: Duration,
     pub fsync_delay_file: Option<PathBuf>,
     pub network_delay: Duration,
@@ -314,6 +323,11 @@ impl ServeArgs {
                 .hot_partition_rate
                 .or(file.hot_partition_rate)
                 .map_or(HOT_PARTITION_RATE, NonZero::get),
+            clock_sync: match self.clock_sync_file.or(file.clock_sync_file) {
+                Some(path) => SyncSource::File(path),
+                None if self.trust_clock || file.trust_clock => SyncSource::Trusted,
+                None => SyncSource::Kernel,
+            },
             fsync_delay: self.fsync_delay.or(file.fsync_delay).unwrap_or_default(),
             fsync_delay_file: self.fsync_delay_file.or(file.fsync_delay_file),
             network_delay: self.network_delay.or(file.network_delay).unwrap_or_default(),

@@ -92,6 +92,7 @@ const TAKE_OVER_POLL: Duration = Duration::from_millis(100);
 pub fn run(args: ServeArgs) -> Result<(), Error> {
     let options = args.resolve()?;
     halt_on_panic();
+    clock::set_sync_source(options.clock_sync.clone());
     crate::os::restart::prepare();
     machine::pin_to_cores(&options.other_cores);
     if options.shards >= PREFAULT_SHARDS_MIN {

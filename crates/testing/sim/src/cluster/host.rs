@@ -23,6 +23,8 @@ pub const SYNC_MICROS: Range<u64> = 100..2000;
 pub struct Host {
     /// How far ahead its wall clock is.
     pub clock_error_ms: i64,
+    /// Whether its kernel says that the wall clock is synchronised. That may be untrue.
+    pub is_clock_synchronised: bool,
     /// How long its monotonic clock has stood still.
     pub(super) paused_for: Duration,
     pub sync_micros: Range<u64>,
@@ -72,6 +74,7 @@ impl Host {
     pub(super) fn new(disk_id: DiskId) -> Self {
         Self {
             clock_error_ms: 0,
+            is_clock_synchronised: false,
             paused_for: Duration::ZERO,
             sync_micros: SYNC_MICROS,
             is_disk_hung: false,
@@ -232,7 +235,11 @@ impl Cluster {
     pub(super) fn clocks(&self, host: HostId) -> Now {
         let origin = self[host].incarnation().map(monotonic_origin).unwrap_or_default();
         let wall = wall_clock(self.now()).0.saturating_add_signed(self[host].clock_error_ms);
-        Now { instant: origin + (self.now() - self[host].paused_for), wall: Timestamp(wall) }
+        Now {
+            instant: origin + (self.now() - self[host].paused_for),
+            wall: Timestamp(wall),
+            is_synchronised: self[host].is_clock_synchronised,
+        }
     }
 }
 

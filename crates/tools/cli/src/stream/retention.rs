@@ -1,8 +1,8 @@
 //! The flags that set a stream's retention.
 
-use std::num::ParseIntError;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use humantime::{DurationError, format_duration, parse_duration};
 use kore_model::{Retention, limits};
 
@@ -14,8 +14,8 @@ pub struct RetentionFlags {
     /// it is compacted]
     #[arg(long, value_name = "TIME", value_parser = parse_age)]
     retention: Option<Duration>,
-    /// Unless a partition would then hold more than this, or `none`
-    #[arg(long, value_name = "BYTES", value_parser = parse_limit)]
+    /// Unless a partition would then hold more than this, such as 500MiB, or `none`
+    #[arg(long, value_name = "SIZE", value_parser = parse_limit)]
     retention_bytes: Option<ByteLimit>,
     /// Also remove an event once a later one has its key. The stream's offsets then have gaps
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true)]
@@ -54,6 +54,7 @@ fn parse_age(text: &str) -> Result<Duration, DurationError> {
     if text == FOR_EVER { Ok(limits::LIFETIME) } else { parse_duration(text) }
 }
 
-fn parse_limit(text: &str) -> Result<ByteLimit, ParseIntError> {
-    (text != "none").then(|| text.parse()).transpose().map(ByteLimit)
+fn parse_limit(text: &str) -> Result<ByteLimit, String> {
+    let size = (text != "none").then(|| text.parse::<ByteSize>()).transpose()?;
+    Ok(ByteLimit(size.map(|it| it.as_u64())))
 }
