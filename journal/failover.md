@@ -76,7 +76,7 @@ A shorter timeout for each group was the obvious way, but a long turn or a slow 
 To lose its leaders early, a node's steward must fail to answer, which needs no disk and no shard. The
 group's leader must have been silent for over 100 ms as well, and a majority must think both. A node
 that turns out to have only hiccuped gets the old 600 ms for the next half minute. Stories in
-`sim/tests/silence.rs` hold this. No long run at capacity was made for it here.
+`sim/tests/sim/silence.rs` hold this. No long run at capacity was made for it here.
 
 ## Handing over
 
@@ -114,7 +114,7 @@ looked into further.
 ## On a wide cluster
 
 **A busy partition's new leader tells every node**, and they tell their coordinators and clients
-(`11f345d`). Before, only its replicas heard. In `sim/tests/wide_failover.rs` a batch whose participant's
+(`11f345d`). Before, only its replicas heard. In `sim/tests/sim/wide_failover.rs` a batch whose participant's
 leader is killed then waited for a 100 ms timer in ten seeds of ten, and now does in none.
 
 We wanted to tell only the nodes that had lately sent to the partition. But only the old leader knew

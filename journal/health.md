@@ -45,7 +45,7 @@ matter most are those in which there is no such leader.
 full refuses batches for a partition whose votes are 500 ms late, and called that an outage. A longer
 wait would only have made the test fail less often. Saying `busy` always would make clients shed the
 home's other batches in a real outage. So the node now decides, from whether that partition has a
-leader. `sim/tests/late_votes.rs` showed the wrong answer with 900 ms syncs.
+leader. `sim/tests/sim/late_votes.rs` showed the wrong answer with 900 ms syncs.
 
 ## Not done
 

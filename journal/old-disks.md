@@ -94,7 +94,7 @@ Reading these rules again as an enemy would, we found four holes. None had shown
   was believed. A control group on its way from five to three got one round. Now every round, in any
   group, counts only runs that were known when it began (`replica/recovery_round.rs`).
 - A replica whose disk was emptied was no longer waited for, and the reports from before that stood.
-  A round now ends when those who are asked change (`nor_do_reports_from_before_a_disk_was_emptied`).
+  A round now ends when those who are asked change (`reports_from_before_a_disk_was_emptied_set_no_floor`).
 - A voter that had just left could still stand, and win with a vote that the replica had forgotten
   giving it. The model shows this in 13 steps. A leader is now believed only once a majority without
   the asker holds an entry that the leaver was never sent, and it appends one if need be.

@@ -32,7 +32,7 @@ its voters, and `model/src/read_quorum.rs` says whether the followers' reports c
 
 The simulator holds a confirmed get to the time from its sending until the leader's answer. Besides the
 library's gets, it sends some to every host that believes that it leads, and asks every host for its term.
-2,000 seeds passed. `sim/tests/fast_gets.rs` has the frozen leader, the old disk and the clone, and the six
+2,000 seeds passed. `sim/tests/sim/fast_gets.rs` has the frozen leader, the old disk and the clone, and the six
 mutants of `xtask/mutants/reads.toml` are caught. The one for joint membership is caught by a unit test, and
 was not tried against seeds. The fault suite's nodes run with `--fast-gets on`.
 

@@ -10,7 +10,7 @@ catches up from nothing (`node/src/replica/divergence.rs`).
 
 `trust-disk` simply ended probation. An independent review used it on a disk that had forgotten, and
 found replicas with different events at 1,619 offsets, and crash loops. The scripts in
-`sim/tests/trust_disk.rs` showed these causes at `aa64b0d`:
+`sim/tests/sim/trust_disk.rs` showed these causes at `aa64b0d`:
 
 - The trusted replica voted again in terms that it had forgotten. Two logs then had different entries
   under one term and index, which Raft takes for the same entry.
@@ -78,7 +78,7 @@ discarded ([141](bugs/bug-141-correct-copy-discarded.md), [144](bugs/bug-144-far
 
 ## The cases that were left open at first
 
-At first a leader sent only its gaps. Each case has a script in `sim/tests/trust_disk.rs`.
+At first a leader sent only its gaps. Each case has a script in `sim/tests/sim/trust_disk.rs`.
 
 | Case | With gaps alone | Now |
 |---|---|---|

@@ -9,7 +9,7 @@ committing, and later attested an old copy of its disk.
 
 **Fix.** See [flush-record](../flush-record.md).
 
-**Test.** `a_refused_connection_does_not_show_that_no_process_ran`, in `sim/tests/old_disk.rs`.
+**Test.** `a_refused_connection_does_not_show_that_no_process_ran`, in `sim/tests/sim/old_disk.rs`.
 
 **Cost.** After a crash, a node waits for an absent replica if its container has a new `/dev/shm`, or its data directory
 another path. `--runtime-dir` names another place for the record.

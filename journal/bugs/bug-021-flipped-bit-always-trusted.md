@@ -10,6 +10,6 @@ that lagged.
 **Fix.** The [flush record](../flush-record.md) shows that the flush had been synced. After a power cut nothing can tell the two
 apart, since the flush may really have been torn.
 
-**Test.** `where_disks_are_always_trusted_a_flipped_bit_in_the_last_flush_loses_no_write`, in `sim/tests/old_disk.rs`.
+**Test.** `where_disks_are_always_trusted_a_flipped_bit_in_the_last_flush_loses_no_write`, in `sim/tests/sim/old_disk.rs`.
 
 **Cost.** None.

@@ -70,7 +70,7 @@ disk, flush record and address made the write meanwhile. That a real kernel send
 **What remains.** The count ends with its process. So it misses a snapshot that was taken between two processes, and a restart just after the resume. Those look like a node that was killed
 and started, which must serve. It also misses a short resume, a snapshot in the first two seconds of a process, and a machine whose loopback has failed or whose kernel does not count. The simulator's machines have no keepalives.
 
-**Test.** In `sim/tests/resumed_machine.rs`, `a_machine_that_is_resumed_from_a_snapshot_undoes_no_write` and those after it.
+**Test.** In `sim/tests/sim/resumed_machine.rs`, `a_machine_that_is_resumed_from_a_snapshot_undoes_no_write` and those after it.
 `a_resumed_machine_undoes_no_write_though_nobody_heard_it` is expected to fail. Any simulation fails if a node sees a sign with no cause.
 On real processes, `a_node_that_has_forgotten_a_heartbeat_starts_again_and_waits_for_all_its_peers` and the four after it. Also
 `a_resumed_machine_does_not_catch_up_however_long_it_is_cut_off`, and `an_idle_connection_between_neighbours_carries_rounds_of_stamps`.

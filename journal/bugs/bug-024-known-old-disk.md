@@ -9,7 +9,7 @@
 **Fix.** An old disk counts too, and its marks pass that on to the next process. An exception for a group whose voters are all
 old copies was [bug 215](bug-215-old-lone-replica-goes-on.md).
 
-**Test.** `a_disk_that_is_known_to_be_old_counts_as_having_lost_data`, in `sim/tests/old_disk.rs`.
+**Test.** `a_disk_that_is_known_to_be_old_counts_as_having_lost_data`, in `sim/tests/sim/old_disk.rs`.
 
 **Cost.** A partition waits for `trust-disk` or `recover` if most of its disks are known to be old copies.
 

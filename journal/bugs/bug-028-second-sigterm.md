@@ -10,6 +10,6 @@ one.
 **Fix.** Until it meets a peer, a process names its predecessor and that one's absent peers in its marks. That holds for a
 kill too. It needs cluster version 3.
 
-**Test.** `a_process_that_met_nobody_leaves_its_disk_as_complete_as_it_found_it`, in `sim/tests/old_disk.rs`.
+**Test.** `a_process_that_met_nobody_leaves_its_disk_as_complete_as_it_found_it`, in `sim/tests/sim/old_disk.rs`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ earlier disk. It dialled the old addresses for ever, and its peers dialled its r
 
 **Fix.** A seed's newer map tells it too. It then asks for its place back, as before.
 
-**Test.** `it_does_so_though_all_the_peers_that_it_knew_have_moved`, in `cli/tests/cluster/identity.rs`. It fails without
+**Test.** `a_replaced_disk_takes_its_place_back_though_all_its_peers_have_moved`, in `cli/tests/cluster/identity.rs`. It fails without
 the fix. The first reproduction failed before, and now passes.
 
 **Cost.** A node that waits asks each seed for its map every two or three seconds.

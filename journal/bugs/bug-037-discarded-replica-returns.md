@@ -13,7 +13,7 @@ skipped as many of the new entries. That is right only while a group has one his
 stays, since nothing in the file says whether it is from before the discard. It is dropped if the new log has an epoch gap
 where that state ends. The removal of a checkpoint is now synced, too.
 
-**Test.** The two tests `a_discarded_...` in `sim/tests/after_recovery.rs`. The simulator had missed the bug because it
+**Test.** The two tests `a_discarded_...` in `sim/tests/sim/after_recovery.rs`. The simulator had missed the bug because it
 checked only that replicas agree after `trust-disk` or `recover`. It now also makes writes afterwards, with slow disks, and
 reads them back through a restart of every node. `cargo xtask sim --recovery` ends every run in that way.
 

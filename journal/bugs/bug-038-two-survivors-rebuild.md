@@ -15,7 +15,7 @@ that they are rebuilding, and the plan keeps its choice. If the control group ha
 or be named as lost.
 
 **Test.** `of_two_survivors_that_are_given_orders_only_one_rebuilds` and
-`a_survivor_that_has_begun_to_rebuild_stays_the_chosen_one`, in `sim/tests/after_recovery.rs`. The first gives orders as two
+`a_survivor_that_has_begun_to_rebuild_stays_the_chosen_one`, in `sim/tests/sim/after_recovery.rs`. The first gives orders as two
 operators would, with the survivors cut off from each other for 15 s or not.
 
 **Cost.** Survivors that cannot reach each other are not rebuilt until they can, or until one is switched off and named as

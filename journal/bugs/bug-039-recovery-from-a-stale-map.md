@@ -14,7 +14,7 @@ group's first. While the control group has no leader, the status asks every memb
 is none. An order names the version of the plan's map, and a node with an older one ignores it. A node does not rebuild the
 control group in its first five seconds, because the command may know only of the members in a stale map.
 
-**Test.** `a_recovery_keeps_a_table_that_only_distant_nodes_have_heard_of`, in `sim/tests/after_recovery.rs`.
+**Test.** `a_recovery_keeps_a_table_that_only_distant_nodes_have_heard_of`, in `sim/tests/sim/after_recovery.rs`.
 
 **Cost.** Those messages, while a node is down. In a cluster of over 64 nodes they end once the map records that node as
 silent.

@@ -13,7 +13,7 @@ it never did.
 state is in that history drops any stored events beyond its state, and marks its store with the new epoch. If it applies
 another entry, the mark goes back. For a leaving replica that has entries which the group has lost, see [bug 210](bug-210-diverged-replica-drops-shared-events.md).
 
-**Test.** `trusting_disks_during_a_move_strands_no_events`, in `sim/tests/after_recovery.rs`.
+**Test.** `trusting_disks_during_a_move_strands_no_events`, in `sim/tests/sim/after_recovery.rs`.
 
 **Cost.** Five small messages a second to each leaving replica, in a group that has ever begun an epoch.
 

@@ -12,7 +12,7 @@ apart as there were seconds between their epochs.
 
 **What is left.** This only makes it rare. The rest is [bug 143](bug-143-table-numbers-can-meet.md).
 
-**Test.** `a_new_table_has_no_rows_of_a_table_that_was_lost_with_an_earlier_epoch`, in `sim/tests/trust_disk_tables.rs`.
+**Test.** `a_new_table_has_no_rows_of_a_table_that_was_lost_with_an_earlier_epoch`, in `sim/tests/sim/trust_disk_tables.rs`.
 
 It fails without the fix. It loses the map that is saved with the checkpoints too, which would otherwise outlive the cut log.
 See also `two_epochs_that_follow_one_map_give_out_different_table_numbers`, in `control/tests/rules.rs`.

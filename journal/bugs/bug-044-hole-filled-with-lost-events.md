@@ -10,7 +10,7 @@ first history returned, and another filled a hole from it before it had heard a 
 **Fix.** It is marked with the term at which its log entered that epoch, and serves only readers with the same mark.
 It also served those of epoch 0, which was [bug 293](bug-293-first-epoch-fills-from-any.md).
 
-**Test.** `no_hole_is_filled_with_the_events_of_an_epoch_that_began_twice`, in `sim/tests/trust_disk_events.rs`.
+**Test.** `no_hole_is_filled_with_the_events_of_an_epoch_that_began_twice`, in `sim/tests/sim/trust_disk_events.rs`.
 
 **Cost.** A replica that has yet to enter its group's latest epoch fills no holes until it has.
 

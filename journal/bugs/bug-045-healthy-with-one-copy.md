@@ -11,7 +11,7 @@ cluster look as if it had been set up without redundancy.
 **Fix.** They are a fault if the cluster was set up with three replicas or more, and has three members, counting those that a
 recovery has fenced.
 
-**Test.** `a_recovered_cluster_is_not_healthy_until_it_has_its_replicas_again`, in `sim/tests/health.rs`.
+**Test.** `a_recovered_cluster_is_not_healthy_until_it_has_its_replicas_again`, in `sim/tests/sim/health.rs`.
 
 **Cost.** A cluster that grows to three nodes is not healthy until it has copied its partitions. One that was recovered is
 not healthy until it has three nodes.

@@ -11,7 +11,7 @@ a later epoch than its log.
 **Fix.** The backlog does not hold up a snapshot of a later epoch. The leader has by then been checked to have all that the
 replica committed.
 
-**Test.** `a_replica_that_was_restoring_when_its_group_began_an_epoch_catches_up`, in `sim/tests/catch_up.rs`.
+**Test.** `a_replica_that_was_restoring_when_its_group_began_an_epoch_catches_up`, in `sim/tests/sim/catch_up.rs`.
 
 It fails without the fix, since the others write enough to replace their checkpoint files.
 

@@ -10,7 +10,7 @@ it is no voter cannot be installed.
 
 **Fix.** Such a replica neither campaigns nor holds back a rival.
 
-**Test.** `a_trusted_replica_whose_checkpoint_has_it_removed_takes_writes`, in `sim/tests/trust_disk.rs`.
+**Test.** `a_trusted_replica_whose_checkpoint_has_it_removed_takes_writes`, in `sim/tests/sim/trust_disk.rs`.
 
 It fails without the fix if that replica wins the first election, so it runs with several seeds.
 

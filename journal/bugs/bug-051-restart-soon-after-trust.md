@@ -10,6 +10,6 @@ snapshot. It took them for a majority that had lost data, and waited.
 **Fix.** A replica that is starting over answers that it is complete, and gives as the end of its log the entry that the
 group's log is known to reach. A plan for a recovery still takes it for incomplete.
 
-**Test.** `the_trusted_node_can_restart_while_the_others_start_over`, in `sim/tests/trust_disk.rs`.
+**Test.** `the_trusted_node_can_restart_while_the_others_start_over`, in `sim/tests/sim/trust_disk.rs`.
 
 **Cost.** None.

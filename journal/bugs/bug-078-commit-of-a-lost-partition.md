@@ -12,7 +12,7 @@ commits after it has been told to release it. During a rebalance an owner may ha
 those that the assignment took from a member and gave to nobody.
 
 **Tests.** `a_kafka_member_commits_no_partition_that_was_given_to_another` and `a_cooperative_member_commits_a_partition_that_it_is_releasing`, in
-`sim/tests/groups.rs`.
+`sim/tests/sim/groups.rs`.
 
 **Cost.** The whole commit is refused, with `REBALANCE_IN_PROGRESS`. A coordinator that takes over during a rebalance does not know which partitions
 are being released, and refuses those too. Their next owner then reads some events again.

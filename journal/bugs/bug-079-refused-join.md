@@ -10,6 +10,6 @@ were gone, so an exactly-once processor would have repeated its effects.
 **Fix.** The request is tried on new members, which replace the old only if it succeeds. The first Kafka member of a native group is admitted at
 once, and is not sent away with an ID, since it might never return.
 
-**Test.** `a_native_group_becomes_a_kafka_group_only_by_admitting_a_member`, in `sim/tests/groups.rs`.
+**Test.** `a_native_group_becomes_a_kafka_group_only_by_admitting_a_member`, in `sim/tests/sim/groups.rs`.
 
 **Cost.** None.

@@ -20,7 +20,7 @@ a snapshot, in this process. One that has lost its checkpoint, or has restarted,
 A larger backlog was not an option, as it only moves the limit.
 
 **Test.** `one_pass_is_enough_though_the_backlog_overflows` and `a_backlog_that_counted_towards_commits_is_never_dropped`, in
-`sim/tests/catch_up.rs`. Random seeds now have small backlogs too.
+`sim/tests/sim/catch_up.rs`. Random seeds now have small backlogs too.
 
 **Cost.** A node can take more than `--catch-up-rate`, by twice the rate of writes to the partitions that it fetches. `Fetch` has a new field.
 

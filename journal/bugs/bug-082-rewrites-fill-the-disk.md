@@ -22,7 +22,7 @@ has been deleted. Compacting a file in place would lift that, and needs another 
 The fix is not whole. Fast overwrites can still take the room that is kept, which is [bug 593](bug-593-waste-takes-the-room.md).
 
 **Test.** The fault scenario `large-rewrites`, `a_new_checkpoint_file_that_fills_the_disk_is_given_up_and_written_later` in
-`sim/tests/catch_up.rs`, and the tests of `server/src/disk/rewrite_room.rs`.
+`sim/tests/sim/catch_up.rs`, and the tests of `server/src/disk/rewrite_room.rs`.
 
 **Cost.** With few partitions, new data is refused before 85%: one partition can take about 40% of a disk. Rewrites are more frequent from
 about 80%, less the largest partition.

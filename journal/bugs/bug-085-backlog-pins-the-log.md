@@ -10,6 +10,6 @@
 [bug 81](bug-081-hot-follower.md). A transfer takes no disk, so it goes on at the limit. The fetched state is saved there only if it is no
 larger than the file and the log that it frees.
 
-**Test.** `a_backlog_does_not_pin_the_log_of_a_node_that_is_short_of_disk`, in `sim/tests/catch_up.rs`.
+**Test.** `a_backlog_does_not_pin_the_log_of_a_node_that_is_short_of_disk`, in `sim/tests/sim/catch_up.rs`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 **Fix.** A snapshot says how large the state is. A leader sends one to a follower that has fallen behind at its limit, even if the log still has
 the entries, since those would begin with the puts. The follower installs it if it is a tenth smaller than its own state.
 
-**Test.** `a_follower_at_its_disk_limit_installs_a_snapshot_that_is_smaller_than_its_state`, in `sim/tests/catch_up_at_a_disk_limit.rs`.
+**Test.** `a_follower_at_its_disk_limit_installs_a_snapshot_that_is_smaller_than_its_state`, in `sim/tests/sim/catch_up_at_a_disk_limit.rs`.
 
 **Cost.** Raft's general messages have one more byte.
 

@@ -9,6 +9,6 @@
 **Fix.** Neighbours dial a node to send it heartbeats, so their silence shows the fault. Its replicas then rank as `Unreachable`, below all that
 could serve. They may still lead if no other can, because every neighbour's disk may be slow. A port that is blocked only to clients is not noticed.
 
-**Test.** `leaders_leave_a_node_whose_port_is_blocked_and_come_back`, in `sim/tests/slow_node.rs`.
+**Test.** `leaders_leave_a_node_whose_port_is_blocked_and_come_back`, in `sim/tests/sim/slow_node.rs`.
 
 **Cost.** None.

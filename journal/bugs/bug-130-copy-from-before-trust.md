@@ -12,8 +12,8 @@ exactly the restart for which the record existed.
 **Fix.** The shortcut is gone. The other way was to refuse `trust-disk` on such a disk, which would have left only `recover`
 after most stops of a whole cluster. The record is no longer written.
 
-**Test.** `nor_does_it_after_a_reboot` and `a_copy_from_a_clean_stop_does_not_go_on_with_a_volume_that_has_just_been_mounted`, in
-`sim/tests/old_disk.rs`. Both fail with the shortcut. Five tests in which a node restarts by itself no longer switch its machine off
+**Test.** `a_rebooted_copy_from_a_clean_stop_undoes_nothing_that_a_trusted_process_wrote` and `a_copy_from_a_clean_stop_does_not_go_on_with_a_volume_that_has_just_been_mounted`, in
+`sim/tests/sim/old_disk.rs`. Both fail with the shortcut. Five tests in which a node restarts by itself no longer switch its machine off
 for that restart.
 
 **Cost.** A node that stops cleanly while another is down now waits for that one, or for `trust-disk`, if it comes back after a

@@ -27,8 +27,8 @@ Within one boot, [the file system of the records](bug-201-two-containers-of-one-
 **The other option** was a lease on the record, which a trust would outwait. It must last as long as any restart that should need no
 operator, so every trust would take that long. And an original that starts within its lease goes on with C, which the copy cannot know.
 
-**Test.** In `sim/tests/cloned_disk.rs`: `an_original_undoes_nothing_that_its_trusted_clone_wrote` and
-`nor_what_its_clone_wrote_while_a_volume_was_late`. The first used to expect the trust to succeed. On real processes, in
+**Test.** In `sim/tests/sim/cloned_disk.rs`: `an_original_undoes_nothing_that_its_trusted_clone_wrote` and
+`an_original_undoes_nothing_that_its_clone_wrote_while_a_volume_was_late`. The first used to expect the trust to succeed. On real processes, in
 `cli/tests/cluster/restarts.rs`: `an_original_undoes_nothing_that_its_trusted_copy_on_the_same_machine_wrote` and
 `a_disk_from_another_machine_is_trusted_only_if_its_original_is_gone`.
 

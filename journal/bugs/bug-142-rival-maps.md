@@ -15,7 +15,7 @@ a map that lacks part of its own set of lost nodes. It reports the version of ei
 leader proposes `Supersede`, which takes its own map past it. Nothing undoes what a node did by the wrong map meanwhile, and
 a client that holds a higher lost map must be restarted.
 
-**Test.** `two_maps_of_one_version_do_not_stay_different` in `sim/tests/trust_disk.rs`, and
-`a_lost_map_of_a_higher_version_does_not_undo_a_recovery` in `sim/tests/after_recovery.rs`.
+**Test.** `two_maps_of_one_version_do_not_stay_different` in `sim/tests/sim/trust_disk.rs`, and
+`a_lost_map_of_a_higher_version_does_not_undo_a_recovery` in `sim/tests/sim/after_recovery.rs`.
 
 **Cost.** About ten bytes in a heartbeat, and one more encoding of each new map. `Supersede` needs cluster version 3.

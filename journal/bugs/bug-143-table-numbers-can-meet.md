@@ -21,7 +21,7 @@ that partition is back, or `recover` has rebuilt it. A drop waits in the same wa
 
 For a number that only a replica which is away has ever known, see [bug 211](bug-211-lost-history-recovered-later.md).
 
-**Test.** `no_number_that_a_partition_has_known_is_given_to_a_new_table`, in `sim/tests/trust_disk_tables.rs`, sets the clocks so that both
+**Test.** `no_number_that_a_partition_has_known_is_given_to_a_new_table`, in `sim/tests/sim/trust_disk_tables.rs`, sets the clocks so that both
 epochs skip alike, and fails without the fix. See also `two_epochs_that_are_18_hours_apart_give_out_different_table_numbers`, in
 `control/tests/rules.rs`. `a_lone_control_voter_on_an_old_disk_gives_out_no_version_twice` now asks for its table again.
 

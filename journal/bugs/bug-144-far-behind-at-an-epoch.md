@@ -18,7 +18,7 @@ lost epoch committed, to a replica that then never got that leader's first entry
 elections between their disks, and an append that ends at that very entry.
 
 **Test.** `a_replica_that_missed_many_elections_before_an_epoch_keeps_its_events` and
-`a_replica_keeps_its_events_though_the_trusted_log_was_cut_behind_its_checkpoint`, in `sim/tests/trust_disk_events.rs`. Both fail without
+`a_replica_keeps_its_events_though_the_trusted_log_was_cut_behind_its_checkpoint`, in `sim/tests/sim/trust_disk_events.rs`. Both fail without
 the fix. `the_trusted_node_can_restart_while_the_others_start_over` needs a copy that cannot be verified, so it now runs at cluster
 version 2.
 

@@ -10,7 +10,7 @@ that for all transfers together, the queue only grew. Once an answer took two se
 
 **Fix.** The sender notes the reads that are under way, and ignores a request for the same chunk from the same peer.
 
-**Test.** `one_pass_is_enough_from_a_slow_disk`, in `sim/tests/catch_up.rs`. On the build that failed, the fix alone ends that seed's
+**Test.** `one_pass_is_enough_from_a_slow_disk`, in `sim/tests/sim/catch_up.rs`. On the build that failed, the fix alone ends that seed's
 recovery in ten seconds. So the simulator's disks stay slow throughout a recovery again.
 
 **Cost.** None. A sender whose disk takes over two seconds for a chunk was still replaced, which was [bug 244](bug-244-slow-senders.md).

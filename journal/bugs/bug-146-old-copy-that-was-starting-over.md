@@ -10,6 +10,6 @@ and none for an old copy that was taken while the replica was starting over.
 
 **Fix.** The exception is for every disk that is known to have lost data.
 
-**Test.** `an_old_copy_of_a_replica_that_was_starting_over_counts_as_lost`, in `sim/tests/trust_disk.rs`.
+**Test.** `an_old_copy_of_a_replica_that_was_starting_over_counts_as_lost`, in `sim/tests/sim/trust_disk.rs`.
 
 **Cost.** None.

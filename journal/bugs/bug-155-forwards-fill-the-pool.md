@@ -15,4 +15,4 @@ that overdue forwards hold over three times what is free, their deadlines are mo
 
 **Cost.** A node forwards at most 48 MiB at once. When its pool is short, a request for a partition that has been silent for half a second fails before its deadline.
 
-**Review.** `sim/tests/ended_forwards.rs` ends calls at random moments while nodes fail. None that was answered as not attempted has committed.
+**Review.** `sim/tests/sim/ended_forwards.rs` ends calls at random moments while nodes fail. None that was answered as not attempted has committed.

@@ -9,6 +9,6 @@
 **Fix.** Pressure reports say whether the node is at its limit. Counting a dead replica from 85% on would have been simpler, but would refuse writes that
 the group has room for. A follower that had already fallen behind at its limit was left to [bug 173](bug-173-behind-at-the-disk-limit.md).
 
-**Test.** `with_one_replica_down_and_one_at_its_disk_limit_puts_are_refused_and_deletes_commit`, in `sim/tests/catch_up_at_a_disk_limit.rs`.
+**Test.** `with_one_replica_down_and_one_at_its_disk_limit_puts_are_refused_and_deletes_commit`, in `sim/tests/sim/catch_up_at_a_disk_limit.rs`.
 
 **Cost.** A pressure report has one more byte.

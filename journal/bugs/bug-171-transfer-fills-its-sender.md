@@ -12,7 +12,7 @@ the writes outrun it. A large partition would grow past the point at which [a re
 so a receiver whose file was replaced goes to the next sender. If a majority is near its limit, new data is refused, and the files stop growing.
 A backup still pins a file.
 
-**Test.** `a_slow_transfer_does_not_fill_the_disk_of_its_sender` and `a_sender_that_keeps_rewriting_its_file_is_replaced`, in `sim/tests/catch_up_at_a_disk_limit.rs`.
+**Test.** `a_slow_transfer_does_not_fill_the_disk_of_its_sender` and `a_sender_that_keeps_rewriting_its_file_is_replaced`, in `sim/tests/sim/catch_up_at_a_disk_limit.rs`.
 
 **Cost.** A transfer starts again if its sender comes near its disk limit.
 

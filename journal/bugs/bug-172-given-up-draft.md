@@ -9,6 +9,6 @@ it saved that. It stayed restoring for good.
 
 **Fix.** It keeps the old size while a checkpoint is under way.
 
-**Test.** `a_follower_at_its_disk_limit_saves_a_smaller_state_after_giving_a_draft_up`, in `sim/tests/catch_up_at_a_disk_limit.rs`.
+**Test.** `a_follower_at_its_disk_limit_saves_a_smaller_state_after_giving_a_draft_up`, in `sim/tests/sim/catch_up_at_a_disk_limit.rs`.
 
 **Cost.** None.

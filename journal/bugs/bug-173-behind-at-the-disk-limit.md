@@ -27,7 +27,7 @@ bytes of rows, and installed none before it had saved its state.
 
 If the follower's file system is really full and another replica is down, no majority can store anything, and deletes still wait for room.
 
-**Test.** In `sim/tests/catch_up_at_a_disk_limit.rs`: `deletes_commit_with_one_replica_down_and_one_behind_at_its_disk_limit`, `a_follower_passes_its_disk_limit_only_while_its_leader_needs_it`,
+**Test.** In `sim/tests/sim/catch_up_at_a_disk_limit.rs`: `deletes_commit_with_one_replica_down_and_one_behind_at_its_disk_limit`, `a_follower_passes_its_disk_limit_only_while_its_leader_needs_it`,
 `a_follower_that_is_behind_at_its_disk_limit_learns_that_events_were_deleted`, `a_follower_that_reached_its_disk_limit_while_restoring_learns_of_deletes`,
 `a_follower_that_restarts_at_its_disk_limit_installs_a_smaller_snapshot` and
 `the_control_group_goes_on_with_one_replica_down_and_one_behind_at_its_disk_limit`. The third once asked that the follower apply the deletion while still at its limit. It now asks that
@@ -35,5 +35,5 @@ the events be gone from its disk, and that it catch up once that has made room.
 
 **Cost.** While another replica is down, a node can pass `--disk-limit` by all that it had missed. Raft's general messages have two more bytes, and there is one new message.
 
-**Review.** `sim/tests/full_followers.rs` fills and empties nodes of unequal sizes under faults, with gauges that follow what they hold. It found no lost row or event, but it found [bug 285](bug-285-needed-unnoticed.md). A script found [bug 246](bug-246-needed-but-held.md).
+**Review.** `sim/tests/sim/full_followers.rs` fills and empties nodes of unequal sizes under faults, with gauges that follow what they hold. It found no lost row or event, but it found [bug 285](bug-285-needed-unnoticed.md). A script found [bug 246](bug-246-needed-but-held.md).
 `a_follower_that_acts_on_summaries_forgets_nothing_whenever_it_crashes` crashes the follower on its way, and then fails the others.

@@ -18,7 +18,7 @@ less memory than its peers could be killed each time that it returned. Nothing w
 
 The old state stays in memory until the new one is loaded, if the machine has room for both.
 
-**Test.** In `sim/tests/catch_up_at_a_memory_limit.rs`: `a_follower_that_is_short_of_memory_loads_no_larger_state`, `a_follower_at_its_memory_limit_takes_no_old_entries_but_a_smaller_state` and
+**Test.** In `sim/tests/sim/catch_up_at_a_memory_limit.rs`: `a_follower_that_is_short_of_memory_loads_no_larger_state`, `a_follower_at_its_memory_limit_takes_no_old_entries_but_a_smaller_state` and
 `a_follower_that_the_quorum_needs_passes_its_memory_limit_if_the_machine_has_room`. On real processes, `a_follower_catches_up_only_as_far_as_its_memory_limit`. The first once said only that the node
 was near its limit. Such a node must still catch up, so the test now says that no room is left.
 

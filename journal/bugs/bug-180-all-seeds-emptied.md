@@ -73,9 +73,9 @@ has its map. To delete a cluster is to empty its seeds and silence its other mem
 
 In `joining.rs`: `three_emptied_seeds_that_are_cut_off_found_no_second_cluster`, `a_member_that_could_found_a_cluster_alone_does_not_start`,
 `a_cluster_with_two_seeds_grows_and_restarts_with_the_same_command_lines`, `nodes_that_may_only_join_found_one_cluster_on_the_operators_order` and
-`a_cluster_that_was_deleted_starts_again_with_the_same_command_lines`. For the stop, `but_the_second_cluster_stops_for_good_when_it_hears_from_the_first` and
+`a_cluster_that_was_deleted_starts_again_with_the_same_command_lines`. For the stop, `a_second_cluster_stops_for_good_when_it_hears_from_the_first` and
 `a_disk_of_a_cluster_that_was_given_up_stops_nobody`. What is left is shown by
-`nor_do_they_without_join_only_if_all_their_machines_have_rebooted` and `two_emptied_seeds_of_five_nodes_found_no_second_cluster`, which are expected to fail.
+`emptied_seeds_found_no_second_cluster_after_a_reboot` and `two_emptied_seeds_of_five_nodes_found_no_second_cluster`, which are expected to fail.
 
 ## The cost
 

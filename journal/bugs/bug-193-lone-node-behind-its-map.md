@@ -9,7 +9,7 @@ node ignored its maps as old. A leader restored a newer map only in a new epoch,
 
 **Fix.** `restore_newer_map` also acts if the control group has no other holder. A `Restore` of a map that is not newer changes nothing.
 
-**Test.** `a_lone_node_whose_log_is_cut_back_goes_on_from_its_saved_map`, in `sim/tests/lost_log.rs`, fails without the fix. An independent reading found no way to break it.
+**Test.** `a_lone_node_whose_log_is_cut_back_goes_on_from_its_saved_map`, in `sim/tests/sim/lost_log.rs`, fails without the fix. An independent reading found no way to break it.
 
 The seed then failed in another way, which was [bug 194](bug-194-lone-node-reuses-numbers.md).
 

@@ -15,7 +15,7 @@ with other voters, and those give up their history for a later epoch. Old copies
 acknowledged writes. Next the group skipped only table numbers. It still used versions of the map again (seed 33100233), and the
 simulator had to allow that.
 
-**Test.** `a_cluster_that_knows_all_its_disks_to_be_old_waits_and_gives_out_no_number_again`, in `sim/tests/lost_log.rs`, with one node and
+**Test.** `a_cluster_that_knows_all_its_disks_to_be_old_waits_and_gives_out_no_number_again`, in `sim/tests/sim/lost_log.rs`, with one node and
 with three, fails without the fix. `old_copies_of_all_the_leaving_replicas_undo_no_write` guards against the first guess.
 `two_maps_of_one_version_do_not_stay_different` now reboots its machines, so that nothing shows them that their disks are old.
 

@@ -11,7 +11,7 @@ both had gone back together.
 **Fix.** A stamp has a round, which is one number for each peer and so can be saved. The processes that share a record go on from one
 another's rounds. An echo of a later round shows that the machine has gone back.
 
-**Test.** `nor_if_its_process_restarts_before_it_meets_a_peer`, in `sim/tests/resumed_machine.rs`. On real processes,
+**Test.** `a_resumed_machine_undoes_no_write_if_it_restarts_before_it_meets_a_peer`, in `sim/tests/sim/resumed_machine.rs`. On real processes,
 `a_resumed_machine_waits_though_its_process_has_restarted` puts back a data directory with its record.
 
 **Cost.** A record takes two pages. Peers whose IDs are 127 apart share a slot in it, and a restart forgets one of them.

@@ -9,7 +9,7 @@ and A's disk is restored from a snapshot. A and C both have the old map, and go 
 
 **Fix.** A node's status has `synced_map_version`, and the command waits for that.
 
-**Test.** `a_node_that_has_shown_the_end_of_trust_does_not_forget_it`, in `sim/tests/old_disk.rs`. On real processes,
-`nor_while_a_power_cut_could_make_a_node_forget_it`.
+**Test.** `a_node_that_has_shown_the_end_of_trust_does_not_forget_it`, in `sim/tests/sim/old_disk.rs`. On real processes,
+`trust_is_not_taken_back_while_a_power_cut_could_make_a_node_forget_it`.
 
 **Cost.** While a member's disk hangs, the command ends with an unknown outcome, and names it.

@@ -11,8 +11,8 @@ the two elected each other, and the third discarded its copy.
 strands nobody. A floor that trust sets or lowers begins an epoch, because a peer that is away may have more. A replica that is restoring, or whose disk
 is hung, says that it could not lead, and does not count.
 
-**Test.** `trusted_disks_yield_to_a_longer_log_that_they_can_reach`, in `sim/tests/trust_disk.rs`, fails without the fix.
-`they_go_on_if_the_longer_log_falls_silent` shows that the wait ends.
+**Test.** `trusted_disks_yield_to_a_longer_log_that_they_can_reach`, in `sim/tests/sim/trust_disk.rs`, fails without the fix.
+`trusted_disks_go_on_if_the_longer_log_falls_silent` shows that the wait ends.
 
 **Cost.** Trust can take two seconds longer. If the longer log's replica is on probation itself, it must be trusted too, as `--all` does.
 A recovery response is one byte longer.

@@ -14,6 +14,6 @@ voters were blank, `recover` already helped, but "No leader" did not mention it.
 8,500 seeds, *every* voter of a group was an old copy that nobody could notice, and served before any command. A learner had the lost entries, so the replicas
 differed, and the move stalled or a node stopped. [That is not promised](../../docs/guarantees.md#what-is-not-promised): those voters are exactly the nodes of an earlier moment.
 
-**Test.** `a_group_in_which_no_replica_can_campaign_is_recovered_from_the_longest_log`, in `sim/tests/trust_in_a_move.rs`, fails without the fix.
+**Test.** `a_group_in_which_no_replica_can_campaign_is_recovered_from_the_longest_log`, in `sim/tests/sim/trust_in_a_move.rs`, fails without the fix.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ ended, of a higher version, while the control group waited for `trust-disk`. The
 
 **Fix.** As above, in `node/src/system/neighbours.rs`.
 
-**Test.** `nor_does_it_keep_trust_from_taking_effect`, in `sim/tests/after_recovery.rs`, fails without the fix.
+**Test.** `a_lost_map_of_a_higher_version_does_not_keep_trust_from_taking_effect`, in `sim/tests/sim/after_recovery.rs`, fails without the fix.
 
 **Cost.** None.

@@ -17,8 +17,8 @@ the same. See `node/src/shard/shared_events.rs`.
 It still drops a stream's events if it cannot show that they are the leader's: if the trusted log ended with an entry that it
 never committed, if it has compacted them against lost events, if its disk is full, or after more than four epochs.
 
-**Test.** `a_replica_that_has_diverged_keeps_the_events_that_both_histories_share`, in `sim/tests/trust_disk_events.rs`, and
-`leaving_replicas_that_have_diverged_still_supply_the_events_that_are_shared`, in `sim/tests/after_recovery.rs`. Both fail without
+**Test.** `a_replica_that_has_diverged_keeps_the_events_that_both_histories_share`, in `sim/tests/sim/trust_disk_events.rs`, and
+`leaving_replicas_that_have_diverged_still_supply_the_events_that_are_shared`, in `sim/tests/sim/after_recovery.rs`. Both fail without
 the fix. The store's part has a test in each of `history.rs` and `compaction.rs`.
 
 **Cost.** A replica that starts over frees the disk of its events only once it has its snapshot. A checkpoint has up to four more

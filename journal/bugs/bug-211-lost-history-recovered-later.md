@@ -23,7 +23,7 @@ The map keeps its reservations among its pending drops, because a new field woul
 miss a disk that was put aside. To empty the table and go on using its number would leave lost events on a replica that skips that
 entry with a snapshot.
 
-**Test.** In `sim/tests/trust_disk_tables.rs`: `a_lost_history_that_is_recovered_later_has_no_rows_in_a_new_table`,
+**Test.** In `sim/tests/sim/trust_disk_tables.rs`: `a_lost_history_that_is_recovered_later_has_no_rows_in_a_new_table`,
 `a_lost_history_that_is_recovered_alone_has_no_rows_in_any_new_table` and
 `a_partition_of_a_lost_history_takes_no_part_in_a_batch_of_the_new_one`.
 

@@ -10,6 +10,6 @@ caught up in a partition, and was elected before the new map reached it. It drop
 **Fix.** That of [bug 211](bug-211-lost-history-recovered-later.md). Such a node can still delete its own copy of a new stream's events
 until it has the map. It then fetches them again.
 
-**Test.** `a_leader_with_a_lost_map_drops_no_new_table`, in `sim/tests/trust_disk_tables.rs`, fails without the fix.
+**Test.** `a_leader_with_a_lost_map_drops_no_new_table`, in `sim/tests/sim/trust_disk_tables.rs`, fails without the fix.
 
 **Cost.** The partition serves nothing until that leader has the new map.

@@ -12,6 +12,6 @@ leader took up a newer map only in a new epoch, so its later changes would have 
 **Fix.** As above. Nodes send their map to a silent neighbour every three seconds. A node that is unheard when the group goes on may still have a
 newer map, whose changes are lost, as in a recovery.
 
-**Test.** `old_copies_of_all_the_control_voters_drop_no_table_that_other_nodes_have`, in `sim/tests/lost_log.rs`, fails without the fix.
+**Test.** `old_copies_of_all_the_control_voters_drop_no_table_that_other_nodes_have`, in `sim/tests/sim/lost_log.rs`, fails without the fix.
 
 **Cost.** That of bug 215.

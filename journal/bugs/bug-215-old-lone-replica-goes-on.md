@@ -17,7 +17,7 @@ grown since the copy.
 **What no code can fix.** After a reboot, and until it meets a peer that has met a later process, the node cannot tell that its disk is
 old. It is then exactly the node of an earlier moment, which was its group's majority and had to serve alone.
 
-**Test.** `an_old_copy_of_a_lone_replica_catches_up_with_the_group_that_it_has_become`, in `sim/tests/lost_log.rs`, keeps its cut for a minute, and
+**Test.** `an_old_copy_of_a_lone_replica_catches_up_with_the_group_that_it_has_become`, in `sim/tests/sim/lost_log.rs`, keeps its cut for a minute, and
 fails without the fix. Three other stories need old copies that go on unnoticed, so they now reboot their machines.
 
 **Cost.** A cluster whose disks are all put back, on machines that stay up, needs one command before it serves. So does a cluster of one node.

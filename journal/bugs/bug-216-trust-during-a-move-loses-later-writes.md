@@ -25,7 +25,7 @@ make a sound disk wait for any one dead node, which is what the command is for.
 trusted nodes hear nobody who has the map that began it. It is also so if the only target that answers and has the change has forgotten it unnoticed.
 The trusted side is then exactly that of an earlier moment, with sound disks and a dead peer, for which the command must work.
 
-**Test.** The stories in `sim/tests/trust_in_a_move.rs`. All but the one in which no disk has to wait fail without the fix.
+**Test.** The stories in `sim/tests/sim/trust_in_a_move.rs`. All but the one in which no disk has to wait fail without the fix.
 
 **Cost.** If most of a move's targets are away, `trust-disk` leaves that group waiting until they return or `recover` names them as lost.
 So it does if as many leaving replicas of a second move are away, or if a target reports a longer log and then dies. The status names them.

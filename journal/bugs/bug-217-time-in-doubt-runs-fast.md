@@ -10,6 +10,6 @@ high. The nodes passed those errors back and forth, and kept only the gains.
 
 **Fix.** As above. A known time already had that slack.
 
-**Test.** `nodes_in_doubt_do_not_push_each_others_time_ahead`, in `sim/tests/clocks_after_a_stop.rs`, fails without the fix.
+**Test.** `nodes_in_doubt_do_not_push_each_others_time_ahead`, in `sim/tests/sim/clocks_after_a_stop.rs`, fails without the fix.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ before [bug 215](bug-215-old-lone-replica-goes-on.md) was fixed.
 **Fix.** A mark already says which groups were on probation. It now also says which of those an earlier process had seen through.
 New evidence that the disk has gone back counts against every group, as before.
 
-**Test.** `a_replica_that_was_trusted_needs_no_operator_again_while_another_catches_up`, in `sim/tests/lost_log.rs`, fails without the fix.
+**Test.** `a_replica_that_was_trusted_needs_no_operator_again_while_another_catches_up`, in `sim/tests/sim/lost_log.rs`, fails without the fix.
 
 **Cost.** A mark's scope is one byte longer.

@@ -9,6 +9,6 @@ generated ID from before the stop, two hours past its window.
 
 **Fix.** The limit is gone. That length only holds up old IDs and dates new ones, and nothing expires by it. At least two clocks are heard, and of two the earlier counts.
 
-**Test.** `nor_while_only_a_minority_of_the_machines_is_back`, in `sim/tests/clocks_after_a_stop.rs`.
+**Test.** `nor_while_only_a_minority_of_the_machines_is_back`, in `sim/tests/sim/clocks_after_a_stop.rs`.
 
 **Cost.** If all machines have rebooted and most of those that are back have fast clocks, IDs that right clocks have dated wait until more machines are back.

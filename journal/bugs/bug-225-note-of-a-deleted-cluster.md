@@ -11,6 +11,6 @@ directories was deleted too.
 **Fix.** A member that is no founder notes the path of its directory in the runtime directory. If there is no identity at that path, the member could only answer that it is empty,
 so it is not asked. A member that is down with its directory intact is still waited for.
 
-**Test.** `its_seeds_do_not_wait_for_a_member_whose_directory_on_their_machine_was_deleted_too`, in `cli/tests/cluster/joining.rs`.
+**Test.** `new_seeds_do_not_wait_for_a_deleted_member_of_their_own_machine`, in `cli/tests/cluster/joining.rs`.
 
 **Cost.** One more small file in the runtime directory. A deleted cluster that had several machines still needs all its nodes, or `kore cluster init`, to start again.

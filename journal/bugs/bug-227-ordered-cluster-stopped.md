@@ -9,6 +9,6 @@ The old member had only been paused. When it woke, all three seeds exited, and w
 
 **Fix.** The first seed tells the others that it was ordered to found the cluster. None of them then notes the founding.
 
-**Test.** `nor_does_any_old_member_stop_a_cluster_that_was_founded_on_the_operators_order`, in `cli/tests/cluster/joining.rs`.
+**Test.** `no_old_member_stops_a_cluster_that_was_founded_on_the_operators_order`, in `cli/tests/cluster/joining.rs`.
 
 **Cost.** One more field in a node's answer to its peers. It is kept in memory, so a seed that first hears of the cluster after the others have restarted still watches.

@@ -10,7 +10,7 @@ founding took any caller for older.
 
 **Fix.** A member says for how long its map has had the address. A seed whose clock shows a time before its founding draws no conclusion until the clock has passed it.
 
-**Tests.** `nor_does_an_older_cluster_that_lists_a_seeds_address_only_later`, in `cli/tests/cluster/joining.rs`, and
+**Tests.** `an_older_cluster_that_lists_a_seeds_address_only_later_stops_nobody`, in `cli/tests/cluster/joining.rs`, and
 `a_clock_that_has_gone_back_before_the_founding_proves_nothing`, in `founding.rs`.
 
 **Cost.** A node keeps one time for each member. A clock that has lost less than the cluster's age still makes the founding seem later by that much.

@@ -20,7 +20,7 @@ A get, a scan or a batch waits if it depends on such a row that may have expired
 An add keeps its row in the set by a bit of its version, as in [bug 161](bug-161-lifetimes-that-grow.md). A restore, and a restart of a whole quorum, count in the same way.
 
 **Tests.** `a_key_that_is_put_in_doubt_ages_while_its_partition_has_no_leader`, `a_key_that_is_put_in_doubt_is_not_found_after_a_gap_that_may_have_ended_it` and
-`nor_does_it_end_early_if_the_clocks_were_wrong_about_the_gap`, in `sim/tests/clocks_in_doubt.rs`.
+`nor_does_it_end_early_if_the_clocks_were_wrong_about_the_gap`, in `sim/tests/sim/clocks_in_doubt.rs`.
 
 **Cost.** Those keys wait even after the clocks are accepted, and the status does not say so. Their timers are late by the second stop, which no code can avoid. Until they are gone, their partition
 reads each row that a batch depends on twice, and a new leader reads every row that has a TTL. A Retime has a new field, under cluster version 3.

@@ -12,6 +12,6 @@ after an outage of 2 minutes. It now moves that date on, but by no more than the
 
 We considered keeping an ID for longer whenever a retry gets its outcome. That costs an entry for each retry, and misses a retry whose only copy is the late one.
 
-**Tests.** `nor_is_a_copy_of_a_later_call` and `a_call_in_doubt_commits_after_an_outage_of_minutes`, in `sim/tests/chosen_ids.rs`, and a test of the date in each library.
+**Tests.** `a_late_copy_of_a_later_call_is_not_applied_after_its_ids_time` and `a_call_in_doubt_commits_after_an_outage_of_minutes`, in `sim/tests/sim/chosen_ids.rs`, and a test of the date in each library.
 
 **Cost.** A copy that waits for over 2 minutes is sent again.

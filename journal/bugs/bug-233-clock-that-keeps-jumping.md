@@ -7,4 +7,4 @@
 **Cause.** By the fix of [bug 162](bug-162-paused-majority.md), a jump may be a sign of a pause, and every round waited for heartbeats from after the latest one. But a pause
 after a round has been checked changes no answer of that round.
 
-**Test.** `a_leader_whose_wall_clock_keeps_jumping_serves`, in `sim/tests/clocks.rs`. The fix costs nothing.
+**Test.** `a_leader_whose_wall_clock_keeps_jumping_serves`, in `sim/tests/sim/clocks.rs`. The fix costs nothing.

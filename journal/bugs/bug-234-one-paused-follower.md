@@ -10,6 +10,6 @@ paused too, and have begun them after it woke.
 **Fix.** The other follower had had the put since before the pause. Each replica now knows how long it has had its log's last command, and says so in its answers to ReadIndex.
 That gives the latest true time at which the command was made. A replica that has restarted counts from its start, so after a restart of all the others the lifetimes move as before.
 
-**Test.** `one_paused_follower_prolongs_no_lifetime_though_the_leader_dies`, in `sim/tests/clocks_paused.rs`.
+**Test.** `one_paused_follower_prolongs_no_lifetime_though_the_leader_dies`, in `sim/tests/sim/clocks_paused.rs`.
 
 **Cost.** An answer to a ReadIndex is about 8 bytes longer.

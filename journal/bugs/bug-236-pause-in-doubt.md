@@ -11,6 +11,6 @@ And a leader in doubt could not tell its own pause from a better bound, so it mo
 **Fix.** The followers say how long they have had the log's last command, as for [bug 230](bug-230-two-stops-in-doubt.md), and a pause is in that age. If the leader has logged its old time
 since it woke, the lifetimes move as before, but those rows then wait as after a second stop. Before any move of over a second, a leader waits 100 ms for the followers beyond its quorum.
 
-**Tests.** `one_paused_machine_does_not_end_the_doubt` and `a_leader_that_is_paused_in_doubt_shows_no_key_long_after_its_ttl` in `sim/tests/clocks_in_doubt.rs`, and `sim/tests/lifetimes.rs`.
+**Tests.** `one_paused_machine_does_not_end_the_doubt` and `a_leader_that_is_paused_in_doubt_shows_no_key_long_after_its_ttl` in `sim/tests/sim/clocks_in_doubt.rs`, and `sim/tests/sim/lifetimes.rs`.
 
 **Cost.** A partition logs nothing for 100 to 200 ms when a doubt ends, or before it moves lifetimes for a pause.

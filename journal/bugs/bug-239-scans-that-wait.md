@@ -7,6 +7,6 @@
 **Cause.** Those scans held all 32 places. Each also read its page again at every turn, so a few of them spent the whole budget of their shard. A sweep usually
 ends such a wait in 100 ms, but this one can last for as long as a stop.
 
-**Test.** `requests_that_wait_for_such_a_key_hold_up_no_others`, in `sim/tests/clocks_in_doubt.rs`.
+**Test.** `requests_that_wait_for_such_a_key_hold_up_no_others`, in `sim/tests/sim/clocks_in_doubt.rs`.
 
 **Cost.** A scan waits for an expired row up to a quarter longer, and at most half a second.

@@ -10,6 +10,6 @@
 So deletes that free as much as they store are never refused, and a refusal ends by itself as outcomes expire. An outcome that is stored on another partition cannot be measured, so those are
 counted against the same allowance for each ID window. A retry still gets its outcome.
 
-**Test.** `the_outcomes_of_deletes_are_bounded_and_expire`, in `sim/tests/near_limit.rs`.
+**Test.** `the_outcomes_of_deletes_are_bounded_and_expire`, in `sim/tests/sim/near_limit.rs`.
 
 **Cost.** Near a memory limit, a flood of such batches can have those of other clients refused as busy. Drops, expiry and retention go on.

@@ -8,6 +8,6 @@
 
 **Fix.** The health check asks the planner's own code, with the same reports. The problem's kind is `no_room_to_move`. It is no fault by itself.
 
-**Test.** `a_drain_that_waits_for_room_says_so`, in `sim/tests/health.rs`.
+**Test.** `a_drain_that_waits_for_room_says_so`, in `sim/tests/sim/health.rs`.
 
 **Cost.** None.

@@ -17,6 +17,6 @@ The partition's new data is then refused, so the file stops growing, and the tra
 
 A sender could keep its old file for the peer beside the new one. But that takes a whole state's room at once, which is more than the file grows by. A transfer that could go on in another file needs another format.
 
-**Test.** `a_transfer_ends_though_each_sender_in_turn_comes_near_its_disk_limit` and `writes_wait_for_a_kept_file_only_while_its_transfer_goes_on`, in `sim/tests/catch_up_at_a_disk_limit.rs`.
+**Test.** `a_transfer_ends_though_each_sender_in_turn_comes_near_its_disk_limit` and `writes_wait_for_a_kept_file_only_while_its_transfer_goes_on`, in `sim/tests/sim/catch_up_at_a_disk_limit.rs`.
 
 **Cost.** If no sender has room for one pass's overwrites, the partition refuses new data for the rest of the last pass and five seconds more. `Fetch` and the pressure reports have a new field.

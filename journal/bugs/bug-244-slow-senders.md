@@ -9,6 +9,6 @@ With eight partitions and disks that take 0.9 s for each read, a follower still 
 
 **Fix.** A late chunk shows that the sender was only slow, and doubles the timeout, up to 32 s. A sender whose node is down is still replaced after two seconds. A sender does not read a chunk again while its first read is under way, for as long.
 
-**Test.** `transfers_end_though_each_chunk_waits_long_for_a_slow_disk`, in `sim/tests/catch_up.rs`.
+**Test.** `transfers_end_though_each_chunk_waits_long_for_a_slow_disk`, in `sim/tests/sim/catch_up.rs`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ Such a node is near its limit, so all its partitions refused new data until it w
 
 **Fix.** A follower installs any snapshot that is a tenth smaller than its own state. Its transfer may always load as much as the old state takes.
 
-**Test.** `a_follower_that_is_past_its_memory_limit_learns_of_deletes`, in `sim/tests/catch_up_at_a_memory_limit.rs`.
+**Test.** `a_follower_that_is_past_its_memory_limit_learns_of_deletes`, in `sim/tests/sim/catch_up_at_a_memory_limit.rs`.
 
 **Cost.** Such a node goes further past its limit for as long as it holds both states.

@@ -8,6 +8,6 @@
 
 **Fix.** The follower's report, which is that of [bug 243](bug-243-senders-in-turn.md), has every node refuse the partition's new data. That also covers a third replica that is restoring.
 
-**Test.** `deletes_commit_with_one_replica_cut_from_its_leader_and_one_at_its_disk_limit`, in `sim/tests/catch_up_at_a_disk_limit.rs`.
+**Test.** `deletes_commit_with_one_replica_cut_from_its_leader_and_one_at_its_disk_limit`, in `sim/tests/sim/catch_up_at_a_disk_limit.rs`.
 
 **Cost.** New data is refused for up to a second after the third replica is back.

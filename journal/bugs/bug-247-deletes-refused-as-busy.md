@@ -9,6 +9,6 @@ would all be for the rest of the ID window.
 
 **Fix.** The allowance grows by what the home has shrunk by within the window.
 
-**Test.** `deletes_that_free_more_than_they_store_are_never_refused`, in `sim/tests/near_limit.rs`.
+**Test.** `deletes_that_free_more_than_they_store_are_never_refused`, in `sim/tests/sim/near_limit.rs`.
 
 **Cost.** None.

@@ -18,7 +18,7 @@ free memory than the partition was large. Nothing was lost, but the partition wa
 
 Fetching the snapshot to disk first was not built. It needs a second kind of file, and the old state must still leave memory before the new one can be loaded and checked.
 
-**Tests.** In `sim/tests/catch_up_at_a_memory_limit.rs`: `a_follower_replaces_a_state_that_its_machine_cannot_hold_twice`, `a_survivor_that_was_replacing_its_state_has_the_old_one_or_the_new` and
+**Tests.** In `sim/tests/sim/catch_up_at_a_memory_limit.rs`: `a_follower_replaces_a_state_that_its_machine_cannot_hold_twice`, `a_survivor_that_was_replacing_its_state_has_the_old_one_or_the_new` and
 `a_follower_that_has_unloaded_its_state_catches_up_after_any_fault`. Random seeds reach it with `--memory`: about three in five unload a state, and one in fifty loads it again for `recover`.
 By hand, a real node that was told that its machine had 900 MiB replaced a state of 500 MB, and took 548 MiB at most.
 

@@ -9,6 +9,6 @@ installed a snapshot that it then had no room to fetch. It also counted as less 
 
 **Fix.** It takes old entries while it lacks at most 32, in messages of at most 8 KiB. It asks for snapshots instead only once it has had to refuse some. It installs none with no room at all.
 
-**Test.** That test, unchanged, and `a_leader_that_restarts_past_its_memory_limit_takes_part_again` in `sim/tests/catch_up_at_a_memory_limit.rs`.
+**Test.** That test, unchanged, and `a_leader_that_restarts_past_its_memory_limit_takes_part_again` in `sim/tests/sim/catch_up_at_a_memory_limit.rs`.
 
 **Cost.** Each replica can pass the limit by those entries.

@@ -12,7 +12,7 @@ that minute, which allows for an error in the client's date. The partition remem
 
 **Since then.** A client's date can be further out than that. [Bug 324](bug-324-moved-date-that-is-ahead.md) replaced the limit with a mark in the date.
 
-**Test.** `a_long_calls_copy_is_not_applied_after_its_id_was_given_up`, in `sim/tests/chosen_ids.rs`. `replicas_forget_the_same_ids` covers the checkpoint.
+**Test.** `a_long_calls_copy_is_not_applied_after_its_id_was_given_up`, in `sim/tests/sim/chosen_ids.rs`. `replicas_forget_the_same_ids` covers the checkpoint.
 
 **Cost.** A new item in checkpoints, which only an order causes. From then on, a call with such a long-lived ID that has been in doubt for 30 seconds can only learn
 of a stored outcome. If there is none it ends as unknown, and the application must call again.

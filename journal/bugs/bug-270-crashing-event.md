@@ -23,7 +23,7 @@ To announce every call would add two round trips to each commit. A crash moves t
 events first, so only first calls are announced. An unannounced crash therefore follows some progress, and cannot repeat for ever.
 A count in the offset's row would have needed a new kind of entry in the log, and a commit for each call.
 
-**Test.** The conformance cases `crashes` and `restarts`, for every library, and three stories at the end of `sim/tests/groups.rs`.
+**Test.** The conformance cases `crashes` and `restarts`, for every library, and three stories at the end of `sim/tests/sim/groups.rs`.
 
 **Cost.** Two round trips for a member's first commit in each partition. After a crash, the events of that call commit one at a time. The
 protocol has a new request, without which a library goes on as before. A group's row has crashes at its end, where an older version stops

@@ -10,6 +10,6 @@ they were served in turns, one commit apart. That is inferred from the history a
 
 **Fix.** A push takes room by its size. Four large pushes still fill the queue.
 
-**Test.** `it_holds_many_small_pushes_or_a_few_large_ones`, in `client/src/tail/queue.rs`, and the suite's limit on pauses.
+**Test.** `the_queue_holds_many_small_pushes_or_a_few_large_ones`, in `client/src/tail/queue.rs`, and the suite's limit on pauses.
 
 **Cost.** A stalled reader of small events can hold 1 MiB in this queue, as one of large events did.

@@ -14,7 +14,7 @@ A new coordinator whose map was behind could also have called the announced stre
 
 **What remains.** A process that is killed while its handler has one event alone looks exactly like a crash. See [bug 278](bug-278-frequent-kills.md).
 
-**Test.** The conformance cases `outages` and `stops`, in `bystanders.rs`, and `a_member_that_is_too_slow_to_release_its_partitions_has_not_crashed` in `sim/tests/groups.rs`.
+**Test.** The conformance cases `outages` and `stops`, in `bystanders.rs`, and `a_member_that_is_too_slow_to_release_its_partitions_has_not_crashed` in `sim/tests/sim/groups.rs`.
 Without the fix, Rust passed `outages` by winning a race. The other libraries failed it.
 
 **Cost.** None.

@@ -13,6 +13,6 @@ prevented only some cases of a wait that takes two late volumes, loses nothing, 
 
 An entry in `/etc/fstab` still counts, because it is the operator's own word that a volume belongs there.
 
-**Tests.** `the_directory_beneath_a_failed_volume_replaces_it` and `so_does_a_new_volume_that_is_part_of_a_file_system`, in `cli/tests/cluster/identity.rs`. They use real mounts, in a namespace.
+**Tests.** `the_directory_beneath_a_failed_volume_replaces_it` and `a_new_volume_that_is_part_of_a_file_system_replaces_a_failed_one`, in `cli/tests/cluster/identity.rs`. They use real mounts, in a namespace.
 
 **Cost.** Bug 31 shows again with volumes that a script mounts.

@@ -9,6 +9,6 @@ accept no checkpoint of that epoch. The fix of bug 46 helped only once the leade
 
 **Fix.** It drops the backlog and takes more entries. Its log keeps them all, so it forgets nothing that it helped to commit. The leader has committed them too, so it can supply a checkpoint that covers them.
 
-**Test.** `so_does_one_whose_backlog_is_full`, in `sim/tests/catch_up.rs`.
+**Test.** `a_restoring_replica_with_a_full_backlog_catches_up_across_an_epoch`, in `sim/tests/sim/catch_up.rs`.
 
 **Cost.** Until the transfer ends, those entries keep the write-ahead log from being trimmed.

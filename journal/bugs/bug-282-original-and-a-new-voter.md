@@ -21,7 +21,7 @@ has replaced the first rule and the third.
 
 To pass every epoch on to every node was not built. Each restart would then make all nodes write to their disks.
 
-**Tests.** In `sim/tests/identity.rs`: `nor_does_a_learner_that_the_clone_has_not_met`, `a_later_replica_forms_no_majority_with_the_original_of_a_clone` and
-`nor_does_one_that_the_clones_map_did_not_name`. On real processes, `a_new_replica_saves_the_epoch_of_a_holder_that_it_has_not_met`.
+**Tests.** In `sim/tests/sim/identity.rs`: `a_learner_that_a_clone_has_not_met_forms_no_majority_with_its_original`, `a_later_replica_forms_no_majority_with_the_original_of_a_clone` and
+`a_replica_that_a_clones_map_did_not_name_forms_no_majority_with_its_original`. On real processes, `a_new_replica_saves_the_epoch_of_a_holder_that_it_has_not_met`.
 
 **Cost.** A field in `RecoveryResponse`. A new replica may need one more request, which is a tenth of a second.

@@ -10,6 +10,6 @@ group's old map, as in bugs [218](bug-218-lost-log-returns-in-replay.md) and 283
 
 **Fix.** Replay also gives a log up at a snapshot if it has applied entries and the last commit index is 0.
 
-**Test.** `nor_is_it_if_only_the_commit_index_showed_the_loss`, in `node/src/system/control.rs`, fails without the fix.
+**Test.** `the_next_log_has_its_own_map_if_only_the_commit_index_showed_the_loss`, in `node/src/system/control.rs`, fails without the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A replica reports `lacks_memory` while a snapshot, old entries or the rest of a transfer do not fit. The problem's kind is `no_memory_to_catch_up`.
 
-**Test.** `a_follower_that_waits_for_memory_says_so` in `sim/tests/catch_up_at_a_memory_limit.rs`, and `what_a_node_says_of_its_disk_or_its_replicas_shows` in `sim/tests/health.rs`.
+**Test.** `a_follower_that_waits_for_memory_says_so` in `sim/tests/sim/catch_up_at_a_memory_limit.rs`, and `what_a_node_says_of_its_disk_or_its_replicas_shows` in `sim/tests/sim/health.rs`.
 
 **Cost.** `ReplicaStatus` has a new field.

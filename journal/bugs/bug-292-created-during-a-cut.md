@@ -9,6 +9,6 @@ One that was dropped just after the cut was missing altogether.
 
 **Fix.** The two maps must have given out the same numbers too.
 
-**Test.** `nor_if_the_stream_was_created_as_the_cut_began` and the test after it, in `cli/tests/cluster/backup_faults.rs`.
+**Test.** `a_stream_created_as_a_cut_began_does_not_pass_a_later_retention_for_an_earlier` and the test after it, in `cli/tests/cluster/backup_faults.rs`.
 
 **Cost.** A table or stream that is created during a backup's cut costs that backup another cut. If that never stops, the backup fails.

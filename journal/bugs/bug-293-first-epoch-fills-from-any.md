@@ -9,6 +9,6 @@ The operator then trusted that replica, and it kept the other history's events f
 
 **Fix.** The exception is gone.
 
-**Test.** `no_hole_of_the_first_epoch_is_filled_from_a_later_one`, in `sim/tests/trust_disk_events.rs`.
+**Test.** `no_hole_of_the_first_epoch_is_filled_from_a_later_one`, in `sim/tests/sim/trust_disk_events.rs`.
 
 **Cost.** A replica that has yet to enter its group's first recovery fills no holes until it has, as with any later one.

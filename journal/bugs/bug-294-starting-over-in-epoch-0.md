@@ -9,6 +9,6 @@ It filled that from the other, with events that the first recovery had lost, and
 
 **Fix.** The store is marked `NO_EPOCH` until a snapshot or the log's first entry has said which events stay.
 
-**Test.** `a_replica_that_is_starting_over_fills_no_hole`, in `sim/tests/trust_disk_events.rs`.
+**Test.** `a_replica_that_is_starting_over_fills_no_hole`, in `sim/tests/sim/trust_disk_events.rs`.
 
 **Cost.** Such a replica fills its holes only once it has its snapshot.

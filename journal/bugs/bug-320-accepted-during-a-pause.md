@@ -19,6 +19,6 @@ A sum that went back too far would end lifetimes early, so each doubt is settled
 - Two nodes can begin the same epoch by different leaps. Every node then takes the sum that is further forward.
 
 **Tests.** `accepting_the_clocks_while_a_leader_is_paused_prolongs_no_lifetime`, `nor_does_it_show_an_expired_key_that_was_put_in_doubt`, and
-`setting_the_time_back_while_a_partition_has_no_leader_shows_no_expired_key` with the three that follow it, in `sim/tests/clocks_accepted.rs`. Two tests in `cluster_time.rs` cover the list.
+`setting_the_time_back_while_a_partition_has_no_leader_shows_no_expired_key` with the three that follow it, in `sim/tests/sim/clocks_accepted.rs`. Two tests in `cluster_time.rs` cover the list.
 
 **Cost.** A heartbeat is a few bytes longer. Once the time has been set back, a node writes one more small record with each. For the wait after `accept-clocks`, see [bug 323](bug-323-epoch-hides-a-pause.md).

@@ -15,7 +15,7 @@
 
 We first moved only those of the log's last 4 seconds, in which heartbeats confirm a clock. But a woken majority that is cut off stays unconfirmed for longer, and may restart before it can say so.
 
-**Tests.** `nor_does_it_if_the_clocks_were_accepted_in_the_pause` and `nor_if_it_dies_long_after_that_pause`, in `sim/tests/clocks_paused.rs`.
+**Tests.** `nor_does_it_if_the_clocks_were_accepted_in_the_pause` and `nor_if_it_dies_long_after_that_pause`, in `sim/tests/sim/clocks_paused.rs`.
 
 **Cost.** After `accept-clocks`, a partition logs nothing for about 0.2 s, or for up to 4 s if a neighbour has just failed. If no replica ran meanwhile, the timers that its last leader set fire late by the time since its last entry,
 and requests for those keys wait for that long.

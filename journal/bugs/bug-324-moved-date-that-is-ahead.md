@@ -10,6 +10,6 @@ is in doubt, and the client's date does not. So the copy seemed 15 s old, like a
 **Fix.** No limit on dates can tell those two apart, so the client says which it is. A copy with its call's first date needs no exact clock: it is too old after 2 minutes of the log's time,
 and the ID is kept for three. We chose the date's lowest bit over a new field, because the date is already in the log and in every message that carries a copy.
 
-**Tests.** `nor_if_the_callers_date_is_ahead_by_then`, in `sim/tests/chosen_ids.rs`, and the test of a later copy's date in each library.
+**Tests.** `a_copy_is_not_applied_after_its_id_was_given_up_though_its_date_is_ahead`, in `sim/tests/sim/chosen_ids.rs`, and the test of a later copy's date in each library.
 
 **Cost.** A rule more for a library. A call after `forget ids` may now be in doubt for a minute before it can no longer commit, where it was 30 seconds.

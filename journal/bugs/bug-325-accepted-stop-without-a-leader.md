@@ -8,4 +8,4 @@
 
 **Fix.** The sum travels with [the others](bug-320-accepted-during-a-pause.md). As before, the part by which the wall clocks were ahead before the stop does not count.
 
-**Test.** `a_stop_ages_the_keys_of_a_partition_that_has_no_leader_until_the_clocks_are_accepted`, in `sim/tests/clocks_accepted.rs`. The cost is that of bug 320.
+**Test.** `a_stop_ages_the_keys_of_a_partition_that_has_no_leader_until_the_clocks_are_accepted`, in `sim/tests/sim/clocks_accepted.rs`. The cost is that of bug 320.

@@ -8,4 +8,4 @@
 
 **Fix.** Only a leap that the accepting node made [over a stop](bug-325-accepted-stop-without-a-leader.md) counts as one. That removes the separate rule for a log in doubt.
 
-**Test.** `setting_the_time_forward_while_every_replica_is_off_ends_no_key_early`, in `sim/tests/clocks_accepted.rs`. The fix costs nothing more.
+**Test.** `setting_the_time_forward_while_every_replica_is_off_ends_no_key_early`, in `sim/tests/sim/clocks_accepted.rs`. The fix costs nothing more.

@@ -11,7 +11,7 @@
 While two or more nodes are unheard, a rebooted node waits 3 s before it believes a short stop. That is long enough for the time to come from a node that is no neighbour.
 It has no time at all meanwhile, so it does not lead, and no lifetime begins that would later move.
 
-The tests are `wrong_clocks_make_no_stop_while_some_node_has_run_on` and `a_key_that_is_put_just_after_a_short_stop_says_when_it_expires`, in `sim/tests/clocks_after_a_stop.rs`.
+The tests are `wrong_clocks_make_no_stop_while_some_node_has_run_on` and `a_key_that_is_put_just_after_a_short_stop_says_when_it_expires`, in `sim/tests/sim/clocks_after_a_stop.rs`.
 
 **Cost.** After a short stop of all machines, service returns up to 3 s later if two nodes are still down, or if some nodes are not neighbours.
 

@@ -8,4 +8,4 @@
 
 The abort was true: the log's time leaves the stop out, so no earlier outcome of the ID had been forgotten. But an ID past its window must not be run at all.
 
-**Test.** `nor_does_an_old_id_get_an_abort`, in `sim/tests/clocks_after_a_stop.rs`. The fix costs nothing.
+**Test.** `nor_does_an_old_id_get_an_abort`, in `sim/tests/sim/clocks_after_a_stop.rs`. The fix costs nothing.

@@ -16,7 +16,7 @@ ahead of its copy and a neighbour is silent.
 
 We considered reporting a copy as a lower bound, which needs no new field. But a machine that rebooted next could then hear no known time, and would believe the wall clocks.
 
-**Tests.** `machines_that_take_their_time_from_a_paused_one_do_not_set_the_time_back` and `nor_do_they_shorten_a_lifetime_that_begins_meanwhile`, in `sim/tests/clocks_outvoted.rs`.
+**Tests.** `machines_that_take_their_time_from_a_paused_one_do_not_set_the_time_back` and `nor_do_they_shorten_a_lifetime_that_begins_meanwhile`, in `sim/tests/sim/clocks_outvoted.rs`.
 The fix also prevents the tie in the test of [bug 327](bug-327-tie-taken-for-a-leap-back.md).
 What remains is [bug 331](bug-331-time-of-a-paused-machine.md).
 

@@ -21,7 +21,7 @@ It does not if the stop would then be negative, because the clocks have been set
 If it was cut off, it still went by its old readings after 0.5 s, and its epoch later overruled the right time. Random faults met that in 3 runs of 800. Now only readings from after the command count.
 If no majority of those agrees within 4 s, the node changes nothing, and the command says so.
 
-The tests, in `sim/tests/clocks_outvoted.rs`, `clocks_after_a_stop.rs` and `clocks_accepted.rs`, are `nor_do_they_set_it_back_if_they_restart_before_the_others_are_heard`, `nor_do_they_shorten_a_lifetime_if_both_restart`, `nor_if_all_wall_clocks_are_slow`,
+The tests, in `sim/tests/sim/clocks_outvoted.rs`, `clocks_after_a_stop.rs` and `clocks_accepted.rs`, are `nor_do_they_set_it_back_if_they_restart_before_the_others_are_heard`, `nor_do_they_shorten_a_lifetime_if_both_restart`, `nor_if_all_wall_clocks_are_slow`,
 `a_paused_machine_does_not_hold_the_time_back_while_the_wall_clocks_are_wrong`, `clocks_that_were_ahead_before_a_short_stop_do_not_prolong_it`, and `accepting_the_clocks_at_a_machine_that_has_just_woken_prolongs_no_key` with the two after it.
 On real processes, `a_node_that_cannot_read_most_clocks_says_that_it_has_not_accepted_them`. Three stories accepted the clocks after two nodes of three had failed. They now give the command a moment before the second fails,
 and any story fails if a node refuses clocks that it was meant to accept.

@@ -17,7 +17,7 @@ that it *holds*, so it waits for that move to finish. Until then it does not pri
 
 **Rejected.** To leave the retired node among the leaving replicas would break the rule that every holder is a member that can be asked.
 
-**Test.** `a_leaving_voter_that_takes_its_place_back_keeps_its_replica`, in `sim/tests/identity.rs`, fails without the fix.
+**Test.** `a_leaving_voter_that_takes_its_place_back_keeps_its_replica`, in `sim/tests/sim/identity.rs`, fails without the fix.
 
 **Cost.** A replacement may be ready later. The old disk can take its place back only while the groups that it was leaving have a leader too.
 Below cluster version 3 the map must change as it did in the last release, so the replacement [waits](bug-402-leaving-voter-below-version-3.md).

@@ -12,7 +12,7 @@ failed each time if that could not end.
 **Fix.** As above. Its followers consent, since it is their own leader that asks. Of equal logs the plan chooses the leader's, because a follower
 still ignores an order. A leader has every committed entry, so this rebuild loses nothing.
 
-**Test.** `a_leader_whose_quorum_is_restoring_obeys_an_order` and `so_it_does_beside_a_complete_follower`, in `sim/tests/lost_majority.rs`,
+**Test.** `a_leader_whose_quorum_is_restoring_obeys_an_order` and `a_leader_whose_quorum_is_restoring_obeys_an_order_beside_a_complete_follower`, in `sim/tests/sim/lost_majority.rs`,
 fail without the fix.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ get those entries. But once a transfer had begun, it answered only that its chec
 
 **Fix.** As above. The receiver then turns to the next sender after its usual timeout of two seconds.
 
-**Test.** `a_sender_that_is_behind_and_has_no_leader_is_not_waited_for`, in `sim/tests/catch_up.rs`, fails without the fix.
+**Test.** `a_sender_that_is_behind_and_has_no_leader_is_not_waited_for`, in `sim/tests/sim/catch_up.rs`, fails without the fix.
 
 **Cost.** A transfer starts again if its sender lacks entries and has no leader for two seconds.

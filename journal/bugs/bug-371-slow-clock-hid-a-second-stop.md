@@ -10,6 +10,6 @@ disagree as the machines boot.
 
 **Fix.** The right clock is one of the two bounds. So the keys that were put in the doubt also count as late if the upper bound has moved by over a second, either way. It falls if the wrong clock was fast before.
 
-**Test.** `one_slow_clock_hides_no_second_stop`, in `sim/tests/clocks_in_doubt.rs`.
+**Test.** `one_slow_clock_hides_no_second_stop`, in `sim/tests/sim/clocks_in_doubt.rs`.
 
 **Cost.** If a clock changes during a doubt as a partition changes its leader, requests for those keys wait before they expire, for as long as the bounds are apart. After the doubt, the wait can be as long as both stops.

@@ -9,6 +9,6 @@ That needs version 3.
 
 **Fix.** Bug 328's rule was first kept to version 3, and then undone.
 
-**Test.** `a_majority_ends_a_short_stop_below_cluster_version_3`, in `sim/tests/clocks_after_a_stop.rs`.
+**Test.** `a_majority_ends_a_short_stop_below_cluster_version_3`, in `sim/tests/sim/clocks_after_a_stop.rs`.
 
 **Cost.** Bug 328 stays open in part.

@@ -11,6 +11,6 @@ That seldom mattered until a fix of [bug 328](bug-328-stop-believed-too-soon.md)
 **Fix.** It looks at the end too. With no pause, the leap is one of the stop's two bounds, because one is a right clock's. If it is over a second above the lower and as far from the upper,
 the keys that were put in the doubt wait before they expire. A comparison with the lower bound alone made them wait after any slow clock.
 
-**Test.** `a_pause_that_ends_with_the_doubt_prolongs_no_key`, in `sim/tests/clocks_in_doubt.rs`.
+**Test.** `a_pause_that_ends_with_the_doubt_prolongs_no_key`, in `sim/tests/sim/clocks_in_doubt.rs`.
 
 **Cost.** Those keys also wait if there was no pause, and all the clocks that were heard had the stop wrong.

@@ -9,6 +9,6 @@ One claim then had two winners: one at A and the clone, and one at C and the ori
 
 **Fix.** Every response lists the holders and their epochs. An old disk must hear a peer that has not forgotten, so it fences the original before it takes part.
 
-**Test.** `nor_does_an_old_disk`, in `sim/tests/identity.rs`, fails without the fix.
+**Test.** `an_old_disk_forms_no_majority_with_the_original_of_a_clone`, in `sim/tests/sim/identity.rs`, fails without the fix.
 
 **Cost.** A response is dropped while an epoch that is new to the receiver is saved. So a replica whose peer restarted while it was down may need one more request, which is a tenth of a second.

@@ -13,6 +13,6 @@ That left out a replica that never ceased to vote, and a learner that had caught
 
 **Rejected.** If a clone waited for the leaving replicas, a dead one would keep it on probation, and the move could never finish.
 
-**Test.** `nor_does_a_leaving_replica_that_is_kept_after_all`, in `sim/tests/identity.rs`, fails without the fix.
+**Test.** `a_leaving_replica_that_is_kept_forms_no_majority_with_the_original_of_a_clone`, in `sim/tests/sim/identity.rs`, fails without the fix.
 
 **Cost.** A byte in each Raft message off the fast path, and some 20 bytes for each holder in an append to a learner. The learner drops an append that names a new epoch, and gets it again after the next heartbeat.

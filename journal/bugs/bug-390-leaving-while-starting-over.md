@@ -10,6 +10,6 @@ empty state, which has published none. So the events that [bug 210](bug-210-dive
 
 **Fix.** Such a replica goes by the gap at which it diverged, as it does when a snapshot comes. See `node/src/shard/shared_events.rs`.
 
-**Test.** `so_does_one_that_leaves_the_group_while_it_is_starting_over`, in `sim/tests/trust_disk_events.rs`, fails without the fix.
+**Test.** `a_diverged_replica_that_leaves_while_starting_over_keeps_the_shared_events`, in `sim/tests/sim/trust_disk_events.rs`, fails without the fix.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ cannot be compared. B could learn that its own was lost only from a leader.
 **Fix.** As above, in `node/src/replica/mod.rs` and `control/src/recovery.rs`. Within one history, a commit in a later epoch has a higher index too, so no vote changes there.
 An uncommitted entry of a later epoch shows nothing, because a removed voter may have one. So if the candidate has restarted before it saved such a commit, the group takes `recover`.
 
-**Test.** `a_replica_votes_for_a_candidate_that_only_its_lost_history_has_removed`, in `sim/tests/trust_in_a_move.rs`, fails without either part.
+**Test.** `a_replica_votes_for_a_candidate_that_only_its_lost_history_has_removed`, in `sim/tests/sim/trust_in_a_move.rs`, fails without either part.
 
 **Cost.** In a group with no leader, `recover` may rebuild from the longest log where such a candidate was about to be elected.

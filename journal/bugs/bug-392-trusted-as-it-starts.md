@@ -10,7 +10,7 @@ They elected each other. The new voters were running, no link was cut, and the w
 
 **Fix.** Just after a start, a node cannot tell which peers are running, so it takes them all to be. A peer that is silent for longer counts as cut off. [Bug 393](bug-393-every-known-peer-is-old.md) has since replaced this wait with a wider one.
 
-**Test.** `old_disks_that_are_trusted_as_they_start_undo_no_later_write`, in `sim/tests/trust_in_a_move.rs`. Five stories of lost maps in `trust_disk_tables.rs` need an epoch to begin in one
+**Test.** `old_disks_that_are_trusted_as_they_start_undo_no_later_write`, in `sim/tests/sim/trust_in_a_move.rs`. Five stories of lost maps in `trust_disk_tables.rs` need an epoch to begin in one
 exact second, and had assumed that trust takes no time. They now hold the wall clocks at that second, and assert the same.
 
 **Cost.** While a peer is down, a disk that is trusted as its node starts serves up to two seconds later.

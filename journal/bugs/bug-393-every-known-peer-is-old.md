@@ -11,6 +11,6 @@ The new voters were running, and a write that those acknowledged after the comma
 
 A first attempt was put aside, because seeds of the simulator then ended with a lone voter still on probation. That was [bug 401](bug-401-trust-answered-too-soon.md).
 
-**Test.** `nor_do_they_if_every_peer_that_they_know_has_responded`, in `sim/tests/trust_in_a_move.rs`, fails without the fix.
+**Test.** `trusted_old_disks_undo_no_later_write_once_every_known_peer_has_responded`, in `sim/tests/sim/trust_in_a_move.rs`, fails without the fix.
 
 **Cost.** A disk that is trusted as its node starts serves up to two seconds later.

@@ -11,6 +11,6 @@ index is written only with a later entry, so even the replayed map can lack the 
 **Fix.** A first fix counted them again when the node was ready, and it then started in none of 592 restarts. But its ports were open by then. Now the system worker counts them at the end of
 the replay, with the rest of the control group's log applied.
 
-**Test.** `nor_does_it_open_its_ports_if_it_was_killed_as_it_admitted_a_second`, in `cli/tests/cluster/joining.rs`, kills the node while the admission is being synced.
+**Test.** `a_lone_seed_opens_no_port_if_it_was_killed_as_it_admitted_a_second_member`, in `cli/tests/cluster/joining.rs`, kills the node while the admission is being synced.
 
 **Cost.** None.

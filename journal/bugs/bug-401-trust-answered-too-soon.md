@@ -15,7 +15,7 @@ The simulator's operator now repeats the command if the power is cut before its 
 
 **Rejected.** To save the trust itself would pass it on to every later copy of the disk.
 
-**Test.** `a_power_cut_does_not_undo_trust_that_has_been_confirmed`, in `sim/tests/lost_log.rs`, and `a_node_that_is_killed_as_trust_succeeds_does_not_wait_again`,
+**Test.** `a_power_cut_does_not_undo_trust_that_has_been_confirmed`, in `sim/tests/sim/lost_log.rs`, and `a_node_that_is_killed_as_trust_succeeds_does_not_wait_again`,
 on real processes, fail without the fix.
 
 **Cost.** The command takes a sync, and up to four seconds more just after a start. The Rust client adds those to its timeout. It fails on a node whose disk hangs.

@@ -10,6 +10,6 @@ took its place back and discarded its replica. The next disk to be lost took the
 **Fix.** The replacement is not proposed. The empty node waits, and logs which group it is waiting for. A move may begin after that check, so the control group's leader repeats it,
 and answers that it is busy unless it has applied its whole log. See `control/src/admission.rs`.
 
-**Test.** `so_does_one_below_cluster_version_3` and `below_cluster_version_3_no_replacement_overtakes_a_move`, in `sim/tests/identity.rs`, fail without the fix.
+**Test.** `a_voter_that_takes_its_place_back_keeps_its_replica_below_cluster_version_3` and `below_cluster_version_3_no_replacement_overtakes_a_move`, in `sim/tests/sim/identity.rs`, fail without the fix.
 
 **Cost.** Until the upgrade, such a replacement joins only once those moves have finished. If they cannot, start the empty node at another address, and remove the old member.

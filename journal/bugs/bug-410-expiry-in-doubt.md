@@ -17,7 +17,7 @@ but the key ends at true times that are two minutes apart. To add the stop that 
 A row with no time means a key with no TTL. To hold up every put that has a TTL would stop leases and idempotent Kafka producers until an operator came.
 
 **Events.** An event that commits in the doubt gets the same early time, and keeps it, because replays must be identical. So a read from a time can start after it, as in [bug 496](bug-496-commit-time-after-a-pause.md).
-Retention [allows for that](bug-470-events-aged-by-a-stop.md). `an_event_that_commits_in_a_doubt_has_the_right_time`, in `sim/tests/retention.rs`, is expected to fail.
+Retention [allows for that](bug-470-events-aged-by-a-stop.md). `an_event_that_commits_in_a_doubt_has_the_right_time`, in `sim/tests/sim/retention.rs`, is expected to fail.
 
-**Test.** `so_does_one_that_is_put_while_a_stop_is_in_doubt`, in `sim/tests/clocks_after_a_stop.rs`, is expected to fail. The tests of the fix are `a_scan_says_so_if_its_rows_expire_by_a_time_in_doubt`,
+**Test.** `so_does_one_that_is_put_while_a_stop_is_in_doubt`, in `sim/tests/sim/clocks_after_a_stop.rs`, is expected to fail. The tests of the fix are `a_scan_says_so_if_its_rows_expire_by_a_time_in_doubt`,
 and `a_row_is_not_exported_with_a_time_by_which_an_import_would_end_it` on real processes.

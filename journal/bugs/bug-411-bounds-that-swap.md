@@ -6,6 +6,6 @@
 
 **Cause.** [The fix of bug 371](bug-371-slow-clock-hid-a-second-stop.md) looks for a move of either bound. But the right clock had gone from the lower bound to the upper, which therefore stayed, and the lower did not rise.
 
-**Test.** `nor_does_a_clock_that_was_fast_and_then_is_slow`, in `sim/tests/clocks_in_doubt.rs`.
+**Test.** `nor_does_a_clock_that_was_fast_and_then_is_slow`, in `sim/tests/sim/clocks_in_doubt.rs`.
 
 **Cost.** If a partition changes its leader while no majority of the clocks agrees on a stop, requests for the keys that were put in the doubt wait before they expire, for as long as the bounds are apart.

@@ -9,6 +9,6 @@ In every run, the key was found for 15 s after its TTL.
 
 **Fix.** To a machine that was paused, every peer's clock seems to jump by the pause.
 
-**Test.** `nor_if_a_clock_was_fast_by_as_much_as_the_pause`, in `sim/tests/clocks_in_doubt.rs`.
+**Test.** `nor_if_a_clock_was_fast_by_as_much_as_the_pause`, in `sim/tests/sim/clocks_in_doubt.rs`.
 
 **Cost.** The keys that were put in the doubt also wait before they expire if it ends because a slow clock is put right.

@@ -8,6 +8,6 @@
 
 **Fix.** The whole leap may be the pause, as in [bug 540](bug-540-pause-that-no-lead-shows.md). A first fix took the pause to be the clocks' lead before the stop, which caused [bug 545](bug-545-lead-taken-for-the-pause.md).
 
-**Test.** `nor_if_all_machines_reboot_before_the_operator_says_so`, in `sim/tests/clocks_outvoted.rs`.
+**Test.** `nor_if_all_machines_reboot_before_the_operator_says_so`, in `sim/tests/sim/clocks_outvoted.rs`.
 
 **Cost.** Requests wait for the length of the pause and the stop together, also for the keys that were put after the stop.

@@ -18,7 +18,7 @@ replica counts a peer that has yet to hear of it. Their tests still pass.
 
 **Rejected.** A copy could wait for every leaving voter. But if one is dead, its successor could then not change machines before the move ends.
 
-**Tests.** In `sim/tests/identity.rs`, each rule has one that fails without it alone: `nor_does_a_leaving_voter_that_is_kept`, `nor_if_that_voter_catches_up_from_a_snapshot`, `nor_if_that_voter_comes_to_lead` and
-`nor_does_a_leader_whose_voter_had_an_old_map`. Also `nor_does_a_leaving_learner_that_is_kept`.
+**Tests.** In `sim/tests/sim/identity.rs`, each rule has one that fails without it alone: `a_kept_voter_forms_no_majority_with_the_original_of_a_clone`, `a_kept_voter_that_installs_a_snapshot_forms_no_majority_with_a_clones_original`, `a_kept_voter_that_comes_to_lead_forms_no_majority_with_a_clones_original` and
+`a_leader_elected_by_an_old_map_forms_no_majority_with_a_clones_original`. Also `a_kept_learner_forms_no_majority_with_the_original_of_a_clone`.
 
 **Cost.** Some 20 bytes for each holder in those messages. A node drops one that names an epoch that it has yet to save. So a candidate that has not met a peer's latest process, while its voter has, loses one election.

@@ -19,5 +19,5 @@ A leader can tell such a learner from a slow one, as the fix that was undone did
 
 **What to do.** Switch off the learner's node, and keep its disk. If the leader had begun to promote it, the partition then has no majority: run `kore cluster recover`. Otherwise remove the node.
 
-**Tests.** In `sim/tests/restarts.rs`, `a_move_ends_though_its_learner_has_committed_what_an_old_disk_lacks` is expected to fail.
+**Tests.** In `sim/tests/sim/restarts.rs`, `a_move_ends_though_its_learner_has_committed_what_an_old_disk_lacks` is expected to fail.
 `an_old_disk_does_not_make_the_voters_that_took_over_discard_their_writes` fails with the fix that was undone.

@@ -16,7 +16,7 @@ It returned old values, and led beside the real leader, so the writes that it ac
 **What is open.** That last replica goes on if nobody reaches it in those 2 s. Its disk, its flags and all that it hears are then those of a cluster that never grew and has only rebooted, which must start by itself.
 A longer wait would only move the limit. A copy from when the cluster had two nodes could wait for the second. But then the reboot of one beside the other's death would need an operator, and the second may have missed the growth too.
 
-**Tests.** In `sim/tests/lone_copy.rs`. `so_it_does_however_long_it_is_cut_off`, `a_copy_from_when_the_control_group_had_one_voter_too_waits_for_a_moment` and
-`a_copy_that_is_behind_its_learner_waits_until_it_is_recovered` each fail without one rule. `nor_does_that_copy_lead_if_it_is_cut_off_for_long_after_a_reboot` is expected to fail.
+**Tests.** In `sim/tests/sim/lone_copy.rs`. `a_lone_replicas_copy_catches_up_however_long_it_is_cut_off`, `a_copy_from_when_the_control_group_had_one_voter_too_waits_for_a_moment` and
+`a_copy_that_is_behind_its_learner_waits_until_it_is_recovered` each fail without one rule. `a_lone_replicas_copy_does_not_lead_while_it_is_cut_off_after_a_reboot` is expected to fail.
 
 **Cost.** After a reboot, a cluster of one serves 2 s later. A partition's only replica waits for the control group, so it waits beside a dead voter of that group as larger partitions do. The status says so, and `trust-disk` ends the wait.

@@ -27,7 +27,7 @@ Below cluster version 3 a log cannot hold a doubt, so only the wait protects eve
 
 ## Tests
 
-`an_event_is_not_aged_by_a_stop_that_ended_just_before_it` and the four after it, in `sim/tests/retention.rs`. In the store, `a_stop_in_doubt_ages_neither_a_tombstone_nor_an_event_that_must_lag` and
+`an_event_is_not_aged_by_a_stop_that_ended_just_before_it` and the four after it, in `sim/tests/sim/retention.rs`. In the store, `a_stop_in_doubt_ages_neither_a_tombstone_nor_an_event_that_must_lag` and
 `after_a_restart_events_age_only_as_far_as_the_replay_has_come`. `a_wait_for_a_purge_does_not_begin_while_nodes_doubt_a_stop` has a doubt that no log holds.
 No test has a Kafka group in a doubt.
 

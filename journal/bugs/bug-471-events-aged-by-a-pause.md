@@ -9,6 +9,6 @@ Retention then deleted the events of that while early, by the length of the paus
 
 Until then, that replica cannot know that the events were stamped by a wrong time. It [ages them from their arrival](bug-495-events-aged-by-a-pause.md).
 
-**Tests.** `nor_is_an_event_aged_by_a_pause_that_its_replicas_had_yet_to_find` and the two after it, in `sim/tests/retention.rs`.
+**Tests.** `an_event_is_not_aged_by_a_pause_that_its_replicas_had_yet_to_find` and the two after it, in `sim/tests/sim/retention.rs`.
 
 **Cost.** Until one retention period after a pause of its machine, a node keeps events longer, by the pause and by any leaps that an operator has made.

@@ -9,6 +9,6 @@
 **Fix.** A leader finds the span in which those rows may end, and reports `has_keys_in_doubt` during it. The problem's kind is `keys_in_doubt`. It is no fault, since any node can still be stopped.
 The span runs from the first such end to the last, so it may have moments in which no key waits.
 
-**Test.** `a_key_whose_end_is_in_doubt_shows_while_it_waits`, in `sim/tests/health.rs`, compares the status with a get before, during and after the wait.
+**Test.** `a_key_whose_end_is_in_doubt_shows_while_it_waits`, in `sim/tests/sim/health.rs`, compares the status with a get before, during and after the wait.
 
 **Cost.** A leader whose log names such rows reads its partition's expiries once, and again whenever the log's time gets a new basis.

@@ -9,4 +9,4 @@ its partition refuses the new table until that is dropped and created again. The
 
 **What is left to try.** A number could have the epoch of the control group in it. That changes the layout of every row, entry and event file that names a table or a stream.
 
-**Test.** `a_lost_history_that_is_recovered_later_serves_a_new_table`, in `sim/tests/trust_disk_tables.rs`, is expected to fail. It sets the clocks so that the numbers meet.
+**Test.** `a_lost_history_that_is_recovered_later_serves_a_new_table`, in `sim/tests/sim/trust_disk_tables.rs`, is expected to fail. It sets the clocks so that the numbers meet.

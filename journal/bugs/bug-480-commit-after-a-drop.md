@@ -9,6 +9,6 @@ nothing in the other table, and after that the batch committed. So it was told t
 
 **Fix.** `follow_drops`, in `node/src/shard/leader_state.rs`, also waits for those intents. No vote for the name is cast after the drop, so that wait ends.
 
-**Test.** `no_batch_commits_to_a_table_after_its_drop_is_acknowledged`, in `sim/tests/names.rs`, fails without the fix.
+**Test.** `no_batch_commits_to_a_table_after_its_drop_is_acknowledged`, in `sim/tests/sim/names.rs`, fails without the fix.
 
 **Cost.** A drop can be acknowledged later, by the time that those batches take to finish.

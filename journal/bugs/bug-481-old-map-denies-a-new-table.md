@@ -12,7 +12,7 @@ A library checks that against the latest map, but a caller without one was told 
 A retry still gets a stored outcome. Reads are refused in the same way. A remote coordinator may have been deposed, and lack the drop. So home takes
 no Decide from one that would abort for a drop, and the batch comes to home. `Dropped` is now the outcome only of a batch that was running when the drop came.
 
-**Test.** `a_leader_with_an_old_map_aborts_no_batch_for_a_table_that_has_been_made_again` and `nor_does_it_tell_a_reader_that_the_table_is_unknown`, in `sim/tests/names.rs`,
+**Test.** `a_leader_with_an_old_map_aborts_no_batch_for_a_table_that_has_been_made_again` and `a_leader_with_an_old_map_tells_no_reader_that_a_remade_table_is_unknown`, in `sim/tests/sim/names.rs`,
 and the story `only_home_aborts_a_batch_for_a_drop`, fail without the fix.
 
 **Cost.** Once a cluster has dropped anything, a leader reads each batch's parts once more. It was not measured. If `trust-disk` or `recover` has lost a drop from the map,

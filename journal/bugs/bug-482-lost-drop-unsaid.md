@@ -13,6 +13,6 @@ It does not make the cluster unhealthy, since any node may still be stopped. It 
 
 The name [stays busy](bug-500-lost-drop-stays-busy.md), and Kore does not repeat the drop by itself. Partitions that lost the drop too may have acknowledged writes to the name since.
 
-**Test.** `a_name_whose_drop_the_map_has_lost_shows_until_it_is_dropped_again`, in `sim/tests/health.rs`, fails without the fix.
+**Test.** `a_name_whose_drop_the_map_has_lost_shows_until_it_is_dropped_again`, in `sim/tests/sim/health.rs`, fails without the fix.
 
 **Cost.** `ReplicaStatus` has a new field. For a status, each leader looks up every name once.

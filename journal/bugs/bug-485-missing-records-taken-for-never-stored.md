@@ -11,7 +11,7 @@ timestamps covers only what compaction has left, so the search skipped the gap w
 **Fix.** After a deletion, the first event must have been committed over an hour before the records' timestamp, and before the present. In a compacted topic the search must
 have skipped nothing. Otherwise the retry times out, as in [bug 311](bug-311-offset-never-kept.md).
 
-**Test.** `nor_is_it_refused_if_its_records_are_deleted_and_older_ones_are_left` and `nor_if_they_are_compacted_away_and_older_ones_are_left`, in `cli/tests/cluster/kafka/producing.rs`.
+**Test.** `a_late_retry_is_not_refused_if_its_records_are_deleted_and_older_ones_are_left` and `a_late_retry_is_not_refused_if_its_records_are_compacted_away`, in `cli/tests/cluster/kafka/producing.rs`.
 `other_records_are_refused_if_all_that_is_deleted_is_much_older` tries both sides of the hour.
 
 **Cost.** In such topics, other records under sequence numbers from before cluster version 3 time out more often, where they were refused.

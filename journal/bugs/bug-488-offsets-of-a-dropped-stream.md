@@ -11,7 +11,7 @@ It also acknowledged a commit, and deleted that offset with the old stream's onc
 **Fix.** The leader reads the stream from the row's key. A refused fetch is answered as unavailable. After a refused save the coordinator loads its groups again, as no retry could succeed,
 so the outcome of their requests is unknown. Clients retry in both cases. Entries are applied as before.
 
-**Test.** `nor_does_it_give_a_group_the_offset_that_it_had_in_the_old_stream` and `nor_does_it_acknowledge_an_offset_that_goes_with_the_old_stream`, in `sim/tests/names.rs`, fail without the fix.
+**Test.** `a_leader_with_an_old_map_gives_no_group_its_offset_in_a_dropped_stream` and `a_leader_with_an_old_map_acknowledges_no_offset_in_a_dropped_stream`, in `sim/tests/sim/names.rs`, fail without the fix.
 
 **Cost.** A commit of offsets that races with its stream's drop can make the coordinator load that partition's groups again, as after a failover. So does each commit for a stream whose
 drop has been lost from the map, which is [known issue 500](../../docs/known-issues.md).

@@ -28,7 +28,7 @@ The notes of a log whose events were deleted on request before they had been wri
 
 ## Tests
 
-`an_event_is_not_aged_by_a_pause_of_its_leader` and the five after it, in `sim/tests/retention.rs`. Each checks that every running replica keeps the event for its age, and then deletes it.
+`an_event_is_not_aged_by_a_pause_of_its_leader` and the five after it, in `sim/tests/sim/retention.rs`. Each checks that every running replica keeps the event for its age, and then deletes it.
 In the store, `each_segment_ages_from_the_arrival_of_its_last_event` and the two after it, and `an_event_lags_from_its_arrival`.
 
 For 498, `a_replica_that_restarts_or_is_replaced_keeps_an_event_no_longer` and `what_a_replica_finds_replays_or_backfills_ages_from_its_commit`. For 499, `a_log_that_is_trimmed_before_it_is_written_keeps_no_old_marks`.

@@ -19,7 +19,7 @@ So an event's time is no earlier than its batch's arrival. A pause can still com
 
 ## Tests
 
-`a_woken_leader_that_knows_a_follower_to_be_down_gives_an_event_the_right_time` and the three after it, in `sim/tests/retention.rs`.
+`a_woken_leader_that_knows_a_follower_to_be_down_gives_an_event_the_right_time` and the three after it, in `sim/tests/sim/retention.rs`.
 `a_leader_waits_only_four_seconds_for_a_tie_to_end` pins the limit.
 
 Some tests relied on a leader that logs an entry with no check. None showed a loss of service, and each reaches its state in another way now:
@@ -57,4 +57,4 @@ The rows of `orders` are within the noise, and one run of each build had updates
 The paused machines are [a majority of the partition](bug-162-paused-majority.md), or [their time prevails](bug-331-time-of-a-paused-machine.md). The follower that checks the leader's time is then as far behind, or is outvoted.
 The first lasts until heartbeats have spread the time, which takes about 0.3 s if the other nodes can be heard. The second can last long. The nodes cannot wait for the others, as those may have failed.
 
-The test is `so_does_a_leader_that_wakes_with_its_follower`, which is expected to fail.
+The test is `commit_time_is_right_after_leader_and_follower_are_paused`, which is expected to fail.

@@ -9,4 +9,4 @@
 **What is left to try.** The leader could ask the control group, and refuse with a final error if the latest map still has that number. It must not repeat the drop by itself:
 a partition that lost the drop too may have acknowledged writes to the name since.
 
-**Test.** `a_table_whose_drop_the_map_has_lost_is_not_busy_for_ever`, in `sim/tests/trust_disk_tables.rs`, is expected to fail.
+**Test.** `a_table_whose_drop_the_map_has_lost_is_not_busy_for_ever`, in `sim/tests/sim/trust_disk_tables.rs`, is expected to fail.

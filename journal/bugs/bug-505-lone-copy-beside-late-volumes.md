@@ -9,6 +9,6 @@ After 2 s the copy led. If two more nodes had missed the move, it also had the t
 
 **Fix.** It goes on asking for as long as it knows that its group has lost its majority.
 
-**Test.** `so_it_does_while_the_volumes_of_the_other_control_voters_are_late`, in `sim/tests/lone_copy.rs`.
+**Test.** `a_lone_replicas_copy_catches_up_though_two_control_voters_volumes_are_late`, in `sim/tests/sim/lone_copy.rs`.
 
 **Cost.** After a reboot, a partition's only replica waits for those volumes, or for `recover`.

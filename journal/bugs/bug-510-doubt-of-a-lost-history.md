@@ -9,6 +9,6 @@ A replica that came back with the lost history, and caught up from the leader's 
 
 **Fix.** Whenever a replica drops the events that its state has not published, it gives retention that state's clock. It does so no earlier, because the events of the doubt need the old one for as long as they stay.
 
-**Test.** `a_doubt_in_a_history_that_was_lost_does_not_stop_retention`, in `sim/tests/retention.rs`.
+**Test.** `a_doubt_in_a_history_that_was_lost_does_not_stop_retention`, in `sim/tests/sim/retention.rs`.
 
 **Cost.** None.

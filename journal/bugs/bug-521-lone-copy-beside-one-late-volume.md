@@ -9,6 +9,6 @@ After 2 s the copy led. If a third node had missed the move, it also returned an
 
 **Fix.** It also goes on asking if its group has any other voter. The waiting replicas now name the voters whose volumes are late. They had named nobody, so `trust-disk --all` could pass over their node.
 
-**Tests.** In `sim/tests/lone_copy.rs`, `so_it_does_while_the_volume_of_the_only_other_control_voter_is_late` and `a_lone_replica_names_the_wiped_control_voter_and_can_be_trusted_or_recovered`.
+**Tests.** In `sim/tests/sim/lone_copy.rs`, `a_lone_replicas_copy_catches_up_though_its_only_peers_volume_is_late` and `a_lone_replica_names_the_wiped_control_voter_and_can_be_trusted_or_recovered`.
 
 **Cost.** After a reboot, a partition's only replica waits for that volume, or for `trust-disk` or `recover`. The control group has no leader until the volume is back or `recover` has run, as before.

@@ -6,4 +6,4 @@
 
 **Fix.** That problem is left out for such a replica. The cluster is still unhealthy until it leads.
 
-**Test.** `a_cluster_of_one_that_has_rebooted_is_not_advised_to_recover`, in `sim/tests/health.rs`.
+**Test.** `a_cluster_of_one_that_has_rebooted_is_not_advised_to_recover`, in `sim/tests/sim/health.rs`.

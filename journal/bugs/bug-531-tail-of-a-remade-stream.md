@@ -11,6 +11,6 @@ A Rust client that had its map from that node opened `tail_from` on the old stre
 A tail over HTTP, or over gRPC with no `stream_id`, stops as unavailable if its stream is gone before its first page. The retry resolves the name again.
 A client's last map still serves while the control group is silent, which led to [bug 532](bug-532-tail-by-the-last-map.md).
 
-**Tests.** `no_tail_is_denied_a_stream_that_was_made_again` and `nor_does_a_node_that_wakes_deny_it_to_its_own_readers`, in `cut_off`, fail without the fix.
+**Tests.** `no_tail_is_denied_a_stream_that_was_made_again` and `a_node_that_wakes_does_not_deny_a_remade_stream_to_its_own_readers`, in `cut_off`, fail without the fix.
 
 **Cost.** `tail_from` adds an entry to the control group's log. While that group is down, it opens later by half the client's timeout, or at most 5 s.

@@ -11,7 +11,7 @@ Once the control group was back, the tail failed with `unknown_stream`, although
 as a node's does since [bug 531](bug-531-tail-of-a-remade-stream.md). That check has refreshed the map, so the next tail works. No tail changes its stream, and none waits longer for the control group.
 A tail that was confirmed, or has had a page, still ends with `unknown_stream`. So does a group's member, which is [known issue 533](bug-533-member-by-the-last-map.md).
 
-**Tests.** The conformance suite's `stale_tail` fails in every library without the fix. `cut_off::nor_is_one_that_opens_while_the_control_group_is_silent` covers Rust's `tail_from`.
+**Tests.** The conformance suite's `stale_tail` fails in every library without the fix. `cut_off::no_tail_is_denied_a_remade_stream_while_the_control_group_is_silent` covers Rust's `tail_from`.
 
 **Cost.** A tail can end with a retryable error, and the application must then open another. If it does so from offsets that it kept, they apply to the new stream,
 as they do in any tail that opens after the stream was made again.

@@ -11,7 +11,7 @@
 
 **Fix.** The lead is ignored, and the rule of [bug 540](bug-540-pause-that-no-lead-shows.md) applies to every named pause. That gave no wrong answer in 125 random runs, of which the old rule failed 31.
 
-**Tests.** `a_lead_that_is_a_part_of_the_pause_ends_no_key_early` and `a_lead_that_is_no_part_of_the_pause_prolongs_no_key`, in `sim/tests/clocks_outvoted.rs`, fail without the fix.
+**Tests.** `a_lead_that_is_a_part_of_the_pause_ends_no_key_early` and `a_lead_that_is_no_part_of_the_pause_prolongs_no_key`, in `sim/tests/sim/clocks_outvoted.rs`, fail without the fix.
 
 The test of bug 414 required that a key is gone 45 s after its TTL, after a pause of 30 s and a stop of 60 s. Only trust in the lead could meet that, as the nodes read the same after a longer pause and a shorter stop.
 Its limit is now those 90 s. It keeps every check of an answer, and also checks the end of the key that was put after the pause.

@@ -12,4 +12,4 @@ The log's time leaves the stop out. So no earlier outcome of that ID has been fo
 since cluster time goes on from where it stopped. That was the case in two of the seeds. To refuse both would stop all writes with generated IDs until an operator came.
 The IDs that are dated before the stop, as in 70117721, could wait, which would narrow the bug. That has not been tried. It would hold up the retries that follow even the shortest such stop.
 
-**Test.** `nor_is_an_old_id_run_if_the_clocks_come_back_behind`, in `sim/tests/clocks_after_a_stop.rs`, is expected to fail. Its ID is dated during the stop.
+**Test.** `nor_is_an_old_id_run_if_the_clocks_come_back_behind`, in `sim/tests/sim/clocks_after_a_stop.rs`, is expected to fail. Its ID is dated during the stop.

@@ -15,4 +15,4 @@ so with three replicas the bug only leaves it fewer to fall back on.
 **Why it is open.** It was found after the last change to the server had been checked. `recovered_to` could be kept from passing the end of the log. With that line, the seed passes, and so does the test's backup.
 It has had no review, and a mistake there would bring back bug 263, in which a backup lacks events.
 
-**Test.** `a_replica_whose_log_was_truncated_after_a_restart_keeps_the_state_at_a_cut`, in `sim/tests/backup.rs`, is expected to fail. `it_does_once_it_has_restarted_again` shows the remedy.
+**Test.** `a_replica_whose_log_was_truncated_after_a_restart_keeps_the_state_at_a_cut`, in `sim/tests/sim/backup.rs`, is expected to fail. `a_truncated_replica_that_has_restarted_again_keeps_the_state_at_a_cut` shows the remedy.

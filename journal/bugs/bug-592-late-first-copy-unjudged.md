@@ -9,4 +9,4 @@ The network had held this put's first copy for over 2 s. It arrived after those 
 
 **Fix.** After the last read, the run resends the batches that have arrived since. The oracle is unchanged, and so is every run that has no such batch.
 
-**Test.** `a_batch_that_arrives_after_the_others_are_settled_is_judged_too`, in `sim/tests/backup.rs`, runs that seed. A change of the schedule can make it miss the case.
+**Test.** `a_batch_that_arrives_after_the_others_are_settled_is_judged_too`, in `sim/tests/sim/backup.rs`, runs that seed. A change of the schedule can make it miss the case.

@@ -177,7 +177,7 @@ much as the whole reserve, but nothing is reused while the disk is low. They are
 **A damaged entry stopped the leader that read it back for a follower,** and nothing else looked at
 the log until a restart gave up all that followed the damage. Rewriting the one record was ruled out,
 as flushes are chained by their digests. Instead a failed read, or the new scrub, makes the whole log
-count as old, so that the usual checkpoints and trimming get rid of it (`sim/tests/damaged_log.rs`).
+count as old, so that the usual checkpoints and trimming get rid of it (`sim/tests/sim/damaged_log.rs`).
 
 ## Found along the way
 

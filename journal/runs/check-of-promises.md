@@ -277,7 +277,7 @@ Likewise, a chosen ID that ends early ends so by HTTP and the command too (72, 7
 | 103 | A revoked right or token stops working. | held in those cases | case 93; `security/revocation.rs` |
 | 104 | Quotas hold across a node's ports. | **broken**: 560 | cases 99, 102; `security/quotas.rs` |
 | 105 | The audit log is complete, and certificates reload. | held in those tests | only `security/audit.rs`, `security/requests.rs`, `security/nodes.rs` and `a_reload_takes_a_sound_set_and_keeps_the_old_one_otherwise`. That an entry is synced was only read. |
-| 106 | No web page can use the HTTP API from another origin. | held | the script (not the console); `mistakes_and_other_web_pages_are_refused_and_change_nothing`; `it_shows_hostile_keys_events_and_names_as_plain_text` |
+| 106 | No web page can use the HTTP API from another origin. | held | the script (not the console); `mistakes_and_other_web_pages_are_refused_and_change_nothing`; `the_console_shows_hostile_keys_events_and_names_as_plain_text` |
 | 107 | The documents' commands run as shown, and the tests pass. | held in those cases | case 20; `docs.rs`; `cargo xtask test` |
 
 ## What was narrowed

@@ -9,6 +9,7 @@ mod journal_index;
 mod known_issues;
 mod retired_words;
 mod server_layers;
+mod test_names;
 mod tree;
 
 use std::path::{Path, PathBuf};
@@ -18,7 +19,7 @@ use xshell::Shell;
 
 use self::tree::Tree;
 
-/// Check the layers of crates and of the server, the journal's index, the known issues, paths in the docs, and words
+/// Check the layers of crates and of the server, the journal's index, the known issues, paths in the docs, words, and the names of tests
 #[derive(clap::Args)]
 pub struct Args {}
 
@@ -31,6 +32,7 @@ impl Args {
             known_issues::violations(&tree),
             doc_paths::violations(&tree),
             retired_words::violations(&tree)?,
+            test_names::violations(&tree),
         ]
         .concat();
         ensure!(violations.is_empty(), "the repository is not tidy:\n{}", violations.join("\n"));

@@ -56,7 +56,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_halves_once_for_each_period_and_grows_only_while_it_is_used() {
+    fn the_window_halves_once_a_period_and_grows_only_while_it_is_used() {
         let (mut window, start) = (CongestionWindow::default(), Instant::default());
         window.on_late_answer(40, start);
         window.on_late_answer(40, start + LATE_AFTER / 2);
@@ -75,7 +75,7 @@ mod tests {
     }
 
     #[test]
-    fn it_applies_only_while_answers_have_lately_been_late() {
+    fn the_window_applies_only_while_answers_have_lately_been_late() {
         let (mut window, start) = (CongestionWindow::default(), Instant::default());
         assert_eq!(window.size(start), u32::MAX);
         window.on_late_answer(40, start);

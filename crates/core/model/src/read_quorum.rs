@@ -116,7 +116,7 @@ mod tests {
     }
 
     #[test]
-    fn it_takes_a_majority_of_the_leaders_voters_each_counted_once() {
+    fn a_read_takes_a_majority_of_the_leaders_voters_each_counted_once() {
         let (three, five) = (read(&[1, 2, 3], &[]), read(&[1, 2, 3, 4, 5], &[]));
         assert!(is_confirmed(&read(&[1], &[]), &[]));
         assert!(is_confirmed(&three, &[3]) && is_confirmed(&five, &[3, 4]));

@@ -254,7 +254,7 @@ mod tests {
     }
 
     #[test]
-    fn neither_drift_nor_a_short_pause_nor_another_boots_stamp_is_lost_time() {
+    fn drift_a_short_pause_and_another_boots_stamp_are_not_lost_time() {
         let (mut a, mut c, week) = (first(1), first(3), 7 * 24 * 3600);
         converse(&mut a, &mut c, at(1));
         let check = |a: &RollbackDetector, theirs, ours| {

@@ -20,23 +20,23 @@ fn restarts_copies_and_late_volumes_lose_nothing() {
 }
 
 #[test]
-fn nor_do_they_during_a_move() {
+fn restarts_copies_and_late_volumes_lose_nothing_during_a_move() {
     assert!(Group::moving().holds());
     assert!(Group::moving_with_a_clone().holds());
 }
 
 #[test]
-fn nor_does_a_move_back_to_a_founder() {
+fn a_move_back_to_a_founder_loses_nothing() {
     assert!(Group::moving_back().holds());
 }
 
 #[test]
-fn nor_does_a_lost_log_where_disks_are_always_trusted() {
+fn a_lost_log_loses_nothing_where_disks_are_always_trusted() {
     assert!(Group::always_trusted().holds());
 }
 
 #[test]
-fn nor_does_an_emptied_seed_from_which_the_group_has_grown() {
+fn an_emptied_seed_of_a_group_that_has_grown_loses_nothing() {
     assert!(Group::growing().holds());
 }
 

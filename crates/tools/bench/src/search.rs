@@ -104,7 +104,7 @@ mod tests {
     }
 
     #[test]
-    fn it_comes_close_in_few_trials_though_probes_mislead() {
+    fn the_search_comes_close_in_few_trials_though_probes_mislead() {
         for capacity in (1_000..=300_000).step_by(997) {
             for percent in [90, 100, 115, 140] {
                 let Search { probes, runs } = search(capacity * percent / 100, capacity);

@@ -110,7 +110,7 @@ mod tests {
     }
 
     #[test]
-    fn it_shrinks_while_votes_are_late_and_then_grows_back() {
+    fn the_window_shrinks_while_votes_are_late_and_then_grows_back() {
         let mut window = VoteWindow::default();
         assert!(!vote(&mut window, 0..4, SLOW));
         assert_eq!(window.size, IN_FLIGHT / 4);

@@ -487,7 +487,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_is_it_if_only_the_commit_index_showed_the_loss() {
+    fn the_next_log_has_its_own_map_if_only_the_commit_index_showed_the_loss() {
         assert_next_log_has_its_own_map(|old| old.commit(OLD_END + 1));
     }
 }

@@ -57,7 +57,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_holds_many_small_pushes_or_a_few_large_ones() {
+    fn the_queue_holds_many_small_pushes_or_a_few_large_ones() {
         for (bytes, count) in [(100, 64), (1 << 20, 4)] {
             let (sender, _receiver) = new();
             let (first, next, batches) = (Offset(0), Offset(1), vec![0; bytes].into());

@@ -187,7 +187,7 @@ mod tests {
     }
 
     #[test]
-    fn even_one_reader_of_a_hot_partition_goes_to_a_follower_until_that_has_cooled() {
+    fn a_lone_reader_of_a_hot_partition_goes_to_a_follower_until_it_has_cooled() {
         let (mut at_leader, mut at_follower) = (ReaderStats::default(), ReaderStats::default());
         let is_redirected = [5000, 5000, 300].map(|events| {
             send(&mut at_leader, events, 0);

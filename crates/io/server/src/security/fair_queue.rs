@@ -59,7 +59,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn neither_a_flood_nor_stalled_callers_hold_another_address_up() {
+    async fn floods_and_stalled_callers_hold_up_no_other_address() {
         let (fair, done) = (Arc::new(HandshakeQueue::new()), Arc::new(AtomicUsize::new(0)));
         let mut hosts = (1..=255).map(|host| IpAddr::from([10, 0, 0, host]));
         let attacker = hosts.next().unwrap();

@@ -228,7 +228,7 @@ fn a_lost_map_of_a_higher_version_does_not_undo_a_recovery() -> Judgement {
 /// The same, but the absentee returns while the new control group waits for `trust-disk`. No leader
 /// can then take the map past the lost one.
 #[test]
-fn nor_does_it_keep_trust_from_taking_effect() -> Judgement {
+fn a_lost_map_of_a_higher_version_does_not_keep_trust_from_taking_effect() -> Judgement {
     let [survivor, second, third, absentee] = [5, 6, 7, 8].map(HostId);
     let mut world = World::new(Shape::plain(9, 1), 0)?;
     world.run_for(A_WHILE)?;

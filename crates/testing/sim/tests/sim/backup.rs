@@ -74,7 +74,7 @@ fn a_replica_whose_log_was_truncated_after_a_restart_keeps_the_state_at_a_cut() 
 }
 
 #[test]
-fn it_does_once_it_has_restarted_again() -> Judgement {
+fn a_truncated_replica_that_has_restarted_again_keeps_the_state_at_a_cut() -> Judgement {
     let (mut world, host) = with_one_truncated_replica()?;
     world.cluster.kill(host);
     world.recover()?;

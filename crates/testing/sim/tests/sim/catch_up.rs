@@ -408,7 +408,7 @@ fn a_replica_that_was_restoring_when_its_group_began_an_epoch_catches_up() -> Ju
 /// This time the log still reaches B, but its backlog is full. The others' only checkpoints are of the
 /// new epoch.
 #[test]
-fn so_does_one_whose_backlog_is_full() -> Judgement {
+fn a_restoring_replica_with_a_full_backlog_catches_up_across_an_epoch() -> Judgement {
     let shape = Shape { backlog_bytes: 2 * ROW_BYTES, ..Story::shape(1) };
     let mut story = Story::shaped(shape, 0)?.leave_b_behind()?;
     let Story { leader, b, c, .. } = story;

@@ -35,7 +35,7 @@ fn a_copy_that_arrives_after_its_ids_time_is_not_applied() -> Judgement {
 
 /// The application calls again, well within the ID's time. That call's date is later than the commit.
 #[test]
-fn nor_is_a_copy_of_a_later_call() -> Judgement {
+fn a_late_copy_of_a_later_call_is_not_applied_after_its_ids_time() -> Judgement {
     let (mut world, keep) = (cluster()?, 400 * SECOND);
     let payment = payment().with_id(RequestId::chosen("pay/7".into(), keep));
     let operation = commit(&mut world, payment)?;
@@ -241,7 +241,7 @@ fn a_long_calls_copy_is_not_applied_after_its_id_was_given_up() -> Judgement {
 
 /// Cluster time leaves out a stop that is in doubt, and the caller's date does not.
 #[test]
-fn nor_if_the_callers_date_is_ahead_by_then() -> Judgement {
+fn a_copy_is_not_applied_after_its_id_was_given_up_though_its_date_is_ahead() -> Judgement {
     let mut world = cluster()?;
     let payment = payment().with_id(RequestId::chosen("pay/7".into(), 3600 * SECOND));
     let (began, first) = (world.now(), date_of(&world));

@@ -27,7 +27,7 @@ fn an_original_undoes_nothing_that_its_trusted_clone_wrote() -> Judgement {
 
 /// The clone finds an empty disk at C's address. C's real disk keeps its flush record too.
 #[test]
-fn nor_what_its_clone_wrote_while_a_volume_was_late() -> Judgement {
+fn an_original_undoes_nothing_that_its_clone_wrote_while_a_volume_was_late() -> Judgement {
     let mut world = an_order_that_is_pending()?;
     world.cluster.kill(A);
     world.cluster.unmount(C);

@@ -113,7 +113,7 @@ fn a_frozen_leader_that_was_deposed_is_not_confirmed() -> Judgement {
 
 /// A answers such gets only until its next tick, when it begins to hand its leadership over.
 #[test]
-fn nor_does_the_library_return_what_it_reads_as_it_wakes() -> Judgement {
+fn the_library_does_not_return_what_a_deposed_leader_reads_as_it_wakes() -> Judgement {
     let (mut world, _) = start(3)?;
     freeze_a(&mut world);
     let value = put_without_a(&mut world)?;

@@ -165,7 +165,7 @@ fn a_later_replica_forms_no_majority_with_the_original_of_a_clone() -> Judgement
 
 /// The partition is moving to D, E and F, and waits for E. F is cloned, and D does not see that.
 #[test]
-fn nor_does_a_learner_that_the_clone_has_not_met() -> Judgement {
+fn a_learner_that_a_clone_has_not_met_forms_no_majority_with_its_original() -> Judgement {
     let mut world = World::new(Shape::plain(6, 1), 0)?;
     commit(&mut world, "before")?;
     world.cluster.kill(E);
@@ -181,7 +181,7 @@ fn nor_does_a_learner_that_the_clone_has_not_met() -> Judgement {
 /// The map that gives I the partition is late at the other replicas, of which G is cloned meanwhile.
 /// No later response to I arrives.
 #[test]
-fn nor_does_one_that_the_clones_map_did_not_name() -> Judgement {
+fn a_replica_that_a_clones_map_did_not_name_forms_no_majority_with_its_original() -> Judgement {
     let mut world = a_partition_apart_from_the_control_group()?;
     let is_map = |it: &Packet| it.envelope.is_broadcast() && (6..=8).contains(&it.to.0);
     let is_news = |it: &Packet| it.to.0 == 9 && it.envelope.holder_epochs().next().is_some();
@@ -198,7 +198,7 @@ fn nor_does_one_that_the_clones_map_did_not_name() -> Judgement {
 
 /// C no longer votes, so B's clone does not wait for it. The move is then undone.
 #[test]
-fn nor_does_a_leaving_replica_that_is_kept_after_all() -> Judgement {
+fn a_leaving_replica_that_is_kept_forms_no_majority_with_the_original_of_a_clone() -> Judgement {
     let mut world = World::new(Shape::plain(4, 1), 0)?;
     commit(&mut world, "before")?;
     start_move(&mut world, [1, 2, 4])?;
@@ -228,7 +228,7 @@ fn a_clone_that_has_passed_over_a_voter() -> Judgement<World> {
 
 /// H never ceases to vote, so it is never a learner.
 #[test]
-fn nor_does_a_leaving_voter_that_is_kept() -> Judgement {
+fn a_kept_voter_forms_no_majority_with_the_original_of_a_clone() -> Judgement {
     let mut world = a_clone_that_has_passed_over_a_voter()?;
     start_move(&mut world, [6, 8, 9])?;
     world.run_for(A_WHILE)?;
@@ -237,7 +237,7 @@ fn nor_does_a_leaving_voter_that_is_kept() -> Judgement {
 
 /// H misses so much that it is sent no entry with a change of membership.
 #[test]
-fn nor_if_that_voter_catches_up_from_a_snapshot() -> Judgement {
+fn a_kept_voter_that_installs_a_snapshot_forms_no_majority_with_a_clones_original() -> Judgement {
     let mut world = a_clone_that_has_passed_over_a_voter()?;
     lose(&mut world, |it| it.envelope.group() == P0 && it.to.0 == 8);
     start_move(&mut world, [6, 8, 9])?;
@@ -255,7 +255,7 @@ fn nor_if_that_voter_catches_up_from_a_snapshot() -> Judgement {
 
 /// H makes the change of membership itself, so no leader sends it one.
 #[test]
-fn nor_if_that_voter_comes_to_lead() -> Judgement {
+fn a_kept_voter_that_comes_to_lead_forms_no_majority_with_a_clones_original() -> Judgement {
     let mut world = a_clone_that_has_passed_over_a_voter()?;
     start_move(&mut world, [8, 5, 9])?;
     world.expect("H leads", |world| world.cluster.leaders(P0) == [H])?;
@@ -284,7 +284,7 @@ fn lose(world: &mut World, is_lost: impl Fn(&Packet) -> bool + 'static) {
 /// D has caught up, and is leaving by a map that the voters lack. It misses all that is sent to it
 /// until it is a voter.
 #[test]
-fn nor_does_a_leaving_learner_that_is_kept() -> Judgement {
+fn a_kept_learner_forms_no_majority_with_the_original_of_a_clone() -> Judgement {
     let mut world = a_partition_apart_from_the_control_group()?;
     world.cluster.kill(E);
     start_move(&mut world, [5, 4, 9])?;
@@ -307,7 +307,7 @@ fn nor_does_a_leaving_learner_that_is_kept() -> Judgement {
 
 /// G's map does not name I when that is cloned. H is then elected by G alone.
 #[test]
-fn nor_does_a_leader_whose_voter_had_an_old_map() -> Judgement {
+fn a_leader_elected_by_an_old_map_forms_no_majority_with_a_clones_original() -> Judgement {
     let mut world = a_partition_apart_from_the_control_group()?;
     let is_map = |it: &Packet| it.envelope.is_broadcast() && it.to.0 == 7;
     lose(&mut world, move |it| is_map(it) || is_for_e(it));
@@ -328,7 +328,7 @@ fn nor_does_a_leader_whose_voter_had_an_old_map() -> Judgement {
 
 /// B's clone has long caught up when C goes back to a disk that has not met it.
 #[test]
-fn nor_does_an_old_disk() -> Judgement {
+fn an_old_disk_forms_no_majority_with_the_original_of_a_clone() -> Judgement {
     let mut world = World::new(Shape::plain(3, 1), 0)?;
     commit(&mut world, "before")?;
     let old = world.cluster.copy_disk(C);
@@ -402,7 +402,7 @@ fn the_flush_record_of_the_original_does_not_excuse_what_a_clone_has_done() -> J
 
 /// That peer has applied nothing that the original lacks. It knows only that it has met the clone.
 #[test]
-fn nor_if_the_only_peer_that_is_left_has_missed_it_too() -> Judgement {
+fn an_originals_flush_record_excuses_nothing_if_its_last_peer_is_as_far_behind() -> Judgement {
     let mut world = World::new(Shape::plain(3, 1), 0)?;
     commit(&mut world, "before")?;
     world.run_for(A_WHILE)?;
@@ -501,7 +501,7 @@ fn a_leaving_voter_that_takes_its_place_back_keeps_its_replica() -> Judgement {
 }
 
 #[test]
-fn so_does_one_below_cluster_version_3() -> Judgement {
+fn a_voter_that_takes_its_place_back_keeps_its_replica_below_cluster_version_3() -> Judgement {
     let mut world = with_a_newcomer_that_gets_nothing(ClusterVersion(2))?;
     start_move(&mut world, [1, 2, 4])?;
     world.cluster.unmount(C);

@@ -29,7 +29,7 @@ fn a_copy_from_when_a_partition_had_one_replica_catches_up_before_it_leads() -> 
 }
 
 #[test]
-fn so_it_does_however_long_it_is_cut_off() -> Judgement {
+fn a_lone_replicas_copy_catches_up_however_long_it_is_cut_off() -> Judgement {
     for seed in 0..SEEDS {
         let world = an_old_copy(one_replica(seed)?, &[P0], reboot)?;
         it_catches_up(world, 3 * A_WHILE)?;
@@ -38,7 +38,7 @@ fn so_it_does_however_long_it_is_cut_off() -> Judgement {
 }
 
 #[test]
-fn so_it_does_while_the_volumes_of_the_other_control_voters_are_late() -> Judgement {
+fn a_lone_replicas_copy_catches_up_though_two_control_voters_volumes_are_late() -> Judgement {
     for seed in 0..SEEDS {
         let mut world = an_old_copy(one_replica(seed)?, &[P0], reboot)?;
         for host in [B, C] {
@@ -56,7 +56,7 @@ fn so_it_does_while_the_volumes_of_the_other_control_voters_are_late() -> Judgem
 
 /// One voter of two is no majority, and so has not lost one.
 #[test]
-fn so_it_does_while_the_volume_of_the_only_other_control_voter_is_late() -> Judgement {
+fn a_lone_replicas_copy_catches_up_though_its_only_peers_volume_is_late() -> Judgement {
     for seed in 0..SEEDS {
         let mut world = an_old_copy(two_voters(seed)?, &[P0], reboot)?;
         world.cluster.cut_power(B);
@@ -125,7 +125,7 @@ fn the_flush_record_shows_that_copy_to_be_old_if_the_machine_has_not_rebooted() 
 
 #[test]
 #[should_panic(expected = "known issue 426")]
-fn nor_does_that_copy_lead_if_it_is_cut_off_for_long_after_a_reboot() {
+fn a_lone_replicas_copy_does_not_lead_while_it_is_cut_off_after_a_reboot() {
     let mut world = an_old_copy(one_voter(0).unwrap(), &[GroupId::Control, P0], reboot).unwrap();
     world.cluster.isolate(A);
     world.cluster.start(A);

@@ -301,7 +301,7 @@ fn a_leader_whose_quorum_is_restoring_obeys_an_order() -> Judgement {
 
 /// That follower has the leader's whole log, and a higher number.
 #[test]
-fn so_it_does_beside_a_complete_follower() -> Judgement {
+fn a_leader_whose_quorum_is_restoring_obeys_an_order_beside_a_complete_follower() -> Judgement {
     recover_while_c_restores(5, nodes([1, 5]))
 }
 

@@ -83,7 +83,7 @@ fn a_leader_with_an_old_map_aborts_no_batch_for_a_table_that_has_been_made_again
 }
 
 #[test]
-fn nor_does_it_tell_a_reader_that_the_table_is_unknown() -> Judgement {
+fn a_leader_with_an_old_map_tells_no_reader_that_a_remade_table_is_unknown() -> Judgement {
     let (mut world, leader) = with_a_leader_that_missed_the_remaking()?;
     for read in [Request::Get(key("t", P0)), Request::Scan(Scan::new("t").into())] {
         let response = world.ask(leader, read, CALL_TIMEOUT)?;
@@ -95,7 +95,7 @@ fn nor_does_it_tell_a_reader_that_the_table_is_unknown() -> Judgement {
 
 /// A consumer that started there would skip the new stream's first events.
 #[test]
-fn nor_does_it_give_a_group_the_offset_that_it_had_in_the_old_stream() -> Judgement {
+fn a_leader_with_an_old_map_gives_no_group_its_offset_in_a_dropped_stream() -> Judgement {
     let (mut world, leader) = with_a_coordinator_that_missed_the_remaking()?;
     let stale = ask_group(&mut world, leader, GroupRequest::FetchOffsets(None))?;
     assert_eq!(stale, Err(NotAttempted::Unavailable { partition: Some(P0) }.into()));
@@ -104,7 +104,7 @@ fn nor_does_it_give_a_group_the_offset_that_it_had_in_the_old_stream() -> Judgem
 }
 
 #[test]
-fn nor_does_it_acknowledge_an_offset_that_goes_with_the_old_stream() -> Judgement {
+fn a_leader_with_an_old_map_acknowledges_no_offset_in_a_dropped_stream() -> Judgement {
     let (mut world, leader) = with_a_coordinator_that_missed_the_remaking()?;
     let is_acknowledged = ask_group(&mut world, leader, commit(2))?.is_ok();
     let kept = offsets_once_it_has_the_map(&mut world, leader)?;

@@ -111,7 +111,7 @@ fn an_incarnation_cannot_come_and_go_unnoticed() -> Judgement {
 
 /// A trusted run needs no reports, so C never accepts it, and cannot name it to the run after it.
 #[test]
-fn nor_can_a_run_that_an_operator_trusts() -> Judgement {
+fn a_trusted_incarnation_cannot_come_and_go_unnoticed() -> Judgement {
     for moments in 1..=8 {
         let mut world = an_order_that_is_pending()?;
         world.cluster.kill(A);
@@ -152,7 +152,7 @@ fn reports_that_were_never_true_together_set_no_floor() -> Judgement {
 }
 
 #[test]
-fn nor_do_reports_from_before_a_disk_was_emptied() -> Judgement {
+fn reports_from_before_a_disk_was_emptied_set_no_floor() -> Judgement {
     [false, true].into_iter().try_for_each(|reboots| the_write_moves(Loss::Everything, reboots))
 }
 
@@ -231,7 +231,7 @@ fn a_restart_while_another_node_is_down_needs_no_operator() -> Judgement {
 }
 
 #[test]
-fn nor_does_a_restart_of_all_the_other_nodes() -> Judgement {
+fn a_restart_of_all_nodes_but_one_that_is_down_needs_no_operator() -> Judgement {
     for (nodes, down) in [(3, A), (3, C), (7, B)] {
         let mut world = World::new(Shape::plain(nodes, 8), 0)?;
         commit(&mut world, "paid")?;
@@ -262,7 +262,7 @@ fn a_copy_from_a_clean_stop_does_not_go_on_with_the_peer_that_was_absent() -> Ju
 
 /// B was absent at the stop, and alone has what A's next process wrote. C met that process.
 #[test]
-fn nor_with_the_required_peer_once_that_has_met_a_later_process() -> Judgement {
+fn a_copy_from_a_clean_stop_does_not_go_on_with_a_peer_that_met_a_later_process() -> Judgement {
     let mut world = an_order_that_is_pending()?;
     world.cluster.isolate(B);
     stop_cleanly(&mut world, &[A])?;
@@ -307,7 +307,7 @@ fn where_disks_are_always_trusted_any_majority_serves_after_a_power_cut() -> Jud
 
 /// After a power cut there is no flush record to show the loss too.
 #[test]
-fn but_a_log_that_is_known_to_be_damaged_still_waits() -> Judgement {
+fn a_log_that_is_known_to_be_damaged_waits_though_disks_are_always_trusted() -> Judgement {
     [Cluster::kill, Cluster::cut_power].into_iter().try_for_each(damage_a_trusted_log)
 }
 
@@ -348,7 +348,7 @@ fn a_killed_node_needs_no_operator_while_its_machine_stays_up() -> Judgement {
 }
 
 #[test]
-fn nor_does_one_after_both_were_killed_together() -> Judgement {
+fn two_nodes_that_were_killed_together_need_no_operator() -> Judgement {
     let mut world = an_order_that_is_pending()?;
     commit(&mut world, "paid")?;
     world.cluster.kill(A);
@@ -362,7 +362,7 @@ fn nor_does_one_after_both_were_killed_together() -> Judgement {
 }
 
 #[test]
-fn nor_does_it_matter_which_other_node_is_killed_or_when() -> Judgement {
+fn a_killed_node_needs_no_operator_whichever_other_node_is_killed() -> Judgement {
     for other in [B, C] {
         for (first, second) in [(A, other), (other, A)] {
             for gap in [0, 1, 2, 5, 20, 50, 100, 300, 3000].map(Duration::from_millis) {
@@ -380,7 +380,7 @@ fn nor_does_it_matter_which_other_node_is_killed_or_when() -> Judgement {
 }
 
 #[test]
-fn nor_does_it_matter_which_other_node_has_lost_power() -> Judgement {
+fn a_killed_node_needs_no_operator_whichever_other_node_has_lost_power() -> Judgement {
     for silent in [B, C] {
         let mut world = an_order_that_is_pending()?;
         world.cluster.cut_power(silent);
@@ -395,7 +395,7 @@ fn nor_does_it_matter_which_other_node_has_lost_power() -> Judgement {
 
 /// A copy of A's disk could go on with C only after it had heard B.
 #[test]
-fn nor_does_it_matter_if_the_other_node_falls_silent_after_the_kill() -> Judgement {
+fn a_killed_node_needs_no_operator_if_another_falls_silent_after_the_kill() -> Judgement {
     let mut world = an_order_that_is_pending()?;
     world.cluster.kill(A);
     world.run_for(A_MOMENT)?;
@@ -469,7 +469,7 @@ fn a_copy_from_a_clean_stop_undoes_nothing_that_a_trusted_process_wrote() -> Jud
 
 /// The machine no longer knows of that process either.
 #[test]
-fn nor_does_it_after_a_reboot() -> Judgement {
+fn a_rebooted_copy_from_a_clean_stop_undoes_nothing_that_a_trusted_process_wrote() -> Judgement {
     let mut world = a_copy_from_before_a_trusted_process()?;
     world.cluster.cut_power(A);
     only_b_knows(world)
@@ -565,7 +565,7 @@ fn a_disk_that_is_known_to_be_old_counts_as_having_lost_data() -> Judgement {
 /// Only A has lost anything, and B's volume has the write.
 #[test]
 #[should_panic(expected = "known issue 520")]
-fn so_does_one_that_cannot_tell_beside_a_late_volume() {
+fn an_unrecognised_old_disk_beside_a_late_volume_loses_no_write() {
     let mut world = an_old_copy_beside_a_late_volume(cut_off).unwrap();
     let response = world.call(Request::Get(order()), CALL_TIMEOUT).unwrap();
     let is_stale = matches!(response, Response::Row(Some(row)) if row.value == "pending");
@@ -573,7 +573,7 @@ fn so_does_one_that_cannot_tell_beside_a_late_volume() {
 }
 
 #[test]
-fn that_copy_loses_nothing_that_the_third_replica_has() -> Judgement {
+fn an_unrecognised_old_disk_loses_nothing_that_the_third_replica_has() -> Judgement {
     let mut world = an_old_copy_beside_a_late_volume(|_| ())?;
     assert_eq!(status(&mut world)?, "paid");
     Ok(())

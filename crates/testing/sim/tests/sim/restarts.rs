@@ -68,7 +68,7 @@ fn a_copy_from_a_clean_stop_does_not_go_on_with_a_peer_that_has_left() {
 /// The same record, with no move. A successor goes on without C while C's volume is late. C has
 /// caught up again long before B's copy is put back.
 #[test]
-fn nor_with_a_peer_whose_volume_was_late() {
+fn a_copy_from_a_clean_stop_does_not_go_on_with_a_peer_whose_volume_was_late() {
     for_each_seed(|seed| {
         let mut world = an_order_that_is_pending(Shape::plain(3, 1), seed)?;
         world.cluster.isolate(A);
@@ -251,7 +251,7 @@ fn a_node_whose_volume_is_late_is_not_retired_while_joint_consensus_needs_it() {
 }
 
 #[test]
-fn nor_is_it_made_a_voter_while_it_is_being_retired() {
+fn a_learner_is_not_made_a_voter_while_it_is_being_retired() {
     for_each_seed(|seed| {
         let mut world = a_learner_that_is_replaced(seed, |world| world.cluster.wipe_disk(B))?;
         assert_eq!(status(&mut world)?, "paid");
@@ -261,7 +261,7 @@ fn nor_is_it_made_a_voter_while_it_is_being_retired() {
 
 /// B is promoted, so the empty directory must wait, and the real disk still counts.
 #[test]
-fn nor_if_its_leader_has_not_seen_it_end() {
+fn a_learner_that_is_promoted_while_its_volume_is_late_is_not_retired() {
     for_each_seed(|seed| {
         let mut world = a_learner_that_is_replaced(seed, |world| {
             world.cluster.cut_power(B);
@@ -318,7 +318,7 @@ fn a_complete_disk_waits_if_its_only_peer_has_restarted_and_got_ahead() -> Judge
 
 /// D has run throughout, but a copy of B need not have met it.
 #[test]
-fn it_waits_too_if_that_peer_has_become_a_voter_since() -> Judgement {
+fn a_complete_disk_waits_if_its_only_peer_has_become_a_voter_since() -> Judgement {
     let mut world = an_order_that_is_pending(Shape::plain(5, 1), 0)?;
     world.cluster.kill(B);
     commit(&mut world, "paid")?;
@@ -445,7 +445,7 @@ fn a_founder_that_returns_does_not_lead_an_empty_log_while_the_voter_changes() {
 }
 
 #[test]
-fn nor_do_three_founders() {
+fn three_founders_that_return_lead_no_empty_log_while_the_voters_change() {
     for_each_seed(|seed| founders_return(3, seed));
 }
 
@@ -538,7 +538,7 @@ fn a_founder_that_returns_does_not_lead_a_part_of_the_log_while_a_volume_is_late
 /// The same, when the founder is killed within a heartbeat of getting the partition back, and when
 /// disks are always trusted. Its disk is complete, but its log is not.
 #[test]
-fn nor_does_one_whose_disk_is_complete() {
+fn a_returning_founder_with_a_complete_disk_does_not_lead_a_part_of_the_log() {
     for_each_seed(|seed| {
         let mut world = a_large_partition_that_has_moved(seed)?;
         if seed % 2 == 0 {

@@ -17,7 +17,7 @@ fn a_machine_that_is_resumed_from_a_snapshot_undoes_no_write() -> Judgement {
 }
 
 #[test]
-fn nor_if_it_first_runs_on_for_longer_than_it_went_back() -> Judgement {
+fn a_resumed_machine_undoes_no_write_after_running_for_longer_than_it_went_back() -> Judgement {
     let mut world = a_machine_that_has_been_resumed(lagging)?;
     world.cluster.isolate(A);
     world.run_for(30 * A_MOMENT)?;
@@ -25,14 +25,14 @@ fn nor_if_it_first_runs_on_for_longer_than_it_went_back() -> Judgement {
 }
 
 #[test]
-fn nor_if_the_peer_that_heard_it_has_restarted() -> Judgement {
+fn a_resumed_machine_undoes_no_write_if_the_peer_that_heard_it_has_restarted() -> Judgement {
     let mut world = a_machine_that_has_been_resumed(lagging)?;
     world.cluster.kill(C);
     only_b_knows(world)
 }
 
 #[test]
-fn nor_if_only_its_hypervisor_knows() -> Judgement {
+fn a_resumed_machine_undoes_no_write_if_only_its_hypervisor_knows() -> Judgement {
     let mut world = a_machine_that_has_been_resumed(cut_off)?;
     world.cluster[A].generation += 1;
     only_b_knows(world)
@@ -40,7 +40,7 @@ fn nor_if_only_its_hypervisor_knows() -> Judgement {
 
 /// The next process finds a flush record that fits its disk.
 #[test]
-fn nor_if_its_process_restarts_before_it_meets_a_peer() -> Judgement {
+fn a_resumed_machine_undoes_no_write_if_it_restarts_before_it_meets_a_peer() -> Judgement {
     let mut world = a_machine_that_has_been_resumed(lagging)?;
     world.cluster.isolate(A);
     world.run_for(30 * A_MOMENT)?;
@@ -49,7 +49,7 @@ fn nor_if_its_process_restarts_before_it_meets_a_peer() -> Judgement {
 }
 
 #[test]
-fn nor_if_the_peer_has_heard_it_but_no_heartbeat() -> Judgement {
+fn a_resumed_machine_undoes_no_write_if_its_peer_has_had_no_heartbeat() -> Judgement {
     only_b_knows(a_machine_that_has_been_resumed(|world| {
         world.cluster.network.intercept(|Packet { to, envelope, .. }| {
             let is_missed = envelope.group() != GroupId::Control || envelope.is_heartbeat();
@@ -60,7 +60,7 @@ fn nor_if_the_peer_has_heard_it_but_no_heartbeat() -> Judgement {
 
 /// Most hypervisors put the clocks back with the memory.
 #[test]
-fn nor_if_only_its_clock_shows_it() -> Judgement {
+fn a_resumed_machine_undoes_no_write_if_only_its_clock_shows_it() -> Judgement {
     for restarts in [None, Some(A), Some(C)] {
         let mut world = a_machine_that_has_been_resumed(cut_off)?;
         world.cluster.pause(A);

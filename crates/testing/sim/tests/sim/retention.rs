@@ -91,7 +91,7 @@ fn an_event_is_not_aged_by_a_stop_that_ended_just_before_it() -> Judgement {
 }
 
 #[test]
-fn nor_if_the_nodes_that_ran_on_are_heard_late() -> Judgement {
+fn a_stop_ages_no_event_if_the_nodes_that_ran_on_are_heard_late() -> Judgement {
     for rebooted in [3, 2] {
         let mut reboot = Reboot::new(rebooted, 60 * SECOND, 6 * SECOND)?;
         reboot.heal(8 * SECOND)?;
@@ -104,7 +104,7 @@ fn nor_if_the_nodes_that_ran_on_are_heard_late() -> Judgement {
 }
 
 #[test]
-fn nor_if_the_log_hears_of_the_end_of_the_doubt_after_its_replicas_have() -> Judgement {
+fn a_stop_ages_no_event_if_the_log_hears_of_its_end_after_the_replicas() -> Judgement {
     let mut reboot = Reboot::new(3, 60 * SECOND, 6 * SECOND)?;
     reboot.heal_all_but_the_partition()?;
     assert!(reboot.is_kept());
@@ -112,7 +112,7 @@ fn nor_if_the_log_hears_of_the_end_of_the_doubt_after_its_replicas_have() -> Jud
 }
 
 #[test]
-fn nor_at_a_replica_that_starts_from_a_checkpoint_or_a_snapshot() -> Judgement {
+fn a_stop_ages_no_event_at_a_replica_that_starts_from_a_checkpoint_or_a_snapshot() -> Judgement {
     let mut reboot = Reboot::new(3, 60 * SECOND, 6 * SECOND)?;
     reboot.heal(2 * SECOND)?;
     for key in 0..60 {
@@ -131,12 +131,12 @@ fn nor_at_a_replica_that_starts_from_a_checkpoint_or_a_snapshot() -> Judgement {
 }
 
 #[test]
-fn nor_if_that_snapshot_has_several_segments_from_the_doubt() -> Judgement {
+fn a_stop_ages_no_event_of_a_snapshot_with_several_segments() -> Judgement {
     Reboot::new(3, 60 * SECOND, 6 * SECOND)?.check_a_new_replica()
 }
 
 #[test]
-fn nor_is_an_event_aged_by_a_pause_that_its_replicas_had_yet_to_find() -> Judgement {
+fn an_event_is_not_aged_by_a_pause_that_its_replicas_had_yet_to_find() -> Judgement {
     let mut pause = Reboot::paused(60 * SECOND)?;
     pause.heal_all_but_the_partition()?;
     assert!(pause.is_kept());
@@ -144,7 +144,7 @@ fn nor_is_an_event_aged_by_a_pause_that_its_replicas_had_yet_to_find() -> Judgem
 }
 
 #[test]
-fn nor_at_the_replica_that_ran_through_that_pause() -> Judgement {
+fn a_pause_ages_no_event_at_the_replica_that_ran_through_it() -> Judgement {
     let mut pause = Reboot::paused(12 * SECOND)?;
     pause.heal(8 * SECOND)?;
     assert!(pause.is_kept());
@@ -153,7 +153,7 @@ fn nor_at_the_replica_that_ran_through_that_pause() -> Judgement {
 }
 
 #[test]
-fn nor_at_a_new_replica_that_backfills_several_segments_with_the_old_time() -> Judgement {
+fn a_pause_ages_no_event_at_a_new_replica_that_backfills_several_segments() -> Judgement {
     Reboot::paused(60 * SECOND)?.check_a_new_replica()
 }
 
@@ -306,25 +306,25 @@ fn an_event_is_not_aged_by_a_pause_of_its_leader() -> Judgement {
 }
 
 #[test]
-fn nor_if_a_follower_fails_as_the_pause_begins() -> Judgement {
+fn a_leaders_pause_ages_no_event_if_a_follower_fails_as_it_begins() -> Judgement {
     (0..6).try_for_each(|seed| {
         Waking::new(seed, LEADER, kill, Duration::ZERO)?.keeps_it_for_its_age()
     })
 }
 
 #[test]
-fn nor_if_its_followers_cannot_reach_each_other() -> Judgement {
+fn a_leaders_pause_ages_no_event_if_its_followers_cannot_reach_each_other() -> Judgement {
     (0..6).try_for_each(|seed| Waking::new(seed, LEADER, cut, 2 * SECOND)?.keeps_it_for_its_age())
 }
 
 /// No check shows this pause, so the event has too early a commit time.
 #[test]
-fn nor_by_a_pause_of_its_leader_and_a_follower() -> Judgement {
+fn an_event_is_not_aged_by_a_pause_of_its_leader_and_a_follower() -> Judgement {
     (0..6).try_for_each(|seed| Waking::with_a_follower(seed)?.keeps_it_for_its_age())
 }
 
 #[test]
-fn nor_by_one_that_begins_just_after_the_check_of_its_time() -> Judgement {
+fn an_event_is_not_aged_by_a_pause_just_after_the_check_of_its_time() -> Judgement {
     for (seed, fault) in (0..6).flat_map(|seed| [kill as Fault, cut].map(|it| (seed, it))) {
         Waking::amid_an_append(seed, fault)?.keeps_it_for_its_age()?;
     }
@@ -332,7 +332,7 @@ fn nor_by_one_that_begins_just_after_the_check_of_its_time() -> Judgement {
 }
 
 #[test]
-fn nor_by_a_pause_of_the_only_follower_that_is_left() -> Judgement {
+fn an_event_is_not_aged_by_a_pause_of_the_only_follower_that_is_left() -> Judgement {
     for (seed, delay) in (0..6).flat_map(|seed| (0..8).map(move |it| (seed, it * SECOND / 20))) {
         Waking::after(delay, seed, FOLLOWER, kill, 2 * SECOND)?.keeps_it_for_its_age()?;
     }
@@ -367,7 +367,7 @@ fn a_woken_leader_that_knows_a_follower_to_be_down_gives_an_event_the_right_time
 }
 
 #[test]
-fn so_does_one_whose_follower_fails_as_the_pause_begins() -> Judgement {
+fn commit_time_is_right_if_a_follower_fails_as_the_leaders_pause_begins() -> Judgement {
     for seed in 0..6 {
         assert!(Waking::new(seed, LEADER, kill, Duration::ZERO)?.has_right_time(), "seed {seed}");
     }
@@ -375,7 +375,7 @@ fn so_does_one_whose_follower_fails_as_the_pause_begins() -> Judgement {
 }
 
 #[test]
-fn so_does_one_whose_followers_cannot_reach_each_other() -> Judgement {
+fn commit_time_is_right_if_a_woken_leaders_followers_cannot_reach_each_other() -> Judgement {
     for seed in 0..6 {
         assert!(Waking::new(seed, LEADER, cut, 2 * SECOND)?.has_right_time(), "seed {seed}");
     }
@@ -383,7 +383,7 @@ fn so_does_one_whose_followers_cannot_reach_each_other() -> Judgement {
 }
 
 #[test]
-fn so_does_a_leader_whose_only_follower_wakes() -> Judgement {
+fn commit_time_is_right_after_the_leaders_only_follower_is_paused() -> Judgement {
     for (seed, delay) in (0..6).flat_map(|seed| (0..8).map(move |it| (seed, it * SECOND / 20))) {
         let waking = Waking::after(delay, seed, FOLLOWER, kill, 2 * SECOND)?;
         assert!(waking.has_right_time(), "seed {seed}, after {delay:?}");
@@ -418,7 +418,7 @@ fn a_leader_waits_only_four_seconds_for_a_tie_to_end() -> Judgement {
 /// The follower that checks the leader's time is as far behind.
 #[test]
 #[should_panic(expected = "known issue 496")]
-fn so_does_a_leader_that_wakes_with_its_follower() {
+fn commit_time_is_right_after_leader_and_follower_are_paused() {
     for seed in 0..6 {
         let is_right = Waking::with_a_follower(seed).unwrap().has_right_time();
         assert!(is_right, "known issue 496: its time is too early");

@@ -30,7 +30,7 @@ fn changes_fold_to_the_table_and_each_timer_fires_once_or_is_cancelled() {
 
 /// Rebooted nodes wait for the time, so the usual faults seldom last long enough for a doubt.
 #[test]
-fn so_does_each_that_is_set_while_a_stop_is_in_doubt() {
+fn each_timer_that_is_set_after_a_long_stop_fires_once_or_is_cancelled() {
     let run = |seed| match kore_sim::run_with_timers_in_doubt(seed, None) {
         Ok(report) => report,
         Err(why) => panic!("cargo xtask sim --seed {seed} --timers --doubt --trace\n{why}"),

@@ -196,7 +196,7 @@ fn trusted_disks_first_hear_a_node_that_is_running() -> Judgement {
 
 /// B dies before it is elected, so A and C go on without it after all.
 #[test]
-fn they_go_on_if_the_longer_log_falls_silent() -> Judgement {
+fn trusted_disks_go_on_if_the_longer_log_falls_silent() -> Judgement {
     let mut world = put_back_all_but_b()?;
     world.cluster.cut_power(B);
     world.cluster.start(B);

@@ -224,7 +224,7 @@ fn a_replica_that_has_diverged_keeps_the_events_that_both_histories_share() -> J
 
 /// B has no room for its snapshot, so its replica is moved to another node, and it never gets one.
 #[test]
-fn so_does_one_that_leaves_the_group_while_it_is_starting_over() -> Judgement {
+fn a_diverged_replica_that_leaves_while_starting_over_keeps_the_shared_events() -> Judgement {
     for restarts in [false, true] {
         let mut world = world(4, SMALL_LOG)?;
         let events = leave_c_behind_with_events(&mut world)?;

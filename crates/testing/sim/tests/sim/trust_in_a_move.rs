@@ -52,7 +52,7 @@ fn trusted_disks_yield_to_later_voters_that_they_have_heard() -> Judgement {
 
 /// The map gives the partition back to A, B and C, whose old disks look as if it had arrived.
 #[test]
-fn nor_do_old_disks_undo_a_write_while_their_partition_moves_back_to_them() -> Judgement {
+fn old_disks_undo_no_write_while_their_partition_moves_back_to_them() -> Judgement {
     let (mut world, copies) = world()?;
     make_move(&mut world, [4, 5, 6])?;
     start_move(&mut world, [1, 2, 3], |it| (it.from.0 > 3) != (it.to.0 > 3))?;
@@ -66,7 +66,7 @@ fn nor_do_old_disks_undo_a_write_while_their_partition_moves_back_to_them() -> J
 
 /// Only the heartbeats of other nodes show A and B that there is a newer map, which has the move.
 #[test]
-fn nor_if_they_are_trusted_before_the_map_of_the_move_has_reached_them() -> Judgement {
+fn old_disks_that_are_trusted_before_they_hear_of_a_move_undo_no_write() -> Judgement {
     let (mut world, copies) = world()?;
     make_move(&mut world, [4, 5, 6])?;
     world.cluster.network.intercept(|it| {
@@ -288,7 +288,7 @@ fn old_disks_that_are_trusted_as_they_start_undo_no_later_write() {
 
 /// All three old voters have forgotten the move. So each soon has a response from every peer that it asks.
 #[test]
-fn nor_do_they_if_every_peer_that_they_know_has_responded() {
+fn trusted_old_disks_undo_no_later_write_once_every_known_peer_has_responded() {
     let story = || {
         let (mut world, copies) = world()?;
         make_move(&mut world, [4, 5, 6])?;

@@ -41,7 +41,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_answers_as_if_it_had_kept_every_delivery() {
+    fn the_summary_answers_as_if_it_had_kept_every_delivery() {
         let mut rng = SmallRng::seed_from_u64(1);
         let (mut all, mut halves) = (Vec::new(), [Bystanders::default(); 2]);
         for number in 0..300 {

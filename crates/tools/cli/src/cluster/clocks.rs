@@ -128,7 +128,7 @@ mod tests {
     }
 
     #[test]
-    fn neither_a_refusal_nor_silence_shows_that_the_clocks_are_followed() {
+    fn refusals_and_silence_do_not_show_that_the_clocks_are_followed() {
         let busy = || Err(NotAttempted::Busy { retry_after: Duration::ZERO }.into());
         assert!(all_follow(&[Ok(ClockState::Following), Ok(ClockState::Unknown), down()]));
         assert!(!all_follow(&[Ok(ClockState::Following), Ok(ClockState::Holding)]));

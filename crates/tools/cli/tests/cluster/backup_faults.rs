@@ -246,7 +246,7 @@ async fn a_replica_that_is_slow_to_apply_a_cut_does_not_pass_a_later_retention_f
 }
 
 #[tokio::test]
-async fn nor_if_the_stream_was_created_as_the_cut_began() {
+async fn a_stream_created_as_a_cut_began_does_not_pass_a_later_retention_for_an_earlier() {
     let delay = tempfile::NamedTempFile::new().unwrap();
     let kore = start_with_a_slow_disk(delay.path()).await;
     kore.client.drop_stream(STREAM).await.unwrap();

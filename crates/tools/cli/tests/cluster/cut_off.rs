@@ -117,7 +117,7 @@ async fn with_only_a_stale_node() -> (Kore, Client) {
 }
 
 #[tokio::test]
-async fn nor_is_one_that_opens_while_the_control_group_is_silent() {
+async fn no_tail_is_denied_a_remade_stream_while_the_control_group_is_silent() {
     let (mut kore, client) = with_only_a_stale_node().await;
     let tail = client.tail_from(STREAM, first_partition()).await;
 
@@ -130,7 +130,7 @@ async fn nor_is_one_that_opens_while_the_control_group_is_silent() {
 
 #[tokio::test]
 #[should_panic(expected = "known issue 533")]
-async fn nor_is_a_member_that_joins_while_the_control_group_is_silent() {
+async fn no_member_is_denied_a_remade_stream_while_the_control_group_is_silent() {
     let (mut kore, client) = with_only_a_stale_node().await;
     let restart = async {
         // A member waits 5 s for the control group, and then for its coordinator.
@@ -148,7 +148,7 @@ async fn nor_is_a_member_that_joins_while_the_control_group_is_silent() {
 
 /// The requests wait in the node's sockets while it is frozen, so they come before the new map.
 #[tokio::test]
-async fn nor_does_a_node_that_wakes_deny_it_to_its_own_readers() {
+async fn a_node_that_wakes_does_not_deny_a_remade_stream_to_its_own_readers() {
     let mut kore = Kore::start_with_http(3).await;
     let client = kore.client.with_timeout(TEST_TIMEOUT);
     for node in 0..3 {

@@ -69,7 +69,7 @@ fn what_it_suggests_works_and_ctrl_c_leaves_nothing_behind() {
 }
 
 #[tokio::test]
-async fn its_nodes_die_with_it_and_its_directory_brings_them_back() {
+async fn nodes_die_with_kore_dev_and_its_directory_brings_them_back() {
     let home = tempfile::tempdir().unwrap();
     // Another test would take the usual port while this cluster is down.
     let address = kore_local::reserve().unwrap().address;
@@ -86,7 +86,7 @@ async fn its_nodes_die_with_it_and_its_directory_brings_them_back() {
 }
 
 #[test]
-fn it_takes_the_port_that_it_is_given_and_a_second_cluster_takes_another() {
+fn kore_dev_takes_the_port_that_it_is_given_and_a_second_cluster_takes_another() {
     let (home, wanted) = (tempfile::tempdir().unwrap(), kore_local::reserve().unwrap().address);
     let flags = format!("--nodes 1 --port {}", wanted.rsplit_once(':').unwrap().1);
     let (first, second) = (Dev::start(&flags, home.path()), Dev::start(&flags, home.path()));

@@ -83,7 +83,7 @@ async fn a_disk_that_was_replaced_takes_its_place_back() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn it_does_so_though_all_the_peers_that_it_knew_have_moved() {
+async fn a_replaced_disk_takes_its_place_back_though_all_its_peers_have_moved() {
     let mut kore = Kore::start(3).await;
     kore.client.put(key("k"), "kept").await.unwrap();
     unmount(&mut kore.nodes, 2);
@@ -291,8 +291,10 @@ async fn the_directory_beneath_a_failed_volume_replaces_it() {
 
 /// A container's named volume is a directory of its host's file system.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn so_does_a_new_volume_that_is_part_of_a_file_system() {
-    if !has_run_with_own_mounts("identity::so_does_a_new_volume_that_is_part_of_a_file_system") {
+async fn a_new_volume_that_is_part_of_a_file_system_replaces_a_failed_one() {
+    if !has_run_with_own_mounts(
+        "identity::a_new_volume_that_is_part_of_a_file_system_replaces_a_failed_one",
+    ) {
         replace_volume(|dir| {
             let new = dir.with_extension("new");
             fs::create_dir(&new).unwrap();

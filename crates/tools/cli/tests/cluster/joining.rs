@@ -213,7 +213,7 @@ async fn three_emptied_seeds_that_are_cut_off_found_no_second_cluster() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 180")]
-async fn nor_do_they_without_join_only_if_all_their_machines_have_rebooted() {
+async fn emptied_seeds_found_no_second_cluster_after_a_reboot() {
     let (mut kore, mut fourth, memory) = grown().await;
     fourth.freeze(0);
     kore.nodes.kill_all();
@@ -240,7 +240,7 @@ async fn founded_again() -> (Kore, Cluster, TempDir) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn but_the_second_cluster_stops_for_good_when_it_hears_from_the_first() {
+async fn a_second_cluster_stops_for_good_when_it_hears_from_the_first() {
     let (mut kore, mut fourth, _memory) = founded_again().await;
     kore.nodes.restart(1).unwrap();
     fourth.thaw(0);
@@ -276,7 +276,7 @@ async fn a_disk_of_a_cluster_that_was_given_up_stops_nobody() {
 
 /// The member that the operator has given up was only paused.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn nor_does_any_old_member_stop_a_cluster_that_was_founded_on_the_operators_order() {
+async fn no_old_member_stops_a_cluster_that_was_founded_on_the_operators_order() {
     let (mut kore, mut fourth, _memory) = grown().await;
     fourth.freeze(0);
     restart_empty(&mut kore.nodes, 0..3);
@@ -290,7 +290,7 @@ async fn nor_does_any_old_member_stop_a_cluster_that_was_founded_on_the_operator
 
 /// A new node of the older cluster has been given the younger one's address by mistake.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn nor_does_an_older_cluster_that_lists_a_seeds_address_only_later() {
+async fn an_older_cluster_that_lists_a_seeds_address_only_later_stops_nobody() {
     let older = Kore::start(3).await;
     let mut kore = Kore::start(1).await;
     let address = kore.nodes.address(0).to_string();
@@ -321,7 +321,7 @@ async fn a_cluster_that_was_deleted_starts_again_with_the_same_command_lines() {
 
 /// As when a script that starts three nodes, and adds one later, is run a second time.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn its_seeds_do_not_wait_for_a_member_whose_directory_on_their_machine_was_deleted_too() {
+async fn new_seeds_do_not_wait_for_a_deleted_member_of_their_own_machine() {
     let (mut kore, mut fourth, _memory) = grown_to(true).await;
     fourth.kill(0);
     restart_empty(&mut kore.nodes, 0..3);
@@ -378,7 +378,7 @@ async fn a_member_that_could_found_a_cluster_alone_does_not_start() {
 /// It is killed between writing the admission and writing that it is committed. Its Kafka port is then
 /// taken, so it would fail in another way if it opened that before the check.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn nor_does_it_open_its_ports_if_it_was_killed_as_it_admitted_a_second() {
+async fn a_lone_seed_opens_no_port_if_it_was_killed_as_it_admitted_a_second_member() {
     let mut kore = Kore::start(1).await;
     kore.nodes.options_mut().flags.push("--join-only".into());
     kore.nodes.options_mut().fsync_delay = Some(Duration::from_millis(500));

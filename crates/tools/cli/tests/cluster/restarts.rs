@@ -132,7 +132,7 @@ async fn trust_is_not_taken_back_until_every_node_knows() {
 }
 
 #[tokio::test]
-async fn nor_while_a_power_cut_could_make_a_node_forget_it() {
+async fn trust_is_not_taken_back_while_a_power_cut_could_make_a_node_forget_it() {
     let dir = tempfile::tempdir().unwrap();
     let (mut kore, delay) = (Kore::start(3).await, dir.path().join("delay"));
     kore.nodes.options_mut().own_flags =
@@ -251,7 +251,7 @@ async fn a_node_that_has_forgotten_a_heartbeat_starts_again_and_waits_for_all_it
 }
 
 #[tokio::test]
-async fn so_does_one_whose_clock_has_stood_still() {
+async fn a_node_whose_clock_has_stood_still_starts_again_and_waits_for_its_peers() {
     starts_again_and_waits_at(|stamp| StampEcho {
         stamp: Stamp { incarnation: Incarnation(0), ..stamp },
         age: Duration::from_secs(10),
@@ -261,7 +261,7 @@ async fn so_does_one_whose_clock_has_stood_still() {
 
 /// To a frozen node, a kernel that sends no keepalives is one that has not run.
 #[tokio::test]
-async fn so_does_one_whose_clock_has_run_without_its_kernel() {
+async fn a_node_whose_clock_ran_without_its_kernel_starts_again_and_waits_for_its_peers() {
     let mut kore = Kore::start(3).await;
     kore.client.put(key("k"), "kept").await.unwrap();
     kore.run("cluster status --wait 60s").text();

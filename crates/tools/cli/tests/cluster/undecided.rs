@@ -112,7 +112,7 @@ fn set_followers(nodes: &mut Cluster, state: fn(&mut Cluster, usize)) {
 }
 
 #[tokio::test]
-async fn it_delays_no_other_event_and_is_settled_after_its_coordinator_dies() {
+async fn an_undecided_batch_delays_no_event_and_is_settled_after_its_coordinator_dies() {
     let mut kore = Kore::start(5).await;
     let stuck = Stuck::new(&mut kore).await;
 
@@ -158,7 +158,7 @@ async fn it_delays_no_other_event_and_is_settled_after_its_coordinator_dies() {
 }
 
 #[tokio::test]
-async fn it_is_settled_while_its_coordinator_is_frozen_and_stays_so_when_that_wakes() {
+async fn a_batch_that_is_settled_while_its_coordinator_is_frozen_stays_settled() {
     let mut kore = Kore::start(5).await;
     let stuck = Stuck::new(&mut kore).await;
     kore.nodes.freeze(0);
@@ -174,7 +174,7 @@ async fn it_is_settled_while_its_coordinator_is_frozen_and_stays_so_when_that_wa
 }
 
 #[tokio::test]
-async fn it_is_aborted_if_its_decision_died_with_its_coordinator() {
+async fn an_undecided_batch_is_aborted_if_its_decision_died_with_its_coordinator() {
     let mut kore = Kore::start(5).await;
     let stuck = Stuck::new(&mut kore).await;
     // The followers go too, and with them the decision that was waiting in their sockets.

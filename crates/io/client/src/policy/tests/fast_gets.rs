@@ -42,7 +42,7 @@ impl Story {
 }
 
 #[test]
-fn it_takes_both_answers_in_either_order() {
+fn a_fast_get_takes_both_answers_in_either_order() {
     let mut story = invited();
     let call = story.get();
     story.answer(unconfirmed());
@@ -106,7 +106,7 @@ fn a_silent_follower_costs_one_get_a_moment_and_is_then_passed_over() {
 }
 
 #[test]
-fn it_is_tried_only_while_the_leader_and_some_follower_have_capacity() {
+fn a_fast_get_is_tried_only_while_the_leader_and_some_follower_have_capacity() {
     let mut story = Story::new();
     story.get();
     for (node, has_spare) in [(A, true), (B, false), (C, false), (B, true), (A, false)] {

@@ -80,7 +80,7 @@ impl Prometheus {
 
 #[tokio::test]
 #[ignore = "it needs Prometheus"]
-async fn they_fire_for_a_slow_disk_a_lagging_group_a_dead_node_and_a_lost_quorum() {
+async fn alerts_fire_for_a_slow_disk_a_lagging_group_a_dead_node_and_a_lost_quorum() {
     let own_flags = vec![Vec::new(), Vec::new(), vec!["--fsync-delay=80ms".into()]];
     let mut kore =
         Kore::start_with(Options { reserves_http: true, own_flags, ..Kore::options(3) }).await;

@@ -50,7 +50,7 @@ async fn pay(client: Client) -> ! {
 
 #[tokio::test]
 #[ignore = "it needs Chromium"]
-async fn it_shows_a_killed_node_a_lost_majority_and_the_recovery() {
+async fn the_console_shows_a_killed_node_a_lost_majority_and_the_recovery() {
     let options = Options { reserves_http: true, partitions: 128, ..Kore::options(5) };
     let mut kore = Kore::start_with(options).await;
     for group in ["ledger", "fraud-checks"] {
@@ -103,7 +103,7 @@ async fn it_shows_a_killed_node_a_lost_majority_and_the_recovery() {
 
 #[tokio::test]
 #[ignore = "it needs Chromium"]
-async fn it_shows_an_undecided_batch_until_it_is_settled() {
+async fn the_console_shows_an_undecided_batch_until_it_is_settled() {
     let mut kore = Kore::start_with_http(5).await;
     Stuck::new(&mut kore).await;
     let browser = open(&kore, 3).await;
@@ -118,7 +118,7 @@ async fn it_shows_an_undecided_batch_until_it_is_settled() {
 
 #[tokio::test]
 #[ignore = "it needs Chromium"]
-async fn it_shows_an_empty_node_catching_up() {
+async fn the_console_shows_an_empty_node_catching_up() {
     // The log is too short to have the rows, and they take a minute to fetch.
     let flags = ["--catch-up-rate=1MiB", "--log-size=8MiB"].map(String::from).into();
     let mut kore =
@@ -136,7 +136,7 @@ async fn it_shows_an_empty_node_catching_up() {
 
 #[tokio::test]
 #[ignore = "it needs Chromium"]
-async fn it_shows_hostile_keys_events_and_names_as_plain_text() {
+async fn the_console_shows_hostile_keys_events_and_names_as_plain_text() {
     let kore = Kore::start_with_http(1).await;
     kore.client.create_stream("audit", Some(1), Retention::default()).await.unwrap();
     for text in HOSTILE {
@@ -195,7 +195,7 @@ async fn it_shows_hostile_keys_events_and_names_as_plain_text() {
 
 #[tokio::test]
 #[ignore = "it needs Chromium"]
-async fn it_lists_keys_by_prefix_a_page_at_a_time() {
+async fn the_console_lists_keys_by_prefix_a_page_at_a_time() {
     let kore = Kore::start_with_http(1).await;
     let names = (0..30).map(|n| format!("order/{n}")).chain([HOSTILE[0].into()]);
     let batch = names.fold(Batch::new(), |batch, name| batch.put(key(name), "paid"));
@@ -224,7 +224,7 @@ async fn it_lists_keys_by_prefix_a_page_at_a_time() {
 /// No test machine holds 1,000 nodes, so the page is given a live overview, multiplied.
 #[tokio::test]
 #[ignore = "it needs Chromium"]
-async fn it_stays_short_with_1000_nodes_and_4096_partitions() {
+async fn the_console_stays_short_with_1000_nodes_and_4096_partitions() {
     let kore = Kore::start_with_http(1).await;
     let browser = open(&kore, 0).await;
     browser.wait_for("#verdict", "Healthy").await;
@@ -261,7 +261,7 @@ async fn it_stays_short_with_1000_nodes_and_4096_partitions() {
 
 #[tokio::test]
 #[ignore = "it needs Chromium"]
-async fn it_is_behind_the_login_and_reads_with_its_users_rights() {
+async fn the_console_is_behind_the_login_and_reads_with_its_users_rights() {
     let kore = secured(1, &[]).await;
     kore.client.put(key("order/1"), "paid").await.unwrap();
     let token = user(&kore, "watcher", &["read:cluster", "read:table:orders"]).await;

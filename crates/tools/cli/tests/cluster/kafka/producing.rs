@@ -310,7 +310,7 @@ async fn a_late_retry_of_an_earlier_record_batch_from_before_version_3_is_not_re
 
 /// Timestamps are the producers' own, so an older event may come after the records.
 #[tokio::test]
-async fn nor_is_it_refused_if_its_records_are_deleted_and_older_ones_are_left() {
+async fn a_late_retry_is_not_refused_if_its_records_are_deleted_and_older_ones_are_left() {
     let (_kore, mut wire) = at_version_2(1).await;
     assert_eq!(insist(&mut wire, ten_at(0, 200)).await, Ok(0));
     assert_eq!(insist(&mut wire, ten_at(10, 100)).await, Ok(10));
@@ -320,7 +320,7 @@ async fn nor_is_it_refused_if_its_records_are_deleted_and_older_ones_are_left() 
 }
 
 #[tokio::test]
-async fn nor_if_they_are_compacted_away_and_older_ones_are_left() {
+async fn a_late_retry_is_not_refused_if_its_records_are_compacted_away() {
     let (_kore, mut wire) = at_version_2(1).await;
     assert_eq!(insist(&mut wire, ten_at(0, 2 * LONG_AGO)).await, Ok(0));
     assert_eq!(insist(&mut wire, ten_at(10, 100)).await, Ok(10));
