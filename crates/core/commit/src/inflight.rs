@@ -35,7 +35,7 @@ const REMOTE_CONFLICTS_MAX: u32 = 5;
 const SHARED_ADDS_TIMEOUT: Duration = Duration::from_millis(500);
 /// But they do so in only one of this many attempts. Most conflicts are then with another batch's
 /// exclusive lock. If each loser went on locking exclusively, a counter's adds would take turns for
-/// good. See `journal/bugs/bug-151-escrow-convoy.md`.
+/// good.
 const EXCLUSIVE_ADDS_PERIOD: u32 = 8;
 /// How long a remote coordinator waits for the result of a Decide. Either message may be lost.
 const DECIDE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -2,10 +2,10 @@
 //!
 //! Every replica of a participant keeps those values until the batch ends, and so does home. But home
 //! cannot know their size in advance, so the participant's leader looks it up before it logs a
-//! Prepare. See `journal/bugs/bug-182-reads-on-many-partitions.md`.
+//! Prepare.
 //!
 //! Batches that each get room on some partitions, and none on others, all try again, and could starve.
-//! So the oldest has a reserve. See `journal/bugs/bug-253-readers-starve.md`.
+//! So the oldest has a reserve.
 
 use std::ops::Add;
 

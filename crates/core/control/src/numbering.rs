@@ -13,8 +13,6 @@
 //!
 //! A replica that is away may still know the same numbers. So the map keeps its [`Reservations`], by
 //! which a leader tells whether its partition is of the same history.
-//!
-//! See `journal/bugs/bug-143-table-numbers-can-meet.md`.
 
 use kore_model::{Collection, Name, Reservations, StreamId, TableId, changes};
 

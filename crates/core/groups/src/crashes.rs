@@ -1,5 +1,5 @@
 //! Remembers the calls of handlers that never returned, so that an event which crashes its processor
-//! becomes a dead letter. See `journal/bugs/bug-270-crashing-event.md`.
+//! becomes a dead letter.
 //!
 //! - A crash counts against an event only if the handler had that event alone.
 //! - A call that returns clears the count, even if its member has been removed meanwhile.

@@ -1,5 +1,5 @@
 //! What the replicas of a compacted stream tell each other, so that none purges a tombstone which
-//! another still needs. See `journal/bugs/bug-005-tombstones-out-of-step.md`.
+//! another still needs.
 
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,6 @@
 //!
 //! The order is a batch that puts one row of a built-in table, as in [`crate::start_offsets`]. So it
 //! is replicated like any other write, and a late copy of it does nothing. The row is not stored.
-//! See `journal/bugs/bug-154-chosen-ids-cannot-be-deleted.md`.
 
 use std::fmt;
 use std::time::Duration;

@@ -2,7 +2,7 @@
 //!
 //! A record batch gets its offset only as it is applied, so its own write cannot hold that. The
 //! partition writes this second row along with the producer's. A retry finds its offset here once its
-//! request ID has expired. See `journal/bugs/bug-120-late-retry-offset.md`.
+//! request ID has expired.
 
 use bytes::Buf;
 

@@ -40,7 +40,7 @@ pub struct Instant(pub u64);
 
 /// When a copy of a batch with a chosen ID was sent, in milliseconds of cluster time. The clock
 /// epoch is in the high bits, so a date from before an operator moved the time is far from any
-/// since. See `journal/bugs/bug-153-copy-delayed-past-its-id.md`.
+/// since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct CopyDate(pub u64);

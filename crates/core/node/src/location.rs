@@ -4,8 +4,6 @@
 //! that quorum cannot tell this from a plain restart. So it is the copy that must hold back. Until
 //! its peers have met it, it passes over none that could be such a quorum, and an operator's trust
 //! counts only with the word that the original is gone.
-//!
-//! See `journal/bugs/bug-132-original-after-its-clone.md`.
 
 use serde::{Deserialize, Serialize};
 

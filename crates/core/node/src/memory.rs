@@ -1,5 +1,4 @@
-//! Keeps catching up from taking more memory than the node has. See
-//! `journal/bugs/bug-174-catching-up-past-the-memory-limit.md`.
+//! Keeps catching up from taking more memory than the node has.
 //!
 //! The driver measures memory several times a second. Between two readings the shards together load
 //! at most half of the room that was left, so they stop in time however fast their peers send.

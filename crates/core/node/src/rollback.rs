@@ -12,7 +12,6 @@
 //! - The hypervisor has counted a resume.
 //!
 //! Every instant here is by the machine's monotonic clock, which all its processes share.
-//! See `journal/bugs/bug-023-resumed-machine.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;

@@ -62,21 +62,13 @@ fn each_bug_is_found_when_its_fix_is_taken_out() {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
-    /// Bug 15.
     CleanStopIsProof,
-    /// Bug 16.
     BlankFounderIsComplete,
-    /// Bug 17.
     AsksByTheMapAlone,
-    /// Bug 18.
     RefusedPortIsProof,
-    /// Bug 19.
     LostLogIsIntact,
-    /// Bug 20.
     LoneSeedGrows,
-    /// Bug 180.
     LoneSeedStartsAsAMember,
-    /// This and the next two are bug 132.
     CopyLeavesTheRecord,
     MovedDiskIsTrusted,
     MovedDiskPassesOver,

@@ -1,6 +1,4 @@
 //! Records which history of the cluster map gave out the numbers that a partition's data is under.
-//!
-//! See `journal/bugs/bug-211-lost-history-recovered-later.md`.
 
 use std::collections::BTreeSet;
 

@@ -2,7 +2,7 @@
 //!
 //! The high bits of a number are a tag of the cluster, and the low bits count. The checksums of a
 //! file cover its number, so another cluster's file cannot pass for one of ours. Files from before
-//! the tags have the tag 0, and are taken on trust. See `journal/bugs/bug-007-foreign-files.md`.
+//! the tags have the tag 0, and are taken on trust.
 
 use crate::{Error, Result};
 

@@ -1,5 +1,4 @@
-//! Keeps the planner from giving a node more than its memory and its disk hold. See
-//! `journal/bugs/bug-084-repair-fills-survivors.md`.
+//! Keeps the planner from giving a node more than its memory and its disk hold.
 //!
 //! A partition that no node has room for stays where it is, one copy short if need be. That is
 //! better than a repair which takes the last copies past their limits.

@@ -7,8 +7,6 @@
 //!
 //! - The holders that have not responded cannot be a quorum of later voters.
 //! - No later voter has reported a longer log. If one has, its log is our floor.
-//!
-//! See `journal/bugs/bug-216-trust-during-a-move-loses-later-writes.md`.
 
 use kore_model::NodeId;
 

@@ -6,9 +6,6 @@
 //! - Its leader offers it snapshots, and it installs one that is smaller than its own state.
 //! - Its leader tells it which events have been deleted, in a [`StateSummary`].
 //! - If the group has no quorum without it, it passes its limit, as far as the machine has room.
-//!
-//! See `journal/bugs/bug-173-behind-at-the-disk-limit.md` and
-//! `journal/bugs/bug-174-catching-up-past-the-memory-limit.md`.
 
 use std::time::Duration;
 

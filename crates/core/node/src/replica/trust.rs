@@ -4,8 +4,6 @@
 //! a trusted replica first hears the peers whose nodes are running. If one of them could lead with a
 //! longer log, the replica takes that log as its floor, for as long as the peer goes on responding.
 //! Nor does it overrule [later voters](super::later_voters), even silent ones.
-//!
-//! See `journal/bugs/bug-203-trust-outvotes-a-longer-log.md`.
 
 use kore_model::NodeId;
 

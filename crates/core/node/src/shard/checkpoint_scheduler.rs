@@ -6,8 +6,7 @@
 //! and never blocks the shard for longer than one slice.
 //!
 //! A new file lies beside the old one until it is complete, so the driver must first reserve room
-//! for it. While that is refused, checkpoints are appended to the old file if they can be. See
-//! `journal/bugs/bug-082-rewrites-fill-the-disk.md`.
+//! for it. While that is refused, checkpoints are appended to the old file if they can be.
 
 use std::ops::Range;
 use std::time::Duration;

@@ -6,7 +6,7 @@
 //!
 //! Stuck batches must not block their own home's other batches either (rule 12). One that needs an
 //! overdue partition is admitted only to the first half of the budget, and once the budget is used
-//! up, those that were admitted earlier are shed. See `journal/bugs/bug-087-stuck-requests-crowd-out.md`.
+//! up, those that were admitted earlier are shed.
 
 use kore_commit::BatchPlan;
 use kore_model::Instant;

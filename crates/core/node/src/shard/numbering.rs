@@ -8,8 +8,6 @@
 //! - If they conflict, one of the two is from a lost history. The leader serves nothing until it gets
 //!   another map, or the control group's leader confirms this one. It then logs the map's, which
 //!   drops what the lost history had made.
-//!
-//! See `journal/bugs/bug-211-lost-history-recovered-later.md`.
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::Reservations;

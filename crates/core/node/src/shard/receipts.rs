@@ -1,5 +1,5 @@
 //! Bounds the outcomes that deletes and offset commits store while a replica is near its memory
-//! limit. See `journal/bugs/bug-241-receipts-near-the-limit.md`.
+//! limit.
 //!
 //! Such batches are let through then, and each leaves an outcome for the ID window. So a leader
 //! refuses them as busy once their outcomes have grown its partition by its share of an allowance.

@@ -8,8 +8,6 @@
 //!   has every event too, and the first entry drops them all.
 //! - A replica that is leaving the group gets the offsets with the leader's history, even if it is
 //!   starting over.
-//!
-//! See `journal/bugs/bug-210-diverged-replica-drops-shared-events.md`.
 
 use kore_model::Term;
 use kore_partition::{EpochStart, Partition, rare};

@@ -10,8 +10,8 @@
 //!   always fetch twice what is committed meanwhile, and only the rest counts against the node's rate.
 //! - A sender that sends nothing is replaced, whatever it answers.
 //! - A sender that is near its disk limit may replace its file. If we come back to it after trying the
-//!   others, we ask it to keep the file. See `journal/bugs/bug-243-senders-in-turn.md`. That holds up writes,
-//!   so we ask only while we keep half of our last pass's rate. See `journal/bugs/bug-286-trickle-holds-writes.md`.
+//!   others, we ask it to keep the file. That holds up writes,
+//!   so we ask only while we keep half of our last pass's rate.
 //! - A state that does not fit in memory is not begun, and one that turns out not to is given up.
 
 use std::collections::BTreeMap;

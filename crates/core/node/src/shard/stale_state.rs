@@ -6,8 +6,6 @@
 //! - A state that was built from those entries alone is dropped at the record of the discard.
 //! - A state from a checkpoint stays, because the file may have been written afterwards. It is
 //!   dropped if the new log turns out to have a gap where that state ends.
-//!
-//! See `journal/bugs/bug-037-discarded-replica-returns.md`.
 
 use kore_model::LogIndex;
 use kore_partition::{Partition, rare};

@@ -1,5 +1,4 @@
 //! Unloads the old state of a restoring replica, if its machine cannot hold the new one beside it.
-//! See `journal/bugs/bug-248-too-large-to-hold-twice.md`.
 //!
 //! - Only memory changes. The checkpoint file stays until the new state has replaced it, so a crash
 //!   finds what it would have found anyway, and peers can still fetch the old state.

@@ -9,8 +9,6 @@
 //!
 //! A node also asks for its own sake, if a replica on probation has no peer by its map. The group may
 //! have grown since that map.
-//!
-//! See `journal/bugs/bug-001-stale-retention.md` and `journal/bugs/bug-426-copy-of-a-lone-replica.md`.
 
 use std::collections::BTreeMap;
 

@@ -1,9 +1,9 @@
 //! Takes an operator's trust in the disk from the command to the WAL.
 //!
 //! - The replicas are not told while some running node may have a newer map. That may show a move which
-//!   our disk has forgotten. See `journal/bugs/bug-393-every-known-peer-is-old.md`.
+//!   our disk has forgotten.
 //! - The command succeeds only once a synced mark has every probation that the trust could end. A power
-//!   cut would otherwise undo it. See `journal/bugs/bug-401-trust-answered-too-soon.md`.
+//!   cut would otherwise undo it.
 
 use super::mark::WalMark;
 use crate::replica::AWAY_TICKS;

@@ -1,5 +1,4 @@
-//! Tells the group's coordinator of a handler's calls, so that it can count those that crash. See
-//! `journal/bugs/bug-270-crashing-event.md`.
+//! Tells the group's coordinator of a handler's calls, so that it can count those that crash.
 //!
 //! A crash makes a partition change its owner, and the next owner meets the same events first. So a
 //! member announces calls only until it has committed events in each of their partitions.

@@ -1,5 +1,5 @@
 //! Gives an event that has crashed a handler the process to itself, so that the crash of another
-//! processor is not blamed on it. See `journal/bugs/bug-274-blamed-for-another-processor.md`.
+//! processor is not blamed on it.
 //!
 //! One handler may be waiting for another, or hang. So no wait for a turn is without a limit.
 

@@ -4,7 +4,7 @@
 //! not attempted, the caller is still told that the outcome is unknown.
 //!
 //! That copy may also have started the lifetime of a chosen ID. So the call then ends before the ID
-//! could be forgotten. See `journal/bugs/bug-054-copy-outlives-its-id.md`. Its later copies are also dated
+//! could be forgotten. Its later copies are also dated
 //! from that copy's date, so that none runs once the ID is forgotten, however long it is delayed.
 
 use std::time::Duration;

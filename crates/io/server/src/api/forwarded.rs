@@ -3,11 +3,11 @@
 //! A request holds its share of the node's pool for as long as it is being forwarded, which is until
 //! its deadline if its partition has no leader. So a partition's requests may hold only as much as
 //! is still free, which comes to half of the pool. The partitions that have stopped answering share
-//! one such allowance. See `journal/bugs/bug-087-stuck-requests-crowd-out.md`.
+//! one such allowance.
 //!
 //! At first a dead partition looks like a slow one. So those that are not overdue leave a quarter of
 //! the pool between them, and the requests of overdue ones are ended early if the pool runs short all
-//! the same. See `journal/bugs/bug-155-forwards-fill-the-pool.md`.
+//! the same.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 //! once it is built, so further fetches wait their turn.
 //!
 //! A fetch keeps its turn while it waits for a locked row. So one group may have only a quarter of the
-//! turns, and its other fetches queue apart. See `journal/bugs/bug-240-stuck-offset-fetches.md`.
+//! turns, and its other fetches queue apart.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};

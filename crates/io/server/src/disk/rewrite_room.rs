@@ -1,5 +1,5 @@
 //! Keeps room on the disk for new checkpoint files. A file is rewritten as a *draft* beside the old
-//! one, so a rewrite takes space before it frees any. See `journal/bugs/bug-082-rewrites-fill-the-disk.md`.
+//! one, so a rewrite takes space before it frees any.
 //!
 //! - A draft is begun only if the file system holds it, and all that the other drafts have yet to
 //!   write. So every draft that is begun can end.
@@ -169,7 +169,7 @@ mod tests {
     }
 
     /// Checkpoints go to the old files without asking for room, so overwrites can take a disk as far
-    /// as its reserve. The sizes are the megabytes of `journal/bugs/bug-593-waste-takes-the-room.md`.
+    /// as its reserve.
     #[test]
     #[should_panic(expected = "known issue 593")]
     fn a_disk_that_overwrites_have_filled_still_has_room_for_a_rewrite() {

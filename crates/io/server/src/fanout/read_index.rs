@@ -12,8 +12,6 @@
 //!   has deleted them too.
 //! - Every new reader needs a fresh answer. One that goes on from its last page does not, because
 //!   events never change within an epoch.
-//!
-//! See `journal/bugs/bug-003-stale-replica-reads.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -4,7 +4,7 @@
 //! request cannot be forwarded in a cycle.
 //!
 //! Each replica applies retention on its own, so a reader may come with an offset that one replica gave
-//! it and another has deleted. That is read from a peer too: see `journal/bugs/bug-497-starts-that-differ.md`.
+//! it and another has deleted. That is read from a peer too.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

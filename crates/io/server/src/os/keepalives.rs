@@ -1,7 +1,7 @@
 //! Counts the seconds for which the kernel has run, whether or not this process has.
 //!
 //! The kernel sends a keepalive a second on an idle loopback connection, and does not make up for those
-//! that it missed while its machine stood still. See `journal/bugs/bug-023-resumed-machine.md`.
+//! that it missed while its machine stood still.
 
 use std::io;
 use std::net::{Ipv4Addr, TcpListener, TcpStream};

@@ -9,7 +9,7 @@
 //!   again.
 //! - Envelopes keep their order on one socket. They may be lost when it is full or fails.
 //! - A socket between neighbours is never idle for long, so it does not survive when a machine is
-//!   resumed from a snapshot. See `journal/bugs/bug-023-resumed-machine.md`.
+//!   resumed from a snapshot.
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};

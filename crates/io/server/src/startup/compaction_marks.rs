@@ -1,8 +1,7 @@
 //! Marks the streams whose compaction was turned off before cluster version 3, from which the map does
 //! so itself. Only the replicas' files still show that tombstones were purged.
 //!
-//! The mark is an ordinary change of a stream's settings, so every release can apply it. See
-//! `journal/bugs/bug-268-compaction-off-before-the-upgrade.md`.
+//! The mark is an ordinary change of a stream's settings, so every release can apply it.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,7 +1,6 @@
 //! [`Disk`] on the operating system's file system.
 //!
-//! It keeps to the directory that it has locked, whatever is later mounted on that path. See
-//! `journal/bugs/bug-224-mounted-over-a-running-node.md`.
+//! It keeps to the directory that it has locked, whatever is later mounted on that path.
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;

@@ -10,8 +10,7 @@
 //! the Raft log. So a replica also learns how far its peers have purged, and serves no event that is
 //! not clean that far. It compacts those events, or its backfill replaces them ([`super::consistency`]).
 //!
-//! None of this is on disk. A restart only delays a purge. See
-//! `journal/bugs/bug-005-tombstones-out-of-step.md`.
+//! None of this is on disk. A restart only delays a purge.
 
 use std::collections::{BTreeMap, BTreeSet};
 

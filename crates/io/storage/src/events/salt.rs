@@ -3,8 +3,6 @@
 //! A search for the record batch after some damage may find either. So a segment has a random *salt*
 //! in its header, and each of its record batches has that in place of the leader epoch, which no
 //! checksum covers. A read puts the leader epoch back, so the salt never leaves the node.
-//!
-//! See `journal/bugs/bug-110-forged-behind-a-lost-header.md`.
 
 use kore_model::Offset;
 use kore_records::RecordBatch;

@@ -1,5 +1,5 @@
 //! The empty file whose name says which cluster the log belongs to. It lies among the segments, so
-//! that it goes wherever they are copied. See `journal/bugs/bug-451-foreign-log.md`.
+//! that it goes wherever they are copied.
 
 use super::Wal;
 use super::segment::DIRECTORY;

@@ -14,7 +14,7 @@ use crate::wait;
 const ONLY: StreamPartition = StreamPartition(0);
 
 /// The producer's sequence numbers go on in a topic that is created again, and it has too few
-/// retries to outlast the pause at that gap. See `journal/bugs/bug-075-sequence-gap.md`.
+/// retries to outlast the pause at that gap.
 pub async fn give_up(client: Client, drivers: &Drivers, kore: &kore_client::Client) -> Result<()> {
     let topic = &*format!("{client}-impatient");
     kore.create_stream(topic, Some(1), Retention::default()).await?;
@@ -49,8 +49,7 @@ pub async fn give_up(client: Client, drivers: &Drivers, kore: &kore_client::Clie
     Ok(())
 }
 
-/// A segment ends with a record batch that has no records. See
-/// `journal/bugs/bug-077-empty-record-batch.md`.
+/// A segment ends with a record batch that has no records.
 pub async fn pass_tombstone(
     client: Client,
     drivers: &Drivers,

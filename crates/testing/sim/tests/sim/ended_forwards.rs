@@ -1,5 +1,5 @@
 //! A node ends its forwards early when its pool is short. It forwards with the client library, so these
-//! are a client's calls. See `journal/bugs/bug-155-forwards-fill-the-pool.md`.
+//! are a client's calls.
 
 use std::time::Duration;
 

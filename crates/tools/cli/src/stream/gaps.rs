@@ -1,5 +1,5 @@
 //! `kore stream gaps` and `kore stream trim`: names the events that no replica has, and deletes up to
-//! them. See `journal/bugs/bug-111-unnamed-gaps.md`.
+//! them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
