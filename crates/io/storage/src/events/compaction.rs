@@ -25,7 +25,6 @@ use kore_model::{Compaction, Offset, Retention, StreamId, Timestamp};
 use kore_records::{Compacted, Record, RecordBatch};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::file_name::EventFileName;
 use super::partition_log::PartitionLog;
 use super::purge::PurgeState;
 use super::record_set::RecordSet;
@@ -158,7 +157,7 @@ impl PartitionLog {
             let is_wanted = tail.unwritten().next().is_some_and(|it| it.offsets.start < wanted);
             (tail.oldest_unwritten(), tail.unwritten_bytes() as u64, is_wanted)
         };
-        let is_due = |last: &Arc<EventSegment>| {
+        let is_due = |last: &EventSegment| {
             last.first_commit_time().is_some_and(|time| {
                 is_overdue(time) || last.summary.bytes >= bytes || last.file_id.first < wanted
             })
@@ -166,17 +165,7 @@ impl PartitionLog {
         if oldest.is_some_and(&is_overdue) || unwritten >= bytes || is_wanted {
             self.write_tail()?;
         }
-        let finished = {
-            let (_write_lock, mut segment_list) =
-                (self.write_lock.lock(), self.segment_list.lock());
-            let finished = segment_list
-                .intact()
-                .next_back()
-                .filter(|it| is_due(it))
-                .map(|it| it.as_finished());
-            finished.map(|segment| segment_list.put(segment))
-        };
-        finished.map_or(Ok(()), |()| self.sync())
+        self.finish_last_segment(is_due)
     }
 }
 
@@ -238,7 +227,7 @@ impl CompactionPass {
     fn read(&self, from: Offset) -> Result<Option<Vec<RecordSet>>> {
         let planned = &self.segments[self.segments.partition_point(|it| it.summary.end <= from)];
         let page = self.log.read_segment(
-            |list| list.containing(from).filter(|it| it.name() == planned.name()),
+            |list| list.intact_as(planned),
             |segment| segment.read(&*self.log.directory.disk, from, STEP_BYTES),
         );
         Ok(page?.map(|(pages, next)| {
@@ -318,32 +307,13 @@ impl CompactionPass {
 
     /// Puts the new segment in the place of its inputs. Returns false if the log has changed.
     fn replace(&mut self, Rewrite { draft, inputs, .. }: Rewrite) -> Result<bool> {
-        let (log, directory) = (&*self.log, &*self.log.directory);
-        draft.sync()?;
-        let _file_lock = log.file_lock.lock();
         // Later segments count too, because their events are why earlier ones are removed.
         let is_as_planned =
             |list: &SegmentList| self.segments.iter().all(|segment| list.is_intact(segment));
-        if !is_as_planned(&log.segment_list.lock()) {
-            return Ok(false);
-        }
-        let segment = draft.close()?;
-        directory.note_new_name();
-        directory.sync()?;
-        // Memory may still have the events that are being removed.
-        log.evict();
-        {
-            let (_write_lock, mut segment_list) = (log.write_lock.lock(), log.segment_list.lock());
-            // A backfill needs no `file_lock` to make them stale, and to take their place.
-            if !is_as_planned(&segment_list) {
-                segment_list.put_quarantined(segment);
-                return Ok(false);
-            }
-            segment_list.replace(segment);
-        }
-        let replaced: Vec<EventFileName> =
-            self.segments.drain(..inputs).map(|it| it.name()).collect();
-        directory.remove(replaced).map(|()| true)
+        let replaced = Vec::from_iter(self.segments.range(..inputs).map(|it| it.name()));
+        let is_replaced = self.log.replace_segments(draft, &replaced, is_as_planned)?;
+        self.segments.drain(..inputs);
+        Ok(is_replaced)
     }
 }
 

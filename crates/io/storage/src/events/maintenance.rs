@@ -18,7 +18,8 @@ use super::file_name::EventFileName;
 use super::hold::overlaps_any;
 use super::partition_log::PartitionLog;
 use super::record_set::{RecordBatchRef, RecordSet};
-use super::segment::{EventSegment, SegmentLimits};
+use super::segment::{DraftSegment, EventSegment, SegmentLimits};
+use super::segment_list::SegmentList;
 use crate::error::unless_full;
 use crate::{Error, Result};
 
@@ -75,7 +76,7 @@ impl PartitionLog {
             sets.push(RecordSet { offsets, bytes: whole });
         }
         let write_lock = self.write_lock.lock();
-        if self.lock_hole(found).is_none() {
+        if self.lock_unless_truncated(found.truncations).is_none() {
             return Ok(hole.start);
         }
         self.unsynced_backfill.fetch_add(next.0 - hole.start.0, SeqCst);
@@ -122,7 +123,50 @@ impl PartitionLog {
         if is_overdue {
             unless_full(self.write_tail())?;
         }
-        Ok(self.segment_list.lock().expiry(retention, now, self.noted_since()))
+        let by_age = self.segment_list.lock().expiry(retention, now, self.noted_since());
+        Ok(by_age.max(self.expiry_by_bytes(retention)?))
+    }
+
+    /// Closes the last segment if it `is_due`. Later events go to a new one.
+    pub fn finish_last_segment(&self, is_due: impl Fn(&EventSegment) -> bool) -> Result<()> {
+        let finished = {
+            let (_write_lock, mut segment_list) =
+                (self.write_lock.lock(), self.segment_list.lock());
+            let last = segment_list.intact().next_back().filter(|it| is_due(it));
+            last.map(|it| it.as_finished()).map(|segment| segment_list.put(segment))
+        };
+        finished.map_or(Ok(()), |()| self.sync())
+    }
+
+    /// Puts the draft in the place of the segments that it overlaps, whose files are `replaced`.
+    /// Returns false if the log is no longer as planned.
+    pub fn replace_segments(
+        &self,
+        draft: DraftSegment,
+        replaced: &[EventFileName],
+        is_as_planned: impl Fn(&SegmentList) -> bool,
+    ) -> Result<bool> {
+        draft.sync()?;
+        let _file_lock = self.file_lock.lock();
+        if !is_as_planned(&self.segment_list.lock()) {
+            return Ok(false);
+        }
+        let segment = draft.close()?;
+        self.directory.note_new_name();
+        self.directory.sync()?;
+        // Memory may still have the events that are being removed.
+        self.evict();
+        {
+            let (_write_lock, mut segment_list) =
+                (self.write_lock.lock(), self.segment_list.lock());
+            // A backfill needs no `file_lock` to make them stale, and to take their place.
+            if !is_as_planned(&segment_list) {
+                segment_list.put_quarantined(segment);
+                return Ok(false);
+            }
+            segment_list.replace(segment);
+        }
+        self.directory.remove(replaced.iter().copied()).map(|()| true)
     }
 
     /// Deletes the segments below `start_offset`, which must be durable. Then syncs any backfilled

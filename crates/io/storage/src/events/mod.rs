@@ -21,6 +21,7 @@ pub(crate) mod file_name;
 mod hold;
 mod index;
 mod maintenance;
+mod oversized;
 mod partition_log;
 mod purge;
 mod record_set;
@@ -414,7 +415,7 @@ impl EventStore {
     /// events and no replica has them. Returns false for a hole that [`Self::fill`] would ignore.
     pub fn skip_dropped(&self, hole: &mut Hole, first: Offset) -> bool {
         let Some(log) = self.log_of(hole) else { return false };
-        let Some(_guard) = log.lock_hole(hole) else { return false };
+        let Some(_guard) = log.lock_unless_truncated(hole.truncations) else { return false };
         hole.offsets.start = first.clamp(hole.offsets.start, hole.offsets.end);
         log.advance_start_offset(hole.offsets.start);
         true
@@ -553,8 +554,12 @@ impl EventStore {
         }
         self.directory.sync()?;
         start_offsets
-            .into_iter()
-            .try_for_each(|(start_offset, log)| log.delete_expired(start_offset))
+            .iter()
+            .try_for_each(|(start_offset, log)| log.delete_expired(*start_offset))?;
+        // A copy needs room, which the deletions may have made.
+        start_offsets.iter().try_for_each(|(start_offset, log)| {
+            unless_full(log.shorten_first_segment(*start_offset))
+        })
     }
 }
 

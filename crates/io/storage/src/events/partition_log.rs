@@ -21,7 +21,7 @@ use super::record_set::part_of_oversized;
 use super::segment::EventSegment;
 use super::segment_list::{SegmentList, subtract};
 use super::tail::{MemoryTail, TailMemory};
-use super::{EventLookup, FetchedEvents, Hole, ReadMiss};
+use super::{EventLookup, FetchedEvents, ReadMiss};
 use crate::{Error, Result};
 
 /// The stored events of one stream partition, like the log of one Kafka partition. Its maintenance
@@ -135,9 +135,10 @@ impl PartitionLog {
         result
     }
 
-    /// Unless the hole is void, returns a guard that keeps any truncation from beginning.
-    pub fn lock_hole(&self, hole: &Hole) -> Option<MutexGuard<'_, u64>> {
-        Some(self.truncated_at.lock()).filter(|at| **at <= hole.truncations)
+    /// Unless the log has been truncated since the store's count was `truncations`, returns a guard
+    /// that keeps any truncation from beginning.
+    pub fn lock_unless_truncated(&self, truncations: u64) -> Option<MutexGuard<'_, u64>> {
+        Some(self.truncated_at.lock()).filter(|at| **at <= truncations)
     }
 
     /// Drops the events from `end` on, those in memory too, and forgets what has been deleted before

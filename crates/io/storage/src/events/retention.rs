@@ -20,9 +20,10 @@ use crate::Result;
 /// The events that had expired at one moment, by the settings that it was given.
 #[derive(Debug)]
 pub struct RetentionPlan {
-    now: Timestamp,
+    /// The store's count of truncations, before the plan was made.
+    truncations: u64,
     /// Each log that has expired events, and the offset at which they end.
-    expired: Vec<(Arc<PartitionLog>, Retention, Offset)>,
+    expired: Vec<(Arc<PartitionLog>, Offset)>,
 }
 
 impl EventStore {
@@ -74,17 +75,17 @@ impl EventStore {
         now: Timestamp,
         retention: impl Fn(StreamId) -> Option<Retention>,
     ) -> Result<RetentionPlan> {
-        let mut expired = Vec::new();
+        let (truncations, mut expired) = (self.truncations(), Vec::new());
         for log in self.all_logs() {
             log.end_expired_holds(now);
             let Some(retention) = retention(log.id.stream) else { continue };
             let (end, retention) = (log.end(), self.stretch(&log, retention, now));
             let expiry = log.expiry(retention, now)?.min(end);
             if expiry > log.start_offset() {
-                expired.push((log, retention, expiry));
+                expired.push((log, expiry));
             }
         }
-        Ok(RetentionPlan { now, expired })
+        Ok(RetentionPlan { truncations, expired })
     }
 
     /// Plans, carries out the plan and deletes the files, for a caller whose settings cannot change.
@@ -106,11 +107,10 @@ impl RetentionPlan {
     /// Raises the log start offsets of the streams that `is_confirmed` selects. Their settings must
     /// have held at some moment after the plan was made. [`EventStore::maintain`] deletes the files.
     pub fn carry_out(self, is_confirmed: impl Fn(StreamId) -> bool) {
-        for (log, retention, expiry) in self.expired {
-            if is_confirmed(log.id.stream) {
-                // A truncation may since have given these offsets to new events.
-                let still = log.segment_list.lock().expiry(retention, self.now, log.noted_since());
-                log.advance_start_offset(expiry.min(still));
+        for (log, expiry) in self.expired.iter().filter(|(log, _)| is_confirmed(log.id.stream)) {
+            // A truncation may since have given these offsets to new events.
+            if let Some(_guard) = log.lock_unless_truncated(self.truncations) {
+                log.advance_start_offset(*expiry);
             }
         }
     }

@@ -381,13 +381,17 @@ impl EventSegment {
         from: Offset,
         timestamp: Timestamp,
     ) -> Result<Offset> {
-        let index = match &self.open {
-            Some(open) => Cow::Borrowed(&open.index),
-            None => Cow::Owned(read_index(&*disk.open(&self.name().path())?, self.file_id)?),
-        };
-        // A damaged index ends early, and so shows nothing of the rest.
-        let older = index.0.iter().take_while(|it| it.end <= from || it.max_timestamp < timestamp);
+        let extents = self.extents(disk)?;
+        let older = extents.iter().take_while(|it| it.end <= from || it.max_timestamp < timestamp);
         Ok(older.last().map_or(from, |it| it.end.clamp(from, self.summary.end)))
+    }
+
+    /// The entries of its index. A damaged index ends early, and so shows nothing of the rest.
+    pub fn extents(&self, disk: &dyn Disk) -> Result<Vec<Extent>> {
+        Ok(match &self.open {
+            Some(open) => open.index.0.clone(),
+            None => read_index(&*disk.open(&self.name().path())?, self.file_id)?.0,
+        })
     }
 
     /// Reads and verifies the extents that `choose` picks. Returns their bytes, and the position of

@@ -139,7 +139,7 @@ impl SegmentList {
         }
     }
 
-    /// Puts a compacted segment in the place of the intact ones that it covers.
+    /// Puts a rewritten segment in the place of the intact ones that it overlaps.
     pub fn replace(&mut self, segment: EventSegment) {
         let Range { start, end } = segment.offsets();
         self.intact.drain(self.index_of(start)..self.index_of(end));
@@ -155,7 +155,11 @@ impl SegmentList {
 
     /// Whether this file is among the intact segments, under this name.
     pub fn is_intact(&self, segment: &EventSegment) -> bool {
-        self.at_or_after(segment.file_id.first).is_some_and(|it| it.name() == segment.name())
+        self.intact_as(segment).is_some()
+    }
+
+    pub fn intact_as(&self, segment: &EventSegment) -> Option<&Arc<EventSegment>> {
+        self.at_or_after(segment.file_id.first).filter(|it| it.name() == segment.name())
     }
 
     pub fn put_quarantined(&mut self, segment: EventSegment) {
@@ -199,23 +203,25 @@ impl SegmentList {
         }
     }
 
-    /// The offset before which `retention` allows events to be deleted. A hole counts as zero
-    /// bytes, and as no older than the events after it, so it can only make us keep more.
+    /// The offset before which `retention` allows events to be deleted by age. A hole counts as no
+    /// older than the events after it, so it can only make us keep more.
     pub fn expiry(&self, retention: Retention, now: Timestamp, since: Timestamp) -> Offset {
         let age = retention.age;
         let is_old = |segment: &&Arc<EventSegment>| self.aged_from(segment, age, since) + age < now;
         let old =
             self.intact.iter().take_while(is_old).chain(self.quarantined.iter().filter(is_old));
-        let by_age = old.map(|segment| segment.summary.end).max();
-        let by_bytes = retention.bytes.and_then(|limit| {
-            let mut bytes = 0;
-            let oldest = self.intact.iter().rev().find(|segment| {
-                bytes += segment.summary.bytes;
-                bytes >= limit
-            });
-            oldest.map(|segment| segment.file_id.first)
+        old.map(|segment| segment.summary.end).max().unwrap_or_default()
+    }
+
+    /// The oldest segment that is needed to keep `limit` bytes, and how many of its bytes are not. A
+    /// hole counts as zero bytes, so it can only make us keep more.
+    pub fn oldest_within(&self, limit: u64) -> Option<(Arc<EventSegment>, u64)> {
+        let mut bytes = 0;
+        let oldest = self.intact.iter().rev().find(|segment| {
+            bytes += segment.summary.bytes;
+            bytes >= limit
         });
-        by_age.max(by_bytes).unwrap_or_default()
+        oldest.map(|segment| (segment.clone(), bytes - limit))
     }
 
     /// Removes and returns the segments that lie wholly before `start_offset`, but for intact ones

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_model::{Event, Offset, PartitionId, Retention, SkippedTime, Timestamp};
+use kore_model::{CutId, Event, Offset, PartitionId, Retention, SkippedTime, Timestamp};
 use kore_storage::{
     BadSector, Disk, Error, EventStore, EventStoreConfig, Hole, MemoryDisk, ReadMiss, Result,
 };
@@ -513,6 +513,68 @@ fn retention_by_bytes_keeps_the_limit_and_little_more_even_on_a_full_disk() {
     replica.apply_retention(0, Retention { bytes: Some(10_000), ..FOR_EVER }).unwrap();
     let kept: u64 = replica.disk.files().iter().map(|(_, size)| size - BATCHES_AT).sum();
     assert!((10_000..13_000).contains(&kept) && replica.has(replica.first_kept()..400));
+}
+
+const LOW_LIMIT: Retention = Retention { bytes: Some(100_000), ..FOR_EVER };
+const MANY: u64 = 20_000;
+
+impl Replica {
+    fn with_usual_segments(disk: MemoryDisk) -> Self {
+        let config = EventStoreConfig { extent_bytes: 4000, ..EventStoreConfig::default() };
+        Self { store: EventStore::open(Arc::new(disk.clone()), config).unwrap(), disk }
+    }
+
+    /// All its events are in one open segment, which is many times [`LOW_LIMIT`].
+    fn with_one_large_segment() -> Self {
+        let replica = Self::with_usual_segments(MemoryDisk::new());
+        replica.publish(0, MANY).unwrap();
+        replica.store.sync(STREAM, FIRST).unwrap();
+        assert!(replica.disk.files().len() == 1 && replica.bytes_on_disk() > 1_000_000);
+        replica
+    }
+
+    fn bytes_on_disk(&self) -> u64 {
+        self.disk.files().iter().map(|(_, size)| size.saturating_sub(BATCHES_AT)).sum()
+    }
+
+    fn assert_keeps_the_low_limit(&self) {
+        let kept = self.bytes_on_disk();
+        assert!((100_000..110_000).contains(&kept), "{kept} bytes are left");
+        self.scrub();
+        assert!(self.has(self.first_kept()..MANY) && self.missing() == 0);
+    }
+}
+
+#[test]
+fn a_lower_limit_in_bytes_frees_a_large_segment_with_no_new_event_whenever_the_power_fails() {
+    for disk_steps in 0.. {
+        let replica = Replica::with_one_large_segment();
+        replica.disk.halt_after(disk_steps);
+        if replica.apply_retention(0, LOW_LIMIT).is_ok() && replica.disk.files().len() == 2 {
+            return replica.assert_keeps_the_low_limit();
+        }
+        replica.disk.crash(disk_steps);
+        let replica = Replica::with_usual_segments(replica.disk.clone());
+        assert!(replica.has(replica.first_kept()..MANY) && replica.missing() == 0);
+        replica.apply_retention(0, LOW_LIMIT).unwrap();
+        replica.store.sync(STREAM, FIRST).unwrap();
+        replica.assert_keeps_the_low_limit();
+    }
+}
+
+#[test]
+fn a_large_segment_is_not_shortened_while_a_backup_holds_it_or_no_copy_fits() {
+    let (replica, cut) = (Replica::with_one_large_segment(), CutId(1));
+    replica.store.hold_events(STREAM, FIRST, cut, Offset(MANY), Timestamp(0));
+    replica.apply_retention(0, LOW_LIMIT).unwrap();
+    assert!(replica.first_kept() > 0 && replica.bytes_on_disk() > 1_000_000);
+    replica.store.release_holds(cut);
+    replica.disk.set_full(true);
+    replica.apply_retention(0, LOW_LIMIT).unwrap();
+    assert!(replica.has(replica.first_kept()..MANY));
+    replica.disk.set_full(false);
+    replica.apply_retention(0, LOW_LIMIT).unwrap();
+    replica.assert_keeps_the_low_limit();
 }
 
 #[test]

@@ -44,7 +44,7 @@ async fn tables_are_made_written_read_and_dropped() {
 #[tokio::test]
 async fn streams_are_made_written_read_and_dropped() {
     let kore = Kore::start(1).await;
-    kore.run("stream create audit --partitions 2 --retention 1h --retention-bytes 4096").text();
+    kore.run("stream create audit --partitions 2 --retention 1h --retention-bytes 4KiB").text();
     let audit =
         json!({"name": "audit", "partitions": 2, "retention": "1h", "retention_bytes": 4096});
     assert_eq!(kore.run("stream list --json").json()["streams"][0], audit);
