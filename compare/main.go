@@ -1,7 +1,7 @@
 // Compare measures one system at the order update, and prints its result as a line of JSON.
 //
 // `cargo xtask compare` installs the systems, runs this for each, and draws the results.
-// docs/performance.md has the method, and the ways in which it is uneven.
+// README.md has the method, and the ways in which it is uneven.
 package main
 
 import (

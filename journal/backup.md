@@ -73,7 +73,7 @@ further, but each would need the store's credentials, and a directory would have
 ## Measurements
 
 On a busy machine, with one replica and every file in memory, 10.4 GB was backed up in 31.6 s and restored in
-13.8 s. [The guide](../docs/backup.md#speed) has the rest. The effect on the main job's p99 is not known, because
+13.8 s. [The guide](runs/figures-before-0.1.0.md#backups) has the rest. The effect on the main job's p99 is not known, because
 that machine missed the limit with no backup. In all three tries the job did worse with backups running, so measure
 before relying on the default `--rate`.
 

@@ -1,6 +1,6 @@
 # Client libraries in other languages
 
-**The decision.** Each library speaks the framed transport alone, with no gRPC, to one [written protocol](../docs/protocol.md).
+**The decision.** Each library speaks the framed transport alone, with no gRPC, to one [written protocol](../proto/README.md).
 One suite tests them all through thin drivers, and holds the workload, the clock and the history itself.
 
 ## The problem

@@ -2,7 +2,7 @@
 
 **All ports share one budget for requests that are arriving and one for answers that wait, each a 32nd
 of the memory limit. When one is full, the connection that has gone longest without progress is
-closed.** The accounting is `crates/io/budget`, and [running.md](../docs/running.md#clients-memory) has the sizes.
+closed.** The accounting is `crates/io/budget`, and [running.md](../docs/limits.md#clients-memory) has the sizes.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **Decision.** Nodes that share a machine keep to a share of its cores, a busy node waits less between
 iterations, and admissions are divided among the shards. **Capacity is still lower than at `aa64b0d`.**
-[Performance](../docs/performance.md#since-the-work-for-a-fleet) has that comparison.
+[Performance](runs/figures-before-0.1.0.md#since-the-work-for-a-fleet) has that comparison.
 
 All runs were verified, on 32-core AMD VMs whose fsync takes 0.2 ms. They were short: 5 or 8 s after 5, with
 at most 100,000 records preloaded. Figures are p50 / p99 in ms, and CPU is in µs for each update on all three

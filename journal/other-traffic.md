@@ -30,7 +30,7 @@ work on the same disk was paused, and eight more made 2,900 to 6,800, but its ca
 
 ## The rest
 
-At `a473ec7`. [benchmark.md](../docs/benchmark.md#other-traffic) has the commands.
+At `a473ec7`. [benchmark.md](../crates/tools/bench/README.md#other-traffic) has the commands.
 
 | traffic | a second | median | 99th |
 |---|--:|--:|--:|

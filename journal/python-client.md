@@ -5,7 +5,7 @@ Protobuf's generated messages, and has no native code of its own.
 
 ## The problem
 
-Python's users are split between threads and asyncio. Both need [the whole protocol](../docs/protocol.md): a second copy of
+Python's users are split between threads and asyncio. Both need [the whole protocol](../proto/README.md): a second copy of
 the retry and consumer rules would be a second place to apply a payment twice.
 
 ## The options

@@ -15,4 +15,4 @@ without knowing of it. Since [bug 496](bug-496-commit-time-after-a-pause.md), ev
 
 The tests are `a_paused_leader_that_dies_as_it_wakes_shortens_no_lifetime` and `a_leader_that_wakes_shows_no_key_that_expired_in_its_pause`.
 
-Each such command takes one more round trip to the nearest follower, with no sync. That seems to cost the main job about 12% more CPU: see [the changelog](../../CHANGELOG.md#what-the-fixes-cost). [Bug 162](bug-162-paused-majority.md) is what a follower cannot show.
+Each such command takes one more round trip to the nearest follower, with no sync. That seems to cost the main job about 12% more CPU: see [the changelog](../runs/fixes-of-0.1.0.md#what-the-fixes-cost). [Bug 162](bug-162-paused-majority.md) is what a follower cannot show.

@@ -11,7 +11,7 @@ Had the node caught up in between, an innocent event would have been a dead lett
 libraries took any node's `unknown_partition` as final. Rust had the opposite flaw. It checked only the partition that routes the batch,
 so it retried a real mistake in any other until its timeout, and reported an outage. A processor would have retried that for ever.
 
-**Fix.** One rule serves all four. It is under "A missing name" in [the protocol](../../docs/protocol.md#the-map).
+**Fix.** One rule serves all four. It is under "A missing name" in [the protocol](../../proto/README.md#the-map).
 
 **Test.** The conformance cases `stale_map` and `mistakes`.
 

@@ -19,3 +19,5 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [unreleased-work](unreleased-work.md) | What became of the work after `b0ff177b`? | Its fixes were taken, and its features were left out. | A record. |
 | [baseline](baseline.md) | What are later versions measured against? | The commit tagged `baseline`, the first that did the main job from start to finish. | Measurements. |
 | [forty-machines](forty-machines.md) | What happened to the whole job on forty VMs? | It commits 249,000 a second, and is limited by packets. A hot partition's follower could never catch up, which is fixed. | Measurements. |
+| [fixes-of-0.1.0](fixes-of-0.1.0.md) | What did release 0.1.0 fix, and at what cost? | Some 330 bugs, for about 13% more CPU and a round trip in each logged step. | A record. |
+| [figures-before-0.1.0](figures-before-0.1.0.md) | What was measured before release 0.1.0? | One machine, forty machines, three other systems, healing and backups. | Measurements. |

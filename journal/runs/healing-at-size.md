@@ -8,7 +8,7 @@ catching up was shown only with the data in memory.
 Catching up, checkpoints and trimming had only been run small. These are the first runs with
 gigabytes. Each is a single run of three nodes and the generator on a 32-core VM, with a sync of
 0.16 to 0.26 ms, and each commit had a VM of its own. The commands are in
-[benchmark.md](../../docs/benchmark.md#running-for-long-and-healing).
+[benchmark.md](../../crates/tools/bench/README.md#running-for-long-and-healing).
 
 The three nodes share one disk. It takes over 1.3 GB/s for a quarter of a minute, and then about
 500 MB/s. The job writes about 250 MB/s at 50,000 a second and a rejoin as much again, so a rejoin

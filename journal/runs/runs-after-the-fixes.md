@@ -4,7 +4,7 @@
 They found known issues [590](../bugs/bug-590-old-id-behind-slow-clocks.md), [591](../bugs/bug-591-cut-after-a-truncation.md) and [593](../bugs/bug-593-waste-takes-the-room.md), and [a fault of the simulator](../bugs/bug-592-late-first-copy-unjudged.md).
 
 `a06f38f0` has the last change to the server, and `d7aac729` the last to the libraries. All ran on one busy machine with 32 cores.
-[The check of promises](check-of-promises.md) has its own entry, and [the changelog](../../CHANGELOG.md#what-the-fixes-cost) has the timing of the main job.
+[The check of promises](check-of-promises.md) has its own entry, and [the changelog](fixes-of-0.1.0.md#what-the-fixes-cost) has the timing of the main job.
 
 ## The simulator
 

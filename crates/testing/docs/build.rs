@@ -5,7 +5,7 @@
 mod blocks;
 
 fn main() -> std::io::Result<()> {
-    for path in ["docs", "README.md", "CONTRIBUTING.md"] {
+    for path in blocks::OTHER_PAGES.into_iter().chain(["docs"]) {
         println!("cargo::rerun-if-changed=../../../{path}");
     }
     let mut source = String::new();
@@ -15,7 +15,7 @@ fn main() -> std::io::Result<()> {
         }
         let name = block.to_string().to_lowercase().replace(|c: char| !c.is_alphanumeric(), "_");
         let (setup, code) = (&block.setup, &block.code);
-        source += &if block.page == "docs/simulation.md" {
+        source += &if block.page == "crates/testing/sim/README.md" {
             format!("fn {name}() -> kore_sim::Judgement {{\nuse kore_sim::*;\n{setup}{code}}}\n")
         } else {
             format!(

@@ -11,5 +11,5 @@
 //
 // [Client.Tail] reads a stream, and [Client.Join] reads it as a member of a consumer group.
 //
-// The package implements docs/protocol.md of Kore's repository.
+// The package implements proto/README.md of Kore's repository.
 package kore

@@ -1,5 +1,5 @@
 // Kore's public API. Start here; `docs/api.md` explains the concepts with examples, and
-// `docs/protocol.md` specifies what a client library does.
+// `proto/README.md` specifies what a client library does.
 //
 // A simple client needs only the unary RPCs. Any node accepts any request, and forwards it to the
 // right leader.

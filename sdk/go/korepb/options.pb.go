@@ -42,7 +42,7 @@ type CallOptions struct {
 	// which saves a round trip. Use it only while the node reports `CallResponse.has_spare_capacity`.
 	Unconfirmed bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// For a `direct` batch with a chosen ID: the last `ClusterDescription.date_ms`, plus the monotonic
-	// time since. Once any copy may have run, later ones go by its date: see docs/protocol.md. A
+	// time since. Once any copy may have run, later ones go by its date: see proto/README.md. A
 	// copy that is older than the ID's `keep_ms` or 2 minutes, or whose date is wrong, gets the ID's
 	// outcome if there is one, and `UNKNOWN_OUTCOME_TOO_OLD` otherwise. It is never run. Without a
 	// date, a copy that is delayed until the ID has been forgotten is applied again.

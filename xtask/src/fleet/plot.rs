@@ -1,4 +1,4 @@
-//! The plot of `docs/capacity.md`.
+//! The plot of `journal/thousand.md`.
 
 use std::collections::BTreeMap;
 

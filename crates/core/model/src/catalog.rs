@@ -67,7 +67,7 @@ pub struct Retention {
 }
 
 /// When a compacted stream removes events. Those that remain keep their offsets, so its offsets
-/// have gaps. See `docs/storage.md`.
+/// have gaps. See `crates/io/storage/README.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Compaction {
     /// How long a *tombstone*, which is an event with a key and no value, outlasts the events that

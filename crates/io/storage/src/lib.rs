@@ -1,5 +1,5 @@
 //! What a node keeps in its data directory: its [`identity`], the write-ahead log ([`Wal`]),
-//! [`Checkpoints`] and committed events ([`EventStore`]). `docs/storage.md` gives the formats.
+//! [`Checkpoints`] and committed events ([`EventStore`]). `crates/io/storage/README.md` gives the formats.
 //!
 //! Everything here is synchronous, has no thread or clock of its own, and touches files only
 //! through [`Disk`]. So the server runs it on a [`RealDisk`], and the simulator runs the same

@@ -1,9 +1,25 @@
-//! Reads the fenced code blocks of the README, CONTRIBUTING and `docs/`. The build script uses this
-//! file too.
+//! Reads the fenced code blocks of `docs/` and of the pages beside the code. The build script uses
+//! this file too.
 
 use std::fmt;
 use std::fs;
 use std::path::{Path, PathBuf};
+
+/// The pages outside `docs/`.
+pub const OTHER_PAGES: [&str; 12] = [
+    "CHANGELOG.md",
+    "CONTRIBUTING.md",
+    "README.md",
+    "compare/README.md",
+    "crates/README.md",
+    "crates/core/commit/README.md",
+    "crates/io/storage/README.md",
+    "crates/testing/faults/README.md",
+    "crates/testing/fuzz/README.md",
+    "crates/testing/sim/README.md",
+    "crates/tools/bench/README.md",
+    "proto/README.md",
+];
 
 /// One fenced code block.
 #[derive(Clone, Debug)]
@@ -27,7 +43,7 @@ pub fn blocks() -> Vec<Block> {
     let names =
         docs.map(|entry| format!("docs/{}", entry.expect("it is readable").file_name().display()));
     let mut pages: Vec<_> = names.filter(|name| name.ends_with(".md")).collect();
-    pages.extend(["README.md", "CONTRIBUTING.md"].map(String::from));
+    pages.extend(OTHER_PAGES.map(String::from));
     pages.sort();
     let read =
         |page: &String| parse(page, &fs::read_to_string(root().join(page)).expect("it is text"));

@@ -1,6 +1,6 @@
 //! A deterministic simulator. It runs whole clusters in one thread, with the real workers, the real
 //! storage and the client's real retries, on simulated clocks, disks and networks.
-//! `docs/simulation.md` is the guide, and `journal/simulation.md` explains the design.
+//! `crates/testing/sim/README.md` is the guide, and `journal/simulation.md` explains the design.
 //!
 //! [`run()`] draws a cluster, a workload and faults from a seed. A scripted test builds a
 //! [`World`], and chooses them itself.

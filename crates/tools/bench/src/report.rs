@@ -1,4 +1,4 @@
-//! The result of a run, as JSON and as text. `docs/benchmark.md` defines each figure.
+//! The result of a run, as JSON and as text. `crates/tools/bench/README.md` defines each figure.
 //!
 //! A figure that was not measured is `None`, never zero.
 

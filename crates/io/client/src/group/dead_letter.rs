@@ -1,6 +1,6 @@
 //! The format of a dead letter: the event that failed, with headers that say where and why.
 //!
-//! Every library writes the same format, which `docs/protocol.md` specifies.
+//! Every library writes the same format, which `proto/README.md` specifies.
 
 use std::str::FromStr;
 

@@ -1,7 +1,7 @@
 //! The names of the event store's files.
 //!
 //! A closed segment's name holds all that the store needs to know about it, so startup opens no
-//! closed segment. `docs/storage.md` has examples.
+//! closed segment. `crates/io/storage/README.md` has examples.
 
 use std::fmt;
 
