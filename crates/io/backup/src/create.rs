@@ -36,6 +36,8 @@ pub struct Options {
     pub name: Name,
     /// The backup whose objects an incremental backup reuses.
     pub base: Option<Manifest>,
+    /// Whether the cluster needs TLS and a login. One that is restored from the backup then does too.
+    pub is_secured: bool,
     /// Limits the reads of all nodes together.
     pub bytes_per_second: Option<NonZero<u64>>,
     /// The backup fails if one step gets nowhere for this long.
@@ -52,6 +54,7 @@ impl Options {
         Self {
             name: name.into(),
             base: None,
+            is_secured: false,
             bytes_per_second: None,
             stall_timeout: Duration::from_secs(60),
             concurrency: 16,
@@ -101,6 +104,7 @@ pub async fn create(
         catalog: cut.map.catalog.clone(),
         last_name_id: cut.map.last_name_id,
         users: cut.map.users.clone(),
+        secured: Some(options.is_secured),
         partitions,
         cluster_version: cut.map.target_cluster_version,
     };

@@ -33,6 +33,9 @@ pub struct Manifest {
     pub catalog: Catalog,
     pub(crate) last_name_id: u32,
     pub(crate) users: Users,
+    /// Whether the cluster needed TLS and a login. Earlier releases did not keep it.
+    #[serde(default)]
+    pub(crate) secured: Option<bool>,
     pub(crate) partitions: Vec<PartitionBackup>,
     /// The objects may hold anything of this cluster version.
     pub cluster_version: ClusterVersion,
@@ -91,6 +94,12 @@ impl Object {
 impl Manifest {
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.partitions.iter().flat_map(PartitionBackup::objects)
+    }
+
+    /// Whether the cluster was secured, or `None` if nothing shows it. Users are of use only in a
+    /// secured cluster.
+    pub fn was_secured(&self) -> Option<bool> {
+        self.secured.or((!self.users.is_empty()).then_some(true))
     }
 
     /// The size of all that a restore reads.

@@ -7,21 +7,33 @@
 //!
 //! S3's credentials, region and endpoint come from the usual `AWS_*` variables, or from the
 //! machine's role. A query overrides the settings that are not secret, as in
-//! `s3://bucket/prefix?endpoint=http://127.0.0.1:9000&region=eu-west-1`.
+//! `s3://bucket/prefix?endpoint=http://127.0.0.1:9000&region=eu-west-1`. No variable can send the
+//! requests of a location that has an `endpoint` to another server or bucket.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use object_store;
-use object_store::ObjectStore;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
+use object_store::{BackoffConfig, ObjectStore, RetryConfig};
 use thiserror::Error;
 use url::Url;
 
 /// Credentials are not among these, because a URL ends up in logs and in the list of processes.
 const S3_SETTINGS: [&str; 3] = ["endpoint", "region", "virtual_hosted_style_request"];
+/// The variables that say where requests go. They describe another server than a location's own.
+const ADDRESSING: [AmazonS3ConfigKey; 4] = [
+    AmazonS3ConfigKey::Endpoint,
+    AmazonS3ConfigKey::S3Endpoint,
+    AmazonS3ConfigKey::S3Express,
+    AmazonS3ConfigKey::VirtualHostedStyleRequest,
+];
+/// The longest pause between two tries of a request.
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(2);
 
 /// What to do about a directory that does not exist. A bucket is never created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,9 +48,13 @@ pub enum OpenError {
     #[error("the location must be a directory, a file:// URL or an s3://bucket/prefix URL")]
     BadUrl,
     #[error(
-        "an S3 URL takes only the settings {S3_SETTINGS:?}. Give credentials in AWS_* variables"
+        "an S3 URL takes only the settings {S3_SETTINGS:?}, each once. Give credentials in AWS_* variables"
     )]
     BadSetting,
+    #[error(
+        "an S3 server is named by an http:// or https:// endpoint, as in s3://bucket/prefix?endpoint=http://host:9000"
+    )]
+    BadEndpoint,
     #[error("cannot use the directory {}: {cause}", path.display())]
     Directory { path: PathBuf, cause: std::io::Error },
     #[error(transparent)]
@@ -46,24 +62,31 @@ pub enum OpenError {
 }
 
 /// Opens the store at `location`. Paths in it are relative to the directory or the prefix. Nothing
-/// is sent to S3 yet, so wrong credentials show only at the first request.
-pub fn open(location: &str, if_missing: IfMissing) -> Result<Arc<dyn ObjectStore>, OpenError> {
-    open_with(location, if_missing, std::env::vars_os().filter_map(unicode))
+/// is sent to S3 yet, so wrong credentials show only at the first request. A request that
+/// S3 fails or does not answer is tried again for `stall_timeout`.
+pub fn open(
+    location: &str,
+    if_missing: IfMissing,
+    stall_timeout: Duration,
+) -> Result<Arc<dyn ObjectStore>, OpenError> {
+    open_with(location, if_missing, stall_timeout, std::env::vars_os().filter_map(unicode))
 }
 
 /// Like [`open`], with `variables` in place of the process's environment.
 pub fn open_with(
     location: &str,
     if_missing: IfMissing,
+    stall_timeout: Duration,
     variables: impl IntoIterator<Item = (String, String)>,
 ) -> Result<Arc<dyn ObjectStore>, OpenError> {
-    if !location.contains("://") {
+    // `s3:/bucket` is a mistyped URL, and must not become a local directory.
+    if !location.contains("://") && !location.to_ascii_lowercase().starts_with("s3:") {
         return open_directory(Path::new(location), if_missing);
     }
     let url = Url::parse(location).map_err(|_| OpenError::BadUrl)?;
     match url.scheme() {
         "file" => open_directory(&url.to_file_path().map_err(|()| OpenError::BadUrl)?, if_missing),
-        "s3" => open_s3(&url, variables),
+        "s3" => open_s3(&url, stall_timeout, variables),
         _ => Err(OpenError::BadUrl),
     }
 }
@@ -79,6 +102,7 @@ fn open_directory(path: &Path, if_missing: IfMissing) -> Result<Arc<dyn ObjectSt
 
 fn open_s3(
     url: &Url,
+    stall_timeout: Duration,
     variables: impl IntoIterator<Item = (String, String)>,
 ) -> Result<Arc<dyn ObjectStore>, OpenError> {
     if !url.username().is_empty() || url.password().is_some() {
@@ -88,24 +112,48 @@ fn open_s3(
     #[expect(deprecated, reason = "the post-quantum provider needs CMake to build")]
     let provider = rustls::crypto::ring::default_provider();
     _ = provider.install_default();
+    let backoff = BackoffConfig { max_backoff: RETRY_PAUSE_MAX, ..BackoffConfig::default() };
+    let retry = RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: stall_timeout };
+    let bucket = s3_settings(url, variables)?.with_retry(retry).build()?;
+    let prefix = object_store::path::Path::from_url_path(url.path());
+    Ok(Arc::new(PrefixStore::new(bucket, prefix.map_err(|_| OpenError::BadUrl)?)))
+}
+
+fn s3_settings(
+    url: &Url,
+    variables: impl IntoIterator<Item = (String, String)>,
+) -> Result<AmazonS3Builder, OpenError> {
+    let query: BTreeMap<_, _> = url.query_pairs().collect();
+    if query.len() != url.query_pairs().count() || url.fragment().is_some() {
+        return Err(OpenError::BadSetting);
+    }
+    // Whoever wrote `s3://host:9000/bucket` did not mean a bucket of that name at Amazon.
+    if url.port().is_some() {
+        return Err(OpenError::BadEndpoint);
+    }
+    let bucket = url.host_str().ok_or(OpenError::BadUrl)?;
     let mut builder = AmazonS3Builder::new();
     for (name, value) in variables.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
-        if let Ok(key) = name.to_ascii_lowercase().parse() {
+        if let Ok(key) = name.to_ascii_lowercase().parse()
+            && !(query.contains_key("endpoint") && ADDRESSING.contains(&key))
+        {
             builder = builder.with_config(key, value);
         }
     }
-    for (name, value) in url.query_pairs() {
+    for (name, value) in query {
         let key = name.parse().ok().filter(|_| S3_SETTINGS.contains(&&*name));
         builder = builder.with_config(key.ok_or(OpenError::BadSetting)?, value);
     }
-    // An operator who wrote `http://` has already chosen to go without TLS.
-    let endpoint = builder.get_config_value(&AmazonS3ConfigKey::Endpoint);
-    if endpoint.is_some_and(|it| it.starts_with("http://")) {
-        builder = builder.with_allow_http(true);
+    let setting = |key| builder.get_config_value(&key);
+    let endpoint = setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint));
+    let endpoint = endpoint.map(|it| Url::parse(&it).map_err(|_| OpenError::BadEndpoint));
+    match endpoint.transpose()?.as_ref().map(Url::scheme) {
+        // An operator who wrote `http://` has already chosen to go without TLS.
+        Some("http") => builder = builder.with_allow_http(true),
+        Some("https") | None => {}
+        Some(_) => return Err(OpenError::BadEndpoint),
     }
-    let bucket = builder.with_bucket_name(url.host_str().ok_or(OpenError::BadUrl)?).build()?;
-    let prefix = object_store::path::Path::from_url_path(url.path());
-    Ok(Arc::new(PrefixStore::new(bucket, prefix.map_err(|_| OpenError::BadUrl)?)))
+    Ok(builder.with_bucket_name(bucket))
 }
 
 fn unicode((name, value): (std::ffi::OsString, std::ffi::OsString)) -> Option<(String, String)> {
@@ -120,6 +168,15 @@ mod tests {
 
     use super::*;
 
+    const PATIENCE: Duration = Duration::from_secs(120);
+
+    fn open_s3_at(
+        url: &str,
+        variables: impl IntoIterator<Item = (String, String)>,
+    ) -> Result<Arc<dyn ObjectStore>, OpenError> {
+        open_with(url, IfMissing::Fail, PATIENCE, variables)
+    }
+
     async fn round_trip(store: &dyn ObjectStore) -> object_store::Result<()> {
         let path = "a/b".into();
         store.put(&path, "bytes".into()).await?;
@@ -133,27 +190,88 @@ mod tests {
     async fn a_directory_is_created_only_on_request() {
         let parent = tempfile::tempdir().unwrap();
         let path = format!("{}/new", parent.path().display());
-        assert!(matches!(open(&path, IfMissing::Fail), Err(OpenError::Directory { .. })));
-        round_trip(&open(&path, IfMissing::Create).unwrap()).await.unwrap();
-        round_trip(&open(&format!("file://{path}"), IfMissing::Fail).unwrap()).await.unwrap();
+        assert!(matches!(open(&path, IfMissing::Fail, PATIENCE), Err(OpenError::Directory { .. })));
+        round_trip(&open(&path, IfMissing::Create, PATIENCE).unwrap()).await.unwrap();
+        round_trip(&open(&format!("file://{path}"), IfMissing::Fail, PATIENCE).unwrap())
+            .await
+            .unwrap();
     }
 
     #[tokio::test]
     async fn s3_keeps_objects_under_the_prefix_and_checks_credentials() {
         let server = S3Server::start().unwrap();
         let url = server.url("some/prefix");
-        round_trip(&open_with(&url, IfMissing::Fail, server.variables()).unwrap()).await.unwrap();
+        round_trip(&open_s3_at(&url, server.variables()).unwrap()).await.unwrap();
         assert!(server.bucket_directory().join("some/prefix/a/b").exists());
 
         let wrong = server.variables().map(|(name, value)| (name, value + "x"));
-        assert!(round_trip(&open_with(&url, IfMissing::Fail, wrong).unwrap()).await.is_err());
+        assert!(round_trip(&open_s3_at(&url, wrong).unwrap()).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn no_variable_moves_a_location_that_names_its_endpoint() {
+        let (named, other) = (S3Server::start().unwrap(), S3Server::start().unwrap());
+        for (name, value) in [
+            ("AWS_ENDPOINT_URL_S3", other.endpoint()),
+            ("AWS_ENDPOINT_URL", other.endpoint()),
+            ("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "true".into()),
+        ] {
+            let variables = named.variables().into_iter().chain([(name.into(), value)]);
+            round_trip(&open_s3_at(&named.url(name), variables).unwrap()).await.unwrap();
+            assert!(named.bucket_directory().join(name).join("a/b").exists(), "{name}");
+        }
+    }
+
+    #[tokio::test]
+    async fn either_variable_names_the_endpoint_of_a_location_that_has_none() {
+        let server = S3Server::start().unwrap();
+        for name in ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"] {
+            let variables =
+                server.variables().into_iter().chain([(name.into(), server.endpoint())]);
+            round_trip(&open_s3_at(&format!("s3://kore/{name}"), variables).unwrap())
+                .await
+                .unwrap();
+        }
+    }
+
+    #[test]
+    fn a_location_that_does_not_clearly_name_one_server_is_refused() {
+        let server = S3Server::start().unwrap();
+        let (url, endpoint) = (server.url("prefix"), server.endpoint());
+        for url in [
+            "s3://kore?endpoint=".into(),
+            "s3://kore?endpoint=localhost:9000".into(),
+            format!("s3://localhost:9000/kore?endpoint={endpoint}"),
+            format!("{url}&endpoint={endpoint}"),
+            url.replace('?', "#"),
+            url.replacen("//", "/", 1),
+        ] {
+            let opened = open_s3_at(&url, server.variables());
+            use OpenError::{BadEndpoint, BadSetting, BadUrl};
+            assert!(matches!(opened, Err(BadEndpoint | BadSetting | BadUrl)), "{url}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_request_is_tried_again_until_the_stall_timeout() {
+        let server = S3Server::start().unwrap();
+        let url = server.url("prefix");
+        // The library gives up after ten retries by default.
+        server.refuse_next(12);
+        round_trip(&open_s3_at(&url, server.variables()).unwrap()).await.unwrap();
+
+        server.refuse_next(usize::MAX);
+        let short = Duration::from_millis(200);
+        let store = open_with(&url, IfMissing::Fail, short, server.variables()).unwrap();
+        assert!(round_trip(&store).await.unwrap_err().to_string().contains("503"));
     }
 
     #[test]
     fn a_url_with_a_secret_or_another_scheme_is_refused() {
         for url in ["s3://b?secret_access_key=hush", "s3://me:hush@b", "ftp://hush/b", "s3:///hush"]
         {
-            let message = open_with(url, IfMissing::Fail, []).unwrap_err().to_string();
+            let message =
+                open_s3_at(url, S3Server::start().unwrap().variables()).unwrap_err().to_string();
             assert!(!message.contains("hush"), "{message}");
         }
     }

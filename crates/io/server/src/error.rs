@@ -25,6 +25,11 @@ pub enum Error {
          (see `kore certs`), or --insecure if all who can reach it are trusted"
     )]
     Exposed(SocketAddr),
+    #[error(
+        "this data directory holds the data of a secured cluster; give the node --certs (see \
+         `kore certs`), or --insecure to serve all of it to anyone with no token"
+    )]
+    SecuredData,
     #[error("--certs turns security on and --insecure does without; give only one")]
     SecuredAndInsecure,
     #[error(transparent)]

@@ -12,6 +12,8 @@ const PATH: &str = "identity";
 const FOUNDING_PATH: &str = "founding";
 /// An empty file that marks a directory whose restore has not finished.
 pub const RESTORE_MARK: &str = "unfinished-restore";
+/// An empty file that marks a directory with the data of a secured cluster.
+const SECURED_MARK: &str = "secured";
 
 /// Replaces the identity durably. A crash leaves either the old bytes or the new.
 pub fn write(disk: &dyn Disk, bytes: &[u8]) -> Result<()> {
@@ -41,8 +43,21 @@ pub fn is_absent(directory: &Path) -> bool {
 
 /// Durably marks the directory, so that no node takes a new identity in it.
 pub fn begin_restore(disk: &dyn Disk) -> Result<()> {
-    disk.create(RESTORE_MARK)?.sync()?;
-    disk.sync_directory(directory_of(RESTORE_MARK))
+    set_mark(disk, RESTORE_MARK)
+}
+
+/// Durably marks the directory, so that no node serves it without security by mistake.
+pub fn mark_secured(disk: &dyn Disk) -> Result<()> {
+    if is_secured(disk)? { Ok(()) } else { set_mark(disk, SECURED_MARK) }
+}
+
+pub fn is_secured(disk: &dyn Disk) -> Result<bool> {
+    Ok(disk.list(directory_of(SECURED_MARK))?.iter().any(|name| name == SECURED_MARK))
+}
+
+fn set_mark(disk: &dyn Disk, path: &str) -> Result<()> {
+    disk.create(path)?.sync()?;
+    disk.sync_directory(directory_of(path))
 }
 
 /// Removes the mark, once the directory has its identity.

@@ -4,11 +4,15 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
-use s3s::auth::SimpleAuth;
+use s3s::auth::{S3Auth, SecretKey, SimpleAuth};
 use s3s::service::S3ServiceBuilder;
+use s3s::{S3Result, s3_error};
 use s3s_fs::FileSystem;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -23,6 +27,23 @@ pub struct S3Server {
     address: SocketAddr,
     runtime: Option<Runtime>,
     root: TempDir,
+    refusals: Arc<AtomicUsize>,
+}
+
+/// Refuses requests while it has refusals left, and then checks their credentials.
+struct Gate {
+    refusals: Arc<AtomicUsize>,
+    auth: SimpleAuth,
+}
+
+#[async_trait::async_trait]
+impl S3Auth for Gate {
+    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
+        match self.refusals.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)) {
+            Ok(_) => Err(s3_error!(SlowDown)),
+            Err(_) => self.auth.get_secret_key(access_key).await,
+        }
+    }
 }
 
 impl S3Server {
@@ -32,7 +53,8 @@ impl S3Server {
         let files =
             FileSystem::new(root.path()).map_err(|it| io::Error::other(format!("{it:?}")))?;
         let mut service = S3ServiceBuilder::new(files);
-        service.set_auth(SimpleAuth::from_single(ACCESS_KEY, SECRET_KEY));
+        let (refusals, auth) = (Arc::default(), SimpleAuth::from_single(ACCESS_KEY, SECRET_KEY));
+        service.set_auth(Gate { refusals: Arc::clone(&refusals), auth });
         let service = service.build().into_shared();
 
         let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
@@ -48,12 +70,21 @@ impl S3Server {
                 tokio::spawn(http.serve_connection(TokioIo::new(socket), service).into_owned());
             }
         });
-        Ok(Self { address, runtime: Some(runtime), root })
+        Ok(Self { address, runtime: Some(runtime), root, refusals })
     }
 
     /// The URL of a prefix in the bucket, with the server's endpoint in its query.
     pub fn url(&self, prefix: &str) -> String {
-        format!("s3://{BUCKET}/{prefix}?endpoint=http://{}", self.address)
+        format!("s3://{BUCKET}/{prefix}?endpoint={}", self.endpoint())
+    }
+
+    pub fn endpoint(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    /// Answers this many requests with `503 SlowDown`.
+    pub fn refuse_next(&self, requests: usize) {
+        self.refusals.store(requests, SeqCst);
     }
 
     /// The environment variables that hold the credentials.

@@ -41,6 +41,10 @@ impl Connection {
         self.open_at(self.servers()).await
     }
 
+    pub fn uses_tls(&self) -> bool {
+        self.ca.is_some()
+    }
+
     pub fn servers(&self) -> Vec<String> {
         let servers = Some(self.servers.clone()).filter(|given| !given.is_empty());
         servers.or_else(discovery::find).unwrap_or_else(|| vec![LONE_NODE.into()])

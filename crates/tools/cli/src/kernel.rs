@@ -17,6 +17,11 @@ pub fn raise_open_files_limit() {
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
+/// Makes every file and directory that the process creates from now on private to its owner.
+pub fn create_only_private_files() {
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+}
+
 /// An update is handed from thread to thread some twenty times. By default a thread that is woken
 /// can wait milliseconds for a core that another has just taken, and those waits add up. Short time
 /// slices give us no more of the CPU than before. Linux before 6.12 ignores the request.

@@ -1,6 +1,7 @@
 //! `kore restore`: writes the data directories of a new cluster from a backup.
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -13,7 +14,7 @@ use kore_server::formats::{ClusterMembership, Identity};
 use kore_storage::{Disk, EventStoreConfig, RealDisk, WalConfig, identity};
 use serde::Serialize;
 
-use crate::backup::{Contents, Location, read_partitions};
+use crate::backup::{Contents, Location, Outages, read_partitions};
 use crate::failure::{Failure, Kind};
 use crate::output::{Output, note};
 
@@ -47,6 +48,8 @@ pub struct Args {
     /// that a directory from one restore cannot join the cluster of another
     #[arg(long, value_name = "TEXT", default_value = "")]
     label: String,
+    #[command(flatten)]
+    outages: Outages,
 }
 
 /// What was restored on this machine.
@@ -67,7 +70,7 @@ impl Args {
             let marked = RealDisk::open(dir).and_then(|disk| identity::begin_restore(&disk));
             marked.map_err(kore_backup::Error::Disk)?;
         }
-        let repository = self.location.open(IfMissing::Fail)?;
+        let repository = self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
         let manifest = runtime.block_on(repository.manifest(&self.name))?;
         runtime.block_on(repository.check_listing(&manifest))?;
         let map = self.map(&manifest)?;
@@ -89,15 +92,48 @@ impl Args {
                     "No node will start from what was written. Empty it before trying again.",
                 )
             })?;
+        let advice = self.how_to_start(&map, manifest.was_secured());
         let directories = self.into.into_iter().map(|(_, dir)| dir).collect();
         output.print(&Restored { cluster: map.cluster.to_string(), directories, contents })?;
-        let seeds: Vec<_> = map.nodes().map(|(_, member)| member.address.as_str()).collect();
-        note(format!(
-            "\nEvery machine must print the same cluster. Then start each node:\n\n  \
-             kore serve --listen HOST:PORT --data-dir DIR --join-only --seeds {}",
-            seeds.join(",")
-        ));
+        note(advice);
         Ok(())
+    }
+
+    /// The command for each node of this machine. It has `--certs` unless the cluster is known to
+    /// have run without security.
+    fn how_to_start(&self, map: &ClusterMap, was_secured: Option<bool>) -> String {
+        let seeds = Vec::from_iter(map.nodes().map(|(_, it)| it.address.as_str())).join(",");
+        let quote = |word: &str| shlex::try_quote(word).map_or_else(|_| word.into(), String::from);
+        let command = |(address, dir): &(String, PathBuf)| {
+            let rack = map.node_at(address).map_or("", |node| &map.members[&node].rack);
+            let rack = if rack.is_empty() { "".into() } else { format!(" --rack {}", quote(rack)) };
+            let security = match was_secured {
+                Some(false) if is_loopback(address) => "",
+                Some(false) => " --insecure",
+                _ => " --certs CERTS",
+            };
+            let (address, dir) = (quote(address), quote(&dir.to_string_lossy()));
+            format!(
+                "  kore serve --listen {address} --data-dir {dir} --seeds {}{rack}{security}\n",
+                quote(&seeds)
+            )
+        };
+        let commands: String = self.into.iter().map(command).collect();
+        let security = match was_secured {
+            Some(false) => {
+                "The backup's cluster had no security. `kore certs` shows how to add it."
+            }
+            Some(true) => {
+                "The backup's cluster was secured. CERTS is the node's directory from `kore certs`."
+            }
+            None => {
+                "The backup does not say whether its cluster was secured. CERTS is the node's directory \
+                 from `kore certs`. With --insecure in place of --certs, anyone is served with no token."
+            }
+        };
+        format!(
+            "\nEvery machine must print the same cluster. Then start each node:\n\n{commands}\n{security}"
+        )
     }
 
     fn map(&self, manifest: &Manifest) -> Result<ClusterMap, Failure> {
@@ -141,6 +177,9 @@ fn write(
     restore.finish()?;
     let contents = Contents::new(manifest, verified, began)?;
     for (node, disk) in disks {
+        if manifest.was_secured() == Some(true) {
+            identity::mark_secured(&**disk).map_err(kore_backup::Error::Disk)?;
+        }
         let membership = Some(ClusterMembership::new(*node, map.clone()));
         let identity = Identity { disk: map.members[node].disk, membership };
         identity.save(&**disk).map_err(|error| Failure::new(Kind::Failed, error))?;
@@ -162,6 +201,11 @@ fn require_empty(dir: &Path) -> Result<(), Failure> {
         }
         None => Ok(()),
     }
+}
+
+fn is_loopback(address: &str) -> bool {
+    let is_ip = address.parse::<SocketAddr>().is_ok_and(|it| it.ip().to_canonical().is_loopback());
+    is_ip || address.starts_with("localhost:")
 }
 
 fn destination(text: &str) -> Result<(String, PathBuf), String> {

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::thread::sleep;
@@ -252,7 +253,7 @@ impl Cluster {
         }
         self.issue_certificate(&self.node_certs_dir(node), &self.hosts[node])?;
         let path = self.log_file(node);
-        let log = File::options().create(true).append(true).open(&path);
+        let log = File::options().create(true).append(true).mode(0o600).open(&path);
         let mut command = self.command(node);
         command.stderr(log.map_err(Error::io("open", path))?);
         let cannot_run = Error::io("run", command.get_program().to_owned());

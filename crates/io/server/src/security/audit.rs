@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use kore_control::{Grant, MetadataChange, TokenHash, UserChange};
+use kore_storage::create_private_directory;
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
@@ -102,7 +103,7 @@ impl AuditEntry {
 impl AuditLog {
     pub fn start(dir: &Path) -> Result<Self, Error> {
         let (admin, refusals) = (dir.join("admin.log"), dir.join("refusals.log"));
-        let ready = fs::create_dir_all(dir).and_then(|()| open(&admin));
+        let ready = create_private_directory(dir).and_then(|()| open(&admin));
         match ready {
             Err(cause) if cause.kind() != io::ErrorKind::StorageFull => {
                 return Err(Error::AuditLog { dir: dir.into(), cause });

@@ -32,6 +32,7 @@ use arc_swap::ArcSwapOption;
 use kore_client::{Client, ClientBuilder};
 use kore_control::{ROOT_HASH_FILE, TokenHash};
 use kore_model::Name;
+use kore_storage::{Disk, identity};
 use kore_tls::{Connector, MaybeTlsStream, NodeCertificates};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -71,7 +72,8 @@ pub struct SecuritySettings<'a> {
 pub struct Security {
     /// This is `None` on a node without certificates.
     secured: Option<SecuredState>,
-    /// Whether `--insecure` lets the node listen beyond loopback without certificates.
+    /// Whether `--insecure` lets a node without certificates listen beyond loopback, and serve the
+    /// data of a secured cluster.
     is_insecure: bool,
     /// Rises whenever a token may have been revoked.
     revision: AtomicU64,
@@ -134,6 +136,24 @@ impl Security {
             false if !self.is_on() && !self.is_insecure => return Err(Error::Exposed(bound)),
             false if !self.is_on() => warn!("anyone who can reach {bound} can do anything"),
             _ => {}
+        }
+        Ok(())
+    }
+
+    /// Refuses to serve a secured cluster's data without security, even on loopback, unless the node
+    /// was told `--insecure`. A secured node marks its directory as holding such data.
+    pub fn check_data_directory(&self, disk: &dyn Disk) -> Result<(), Error> {
+        if self.is_on() {
+            // A node must be able to start on a full disk. A later start sets the mark.
+            return match identity::mark_secured(disk) {
+                Err(kore_storage::Error::Full) => Ok(()),
+                marked => Ok(marked?),
+            };
+        }
+        match identity::is_secured(disk)? {
+            true if !self.is_insecure => return Err(Error::SecuredData),
+            true => warn!("the data of a secured cluster is served without security"),
+            false => {}
         }
         Ok(())
     }

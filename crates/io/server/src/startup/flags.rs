@@ -157,7 +157,8 @@ pub struct ServeArgs {
     /// and a login. Changes to the files are picked up within a second
     #[arg(long, value_name = "DIR", help_heading = SECURITY)]
     pub certs: Option<PathBuf>,
-    /// Listen beyond loopback without security. Anyone who can reach a port can then do anything
+    /// Run without security beyond loopback, or on a secured cluster's data. Anyone who can reach a
+    /// port can then do anything
     #[arg(long, help_heading = SECURITY)]
     pub insecure: bool,
     /// Where a secured node logs admins' acts and refusals [default: `audit` in the data directory]

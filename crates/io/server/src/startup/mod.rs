@@ -133,6 +133,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let bound = tcp_listener.local_addr().map_err(cannot_listen)?;
     let address = options.address(bound)?;
     security.check_exposure(bound)?;
+    security.check_data_directory(&*disk)?;
 
     let saved = Identity::load(&*disk)?;
     // An identity found on disk may be an old copy, even one that has yet to join.

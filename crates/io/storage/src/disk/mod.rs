@@ -11,6 +11,7 @@
 
 mod aligned;
 mod memory;
+mod privacy;
 mod real;
 mod writeback;
 
@@ -19,6 +20,7 @@ use std::ops::Range;
 
 pub(crate) use aligned::AlignedBuffer;
 pub use memory::{BadSector, MemoryDisk};
+pub use privacy::create_private_directory;
 pub use real::RealDisk;
 
 use crate::{Error, Result};

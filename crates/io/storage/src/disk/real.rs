@@ -9,6 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use super::privacy::{self, create_private_directory};
 use super::writeback::{self, Writeback};
 use super::{Disk, File};
 use crate::{Error, Result};
@@ -46,11 +47,13 @@ struct RealFile {
 }
 
 impl RealDisk {
-    /// Creates the directory if need be, and locks it or fails with [`Error::InUse`].
+    /// Creates the directory if need be, closes it to other users, and locks it or fails with
+    /// [`Error::InUse`].
     pub fn open(root: impl Into<PathBuf>) -> Result<Self> {
         let root = root.into();
         let failed = |cause| Error::io(&root.to_string_lossy(), cause);
-        create_durably(&std::path::absolute(&root).map_err(failed)?).map_err(failed)?;
+        let absolute = std::path::absolute(&root).map_err(failed)?;
+        create_durably(&absolute).and_then(|()| privacy::close_directory(&root)).map_err(failed)?;
         let directory = fs::File::open(&root).map_err(failed)?;
         let pinned = PathBuf::from(format!("/proc/self/fd/{}", directory.as_raw_fd()));
         let pinned = if is_same_file(&directory, &pinned) { pinned } else { root.clone() };
@@ -133,7 +136,7 @@ impl Disk for RealDisk {
     }
 
     fn create_directory(&self, directory: &str) -> Result<()> {
-        self.with_full_path(directory, |full| fs::create_dir_all(full))?;
+        self.with_full_path(directory, create_private_directory)?;
         self.sync_directory("")
     }
 
@@ -243,7 +246,7 @@ fn is_same_file(file: &fs::File, path: &Path) -> bool {
 
 fn read_write() -> OpenOptions {
     let mut options = OpenOptions::new();
-    options.read(true).write(true);
+    options.read(true).write(true).mode(privacy::FILE_MODE);
     options
 }
 

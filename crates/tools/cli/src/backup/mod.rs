@@ -19,10 +19,13 @@ use serde::Serialize;
 use self::source::ClientSource;
 use crate::connection::Connection;
 use crate::failure::{CHECK_NODES, Failure, Kind};
+use crate::kernel;
 use crate::output::{Output, Time, columns, count, note, or_dash};
 
 /// Each thread holds one partition in memory.
 const THREADS_MAX: usize = 16;
+/// A listing loses no work if it fails, so it soon reports a store that does not answer.
+const LIST_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
@@ -45,6 +48,8 @@ Examples:
         location: Location,
         /// The backup [default: the newest, complete or not]
         name: Option<String>,
+        #[command(flatten)]
+        outages: Outages,
     },
 }
 
@@ -64,9 +69,15 @@ pub struct Create {
     /// Read at most this much a second, from all nodes together. 0 means no limit
     #[arg(long, value_name = "SIZE", default_value = "200MB")]
     rate: ByteSize,
-    /// Give up if an outage stops the backup for this long
+    #[command(flatten)]
+    outages: Outages,
+}
+
+#[derive(clap::Args)]
+pub struct Outages {
+    /// Give up if an outage of the cluster or of the store stops the work for this long
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = humantime::parse_duration)]
-    stall_timeout: Duration,
+    pub stall_timeout: Duration,
 }
 
 /// One backup at a location.
@@ -120,10 +131,12 @@ impl Verb {
         match self {
             Self::Create(create) => output.print(&runtime.block_on(create.run(connection))?)?,
             Self::List(location) => {
-                output.print(&runtime.block_on(list(&location.open(IfMissing::Fail)?))?)?
+                let repository = location.open(IfMissing::Fail, LIST_STALL_TIMEOUT)?;
+                output.print(&runtime.block_on(list(&repository))?)?
             }
-            Self::Verify { location, name } => {
-                let (repository, began) = (&location.open(IfMissing::Fail)?, Instant::now());
+            Self::Verify { location, name, outages } => {
+                let repository = &location.open(IfMissing::Fail, outages.stall_timeout)?;
+                let began = Instant::now();
                 let manifest = &runtime.block_on(find(repository, name))?;
                 let all: Vec<_> = (0..manifest.settings.partitions).map(PartitionId).collect();
                 let verify = |id| runtime.block_on(kore_backup::verify(repository, manifest, id));
@@ -136,8 +149,12 @@ impl Verb {
 }
 
 impl Location {
-    pub fn open(&self, if_missing: IfMissing) -> Result<Repository, Failure> {
-        let store = kore_objects::open(&self.location, if_missing);
+    pub fn open(
+        &self,
+        if_missing: IfMissing,
+        stall_timeout: Duration,
+    ) -> Result<Repository, Failure> {
+        let store = kore_objects::open(&self.location, if_missing, stall_timeout);
         Ok(Repository::new(store.map_err(|error| Failure::new(Kind::Failed, error))?))
     }
 }
@@ -145,13 +162,22 @@ impl Location {
 impl Create {
     async fn run(self, connection: &Connection) -> Result<Created, Failure> {
         let (client, began) = (connection.open().await?, Instant::now());
-        let (map, repository) = (client.map(), self.location.open(IfMissing::Create)?);
+        // The store's library offers no way to choose the modes of its files.
+        kernel::create_only_private_files();
+        let (map, stall_timeout) = (client.map(), self.outages.stall_timeout);
+        let repository = self.location.open(IfMissing::Create, stall_timeout)?;
         let base = if self.incremental { newest_of(map.cluster, &repository).await? } else { None };
         if self.incremental && base.is_none() {
             note("This cluster has no backup there yet, so this one is full.");
         }
-        let (bytes_per_second, stall_timeout) = (NonZero::new(self.rate.0), self.stall_timeout);
-        let options = Options { base, bytes_per_second, stall_timeout, ..Options::new(new_name()) };
+        let (bytes_per_second, is_secured) = (NonZero::new(self.rate.0), connection.uses_tls());
+        let options = Options {
+            base,
+            is_secured,
+            bytes_per_second,
+            stall_timeout,
+            ..Options::new(new_name())
+        };
         let source = ClientSource::new(client);
         let manifest = kore_backup::create(&source, map, &repository, &options).await;
         let manifest = manifest.map_err(|error| {

@@ -70,7 +70,8 @@ async fn back_up(
     let (map, began, skipped) = (client.map(), std::time::Instant::now(), Cell::default());
     let source = FaultySource { client, admit, began, skipped };
     let directory = tempfile::tempdir().unwrap();
-    let store = kore_objects::open(directory.path().to_str().unwrap(), IfMissing::Create);
+    let store =
+        kore_objects::open(directory.path().to_str().unwrap(), IfMissing::Create, Duration::ZERO);
     let repository = Repository::new(store.unwrap());
     let options = Options { concurrency: 1, ..Options::new("backup") };
     let manifest = kore_backup::create(&source, map, &repository, &options).await?;
