@@ -168,13 +168,13 @@ mod tests {
 
     use super::*;
 
-    const PATIENCE: Duration = Duration::from_secs(120);
+    const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
     fn open_s3_at(
         url: &str,
         variables: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Arc<dyn ObjectStore>, OpenError> {
-        open_with(url, IfMissing::Fail, PATIENCE, variables)
+        open_with(url, IfMissing::Fail, STALL_TIMEOUT, variables)
     }
 
     async fn round_trip(store: &dyn ObjectStore) -> object_store::Result<()> {
@@ -190,9 +190,12 @@ mod tests {
     async fn a_directory_is_created_only_on_request() {
         let parent = tempfile::tempdir().unwrap();
         let path = format!("{}/new", parent.path().display());
-        assert!(matches!(open(&path, IfMissing::Fail, PATIENCE), Err(OpenError::Directory { .. })));
-        round_trip(&open(&path, IfMissing::Create, PATIENCE).unwrap()).await.unwrap();
-        round_trip(&open(&format!("file://{path}"), IfMissing::Fail, PATIENCE).unwrap())
+        assert!(matches!(
+            open(&path, IfMissing::Fail, STALL_TIMEOUT),
+            Err(OpenError::Directory { .. })
+        ));
+        round_trip(&open(&path, IfMissing::Create, STALL_TIMEOUT).unwrap()).await.unwrap();
+        round_trip(&open(&format!("file://{path}"), IfMissing::Fail, STALL_TIMEOUT).unwrap())
             .await
             .unwrap();
     }
