@@ -41,6 +41,7 @@ Read these five first:
 | [catch-up](catch-up.md) | How does a follower catch up while the cluster writes? | It installs a snapshot's metadata first, takes the live log from there, and fetches a checkpoint second. | Stands. |
 | [backup](backup.md) | How is a running cluster backed up as of one instant? | Leaders pause for two round trips while each log gets a Cut, and replicas keep that state in their checkpoint files. An epoch in every message would miss what only clients know. | Stands. |
 | [upgrades](upgrades.md) | How is a running cluster upgraded, and rolled back? | New formats wait for a cluster version, which takes effect once every node has marked its directory. Traced layouts catch unversioned changes. | Stands. |
+| [tagged-records](tagged-records.md) | How can the map gain a field? | It is stored in MessagePack with names. Old layouts are frozen types, which are converted by name. | Stands. |
 | [placement](placement.md) | Where do replicas go? | On consecutive nodes of a ring, so that few pairs of failures cost a partition its quorum. A dead node stays a member. | Stands. |
 | [health](health.md) | What does `healthy` mean? | Every partition can commit, and any one node can be stopped now. | Stands. |
 

@@ -26,7 +26,8 @@ pub(crate) const NAMES_MAX: usize = 10_000;
 const NAME_NOT_YET_FREE: NotAttempted =
     NotAttempted::Busy { retry_after: Duration::from_millis(100) };
 
-/// One change to the [`ClusterMap`].
+/// One change to the [`ClusterMap`]. It is stored [tagged](kore_tagged), and must always apply as it
+/// did when it was logged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MetadataChange {
     /// Changes nothing. Its response gives the version that a map must have to include all earlier

@@ -8,6 +8,7 @@
 
 mod admission;
 mod change;
+pub mod frozen;
 mod map;
 mod membership;
 mod numbering;

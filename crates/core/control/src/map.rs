@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use derive_more::{Display, From};
-use kore_model::{Catalog, Collection, Invalid, Name, NodeId, PartitionId, limits};
+use kore_model::{Catalog, Collection, Invalid, Name, NodeId, PartitionId, Reservations, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMember, ClusterVersion, Placement, Users};
@@ -53,6 +53,8 @@ pub struct ClusterSettings {
 }
 
 /// All of a cluster's metadata, at one version.
+///
+/// It is stored [tagged](kore_tagged), so a new field of it or of any part needs `#[serde(default)]`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub cluster: ClusterId,
@@ -72,8 +74,11 @@ pub struct ClusterMap {
     pub partitions: Vec<Placement>,
     pub catalog: Catalog,
     /// The tables and streams whose drop may not yet be in every partition's log. Their names are
-    /// not free. It also holds the [reservations](Self::reservations).
+    /// not free.
     pub dropping: BTreeMap<Collection, Name>,
+    /// The reservation of each epoch of this map's history. Only nodes have them.
+    #[serde(default)]
+    pub reservations: Reservations,
     /// The last ID given to a table or a stream. An ID up to this one that is not in the catalog
     /// has been dropped.
     pub last_name_id: u32,
@@ -157,6 +162,7 @@ impl ClusterMap {
             partitions: Vec::new(),
             catalog: Catalog::new(settings.partitions),
             dropping: BTreeMap::new(),
+            reservations: Reservations::default(),
             last_name_id: 0,
             recent_tokens: VecDeque::new(),
             users: Users::default(),

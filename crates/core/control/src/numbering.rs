@@ -11,10 +11,11 @@
 //! have been given out above the highest that a partition has dropped. That makes a later poll
 //! pass even those of which the partition has only a mention, such as a consumer's offset.
 //!
-//! A replica that is away may still know the same numbers. So the map keeps its [`Reservations`], by
-//! which a leader tells whether its partition is of the same history.
+//! A replica that is away may still know the same numbers. So the map keeps its
+//! [reservations](ClusterMap::reservations), by which a leader tells whether its partition is of the
+//! same history.
 
-use kore_model::{Collection, Name, Reservations, StreamId, TableId, changes};
+use kore_model::{Collection, Name, TableId, changes};
 
 use crate::change::NAMES_MAX;
 use crate::{ClusterMap, ClusterVersion, MetadataChange};
@@ -22,9 +23,6 @@ use crate::{ClusterMap, ClusterVersion, MetadataChange};
 /// What the two rounds are called in [`ClusterMap::dropping`]. No table can have such a name.
 const POLL: &str = "(poll)";
 const RESERVATION: &str = "(reservation)";
-/// A reservation also stays there for good, as this and a version. A new field would change the layout
-/// of every record that holds a map.
-const RESERVED: &str = "(reserved) ";
 /// A version that is skipped to is a term, whose bits above these are its epoch, in seconds.
 pub(crate) const EPOCH_SHIFT: u32 = 20;
 /// The skip of IDs repeats after so many epochs, because there are only 2^29 IDs.
@@ -70,27 +68,20 @@ impl ClusterMap {
             let known = highest.max(self.last_name_id);
             self.begin_round(RESERVATION, known.saturating_add(NAMES_MAX as u32 + 1));
             if self.is_reserving_numbers() {
-                let name = format!("{RESERVED}{}", self.version);
-                self.dropping.insert(Collection::Stream(StreamId(self.last_name_id)), name.into());
+                self.reservations.0.insert(self.last_name_id, self.version);
             }
         }
-    }
-
-    /// The reservation of each epoch of this map's history.
-    pub fn reservations(&self) -> Reservations {
-        let all = self.dropping.iter();
-        Reservations(all.filter_map(|(of, name)| Some((of.number(), reserved_at(name)?))).collect())
     }
 
     /// The version of the last reservation whose round is over, or 0.
     pub fn settled_reservation(&self) -> u64 {
         let under_way = self.dropping.values().filter(|&name| name == RESERVATION).count();
-        self.reservations().0.into_values().nth_back(under_way).unwrap_or(0)
+        self.reservations.0.values().nth_back(under_way).copied().unwrap_or(0)
     }
 
     /// The drops that every partition is to log.
     pub fn pending_drops(&self) -> impl Iterator<Item = Collection> {
-        self.dropping.iter().filter(|(_, name)| !name.starts_with(RESERVED)).map(|(&of, _)| of)
+        self.dropping.keys().copied()
     }
 
     /// Whether some table or stream has a higher number.
@@ -111,10 +102,6 @@ impl ClusterMap {
             self.dropping.insert(Collection::Table(TableId(number)), name.into());
         }
     }
-}
-
-fn reserved_at(name: &Name) -> Option<u64> {
-    name.strip_prefix(RESERVED)?.parse().ok()
 }
 
 fn is_round(name: &Name) -> bool {

@@ -30,6 +30,7 @@ mod restore;
 mod rollback;
 mod shard;
 mod status;
+mod stored;
 mod system;
 mod urgency;
 mod wal;
@@ -64,5 +65,5 @@ pub use worker::Worker;
 pub struct EncodedTypes {
     record: (kore_control::GroupId, wal::WalRecord),
     snapshot: replica::SnapshotMeta,
-    control_state: (kore_model::LogIndex, kore_control::ClusterMap),
+    control_state: (kore_model::LogIndex, kore_control::frozen::ClusterMap),
 }

@@ -11,7 +11,7 @@ use kore_partition::RESTORED_INDEX;
 
 use crate::Effect;
 use crate::replica::{LogId, TruncationPoint};
-use crate::system::encode_control_state;
+use crate::stored::encode_control_state;
 use crate::wal::{WalRecord, WorkerWal};
 
 /// The only chunk in the node's log. `term_of` gives the term of each partition's checkpoint, which

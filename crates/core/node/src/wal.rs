@@ -11,7 +11,7 @@ use std::ops::{Add, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_control::{ClusterMap, GroupId};
+use kore_control::{GroupId, frozen};
 use kore_model::Instant;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
@@ -54,8 +54,8 @@ pub(crate) enum WalRecord {
         vote: u64,
         commit: u64,
     },
-    /// The newest cluster map that the node knows.
-    Map(Box<ClusterMap>),
+    /// A [`Self::Map`], as earlier releases wrote it.
+    FrozenMap(Box<frozen::ClusterMap>),
     Mark(WalMark),
     TruncationPoint(Box<TruncationPoint>),
     /// The replica has been removed, and its earlier records are void.
@@ -79,6 +79,8 @@ pub(crate) enum WalRecord {
     Leaps(kore_model::LeapSums),
     /// The reasons to doubt the time before it. It needs [`kore_control::ClusterVersion::SAVED_PAUSES`].
     TimeStanding(SavedStanding),
+    /// The newest cluster map that the node knows, as [`crate::stored::encode_map`] gives it.
+    Map(Bytes),
 }
 
 /// Numbers the chunks that one worker has replayed or written, in order.
@@ -134,6 +136,12 @@ impl Corrupt {
 
 impl From<postcard::Error> for Corrupt {
     fn from(error: postcard::Error) -> Self {
+        Self(error.to_string())
+    }
+}
+
+impl From<kore_tagged::Undecodable> for Corrupt {
+    fn from(error: kore_tagged::Undecodable) -> Self {
         Self(error.to_string())
     }
 }

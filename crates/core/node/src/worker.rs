@@ -63,7 +63,7 @@ impl Worker {
     /// part of the first step of recovery, and only the system worker needs it.
     pub fn load_map(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
         if let Role::System(system) = &mut self.role {
-            let map: ClusterMap = postcard::from_bytes(bytes)?;
+            let map = crate::stored::decode_map(bytes)?;
             if map.cluster == self.state.map.cluster
                 && map.members.contains_key(&self.state.config.id)
             {
@@ -75,7 +75,7 @@ impl Worker {
 
     /// The bytes of the node's map, which a driver must save before it completes a checkpoint.
     pub fn encode_map(map: &ClusterMap) -> Vec<u8> {
-        postcard::to_stdvec(map).expect("a map can be encoded")
+        crate::stored::encode_map(map)
     }
 
     /// Replays a chunk of the write-ahead log, which is the second step of recovery. Before

@@ -60,5 +60,6 @@ pub mod formats {
     };
     pub use crate::shared::peer_frames::{FrameReader, put as put_frame};
     pub use crate::startup::founding::Founding;
+    pub use crate::startup::frozen_identity::Identity as FrozenIdentity;
     pub use crate::startup::identity::{ClusterMembership, Identity};
 }

@@ -1,5 +1,5 @@
 //! Translates the cluster map. Its users are left out, because only nodes may see them, and so are
-//! the founders' first addresses, which only nodes need.
+//! the founders' first addresses and the reservations, which only nodes need.
 
 use std::time::Duration;
 
@@ -84,6 +84,7 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
             partitions: try_each(map.partitions)?,
             catalog: catalog(settings.partitions, map.tables, map.streams)?,
             dropping: try_each(map.dropping)?.into_iter().collect(),
+            reservations: Default::default(),
             last_name_id: map.last_name_id,
             recent_tokens: map.recent_change_ids.into(),
             last_founder: NodeId(map.last_initial_node),

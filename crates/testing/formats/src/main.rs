@@ -5,6 +5,7 @@
 
 mod golden;
 mod samples;
+mod tagged;
 mod trace;
 
 use std::fs;
@@ -12,8 +13,8 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use kore_backup::protocol::{NodeRequest, NodeResponse};
-use kore_control::{ClusterVersion, MetadataProposal};
-use kore_server::formats::{Founding, Hello, HelloResponse, Identity, PEER_MAGIC};
+use kore_control::{ClusterVersion, MetadataProposal, frozen};
+use kore_server::formats::{Founding, FrozenIdentity, Hello, HelloResponse, Identity, PEER_MAGIC};
 
 use self::golden::Golden;
 use self::trace::Tracer;
@@ -34,10 +35,12 @@ impl Format {
             tracer.trace::<kore_node::EncodedTypes>();
             tracer.trace::<kore_partition::EncodedTypes>();
             tracer.trace::<kore_groups::EncodedTypes>();
-            tracer.trace::<MetadataProposal>();
+            tracer.trace::<frozen::MetadataProposal>();
+            tracer.lines.extend(tagged::lines::<MetadataProposal>());
             tracer.lines.extend(samples::entries());
         }
-        disk.trace::<(Identity, Founding, kore_node::Epochs, kore_node::DiskLocation)>();
+        disk.lines.extend(tagged::lines::<Identity>());
+        disk.trace::<(FrozenIdentity, Founding, kore_node::Epochs, kore_node::DiskLocation)>();
         disk.lines.extend(samples::files().expect("a disk in memory does not fail"));
         peers.trace::<(Hello, HelloResponse, kore_node::Envelope, NodeRequest, NodeResponse)>();
         peers.lines.insert(samples::frame());

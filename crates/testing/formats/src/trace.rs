@@ -26,13 +26,17 @@ pub struct Tracer {
 }
 
 impl Tracer {
-    pub fn trace<T: Deserialize<'static>>(&mut self) {
+    /// Returns the values that it made up, which together have every variant.
+    pub fn trace<T: Deserialize<'static>>(&mut self) -> Vec<T> {
+        let mut values = Vec::new();
         loop {
             let before = self.unfinished;
             let traced = T::deserialize(Probe { tracer: self, layout: &mut String::new() });
-            traced.unwrap_or_else(|why| panic!("cannot trace {}: {why}", type_name::<T>()));
+            values.push(
+                traced.unwrap_or_else(|why| panic!("cannot trace {}: {why}", type_name::<T>())),
+            );
             if self.unfinished == before {
-                return;
+                return values;
             }
         }
     }

@@ -19,12 +19,14 @@ pub fn run(bytes: &[u8]) {
     replay(&[header.as_flattened(), bytes].concat());
     _ = postcard::from_bytes::<PartitionCommand>(bytes);
     _ = CheckpointLoader::new(PartitionId(0), ID_WINDOW).load(bytes);
-    _ = postcard::from_bytes::<Identity>(bytes);
+    _ = Identity::decode(bytes);
+    _ = workers(NodeId(1), 3, Incarnation(1), DiskState::Intact)[0].load_map(bytes);
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let identity = Identity { disk: DiskId(1), membership: None };
     let mut seeds = Vec::from_iter(postcard::to_stdvec(&identity));
+    seeds.push(kore_tagged::encode(&identity));
     for rig in batches::histories() {
         let node = &rig.nodes[0];
         assert!(!node.checkpoints.is_empty(), "the history has checkpoints");

@@ -297,6 +297,7 @@ impl LogStorage {
             }
             WalRecord::Discard
             | WalRecord::Map(_)
+            | WalRecord::FrozenMap(_)
             | WalRecord::Mark(_)
             | WalRecord::MarkScope(_)
             | WalRecord::Time(_)

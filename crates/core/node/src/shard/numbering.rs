@@ -33,7 +33,7 @@ impl NumberingCheck {
     /// Whether the partition has the same reservations as the map.
     pub fn agrees(&mut self, partition: &Partition, map: &ClusterMap) -> bool {
         if self.map_version != map.version {
-            let (reservations, settled) = (map.reservations(), map.settled_reservation());
+            let (reservations, settled) = (map.reservations.clone(), map.settled_reservation());
             *self = Self { map_version: map.version, reservations, settled, confirmed: None };
         }
         partition.reservations().last_version() == self.reservations.last_version()

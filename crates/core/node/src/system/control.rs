@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
 use kore_control::{
     ClusterMap, ClusterVersion, GroupId, MetadataChange, MetadataProposal, RebuildOrder,
 };
@@ -19,6 +18,7 @@ use super::map_log::MapLog;
 use crate::context::Context;
 use crate::envelope::PeerMessage;
 use crate::replica::{LogEntry, LogStorage, RaftGroup, Salvage};
+use crate::stored::{decode_control_state, decode_proposal, encode_control_state, encode_proposal};
 use crate::wal::{WalLocation, WalRecord};
 use crate::{Caller, Corrupt, Effect};
 
@@ -225,7 +225,7 @@ impl ControlReplica {
             if highest > self.map.last_name_id && !self.map.is_reserving_numbers() {
                 self.supersede(self.map.version + 1, cx);
             }
-            let answer = PeerMessage::NumberingAnswer(self.map.reservations().last_version());
+            let answer = PeerMessage::NumberingAnswer(self.map.reservations.last_version());
             cx.send(to, partition.into(), answer);
         }
     }
@@ -316,8 +316,7 @@ impl ControlReplica {
             return Ok(None);
         }
         self.index = entry.index();
-        let proposal =
-            entry.command_bytes().map(postcard::from_bytes::<MetadataProposal>).transpose()?;
+        let proposal = entry.command_bytes().map(decode_proposal).transpose()?;
         Ok(proposal.map(|proposal| (proposal.token, self.apply_change(proposal, entry.term()))))
     }
 
@@ -368,17 +367,12 @@ impl ControlReplica {
 
     /// Takes the map from a snapshot or a truncation point, if that is ahead of ours.
     fn restore_state(&mut self, state: &[u8]) -> Result<(), Corrupt> {
-        let (index, map) = postcard::from_bytes(state)?;
+        let (index, map) = decode_control_state(state)?;
         if index > self.index {
             (self.index, self.map) = (index, map);
         }
         Ok(())
     }
-}
-
-/// The control group's state at `index`, as snapshots and truncation points carry it.
-pub(crate) fn encode_control_state(index: LogIndex, map: &ClusterMap) -> Bytes {
-    postcard::to_stdvec(&(index, map)).expect("memory has no limit").into()
 }
 
 /// Removes the `chosen` changes from `waiting`, and adds a reply for each.
@@ -399,11 +393,11 @@ fn arrival(entry: &LogEntry) -> Option<u32> {
 }
 
 fn proposal(entry: &LogEntry) -> Option<MetadataProposal> {
-    postcard::from_bytes(entry.command_bytes()?).ok()
+    decode_proposal(entry.command_bytes()?).ok()
 }
 
 fn propose(replica: &mut RaftGroup, proposal: &MetadataProposal, cx: &mut Context) {
-    replica.propose(postcard::to_stdvec(proposal).expect("memory has no limit"), cx);
+    replica.propose(encode_proposal(proposal), cx);
 }
 
 /// A proposal's token, and its result.
@@ -428,7 +422,7 @@ mod tests {
             let name = format!("table-{}-{index}", self.0.0).into();
             let change = MetadataChange::CreateTable { name };
             let proposal = MetadataProposal { token: self.0.0 + index, change };
-            let payload = postcard::to_stdvec(&proposal).unwrap().into();
+            let payload = encode_proposal(&proposal).into();
             LogEntry::of_command(self.0, LogIndex(index), payload)
         }
 

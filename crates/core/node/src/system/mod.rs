@@ -36,7 +36,6 @@ pub(crate) use self::clock::{ClockReading, LEAP_MIN_MS, NodeClocks};
 use self::cluster_time::ClusterTime;
 pub(crate) use self::cluster_time::{SavedStanding, SavedTime};
 use self::control::ControlReplica;
-pub(crate) use self::control::encode_control_state;
 use self::failure_detector::FailureDetector;
 use self::map_check::MapCheck;
 pub(crate) use self::map_check::MapQuestion;
@@ -58,6 +57,7 @@ use crate::envelope::PeerMessage;
 use crate::job::JobBody;
 use crate::local_message::LocalMessage;
 use crate::replica::{RAFT_TICK, RaftGroup};
+use crate::stored::{decode_map, encode_map};
 use crate::wal::{REWRITE_AGE, WalLocation, WalRecord};
 use crate::{
     Corrupt, DiskState, Effect, Input, LinkEvent, LocalEnvelope, NodeConfig, WorkerStatus,
@@ -176,11 +176,8 @@ impl SystemWorker {
     /// Takes one of the control group's or the node's own records from before the restart.
     pub fn replay(&mut self, record: WalRecord, location: WalLocation) -> Result<(), Corrupt> {
         match record {
-            WalRecord::Map(map) => {
-                let old = self.next_map.as_ref().expect("a node starts with a map");
-                self.previous.replay_map(self.node, old, &map);
-                (self.next_map, self.map_at) = (Some(map.into()), Some(location))
-            }
+            WalRecord::Map(map) => self.replay_map(decode_map(&map)?, location),
+            WalRecord::FrozenMap(map) => self.replay_map((*map).into(), location),
             WalRecord::Mark(mark) => {
                 self.previous.replay_mark(mark);
                 self.mark_at = Some(location);
@@ -202,10 +199,19 @@ impl SystemWorker {
         Ok(())
     }
 
+    fn replay_map(&mut self, map: ClusterMap, location: WalLocation) {
+        let old = self.next_map.as_ref().expect("a node starts with a map");
+        self.previous.replay_map(self.node, old, &map);
+        (self.next_map, self.map_at) = (Some(map.into()), Some(location))
+    }
+
     /// Takes a record from beyond the damage in the WAL. A map is good wherever it is found.
     pub fn salvage(&mut self, record: WalRecord, holes: usize) {
         match record {
-            WalRecord::Map(map) => self.salvaged_map = Some(map.into()),
+            WalRecord::Map(map) => {
+                self.salvaged_map = decode_map(&map).ok().map(Arc::new).or(self.salvaged_map.take())
+            }
+            WalRecord::FrozenMap(map) => self.salvaged_map = Some(Arc::new((*map).into())),
             record => self.control.salvage.add(record, holes),
         }
     }
@@ -253,7 +259,7 @@ impl SystemWorker {
                 // last mark is another's.
                 self.write_mark(&map, cx);
                 if newer.is_some() {
-                    self.write_map(ClusterMap::clone(&map), cx);
+                    self.write_map(&map, cx);
                 }
                 cx.state.wal.close_chunk(cx.now.instant, cx.effects);
                 self.install_map(map, cx);
@@ -389,7 +395,7 @@ impl SystemWorker {
             self.note_probation_ended(&[proven]);
         }
         if map.is_some() || self.map_at.is_some_and(|location| cx.wal_age(location) > REWRITE_AGE) {
-            self.write_map(ClusterMap::clone(map.as_ref().unwrap_or(&cx.state.map)), cx);
+            self.write_map(&map.clone().unwrap_or_else(|| Arc::clone(&cx.state.map)), cx);
         }
         if self.unsynced_mark.is_none() && self.heartbeats.is_due(cx.now.instant, HEARTBEAT_PERIOD)
         {
@@ -696,8 +702,9 @@ impl SystemWorker {
         }
     }
 
-    fn write_map(&mut self, map: ClusterMap, cx: &mut Context) {
-        self.map_at = Some(cx.state.wal.append(GroupId::Control, &WalRecord::Map(map.into())));
+    fn write_map(&mut self, map: &ClusterMap, cx: &mut Context) {
+        let record = WalRecord::Map(encode_map(map).into());
+        self.map_at = Some(cx.state.wal.append(GroupId::Control, &record));
     }
 
     /// Tells the shards once the map is known not to be one that damage has left us with. They may

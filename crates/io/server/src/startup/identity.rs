@@ -9,14 +9,10 @@ use kore_model::NodeId;
 use kore_storage::{Disk, identity};
 use serde::{Deserialize, Serialize};
 
+use super::frozen_identity;
 use crate::Error;
 
-/// Development builds wrote this cluster version with other layouts, some of which would decode wrongly.
-const REVISED_VERSION: ClusterVersion = ClusterVersion(3);
-/// Follows the identity in its file, unless such a build or an earlier release wrote it. Neither reads it.
-const REVISION: u8 = 1;
-
-/// The contents of the identity file.
+/// The contents of the identity file. It is stored [tagged](kore_tagged).
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Identity {
     pub disk: DiskId,
@@ -43,14 +39,14 @@ impl ClusterMembership {
 
 impl Identity {
     pub fn load(disk: &dyn Disk) -> Result<Option<Self>, Error> {
-        let Some(bytes) = identity::read(disk)? else { return Ok(None) };
-        let (identity, rest): (Self, _) =
-            postcard::take_from_bytes(&bytes).map_err(|_| Error::UnknownIdentity)?;
-        let mark = identity.membership.as_ref().map(|it| it.min_version);
-        if mark == Some(REVISED_VERSION) && rest.first() != Some(&REVISION) {
-            return Err(Error::DevelopmentBuild(REVISED_VERSION));
+        identity::read(disk)?.map(|bytes| Self::decode(&bytes)).transpose()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        match kore_tagged::is_tagged(bytes) {
+            true => kore_tagged::decode(bytes).map_err(|_| Error::UnknownIdentity),
+            false => frozen_identity::decode(bytes),
         }
-        Ok(Some(identity))
     }
 
     /// Raises a member's [`ClusterMembership::min_version`], durably.
@@ -62,14 +58,12 @@ impl Identity {
     }
 
     pub fn save(&self, disk: &dyn Disk) -> Result<(), Error> {
-        let bytes = postcard::to_stdvec(&(self, REVISION)).expect("an identity can be encoded");
-        Ok(identity::write(disk, &bytes)?)
+        Ok(identity::write(disk, &kore_tagged::encode(self))?)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use kore_control::{ClusterId, ClusterMember, ClusterSettings};
     use kore_storage::MemoryDisk;
 
     use super::*;
@@ -80,23 +74,5 @@ mod tests {
         identity::write(&disk, &[1, 1, 1]).unwrap();
         let message = Identity::load(&disk).unwrap_err().to_string();
         assert!(message.contains("Do not delete") && !message.contains("empty"), "{message}");
-    }
-
-    #[test]
-    fn a_directory_with_an_earlier_layout_of_version_3_is_refused_and_one_of_version_2_upgrades() {
-        let write_as_earlier_build = |version| {
-            let (disk, member) = (MemoryDisk::new(), ClusterMember::new(DiskId(1), "host:1", ""));
-            let map = ClusterMap::bootstrap(ClusterId(1), ClusterSettings::default(), vec![member]);
-            let membership = ClusterMembership::new(NodeId(1), map.founded_at(version));
-            let identity = Identity { disk: DiskId(1), membership: Some(membership) };
-            identity::write(&disk, &postcard::to_stdvec(&identity).unwrap()).unwrap();
-            disk
-        };
-        let refused = Identity::load(&write_as_earlier_build(ClusterVersion(3))).unwrap_err();
-        assert!(refused.to_string().contains("Nothing is damaged"), "{refused}");
-
-        let disk = write_as_earlier_build(ClusterVersion(2));
-        Identity::mark(&disk, ClusterVersion(3)).unwrap();
-        assert!(Identity::load(&disk).unwrap().is_some());
     }
 }

@@ -8,6 +8,7 @@ mod compaction_marks;
 pub mod flags;
 pub mod former_cluster;
 pub mod founding;
+pub mod frozen_identity;
 pub mod identity;
 pub mod init;
 pub mod joining;
