@@ -1,6 +1,7 @@
 //! What the stories of catching up share. A follower falls behind the log, and needs a snapshot.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -302,7 +303,12 @@ impl Story {
     /// How many times a checkpoint has been sent from its start.
     pub fn passes(&self) -> usize {
         let chunks = self.chunks.borrow();
-        1 + chunks.windows(2).filter(|pair| pair[1].1.offset < pair[0].1.offset).count()
+        // A sender that was given up may still answer an old request, amid the next one's chunks.
+        let mut ends = BTreeMap::new();
+        let starts = chunks
+            .iter()
+            .filter(|(from, end)| ends.insert(*from, end.offset).is_none_or(|it| end.offset < it));
+        starts.count()
     }
 
     pub fn replica(&mut self, host: HostId) -> LocalReplicaStatus {

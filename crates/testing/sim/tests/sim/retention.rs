@@ -93,12 +93,19 @@ fn an_event_is_not_aged_by_a_stop_that_ended_just_before_it() -> Judgement {
 #[test]
 fn a_stop_ages_no_event_if_the_nodes_that_ran_on_are_heard_late() -> Judgement {
     for rebooted in [3, 2] {
-        let mut reboot = Reboot::new(rebooted, 60 * SECOND, 6 * SECOND)?;
-        reboot.heal(8 * SECOND)?;
-        assert!(reboot.seeming_age() > 60 * SECOND, "it was not stamped in doubt");
-        assert!(reboot.is_kept(), "{rebooted} replicas rebooted");
-        reboot.story.world.run_for(20 * SECOND)?;
-        assert_eq!(reboot.first_stored(), [Offset(1); 3], "{rebooted} replicas rebooted");
+        // Which node stamps the event depends on an election, so only some runs stamp it in doubt.
+        let mut in_doubt = 0;
+        for seed in 0..12 {
+            let (story, stop) = (Story::with_nodes(5, seed)?, 60 * SECOND);
+            let (halt, start) = (Cluster::cut_power, Cluster::start);
+            let mut reboot = Reboot::of(story, halt, start, rebooted, stop, 6 * SECOND)?;
+            reboot.heal(8 * SECOND)?;
+            in_doubt += usize::from(reboot.seeming_age() > stop);
+            assert!(reboot.is_kept(), "{rebooted} replicas rebooted");
+            reboot.story.world.run_for(20 * SECOND)?;
+            assert_eq!(reboot.first_stored(), [Offset(1); 3], "{rebooted} replicas rebooted");
+        }
+        assert!(in_doubt > 0, "it was never stamped in doubt");
     }
     Ok(())
 }
