@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// The pages outside `docs/`.
-pub const OTHER_PAGES: [&str; 12] = [
+pub const OTHER_PAGES: [&str; 13] = [
     "CHANGELOG.md",
     "CONTRIBUTING.md",
     "README.md",
@@ -16,6 +16,7 @@ pub const OTHER_PAGES: [&str; 12] = [
     "crates/io/storage/README.md",
     "crates/testing/faults/README.md",
     "crates/testing/fuzz/README.md",
+    "crates/testing/kafka-clients/README.md",
     "crates/testing/sim/README.md",
     "crates/tools/bench/README.md",
     "proto/README.md",
