@@ -15,6 +15,14 @@ func marshal(m proto.Message) []byte {
 	return out
 }
 
+func TestARefusalForClocksInDoubtHasTheNodesAdvice(t *testing.T) {
+	inDoubt := &korepb.NotAttempted_Unavailable{ClocksInDoubt: "run accept-clocks"}
+	refusal := refusalFrom(&korepb.NotAttempted{Reason: &korepb.NotAttempted_Unavailable_{Unavailable: inDoubt}})
+	if refusal.Reason != Unavailable || refusal.Invalid || refusal.Detail != inDoubt.ClocksInDoubt {
+		t.Error(refusal)
+	}
+}
+
 // FuzzDirectDecoding checks that whatever is decoded directly means the same to the generated code.
 func FuzzDirectDecoding(f *testing.F) {
 	row := &korepb.Row{Value: []byte("v"), Version: 7, ExpiresMs: proto.Uint64(9)}

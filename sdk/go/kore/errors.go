@@ -218,7 +218,8 @@ func refusalFrom(m *korepb.NotAttempted) *NotAttemptedError {
 	mistake := m.GetInvalid()
 	if mistake == nil {
 		retryAfter := time.Duration(m.GetBusy().GetRetryAfterMs()) * time.Millisecond
-		return &NotAttemptedError{Reason: cmp.Or(reasonOf(m), Unavailable), RetryAfter: retryAfter}
+		detail := m.GetUnavailable().GetClocksInDoubt()
+		return &NotAttemptedError{Reason: cmp.Or(reasonOf(m), Unavailable), Detail: detail, RetryAfter: retryAfter}
 	}
 	refusal := &NotAttemptedError{Reason: cmp.Or(reasonOf(mistake), Malformed), Invalid: true}
 	switch it := mistake.Reason.(type) {

@@ -1575,7 +1575,10 @@ func (x *NotAttempted_Busy) GetRetryAfterMs() uint64 {
 type NotAttempted_Unavailable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster's partition, not a stream's. Unset for the control group.
-	Partition     *uint32 `protobuf:"varint,1,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
+	Partition *uint32 `protobuf:"varint,1,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
+	// Not empty if the request waited only because one of its keys may have expired in a stop of all
+	// machines whose length is unknown. It says so, and what an operator can do, for people.
+	ClocksInDoubt string `protobuf:"bytes,2,opt,name=clocks_in_doubt,json=clocksInDoubt,proto3" json:"clocks_in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1615,6 +1618,13 @@ func (x *NotAttempted_Unavailable) GetPartition() uint32 {
 		return *x.Partition
 	}
 	return 0
+}
+
+func (x *NotAttempted_Unavailable) GetClocksInDoubt() string {
+	if x != nil {
+		return x.ClocksInDoubt
+	}
+	return ""
 }
 
 type NotAttempted_NearLimit struct {
@@ -2044,7 +2054,7 @@ const file_kore_v1_outcome_proto_rawDesc = "" +
 	"\vOffsetMoved\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\x04R\x05foundB\b\n" +
-	"\x06reason\"\x90\x06\n" +
+	"\x06reason\"\xb8\x06\n" +
 	"\fNotAttempted\x12@\n" +
 	"\n" +
 	"not_leader\x18\x01 \x01(\v2\x1f.kore.v1.NotAttempted.NotLeaderH\x00R\tnotLeader\x120\n" +
@@ -2062,9 +2072,10 @@ const file_kore_v1_outcome_proto_rawDesc = "" +
 	"_partitionB\t\n" +
 	"\a_leader\x1a,\n" +
 	"\x04Busy\x12$\n" +
-	"\x0eretry_after_ms\x18\x01 \x01(\x04R\fretryAfterMs\x1a>\n" +
+	"\x0eretry_after_ms\x18\x01 \x01(\x04R\fretryAfterMs\x1af\n" +
 	"\vUnavailable\x12!\n" +
-	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01B\f\n" +
+	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12&\n" +
+	"\x0fclocks_in_doubt\x18\x02 \x01(\tR\rclocksInDoubtB\f\n" +
 	"\n" +
 	"_partition\x1a\x99\x01\n" +
 	"\tNearLimit\x12\x12\n" +

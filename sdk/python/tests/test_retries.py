@@ -11,7 +11,7 @@ import pytest
 import kore
 from kore import Reason
 from kore._caller import later_date_ms
-from kore._codec import frame
+from kore._codec import frame, refusal_of
 from kore.v1.batch_pb2 import Batch
 from kore.v1.call_pb2 import Call, CallResponse
 
@@ -161,3 +161,10 @@ def test_partitions_are_not_counted_by_a_map_that_may_be_stale() -> None:
                 await client.tail("s", kore.Start.at_offset(1))
 
     asyncio.run(run())
+
+
+def test_a_refusal_for_clocks_in_doubt_has_the_nodes_advice() -> None:
+    response = CallResponse(not_attempted={"unavailable": {"clocks_in_doubt": "run accept-clocks"}})
+    refusal = refusal_of(response.not_attempted)
+    assert (refusal.reason, refusal.retryable) == (Reason.UNAVAILABLE, True)
+    assert "run accept-clocks" in str(refusal)

@@ -162,6 +162,12 @@ pub enum NotAttempted {
     NearLimit { node: NodeId, resource: Resource },
     #[error(transparent)]
     Invalid(#[from] Invalid),
+    /// Clients get it as [`Self::Unavailable`], with this text.
+    #[error(
+        "a key may have expired while the cluster was stopped, and its clocks do not show for how \
+         long; an operator can check them and run `kore cluster accept-clocks`"
+    )]
+    ClocksInDoubt { partition: PartitionId },
 }
 
 /// A resource of which a node has a limited amount.

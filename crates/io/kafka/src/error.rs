@@ -86,7 +86,9 @@ impl From<NotAttempted> for KafkaError {
             NotAttempted::NotLeader { .. } | NotAttempted::Unavailable { .. } => {
                 Code::NotLeaderOrFollower
             }
-            NotAttempted::Busy { .. } | NotAttempted::Contended => Code::NotEnoughReplicas,
+            NotAttempted::Busy { .. }
+            | NotAttempted::Contended
+            | NotAttempted::ClocksInDoubt { .. } => Code::NotEnoughReplicas,
             NotAttempted::DiskFull | NotAttempted::NearLimit { .. } => Code::KafkaStorageError,
             NotAttempted::Invalid(invalid) => match invalid {
                 Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. } => {

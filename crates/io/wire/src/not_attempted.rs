@@ -25,6 +25,13 @@ impl From<NotAttempted> for pb::NotAttempted {
             NotAttempted::Unavailable { partition } => {
                 Reason::Unavailable(not_attempted::Unavailable {
                     partition: partition.map(|partition| partition.0),
+                    clocks_in_doubt: String::new(),
+                })
+            }
+            NotAttempted::ClocksInDoubt { partition } => {
+                Reason::Unavailable(not_attempted::Unavailable {
+                    partition: Some(partition.0),
+                    clocks_in_doubt: value.to_string(),
                 })
             }
             NotAttempted::DiskFull => Reason::DiskFull(Unit {}),
@@ -58,8 +65,13 @@ impl TryFrom<pb::NotAttempted> for NotAttempted {
                 Self::Busy { retry_after: Duration::from_millis(busy.retry_after_ms) }
             }
             Reason::Contended(_) => Self::Contended,
-            Reason::Unavailable(not_attempted::Unavailable { partition }) => {
-                Self::Unavailable { partition: partition.map(PartitionId) }
+            Reason::Unavailable(not_attempted::Unavailable { partition, clocks_in_doubt }) => {
+                match partition.map(PartitionId) {
+                    Some(partition) if !clocks_in_doubt.is_empty() => {
+                        Self::ClocksInDoubt { partition }
+                    }
+                    partition => Self::Unavailable { partition },
+                }
             }
             Reason::DiskFull(_) => Self::DiskFull,
             Reason::NearLimit(near) => Self::NearLimit {

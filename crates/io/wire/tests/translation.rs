@@ -115,6 +115,7 @@ fn not_attempted_reasons() -> impl Iterator<Item = NotAttempted> {
         NotAttempted::Contended,
         NotAttempted::Unavailable { partition: None },
         NotAttempted::DiskFull,
+        NotAttempted::ClocksInDoubt { partition: PartitionId(3) },
         NotAttempted::NearLimit { node: NodeId(2), resource: kore_model::Resource::Disk },
     ];
     invalid.map(NotAttempted::Invalid).into_iter().chain(passing)

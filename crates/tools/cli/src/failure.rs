@@ -122,6 +122,9 @@ fn remedy(refusal: &NotAttempted) -> &'static str {
             "Try again, or allow more with --timeout."
         }
         NotAttempted::NotLeader { .. } | NotAttempted::Unavailable { .. } => CHECK_NODES,
+        NotAttempted::ClocksInDoubt { .. } => {
+            "See `kore cluster status`. Other keys are served meanwhile."
+        }
         NotAttempted::DiskFull => "Make room on the nodes' disks, and try again.",
         NotAttempted::NearLimit { .. } => "Delete or drop data, or raise the limit, and try again.",
         NotAttempted::Invalid(invalid) => match invalid {

@@ -22,7 +22,7 @@ pub use self::threads::{all_threads, local, total, total_distribution};
 pub const OUTCOMES: [&str; 4] = ["ok", "aborted", "not_attempted", "unknown"];
 pub const KINDS: [&str; 8] =
     ["batch", "get", "end_offset", "admin", "coordinator", "term", "inspect", "scan"];
-pub const REASONS: [&str; 8] = [
+pub const REASONS: [&str; 9] = [
     "not_leader",
     "busy",
     "contended",
@@ -31,6 +31,7 @@ pub const REASONS: [&str; 8] = [
     "near_memory_limit",
     "near_disk_limit",
     "invalid",
+    "clocks_in_doubt",
 ];
 pub const SOCKET_KINDS: [&str; 3] = ["peer", "client", "tail"];
 
@@ -83,6 +84,7 @@ fn reason_index(why: &NotAttempted) -> usize {
         NotAttempted::NearLimit { resource: Resource::Memory, .. } => 5,
         NotAttempted::NearLimit { resource: Resource::Disk, .. } => 6,
         NotAttempted::Invalid(_) => 7,
+        NotAttempted::ClocksInDoubt { .. } => 8,
     }
 }
 

@@ -250,6 +250,14 @@ class CallTest {
   }
 
   @Test
+  void aRefusalForClocksInDoubtHasTheNodesAdvice() {
+    var inDoubt = NotAttempted.Unavailable.newBuilder().setClocksInDoubt("run accept-clocks");
+    var refusal =
+        NotAttemptedException.from(NotAttempted.newBuilder().setUnavailable(inDoubt).build());
+    assertTrue(refusal.isRetryable() && refusal.getMessage().contains("run accept-clocks"));
+  }
+
+  @Test
   void aTokenNeedsTls() {
     assertThrows(
         IllegalArgumentException.class,
