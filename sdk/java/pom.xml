@@ -16,6 +16,8 @@
   </licenses>
 
   <properties>
+    <!-- CI sets this. A later JDK's new warnings must not fail a user's build. -->
+    <kore.strict>false</kore.strict>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
@@ -83,6 +85,10 @@
         <version>3.14.1</version>
         <configuration>
           <proc>none</proc>
+          <compilerArgs>
+            <arg>-Xlint:all</arg>
+          </compilerArgs>
+          <failOnWarning>${kore.strict}</failOnWarning>
         </configuration>
       </plugin>
       <plugin>

@@ -36,21 +36,13 @@ fn java(sh: &Shell) -> Result<()> {
     let all = jars.join("*");
     let sources = ["Connectors", "Driver", "Invoices"]
         .map(|class| format!("crates/testing/kafka-clients/drivers/java/{class}.java"));
-    Ok(cmd!(sh, "javac -proc:none -cp {all} -d {jars} {sources...}").run()?)
+    Ok(cmd!(sh, "javac -proc:none -Xlint:all,-path -Werror -cp {all} -d {jars} {sources...}")
+        .run()?)
 }
 
 fn kafkajs(sh: &Shell) -> Result<()> {
-    if cmd!(sh, "npm --version").ignore_stderr().read().is_err() {
-        tools::debian(sh, &["npm"]).context("install Node.js 18 or later, and npm")?;
-    }
-    let (source, home) =
-        (Path::new("crates/testing/kafka-clients/drivers/js"), Path::new(HOME).join("js"));
-    sh.create_dir(&home)?;
-    for file in ["package.json", "driver.js"] {
-        sh.copy_file(source.join(file), &home)?;
-    }
-    let flags = ["--silent", "--no-audit", "--no-fund", "--no-package-lock", "--ignore-scripts"];
-    Ok(cmd!(sh, "npm install --prefix {home} {flags...}").run()?)
+    let source = Path::new("crates/testing/kafka-clients/drivers/js");
+    tools::npm_install(sh, source, &Path::new(HOME).join("js"))
 }
 
 fn python(sh: &Shell) -> Result<()> {

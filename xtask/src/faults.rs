@@ -20,9 +20,12 @@ impl Args {
     }
 }
 
-/// Each scenario once, under a load that two cores can bear, with the build that the tests made.
-pub fn briefly(sh: &Shell) -> Result<()> {
-    run(sh, "dev", &["--once", "--seed=1", "--partitions=6", "--rate=100"].map(String::from))
+/// Each scenario of one part once, under a load that two cores can bear, with the build that the
+/// tests made.
+pub fn briefly(sh: &Shell, part: &str) -> Result<()> {
+    let out = format!("--out=target/faults/part-{}", part.replace('/', "-of-"));
+    let flags = ["--once", "--seed=1", "--partitions=6", "--rate=100", "--part", part, &out];
+    run(sh, "dev", &flags.map(String::from))
 }
 
 fn run(sh: &Shell, profile: &str, flags: &[String]) -> Result<()> {

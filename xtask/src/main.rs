@@ -16,6 +16,7 @@ mod fleet;
 mod formats;
 mod fuzz;
 mod ledger;
+mod lints;
 mod monitoring;
 mod mutants;
 mod sdk;
@@ -52,6 +53,7 @@ enum Chore {
     Formats(formats::Args),
     Fuzz(fuzz::Args),
     Ledger(ledger::Args),
+    Lints(lints::Args),
     Mutants(mutants::Args),
     Sdk(sdk::Args),
     Sim(sim::Args),
@@ -99,6 +101,7 @@ fn run() -> Result<()> {
         Chore::Formats(args) => args.run(&sh),
         Chore::Fuzz(args) => args.run(&sh),
         Chore::Ledger(args) => args.run(&sh),
+        Chore::Lints(args) => args.run(&sh),
         Chore::Mutants(args) => args.run(&sh),
         Chore::Sdk(args) => args.run(&sh),
         Chore::Sim(args) => args.run(&sh),

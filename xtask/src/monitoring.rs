@@ -25,10 +25,7 @@ pub struct Alerts {
 
 impl Console {
     pub fn run(self, sh: &Shell) -> Result<()> {
-        if cmd!(sh, "chromedriver --version").ignore_stderr().read().is_err() {
-            tools::debian(sh, &["chromium", "chromium-driver"])
-                .context("install Chromium and its ChromeDriver")?;
-        }
+        install_chromium(sh)?;
         let dir = self.screenshots.map(|dir| sh.create_dir(dir)).transpose()?;
         Ok(ignored_tests(sh, "http::console").envs(dir.map(|it| ("KORE_SCREENSHOTS", it))).run()?)
     }
@@ -36,13 +33,30 @@ impl Console {
 
 impl Alerts {
     pub fn run(self, sh: &Shell) -> Result<()> {
-        if cmd!(sh, "prometheus --version").ignore_stderr().read().is_err() {
-            tools::debian(sh, &["--no-install-recommends", "prometheus"])
-                .context("install Prometheus")?;
-        }
+        install_prometheus(sh)?;
         let real_time = self.real_time.then_some(("KORE_REAL_TIME", "1"));
         Ok(ignored_tests(sh, "http::alerts").arg("--nocapture").envs(real_time).run()?)
     }
+}
+
+pub fn install(sh: &Shell) -> Result<()> {
+    install_chromium(sh)?;
+    install_prometheus(sh)
+}
+
+fn install_chromium(sh: &Shell) -> Result<()> {
+    if cmd!(sh, "chromedriver --version").ignore_stderr().read().is_ok() {
+        return Ok(());
+    }
+    tools::debian(sh, &["chromium", "chromium-driver"])
+        .context("install Chromium and its ChromeDriver")
+}
+
+fn install_prometheus(sh: &Shell) -> Result<()> {
+    if cmd!(sh, "prometheus --version").ignore_stderr().read().is_ok() {
+        return Ok(());
+    }
+    tools::debian(sh, &["--no-install-recommends", "prometheus"]).context("install Prometheus")
 }
 
 /// As part of `cargo xtask test`.

@@ -8,7 +8,7 @@ use xshell::{Shell, cmd};
 
 use crate::tools;
 
-mod python;
+pub mod python;
 
 /// Builds a library and installs what it needs. Returns the command that starts its driver.
 type Build = fn(&Shell) -> Result<Vec<String>>;
@@ -36,6 +36,11 @@ pub struct Args {
     /// Flags for the suite or the benchmark, such as `--strict` or `--help`
     #[arg(last = true)]
     flags: Vec<String>,
+}
+
+/// Fetches and compiles what [`test`] needs, apart from the server.
+pub fn build(sh: &Shell) -> Result<()> {
+    LIBRARIES.iter().try_for_each(|(_, build, _)| build(sh).map(drop))
 }
 
 pub fn test(sh: &Shell) -> Result<()> {
@@ -72,7 +77,7 @@ impl Args {
 
 fn build_java(sh: &Shell) -> Result<Vec<String>> {
     tools::java(sh)?;
-    cmd!(sh, "mvn -q -B -f sdk/java test-compile").run()?;
+    cmd!(sh, "mvn -q -B -f sdk/java -Dkore.strict=true test-compile").run()?;
     let built = sh.current_dir().join("sdk/java/target");
     let parts = ["classes", "test-classes", "dependency/*"].map(|part| built.join(part));
     let class_path = std::env::join_paths(parts)?.to_string_lossy().into_owned();
@@ -91,8 +96,6 @@ fn build_go(sh: &Shell) -> Result<Vec<String>> {
 }
 
 fn test_go(sh: &Shell) -> Result<()> {
-    let unformatted = cmd!(sh, "gofmt -l sdk/go").read()?;
-    ensure!(unformatted.is_empty(), "run gofmt on {unformatted}");
     // Older messages still work, since the protos only grow, so this is no reason to fail.
     let fresh = sh.create_temp_dir()?;
     let fresh = fresh.path();
@@ -106,6 +109,5 @@ fn test_go(sh: &Shell) -> Result<()> {
             );
         }
     }
-    cmd!(sh, "go -C sdk/go vet ./...").run()?;
     Ok(cmd!(sh, "go -C sdk/go test -race -count=1 ./...").run()?)
 }

@@ -1,5 +1,6 @@
 //! Gets the programs that the chores run.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -89,6 +90,19 @@ pub fn jars(sh: &Shell, project: &str, jars: PathBuf) -> Result<PathBuf> {
     Ok(jars)
 }
 
+/// Copies the files of an npm package to `home`, and installs its dependencies there.
+pub fn npm_install(sh: &Shell, package: &Path, home: &Path) -> Result<()> {
+    if cmd!(sh, "npm --version").ignore_stderr().read().is_err() {
+        debian(sh, &["npm"]).context("install Node.js 18 or later, and npm")?;
+    }
+    sh.create_dir(home)?;
+    for file in sh.read_dir(package)? {
+        sh.copy_file(file, home)?;
+    }
+    let flags = ["--silent", "--no-audit", "--no-fund", "--no-package-lock", "--ignore-scripts"];
+    Ok(cmd!(sh, "npm install --prefix {home} {flags...}").run()?)
+}
+
 /// For cuts and wrong clocks. Without them the fault suite goes on, and says what it left out.
 pub fn for_faults(sh: &Shell) {
     let packages = ["iproute2", "nftables", "libfaketime"];
@@ -114,6 +128,9 @@ pub fn cargo_fuzz(sh: &Shell) -> Result<()> {
 }
 
 pub fn debian(sh: &Shell, packages: &[&str]) -> Result<()> {
+    // Stages run side by side, and apt-get fails if another holds its lock.
+    let turn = File::create(sh.create_dir(target(sh))?.join("apt.lock"))?;
+    turn.lock()?;
     // Never asks for a password: a chore that hangs is worse than one that says what is missing.
     let sudo = if cmd!(sh, "id -u").read()? == "0" { &[][..] } else { &["sudo", "-n"] };
     eprintln!("Installing {} with apt-get, as root.", packages.join(", "));

@@ -13,7 +13,7 @@ mod table;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::ValueEnum;
 use xshell::{Shell, cmd};
 
@@ -84,16 +84,14 @@ impl Args {
     }
 }
 
-/// Tests the harness's verifier and search. The peers' clients take too long to compile for CI.
+/// Tests the harness's verifier and search.
 pub fn test(sh: &Shell) -> Result<()> {
     let _in_module = sh.push_dir("compare");
     if cmd!(sh, "go list -m").read().is_err() {
         eprintln!("warning: this Go is too old for compare/, which is left untested");
         return Ok(());
     }
-    let unformatted = cmd!(sh, "gofmt -l .").read()?;
-    ensure!(unformatted.is_empty(), "run gofmt on:\n{unformatted}");
-    Ok(cmd!(sh, "go test -vet=all ./trial ./study").run()?)
+    Ok(cmd!(sh, "go test ./trial ./study").run()?)
 }
 
 fn draw(sh: &Shell, file: &Path) -> Result<()> {

@@ -25,12 +25,22 @@ pub fn build_blocking(sh: &Shell) -> Result<Vec<String>> {
 }
 
 pub fn test(sh: &Shell) -> Result<()> {
-    let (python, cache) = (interpreter(sh), sh.current_dir().join(HOME).join("mypy"));
+    let python = interpreter(sh);
     let _dir = sh.push_dir("sdk/python");
-    cmd!(sh, "{python} -m ruff format -q --no-cache --diff").run()?;
-    cmd!(sh, "{python} -m ruff check -q --no-cache").run()?;
-    cmd!(sh, "{python} -m mypy --cache-dir {cache}").run()?;
     Ok(cmd!(sh, "{python} -m pytest -q").run()?)
+}
+
+/// Holds `files` to the library's own lints, and checks the library's types.
+pub fn lint(sh: &Shell, files: &[String]) -> Result<()> {
+    create_environment(sh)?;
+    let (python, cache) = (interpreter(sh), sh.current_dir().join(HOME).join("mypy"));
+    let files = Vec::from_iter(files.iter().map(|file| sh.current_dir().join(file)));
+    let _dir = sh.push_dir("sdk/python");
+    let (files, flags) =
+        (&files, ["-q", "--no-cache", "--force-exclude", "--config=pyproject.toml"]);
+    cmd!(sh, "{python} -m ruff format {flags...} --diff {files...}").run()?;
+    cmd!(sh, "{python} -m ruff check {flags...} {files...}").run()?;
+    Ok(cmd!(sh, "{python} -m mypy --cache-dir {cache}").run()?)
 }
 
 fn interpreter(sh: &Shell) -> PathBuf {

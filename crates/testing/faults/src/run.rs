@@ -5,6 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::str::FromStr;
 use std::time::{Duration, Instant};
 use std::{env, fs};
 
@@ -40,6 +41,9 @@ pub struct Args {
     /// Play only these scenarios
     #[arg(long, value_delimiter = ',')]
     only: Vec<Scenario>,
+    /// Play only the Kth of every N scenarios, so that N runs side by side play them all
+    #[arg(long, value_name = "K/N", default_value = "1/1", conflicts_with = "only")]
+    part: Part,
     /// [default: 3 for an odd seed, 5 for an even one]
     #[arg(long, value_parser = clap::value_parser!(u8).range(3..100))]
     nodes: Option<u8>,
@@ -65,6 +69,24 @@ pub struct Args {
     drivers: Option<PathBuf>,
 }
 
+/// One of several equal shares of the scenarios.
+#[derive(Clone, Copy)]
+struct Part {
+    index: usize,
+    count: usize,
+}
+
+impl FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (number, count) = text.split_once('/').context("write it as 2/3")?;
+        let (number, count) = (number.parse()?, count.parse()?);
+        ensure!((1..=count).contains(&number), "K must be from 1 to N");
+        Ok(Self { index: number - 1, count })
+    }
+}
+
 impl Args {
     pub async fn run(self) -> Result<()> {
         if let Ok(seed) = env::var(INNER_SEED) {
@@ -86,6 +108,11 @@ impl Args {
     fn out(&self, seed: u64) -> Result<PathBuf> {
         let out = self.out.clone().unwrap_or_else(|| format!("target/faults/{seed}").into());
         Ok(std::path::absolute(out)?)
+    }
+
+    fn wanted(&self) -> Vec<Scenario> {
+        let all = if self.only.is_empty() { Scenario::value_variants() } else { &self.only };
+        all.iter().copied().skip(self.part.index).step_by(self.part.count).collect()
     }
 
     async fn inside(&self, seed: u64) -> Result<()> {
@@ -116,8 +143,7 @@ impl Args {
         }
         let mut audited = conclude(&mut lab).await;
         for scenario in Scenario::LAST {
-            let is_wanted = self.only.is_empty() || self.only.contains(&scenario);
-            if is_wanted && played.is_ok() && audited.is_ok() {
+            if self.wanted().contains(&scenario) && played.is_ok() && audited.is_ok() {
                 let name = scenario.name();
                 say!(lab, "{name}");
                 audited =
@@ -135,9 +161,8 @@ impl Args {
     }
 
     async fn play(&self, lab: &mut Lab) -> Result<()> {
-        let wanted = if self.only.is_empty() { Scenario::value_variants() } else { &self.only };
         let (mut deck, impossible): (Vec<Scenario>, Vec<Scenario>) =
-            wanted.iter().partition(|scenario| scenario.is_possible(lab));
+            self.wanted().into_iter().partition(|scenario| scenario.is_possible(lab));
         for scenario in impossible {
             eprintln!("WARNING: NOT TESTED, for want of namespaces or tools: {}", scenario.name());
         }

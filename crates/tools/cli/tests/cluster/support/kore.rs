@@ -19,7 +19,9 @@ use super::{BINARY, STREAM, TABLE, TEST_TIMEOUT, key, until};
 
 /// Bounds the clusters that run at once, and with them memory and disk.
 static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
-    Semaphore::new(available_parallelism().map_or(1, |cores| cores.get().clamp(1, 8)))
+    Semaphore::new(
+        available_parallelism().map_or(1, |cores| cores.get().min(8).max(cores.get() / 2)),
+    )
 });
 
 /// When dropped, it fails the test if a node has died by itself.
