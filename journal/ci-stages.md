@@ -1,38 +1,33 @@
 # Stages of CI side by side
 
 **Decision.** Each stage of `cargo xtask test` names the stages that it needs and the cores that it wants, and starts when it has both.
-No test, seed or limit changed.
+The fault suite plays on three clusters, and the simulator's tests are one program.
 
 ## The problem
 
-One after another, the stages took 1,204 s on a fresh machine of 32 cores, and CI has 20 minutes. With the tools installed they took
-1,088 s, of which the fault suite was 442, the tests 192, the libraries 130 and Kafka's clients 111. Most of that is waiting for timers.
+One after another, the stages took 1,593 s on 32 cores, and 1,714 s in another run: tests 464, faults 432, libraries 317, build 144,
+Kafka's clients 111, and 246 for the rest. Most of that was waiting for timers. The simulator's tests were 46 programs, which Cargo
+links apart and runs in turn, so each waited for its slowest test.
 
 ## The options
 
-These were argued, and only the last was built.
+- **Start everything at once.** The libraries' suite limits pauses, and two cores can bear only one stage. Not built.
+- **A runner with a process for each test.** The cluster tests share one semaphore, which would then need a file. It is also one more
+  tool to install. Not built.
+- **Share out the cores.** An unreleased tree did only this. It took 574 and 673 s with a warm build, and the fault suite ended last.
+- **Share them out, and split the long stages.** This is what stands. `--part K/N` gives a cluster every Nth fault scenario. That loses what
+  one scenario leaves for the next, which `cargo xtask faults --duration 30m` still has. The cluster tests and the simulator's are stages of
+  their own, and a large machine runs one test cluster for every two cores, where it ran eight.
 
-- **Split the fault suite over several clusters.** That would change what its seed plays, and lose what one scenario leaves for the next.
-- **Start everything at once.** The libraries' suite limits pauses, and two cores can bear only one stage.
-- **Share out the cores.** The fault suite starts as soon as the build ends, and the other stages follow each other beside it. Four cores
-  or fewer run one stage at a time. Downloads overlap the build on any machine.
+Clippy and rustdoc have a build directory of their own, because Cargo locks one for a whole check, and every test stage needs that lock to start.
 
-One Cargo command now builds the tests and the programs, where there were two in turn. Kafka's clients are installed once, and not twice.
-Lints come late, because they would hold Cargo's lock and so delay the fault suite.
+## The second fault test
 
-So on an idle machine the whole should take as long as the build and the fault suite, and a new fault scenario adds its own time. A stage's cores are an estimate.
+`kore-audit` was 3,327 lines that CI built and never ran, and it had passed code in which a hundred bugs were then found. The fault suite
+took what only the audit had:
 
-## Figures
+- Calls that no library makes. A get goes to every node, with a request for its term. Copies of one batch name each of its partitions as the coordinator.
+- Six faults: `resets`, `stutter`, `drain`, `refused-ports-trap`, `deleted-log-trap` and `old-disk-with-wrong-clock`.
 
-Two runs in fresh clones, with the tools installed, on 32 cores that other builds kept at a load of 50 to 100. Times are in seconds.
-
-| commit | build | fault suite | tests | sum of all stages | whole run |
-|---|--:|--:|--:|--:|--:|
-| `53294c9f` | 258 | 438 | 308 | 1,693 | 868 |
-| `ec20f214`, without incremental state | 367 | 423 | 450 | 2,034 | 1,068 |
-
-Neither passed. The first failed on a mistake in a new conformance case. In the second, two runs of `kore dev` raced for one port, and a paused Kafka client
-died when the shell that had started the run ended. On so busy a machine the tests and what follows them end last. On an idle one we expect the build and the
-fault suite to take about ten minutes, but that was not measured.
-
-Two later runs passed, with a warm build directory and a load of 30 to 80: `17375c87` in 673 s, and `99f5ef94` in 574 s. In both the fault suite ended last.
+Its power cuts, changes of address, backups, added partitions, raised retention, large batches and intruder have tests on real processes, in
+`crates/tools/cli/tests/cluster`. Its storm of clones and old disks, and its late-volume trap, are now played only by the simulator.

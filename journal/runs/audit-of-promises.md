@@ -1,6 +1,6 @@
 # An independent audit of the promises
 
-**Kore has a second fault test, [`kore-audit`](../../crates/testing/audit/src/main.rs), which was written from the
+**Kore has a second fault test, `kore-audit`, which was written from the
 documents by somebody who wrote none of Kore.** It shares no workload, fault schedule or checking code with the fault
 suite. CI only builds it.
 
@@ -10,7 +10,7 @@ cargo xtask audit run --secured --seed 2       # TLS, users and an intruder
 cargo xtask audit run --power-cuts --seed 3    # each kill loses what was not synced
 ```
 
-It needs `unshare`, `ip` and `nft`. `cargo xtask audit plant HISTORY` tests the checker.
+It has since been [folded into the fault suite](../ci-stages.md#the-second-fault-test). It needs `unshare`, `ip` and `nft`. `cargo xtask audit plant HISTORY` tests the checker.
 
 ## The problem
 

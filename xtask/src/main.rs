@@ -3,7 +3,6 @@
 //! A chore is one file with an `Args` and its `run`. Chores call `cargo` instead of linking
 //! the server's crates, so that this one builds in seconds, and even when they do not.
 
-mod audit;
 mod backups;
 mod compaction;
 mod compare;
@@ -41,7 +40,6 @@ use xshell::Shell;
 enum Chore {
     Alerts(monitoring::Alerts),
     BackupSpeed(backups::Speed),
-    Audit(audit::Args),
     Backups(backups::Args),
     Compaction(compaction::Args),
     Compare(compare::Args),
@@ -89,7 +87,6 @@ fn run() -> Result<()> {
     match Chore::parse() {
         Chore::Alerts(args) => args.run(&sh),
         Chore::BackupSpeed(args) => args.run(&sh),
-        Chore::Audit(args) => args.run(&sh),
         Chore::Backups(args) => args.run(&sh),
         Chore::Compaction(args) => args.run(&sh),
         Chore::Compare(args) => args.run(&sh),

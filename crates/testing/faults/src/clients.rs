@@ -12,7 +12,8 @@ use kore_check::record::{self, Answer, Call, Delivered, Delivery, Micros, Record
 use kore_client::{Client, ClientBuilder, Error};
 use kore_control::ClusterMap;
 use kore_model::{
-    Invalid, Key, Name, NotAttempted, Request, Response, Retention, StreamPartition, UnknownOutcome,
+    Invalid, Key, Name, NotAttempted, PartitionId, Request, Response, Retention, StreamPartition,
+    UnknownOutcome,
 };
 use kore_wire::CallOptions;
 use parking_lot::Mutex;
@@ -51,6 +52,7 @@ pub enum Route {
     Node {
         node: usize,
         direct: bool,
+        coordinator: Option<PartitionId>,
     },
 }
 
@@ -167,7 +169,8 @@ impl Clients {
         if rng.random_ratio(3, 4) {
             return self.any_library(rng);
         }
-        Route::Node { node: rng.random_range(0..self.nodes.len()), direct: rng.random_ratio(1, 8) }
+        let (node, direct) = (rng.random_range(0..self.nodes.len()), rng.random_ratio(1, 8));
+        Route::Node { node, direct, coordinator: None }
     }
 
     pub fn partitions(&self, stream: &Name) -> impl Iterator<Item = StreamPartition> + use<> {
@@ -189,14 +192,14 @@ impl Clients {
                     .unwrap_or(Response::Unknown(UnknownOutcome::TimedOut));
                 (format_smolstr!("{}/library{n}", self.name), response)
             }
-            Route::Node { node, direct } => {
+            Route::Node { node, direct, coordinator } => {
                 let response = self.nodes[node]
                     .call(
                         request,
                         CallOptions {
                             timeout,
                             direct,
-                            coordinator: None,
+                            coordinator,
                             unconfirmed: false,
                             date: None,
                         },

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use futures::stream;
 use kore_client::{ClientBuilder, Grpc};
 use kore_model::{Event, NodeId, Request, Response, UnknownOutcome};
 use kore_wire::status::from_result;
@@ -91,6 +92,29 @@ impl Node {
         };
         let response = timeout(options.timeout + GRACE, exchange).await;
         response.ok().flatten().unwrap_or(Response::Unknown(UnknownOutcome::Interrupted))
+    }
+
+    /// Sends the calls on one pipeline, and returns the responses that come in time.
+    pub async fn pipeline(
+        &self,
+        requests: &[pb::call::Request],
+        options: CallOptions,
+    ) -> Vec<Response> {
+        let calls = Vec::from_iter((1..).zip(requests).map(|(correlation_id, request)| pb::Call {
+            correlation_id,
+            options: Some(options.into()),
+            request: Some(request.clone()),
+        }));
+        let mut responses = Vec::new();
+        let exchange = async {
+            let mut answers = self.grpc().pipeline(stream::iter(calls)).await?.into_inner();
+            while let Some(answer) = answers.message().await? {
+                responses.push(CallResponse::try_from(answer)?.response);
+            }
+            anyhow::Ok(())
+        };
+        _ = timeout(options.timeout + GRACE, exchange).await;
+        responses
     }
 
     pub async fn fetch(&self, request: pb::FetchRequest) -> Result<pb::fetch_response::Result> {

@@ -66,6 +66,22 @@ pub fn cut(from: usize, to: usize) -> Result<(), Error> {
     nft(to, &format!("add rule cuts in ip saddr {} drop", ip(from)))
 }
 
+/// As [`cut`], but each packet is answered by a reset.
+pub fn refuse(from: usize, to: usize) -> Result<(), Error> {
+    nft(
+        to,
+        &format!("add rule cuts in ip saddr {} meta l4proto tcp reject with tcp reset", ip(from)),
+    )
+}
+
+/// Resets the connection of one in 300 of the packets that bring the node data.
+pub fn reset_some(node: usize) -> Result<(), Error> {
+    nft(
+        node,
+        "add rule cuts in tcp flags & psh != 0 numgen random mod 300 < 1 reject with tcp reset",
+    )
+}
+
 /// Cuts the node off from all the others of `nodes`, both ways and at one instant.
 pub fn isolate(node: usize, nodes: usize) -> Result<(), Error> {
     let others: Vec<String> = (0..nodes).filter(|&other| other != node).map(ip).collect();

@@ -241,6 +241,27 @@ impl Lab {
         Ok(network::lose(node, percent)?)
     }
 
+    pub fn reset_connections(&mut self, node: usize) -> Result<()> {
+        say!(self, "  reset some connections of node{}", node + 1);
+        Ok(network::reset_some(node)?)
+    }
+
+    /// As [`Self::isolate`], but both sides are told at once that nothing listens.
+    pub fn refuse(&mut self, node: usize) -> Result<()> {
+        say!(self, "  refuse all between node{} and its peers", node + 1);
+        for other in (0..self.nodes()).filter(|&other| other != node) {
+            for (from, to) in [(node, other), (other, node)] {
+                self.cuts.insert((from, to));
+                network::refuse(from, to)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn let_replicas_move(&mut self) {
+        self.may_have_moved = true;
+    }
+
     pub fn heal_network(&mut self) -> Result<()> {
         if !std::mem::take(&mut self.cuts).is_empty() {
             say!(self, "  heal the network");
@@ -279,6 +300,12 @@ impl Lab {
         // Otherwise the node would know that its log is old.
         std::fs::copy(copy.join("synced"), dir.join("synced"))?;
         disk::empty(&self.sh, &copy)
+    }
+
+    pub fn delete_log(&mut self, node: usize) -> Result<()> {
+        self.kill(node)?;
+        say!(self, "  delete the log of node{}", node + 1);
+        Ok(self.sh.remove_path(self.cluster.data_dir(node).join("wal"))?)
     }
 
     pub fn empty_disk(&mut self, node: usize) -> Result<()> {

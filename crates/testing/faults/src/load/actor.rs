@@ -71,6 +71,10 @@ impl Actor {
     }
 
     pub async fn get(&mut self, key: &Key) -> Option<Option<Row>> {
+        if self.chance(5) {
+            let (actor, key) = (self.fork(), key.clone());
+            tokio::spawn(async move { actor.get_from_every_node(&key).await });
+        }
         if let Response::Row(row) = self.call(Request::Get(key.clone())).await {
             Some(row)
         } else {
@@ -123,6 +127,10 @@ impl Actor {
         if self.chance(5) {
             let delay = Duration::from_micros(self.below(2000));
             tokio::spawn(self.fork().repeat(batch.clone(), delay));
+        }
+        if self.chance(3) {
+            let (actor, batch) = (self.fork(), batch.clone());
+            tokio::spawn(async move { actor.commit_by_every_coordinator(batch).await });
         }
         if self.chance(3) {
             let delay = self.clients.map.settings.id_window.mul_f64(2.0 * self.rng.random::<f64>());

@@ -7,6 +7,7 @@ mod groups;
 mod kafka;
 mod native_member;
 mod probes;
+mod raw;
 mod timers;
 mod workloads;
 

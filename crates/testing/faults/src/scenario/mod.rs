@@ -6,9 +6,11 @@
 mod identity;
 mod lossy;
 mod lost_majority;
+mod misled;
 mod overload;
 mod restarts;
 mod trust_disk;
+mod unsettled;
 
 use std::time::Duration;
 
@@ -35,6 +37,12 @@ pub enum Scenario {
     PartialCut,
     /// Drop some of every node's packets
     Loss,
+    /// Reset connections in the middle of their traffic
+    Resets,
+    /// Freeze nodes in turn, each for about an election timeout
+    Stutter,
+    /// Drain a node and take it back, while nodes are killed and frozen
+    Drain,
     /// Take away two replicas of a partition
     MajorityDown,
     /// Kill all nodes at once
@@ -69,6 +77,12 @@ pub enum Scenario {
     LaggingAttestorTrap,
     /// The same, with A's last writes undone and no trace left
     LostTailTrap,
+    /// The old-disk trap, but C's connections are refused, as if its peers were dead
+    RefusedPortsTrap,
+    /// The old-disk trap, but disks are always trusted, and A loses its log and no more
+    DeletedLogTrap,
+    /// Bring a node back with a copy of its disk from when its clock was wrong
+    OldDiskWithWrongClock,
     /// After the audit: set the old-disk trap, trust A's disk, bring B back, and compare replicas
     TrustDisk,
     /// Boot two nodes before their volumes are mounted, and then one
@@ -136,13 +150,18 @@ impl Scenario {
             | Self::OneWayCut
             | Self::PartialCut
             | Self::Loss
+            | Self::Resets
+            | Self::RefusedPortsTrap
+            | Self::DeletedLogTrap
             | Self::LaggingAttestorTrap
             | Self::LostTailTrap
             | Self::SlowDisks
             | Self::GrownDisk
             | Self::LargeRewrites
             | Self::FullDisk => lab.is_enclosed,
-            Self::WrongClock | Self::TwoClocks | Self::ClockJump => lab.has_clocks(),
+            Self::WrongClock | Self::TwoClocks | Self::ClockJump | Self::OldDiskWithWrongClock => {
+                lab.has_clocks()
+            }
             Self::ClonedNode | Self::SwappedAddresses => network::can_misdirect(),
             _ => true,
         }
@@ -202,6 +221,9 @@ impl Scenario {
                 let percent = lab.rng.random_range(1..10);
                 (0..lab.nodes()).try_for_each(|node| lab.lose_packets(node, percent))?;
             }
+            Self::Resets => (0..lab.nodes()).try_for_each(|node| lab.reset_connections(node))?,
+            Self::Stutter => return unsettled::stutter(lab, [a, b, c]).await,
+            Self::Drain => return unsettled::drain(lab, a).await,
             Self::MajorityDown => [a, b].into_iter().try_for_each(|node| take_away(lab, node))?,
             Self::KillAll => lab.kill_all()?,
             Self::RollingRestart => return restart_in_turn(lab).await,
@@ -243,6 +265,11 @@ impl Scenario {
                 return lagging_attestor(lab, [a, b, c], Amnesia::LastWrite).await;
             }
             Self::LostTailTrap => return lagging_attestor(lab, [a, b, c], Amnesia::Tail).await,
+            Self::RefusedPortsTrap => return misled::refused_ports(lab, [a, b, c]).await,
+            Self::DeletedLogTrap => return misled::deleted_log(lab, [a, b, c]).await,
+            Self::OldDiskWithWrongClock => {
+                return misled::old_disk_with_a_wrong_clock(lab, a).await;
+            }
             // These may lose writes, so they are played once, when the history is complete.
             Self::TrustDisk | Self::DamagedMajority | Self::LostMajority => return Ok(()),
             Self::NoVolume => return identity::boot_without_volumes(lab, [a, b]).await,

@@ -66,7 +66,7 @@ fn restart_all_but(lab: &mut Lab, away: usize) -> Result<()> {
 }
 
 /// Returns once every node has the setting.
-async fn set_always(lab: &mut Lab, is_on: bool) -> Result<()> {
+pub async fn set_always(lab: &mut Lab, is_on: bool) -> Result<()> {
     let operator = lab.operator()?.with_timeout(wait::WAIT_TIMEOUT);
     operator.always_trust_disks(is_on).await?;
     for node in &lab.load.clients.nodes {
