@@ -38,7 +38,7 @@ pub struct Args {
     flags: Vec<String>,
 }
 
-/// Fetches and compiles what [`test`] needs, apart from the server.
+/// Fetches and compiles what the tests need, apart from the server.
 pub fn build(sh: &Shell) -> Result<()> {
     LIBRARIES.iter().try_for_each(|(_, build, _)| build(sh).map(drop))
 }
