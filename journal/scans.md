@@ -33,11 +33,10 @@ is being built, that is an empty page that is not the last, as with DynamoDB's f
 no background task, and an abandoned scan stops costing at once. All of a shard's scans share one budget, and
 an index is freed in steps too.
 
-## No snapshot
+## No snapshot at first
 
-Kore keeps one version of each row. A snapshot of a table would need either old versions, or locks on every
-partition at once. So each row is as fresh as a get's, and the scan as a whole is not one instant. A reader that
-needs an exact copy combines a scan with the table's [change stream](change-streams.md).
+Kore kept one version of each row, so each row was as fresh as a get's, and the scan as a whole was not one instant.
+That tore batches. Such a scan is now the *live* one, and the default reads a [snapshot](table-snapshots.md).
 
 ## Figures
 

@@ -164,14 +164,16 @@ paths:
   /v1/tables/{table}/rows:
     get:
       operationId: scanTable
-      summary: Lists a page of rows. A scan is not a snapshot, and keys are in order only within a partition.
+      summary: Lists a page of rows. All of a scan's pages are of one instant, and keys are in order only within a partition.
       parameters:
         - { name: table, in: path, required: true, schema: { type: string } }
         - { name: prefix, in: query, description: Only the keys that begin with this., schema: { type: string } }
         - { name: prefix_base64, in: query, description: "The same, for any bytes.", schema: { type: string } }
         - { name: routing_key, in: query, description: Only the keys with this routing key., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
-        - { name: cursor, in: query, description: The previous page's `cursor`., schema: { type: string } }
+        - { name: cursor, in: query, description: "The previous page's `cursor`. It gets 410, with the reason `snapshot_expired`, once its snapshot is gone.", schema: { type: string } }
+        - { name: lease, in: query, description: "How long the snapshot lasts while no page is read, from `10s` to `10m`.", schema: { type: string, default: 1m } }
+        - $ref: "#/components/parameters/live"
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
         - { name: keys_only, in: query, description: Makes every `value` null., schema: { type: boolean, default: false } }
       responses:
@@ -207,9 +209,10 @@ paths:
         - { name: prefix_base64, in: query, description: "The same, for any bytes.", schema: { type: string } }
         - { name: routing_key, in: query, description: Only the keys with this routing key., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/live"
       responses:
         "200":
-          description: The sum over all partitions, each counted at a different instant.
+          description: The sum over all partitions, as of one instant unless it is `live`.
           content:
             application/json:
               schema:
@@ -332,6 +335,11 @@ components:
       scheme: basic
       description: The token is the password, and the name is ignored.
   parameters:
+    live:
+      name: live
+      in: query
+      description: Reads each row as it then is, and takes no snapshot. That may show part of a batch, but its cursor never expires. Send it with every page.
+      schema: { type: boolean, default: false }
     stream: { name: stream, in: path, required: true, schema: { type: string } }
     timeout:
       name: timeout

@@ -167,6 +167,7 @@ impl<C> TxnLeader<C> {
             ApplyOutput::Published { .. }
             | ApplyOutput::Unpublished { .. }
             | ApplyOutput::Cut(_)
+            | ApplyOutput::Snapshot(_)
             | ApplyOutput::SweepCutShort
             | ApplyOutput::Retimed(_)
             | ApplyOutput::DeletedBefore { .. } => {}

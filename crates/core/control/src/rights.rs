@@ -88,6 +88,7 @@ impl<'a> Permission<'a> {
             Request::Get(key) => return check(Self::table(Read, &key.table)),
             Request::EndOffset { stream, .. } => return check(Self::stream(Read, stream)),
             Request::Scan(scan) => return check(Self::table(Read, &scan.table)),
+            Request::Snapshot(_) => return check(Self::cluster(Right::Admin)),
             // A request ID is private to its user, who can learn only its own batches' outcomes.
             Request::Inspect(_) => return Ok(()),
             // A cancellation is stored for as long as the caller likes, so a reader may not.

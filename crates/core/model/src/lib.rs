@@ -23,6 +23,7 @@ mod reservations;
 mod routing;
 mod scan;
 mod slowness;
+mod snapshot;
 pub mod start_offsets;
 mod time;
 
@@ -48,8 +49,9 @@ pub use request::{Request, Response};
 pub use request_id::{GeneratedId, RequestId};
 pub use reservations::Reservations;
 pub use routing::unqualify;
-pub use scan::{Scan, ScanDetail, ScanPage, ScannedRow};
+pub use scan::{Scan, ScanDetail, ScanPage, ScanView, ScannedRow};
 pub use slowness::{Bottleneck, Slowness};
+pub use snapshot::{SnapshotAnswer, SnapshotId, SnapshotReport, SnapshotRequest, SnapshotStep};
 pub use time::{
     ClockState, ClockStatus, CopyDate, EventClock, Instant, LeapSums, SkippedTime, TimeOrigin,
     Timestamp,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::{
     Append, Batch, Condition, Event, Expect, Invalid, Key, Mutation, OffsetCommit, RequestId, Scan,
+    ScanView,
 };
 
 /// The longest name of a table, stream or group. It is Kafka's limit for a topic.
@@ -34,6 +35,14 @@ pub const STORED_OUTCOME_BYTES: usize = 64 << 10;
 pub const SCAN_ROWS: usize = 1000;
 /// A page of a scan ends with the row that takes its keys and values to this size.
 pub const SCAN_BYTES: usize = 256 << 10;
+/// How long a table snapshot lasts while none of its pages is read: by default, at least and at most.
+pub const SNAPSHOT_LEASE: Duration = Duration::from_secs(60);
+pub const SNAPSHOT_LEASE_MIN: Duration = Duration::from_secs(10);
+pub const SNAPSHOT_LEASE_MAX: Duration = Duration::from_secs(600);
+/// No table snapshot lasts longer than this, even while it is read.
+pub const SNAPSHOT_AGE_MAX: Duration = Duration::from_secs(4 * 3600);
+/// The most tables that one cut serves.
+pub const SNAPSHOT_TABLES: usize = 64;
 /// The largest chosen request ID, including its routing key.
 pub const CHOSEN_ID_BYTES: usize = 256;
 /// The longest TTL, and the longest time to keep a chosen ID.
@@ -136,6 +145,12 @@ pub fn check_scan(scan: &Scan) -> Result<(), Invalid> {
     check_name_size(&scan.table)?;
     let size = scan.prefix.len() + check_routing_key(scan.routing_key.as_deref())?;
     at_most("a scan's prefix and routing key in bytes", size, KEY_BYTES)?;
+    let lease_ms = |lease: Duration| usize::try_from(lease.as_millis()).unwrap_or(usize::MAX);
+    at_most("a snapshot's lease in ms", lease_ms(scan.lease), lease_ms(SNAPSHOT_LEASE_MAX))?;
+    let is_new = matches!(scan.view, ScanView::NewSnapshot | ScanView::NewPartitionSnapshot);
+    if is_new && !scan.cursor.is_empty() {
+        return malformed("a scan with a cursor must name its first page's snapshot, or be live");
+    }
     // A cursor is a stored key, which is a few bytes longer than the key.
     at_most("a cursor's size in bytes", scan.cursor.len(), 2 * KEY_BYTES).map(drop)
 }

@@ -240,6 +240,11 @@ pub enum Invalid {
          runs a release that has it, run `kore cluster upgrade`"
     )]
     NeedsUpgrade { what: String, needed: u32, current: u32 },
+    #[error(
+        "the scan's snapshot is gone: no page was read within its lease, the table changed too much \
+         meanwhile, or a node that held it was lost; start the scan again"
+    )]
+    SnapshotExpired,
 }
 
 /// Why the outcome of a request is unknown.

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, CutResponse, FinalOutcome, Key, Name, NotAttempted, Offset, Outcome, RequestId, Row,
-    Scan, ScanPage, StreamPartition, TermReport, UnconfirmedRead, UnknownOutcome,
+    Scan, ScanPage, SnapshotAnswer, SnapshotRequest, StreamPartition, TermReport, UnconfirmedRead,
+    UnknownOutcome,
 };
 
 /// A request for a partition's leader.
@@ -24,6 +25,8 @@ pub enum Request {
     Cancel(RequestId),
     /// Reads one page of a table's rows on one partition.
     Scan(Box<Scan>),
+    /// A step of taking or keeping a table snapshot. Only nodes send it.
+    Snapshot(Box<SnapshotRequest>),
 }
 
 /// The response to a [`Request`], or to a change of the cluster's metadata.
@@ -54,6 +57,8 @@ pub enum Response {
     Scanned(Box<ScanPage>),
     /// A replica's answer to a backup. No other client gets it.
     Cut(Box<CutResponse>),
+    /// The answer to a step of a table snapshot.
+    Snapshot(Box<SnapshotAnswer>),
 }
 
 impl Request {
@@ -62,7 +67,7 @@ impl Request {
         match self {
             Self::Batch(batch) => batch.id.as_mut(),
             Self::Inspect(id) | Self::Cancel(id) => Some(id),
-            Self::Get(_) | Self::EndOffset { .. } | Self::Scan(_) => None,
+            Self::Get(_) | Self::EndOffset { .. } | Self::Scan(_) | Self::Snapshot(_) => None,
         }
     }
 }

@@ -140,6 +140,7 @@ impl Catalog {
             Request::Get(key) => Ok(self.partition_of_row(key)),
             Request::Inspect(id) | Request::Cancel(id) => self.partition_of_id(id),
             Request::Scan(scan) => self.existing(scan.partition),
+            Request::Snapshot(request) => self.existing(request.partition),
             Request::EndOffset { stream, partition } => {
                 self.raft_partition(self.stream(stream)?, *partition)
             }

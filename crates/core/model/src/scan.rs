@@ -1,9 +1,11 @@
 //! One page of a scan of a table, on one partition. See `docs/tables.md`.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, PartitionId, Row};
+use crate::{Name, PartitionId, Row, SnapshotId, limits};
 
 /// Asks for a table's rows on one partition, in order of key and then of routing key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +21,26 @@ pub struct Scan {
     /// The most rows to return, up to [`crate::limits::SCAN_ROWS`]. 0 stands for that maximum.
     pub limit: u32,
     pub detail: ScanDetail,
+    pub view: ScanView,
+    /// How long a new snapshot lasts while none of its pages is read, up to
+    /// [`limits::SNAPSHOT_LEASE_MAX`]. Zero stands for the default.
+    pub lease: Duration,
+}
+
+/// The instant whose rows a page shows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScanView {
+    /// Takes a snapshot of all the partitions on which the scan can match a row, and reads the
+    /// first page. Without a routing key, that is a page of partition 0.
+    #[default]
+    NewSnapshot,
+    /// The same for this partition alone.
+    NewPartitionSnapshot,
+    /// The snapshot that an earlier page named.
+    Snapshot(SnapshotId),
+    /// Each row as it is when its page is read. A live scan may show one write of a batch and not
+    /// another, even in one page. It holds nothing on any node, so its cursor never expires.
+    Live,
 }
 
 /// How much a scan returns of each row.
@@ -41,13 +63,18 @@ pub struct ScanPage {
     pub count: u64,
     /// The size of those rows as stored, which is a little more than their keys and values.
     pub stored_bytes: u64,
-    /// Where the next page begins. It is valid at any leader, and at any later time.
+    /// Where the next page begins. It is valid at any leader.
     pub cursor: Bytes,
     /// Whether the partition has no more rows that match.
     pub is_done: bool,
     /// Whether the times at which these rows expire may be far from the true ones, because a stop is
     /// in doubt or cluster time is not following the wall clocks. A copy by those times could end early.
     pub are_expiries_in_doubt: bool,
+    /// The snapshot that the later pages must name. It is `None` if the scan is live, and may be if
+    /// this page is all of it.
+    pub snapshot: Option<SnapshotId>,
+    /// Tells the leader's own node to renew the snapshot's lease on all partitions. No client gets it.
+    pub is_renewal_due: bool,
 }
 
 /// A row with its key.
@@ -78,11 +105,35 @@ impl Scan {
         Self { detail, ..self }
     }
 
+    /// Chooses [`ScanView::Live`].
+    pub fn live(self) -> Self {
+        Self { view: ScanView::Live, ..self }
+    }
+
+    /// See [`Self::lease`].
+    pub fn with_lease(self, lease: Duration) -> Self {
+        Self { lease, ..self }
+    }
+
+    /// Whether it asks for a new snapshot of all partitions.
+    pub fn needs_cut(&self) -> bool {
+        self.view == ScanView::NewSnapshot && self.routing_key.is_none()
+    }
+
+    /// The lease of the snapshot that it takes. A count does not wait for its caller between pages,
+    /// so its default is the shortest.
+    pub fn snapshot_lease(&self) -> Duration {
+        match self.lease {
+            Duration::ZERO if self.detail != ScanDetail::Count => limits::SNAPSHOT_LEASE,
+            lease => lease.max(limits::SNAPSHOT_LEASE_MIN),
+        }
+    }
+
     /// The most rows that one page may have.
     pub fn rows_max(&self) -> usize {
         match self.limit as usize {
-            0 => crate::limits::SCAN_ROWS,
-            limit => limit.min(crate::limits::SCAN_ROWS),
+            0 => limits::SCAN_ROWS,
+            limit => limit.min(limits::SCAN_ROWS),
         }
     }
 

@@ -9,6 +9,8 @@ use kore_model::{
 };
 use kore_partition::{AddLocking, RequestIdPart, RowKey};
 
+use crate::shard::SnapshotJob;
+
 /// A request that has been validated, with its names resolved and its Raft group chosen.
 #[derive(Debug)]
 pub struct Job {
@@ -46,6 +48,8 @@ pub(crate) enum JobBody {
     AlterCluster(MetadataProposal),
     /// A step of a backup. Any replica answers it.
     Cut(CutRequest),
+    /// A step of a table snapshot.
+    Snapshot(Box<SnapshotJob>),
 }
 
 /// What a read looks up.
@@ -71,6 +75,7 @@ impl JobBody {
                     key.bytes.len()
                 }
                 Self::Read(ReadQuery::Scan(_, scan)) => scan.prefix.len() + scan.cursor.len(),
+                Self::Snapshot(job) => job.bytes(),
                 Self::Read(_)
                 | Self::UnconfirmedRead(_)
                 | Self::Term
@@ -131,6 +136,9 @@ impl Job {
                 limits::check_scan(scan)?;
                 let query = ReadQuery::Scan(catalog.table(&scan.table)?, scan.clone());
                 (catalog.route(request)?, JobBody::Read(query))
+            }
+            Request::Snapshot(step) => {
+                (catalog.route(request)?, JobBody::Snapshot(SnapshotJob::new(map, step).into()))
             }
         };
         Ok(Self { group: partition.into(), body, is_from_coordinator: false })
@@ -226,7 +234,7 @@ impl Job {
             ) => JobKind::EndOffset,
             JobBody::Read(ReadQuery::Outcome(_)) => JobKind::Inspect,
             JobBody::Read(ReadQuery::Scan(..)) => JobKind::Scan,
-            JobBody::AlterCluster(_) | JobBody::Cut(_) => JobKind::Admin,
+            JobBody::AlterCluster(_) | JobBody::Cut(_) | JobBody::Snapshot(_) => JobKind::Admin,
         }
     }
 

@@ -8,7 +8,7 @@ use derive_more::Display;
 use kore_model::{AbortReason, CutId, PartitionId, Receipt, Reservations, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Collection, PartResults, Participants, Retime, SubBatch};
+use crate::{Collection, PartResults, Participants, Retime, SnapshotCommand, SubBatch};
 
 /// The leader's lower and upper bound on the true time. A lifetime starts from `latest`, and is
 /// over only when `earliest` has passed its end. So clock uncertainty can only make it longer.
@@ -132,6 +132,8 @@ pub enum PartitionCommand<S = SubBatch> {
     Retime(Box<Retime>),
     /// Take the map's reservations, and drop what was numbered after any that they lack.
     SetReservations(Reservations),
+    /// Change no row, and tell every replica what to do about table snapshots.
+    Snapshot(Box<SnapshotCommand>),
 }
 
 /// The command that decides a batch at its home.

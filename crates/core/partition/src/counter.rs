@@ -22,6 +22,11 @@ struct PendingAdds {
     ceiling: i64,
 }
 
+/// The number in a counter's value.
+pub(crate) fn parse(value: &[u8]) -> Option<i64> {
+    str::from_utf8(value).ok()?.parse().ok()
+}
+
 impl Partition {
     /// Evaluates an add that holds its key's lock exclusively, and so knows the sum.
     pub(crate) fn evaluate_exclusive_add(
@@ -92,7 +97,7 @@ impl Partition {
 
     /// The counter's value, which is 0 for an absent row, or `None` if the value is not a number.
     pub(crate) fn counter(&self, key: KeyRef) -> Option<i64> {
-        self.row(key).map_or(Some(0), |row| str::from_utf8(row.value).ok()?.parse().ok())
+        self.row(key).map_or(Some(0), |row| parse(row.value))
     }
 
     fn pending_adds(&self, attempt: Attempt, key: KeyRef, current: i64) -> PendingAdds {

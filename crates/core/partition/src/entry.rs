@@ -123,6 +123,10 @@ impl Partition {
             PartitionCommand::Drop(collection) => self.drop_collection(collection, out),
             PartitionCommand::SetReservations(all) => self.set_reservations(all, out),
             PartitionCommand::Cut(id) => out.push(ApplyOutput::Cut(id)),
+            PartitionCommand::Snapshot(command) => {
+                self.prepare_for(&command);
+                out.push(ApplyOutput::Snapshot(command));
+            }
         }
         self.wake_queued(out);
         self.publish_changes(out);

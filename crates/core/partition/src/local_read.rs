@@ -9,12 +9,10 @@
 
 use kore_model::{Offset, Row, StreamId, TableId, Timestamp};
 
-use crate::intent::IntentState;
 use crate::locks::{Lock, LockMode, LockTarget};
 use crate::table::RowRef;
 use crate::{
-    ApplyPosition, BatchPart, Collection, Duplicate, KeyRef, Partition, RequestIdPart, RowKey,
-    TimeBasis, Vote,
+    ApplyPosition, Collection, Duplicate, KeyRef, Partition, RequestIdPart, RowKey, TimeBasis,
 };
 
 /// The result of trying to serve a read from the applied state.
@@ -119,19 +117,14 @@ impl Partition {
     }
 
     /// Whether an intent made at or before `began` has voted to write a wanted key of the table, and
-    /// is not yet applied. Locks are hashes, so this reads the intents themselves.
+    /// is not yet applied.
     pub(crate) fn is_writing(
         &self,
         table: TableId,
         began: ApplyPosition,
         is_wanted: impl Fn(&[u8]) -> bool,
     ) -> bool {
-        let writes = |(_, part)| matches!(part, BatchPart::Write(key, _) if key.table == table && is_wanted(key.bytes));
-        self.intents.all.values().any(|intent| {
-            intent.position <= began
-                && matches!(intent.state, IntentState::Voted(Vote::Yes { .. }))
-                && intent.sub_batch.open().parts().any(writes)
-        })
+        self.writers_of(table, is_wanted).any(|position| position <= began)
     }
 
     /// The writes to `target` that have been voted for, and not yet applied.

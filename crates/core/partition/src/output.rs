@@ -7,7 +7,7 @@ use kore_model::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ApplyPosition, Attempt, Duplicate, PartResults};
+use crate::{ApplyPosition, Attempt, Duplicate, PartResults, SnapshotCommand};
 
 /// The outputs of one command.
 pub(crate) type Outputs = SmallVec<[ApplyOutput; 2]>;
@@ -34,6 +34,8 @@ pub enum ApplyOutput {
     Retimed(EventClock),
     /// A sweep stopped at its limit, so more may be due.
     SweepCutShort,
+    /// A command about table snapshots was applied. Every replica acts on it.
+    Snapshot(Box<SnapshotCommand>),
 }
 
 /// A participant's answer to a Prepare.

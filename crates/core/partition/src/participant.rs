@@ -151,12 +151,12 @@ impl Partition {
                 self.resolve(attempt, position, decision, out)
             }
             Decision::AssignOffsets => {
-                let offsets = self.apply_intent(&intent.state, sub_batch, out);
+                let offsets = self.apply_intent(&intent, sub_batch, out);
                 self.hold_write_locks(attempt, intent.clone(), offsets.clone());
                 Some(Ack::OffsetsAssigned(offsets))
             }
             Decision::Commit(receipt) => {
-                self.apply_intent(&intent.state, sub_batch, out);
+                self.apply_intent(&intent, sub_batch, out);
                 self.finish_intent(attempt, sub_batch, receipt.map(Ok).as_ref());
                 Some(Ack::Resolved)
             }
@@ -176,13 +176,15 @@ impl Partition {
     /// Applies an intent's sub-batch unless that has been done, and returns its events' offsets.
     fn apply_intent(
         &mut self,
-        state: &IntentState,
+        Intent { state, position, .. }: &Intent,
         sub_batch: &SubBatchRef,
         out: &mut Outputs,
     ) -> PartResults {
         match state {
             IntentState::Voted(Vote::Yes { results, .. }) => {
-                self.apply_sub_batch(sub_batch, results, out)
+                let offsets = self.apply_sub_batch(sub_batch, results, out);
+                self.note_applied(*position, sub_batch);
+                offsets
             }
             IntentState::Applied(offsets) => offsets.clone(),
             _ => panic!("a batch committed without our vote: {state:?}"),

@@ -16,6 +16,7 @@ use crate::locks::{Lock, Locks};
 use crate::output::Outputs;
 use crate::request_ids::RequestIds;
 use crate::retime::Timeline;
+use crate::snapshots::Snapshots;
 use crate::table::{RowRef, Table};
 use crate::tears::TearDetector;
 use crate::unload::LoadedSize;
@@ -56,6 +57,7 @@ pub struct Partition {
     pub(crate) former_history: Vec<u8>,
     pub(crate) changes: PendingChanges,
     pub(crate) tears: TearDetector,
+    pub(crate) snapshots: Snapshots,
     /// See [`Self::unload`].
     pub(crate) unloaded: Option<LoadedSize>,
 }
@@ -101,6 +103,7 @@ impl Partition {
             former_history: Vec::new(),
             changes: PendingChanges::default(),
             tears: TearDetector::default(),
+            snapshots: Snapshots::default(),
             unloaded: None,
         }
     }

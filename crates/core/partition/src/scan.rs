@@ -2,78 +2,143 @@
 //!
 //! - A cursor is the last key that a page examined, so it is valid at any replica and at any time.
 //!   A key that exists for a whole scan is therefore returned exactly once.
-//! - A page waits for the earlier intents that write a key that it may return, as a get does. It
-//!   also waits until the rows that it would show and that have expired are deleted.
+//! - A live page waits for the earlier intents that write a key that it may return, as a get does.
+//!   It also waits until the rows that it would show and that have expired are deleted.
+//! - A page of a [snapshot](crate::snapshots) waits only until the snapshot is complete. The scan
+//!   waited for expired rows before the snapshot was taken.
 //! - No call does more than [`Partition::SCAN_STEPS_MAX`] steps. While the table's ordered index is
 //!   being built, pages are empty, and the client's next request goes on building it.
 //!
 //! The index is no part of the replicated state. See `journal/scans.md`.
 
 use bytes::Bytes;
-use kore_model::{Row, Scan, ScanDetail, ScanPage, ScannedRow, TableId, limits, unqualify};
+use itertools::Itertools;
+use kore_model::{Row, Scan, ScanDetail, ScanPage, ScanView, ScannedRow, TableId};
+use kore_model::{limits, unqualify};
 
-use crate::table::{RowRef, Table};
-use crate::{ApplyPosition, Collection, LocalRead, Partition, ReadTime};
+use crate::snapshots::{Snapshot, writes_to};
+use crate::table::{KeyRange, OrderedKey, RowRef, Table};
+use crate::{ApplyPosition, Collection, Partition, ReadTime, SubBatch};
+
+/// The result of trying to read a page from the applied state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PageRead {
+    /// The page, and the steps that it took.
+    Found(ScanPage, usize),
+    /// After these steps it met a row that has expired, and must wait for a sweep.
+    Overdue(usize),
+    /// An intent from before the scan began is unresolved.
+    Wait,
+    /// Only later intents are unresolved. A new snapshot of one partition needs a moment with none,
+    /// because another partition may order a batch before one that voted here earlier.
+    Unquiet,
+    /// The replica does not hold the snapshot.
+    Expired,
+    /// The table has been dropped.
+    Dropped,
+}
 
 impl Partition {
     /// The most rows that one call indexes, examines or releases: about a millisecond of work.
     pub const SCAN_STEPS_MAX: usize = 2048;
 
-    /// Reads one page, and returns it with the number of steps that it took. `began` is as for
-    /// [`Self::get`], and `time` is the leader's time then. A page that must wait for a sweep is
-    /// `None`, and has taken its steps too.
+    /// Reads one page. `began` is as for [`Self::get`], and `time` is the leader's time then. If
+    /// this finds the first page of a new snapshot, the present state is that snapshot.
     pub fn scan(
         &mut self,
-        table: TableId,
+        id: TableId,
         scan: &Scan,
         began: ApplyPosition,
         time: ReadTime,
-    ) -> LocalRead<(Option<ScanPage>, usize)> {
-        if self.has_dropped(Collection::Table(table)) {
-            return LocalRead::Dropped;
-        }
-        let is_wanted = |stored: &[u8]| {
-            let key @ (bytes, routing_key) = unqualify(stored);
-            scan.matches(bytes, routing_key) && key > unqualify(&scan.cursor)
-        };
-        if self.is_writing(table, began, is_wanted) {
-            return LocalRead::Wait;
+    ) -> PageRead {
+        if self.has_dropped(Collection::Table(id)) {
+            return PageRead::Dropped;
         }
         let is_overdue = |row: RowRef| time.is_overdue(row);
-        LocalRead::Found(match self.tables.get_mut(&table) {
-            Some(rows)
-                if scan.counts_whole_table() && rows.has_expired(time.latest(), is_overdue) =>
-            {
-                (None, 0)
+        if let Some(obstacle) = self.obstacle(id, scan, began, time) {
+            return obstacle;
+        }
+        let Some(table) = self.tables.get_mut(&id) else {
+            return PageRead::Found(ScanPage { is_done: true, ..ScanPage::default() }, 0);
+        };
+        let steps = match scan.counts_whole_table() {
+            true => 0,
+            false => table.build_order(&scan.prefix, Self::SCAN_STEPS_MAX),
+        };
+        let table = &self.tables[&id];
+        match scan.view {
+            ScanView::Snapshot(snapshot) => {
+                read_page(table, self.ready_snapshot((snapshot, id)), scan, steps, |_| false)
             }
-            Some(rows) => read_page(rows, scan, is_overdue),
-            None => (Some(ScanPage { is_done: true, ..ScanPage::default() }), 0),
-        })
+            _ => read_page(table, None, scan, steps, is_overdue),
+        }
     }
 
     /// Frees part of the table's ordered index, and returns whether all of it is gone.
     pub fn release_scan_index(&mut self, table: TableId) -> bool {
         self.tables.get_mut(&table).is_none_or(|rows| rows.release_order(Self::SCAN_STEPS_MAX))
     }
+
+    /// Why the page cannot be read now, if there is a reason that takes no steps to find.
+    fn obstacle(
+        &self,
+        id: TableId,
+        scan: &Scan,
+        began: ApplyPosition,
+        time: ReadTime,
+    ) -> Option<PageRead> {
+        if let ScanView::Snapshot(snapshot) = scan.view {
+            return match self.has_snapshot((snapshot, id)) {
+                true => self.ready_snapshot((snapshot, id)).is_none().then_some(PageRead::Wait),
+                false => Some(PageRead::Expired),
+            };
+        }
+        let is_live = scan.view == ScanView::Live;
+        match self.writers_of(id, |key| is_wanted(scan, key)).min() {
+            Some(oldest) if oldest <= began => return Some(PageRead::Wait),
+            Some(_) if !is_live => return Some(PageRead::Unquiet),
+            _ => {}
+        }
+        // A live page looks at its own rows as it reads them.
+        let is_overdue = |row: RowRef| time.is_overdue(row) && is_wanted(scan, row.key);
+        let table = self.tables.get(&id).filter(|_| !is_live || scan.counts_whole_table())?;
+        table.has_expired(time.latest(), is_overdue).then_some(PageRead::Overdue(0))
+    }
 }
 
+impl SubBatch {
+    /// Whether it writes a key of the table that the scan has yet to pass.
+    pub fn writes_into(&self, table: TableId, scan: &Scan) -> bool {
+        writes_to(self, table, |key| is_wanted(scan, key))
+    }
+}
+
+fn is_wanted(scan: &Scan, stored: &[u8]) -> bool {
+    let key @ (bytes, routing_key) = unqualify(stored);
+    scan.matches(bytes, routing_key) && key > unqualify(&scan.cursor)
+}
+
+/// Reads the snapshot's rows, or else the table's present ones. `steps` have been taken already.
 fn read_page(
-    rows: &mut Table,
+    table: &Table,
+    snapshot: Option<&Snapshot>,
     scan: &Scan,
+    mut steps: usize,
     is_overdue: impl Fn(RowRef) -> bool,
-) -> (Option<ScanPage>, usize) {
+) -> PageRead {
     let mut page = ScanPage { cursor: scan.cursor.clone(), ..ScanPage::default() };
     if scan.counts_whole_table() {
-        let (count, stored_bytes) = (rows.len() as u64, rows.bytes() as u64);
-        return (Some(ScanPage { count, stored_bytes, is_done: true, ..page }), 0);
+        let present = (table.len(), table.bytes());
+        let (rows, bytes) = snapshot.map_or(present, |it| (it.rows, it.stored_bytes));
+        (page.count, page.stored_bytes, page.is_done) = (rows as u64, bytes as u64, true);
+        return PageRead::Found(page, steps);
     }
-    let mut steps = rows.build_order(&scan.prefix, Partition::SCAN_STEPS_MAX);
-    let Some(keys) = rows.keys_after(&scan.prefix, &scan.cursor) else {
-        return (Some(page), steps);
-    };
-    let (mut last, mut page_bytes) = (None, 0);
+    let range = KeyRange::new(&scan.prefix, &scan.cursor);
+    let Some(present) = table.keys_in(&range) else { return PageRead::Found(page, steps) };
+    let changed = snapshot.into_iter().flat_map(|_| Snapshot::changed_keys(table, &range));
+    let (mut last, mut page_bytes) = (None::<&OrderedKey>, 0);
     page.is_done = true;
-    for key in keys {
+    for key in present.merge(changed).dedup().take_while(|key| !range.is_past(key)) {
         let is_full = page.rows.len() == scan.rows_max() || page_bytes >= limits::SCAN_BYTES;
         if is_full || steps >= Partition::SCAN_STEPS_MAX {
             page.is_done = false;
@@ -81,18 +146,23 @@ fn read_page(
         }
         (last, steps) = (Some(key), steps + 1);
         let (bytes, routing_key) = unqualify(key.stored());
-        if scan.matches(bytes, routing_key) {
-            let (row, size) = rows.get_with_size(key.stored()).expect("an indexed key has a row");
-            if is_overdue(row) {
-                return (None, steps);
-            }
-            page_bytes += add_row(row, size, scan, &mut page);
+        if !scan.matches(bytes, routing_key) {
+            continue;
+        }
+        let found = match snapshot {
+            Some(snapshot) => snapshot.row(key, table),
+            None => Some(table.get_with_size(key.stored()).expect("an indexed key has a row")),
+        };
+        match found {
+            Some((row, _)) if is_overdue(row) => return PageRead::Overdue(steps),
+            Some((row, size)) => page_bytes += add_row(row, size, scan, &mut page),
+            None => {}
         }
     }
     if let Some(last) = last {
         page.cursor = Bytes::copy_from_slice(last.stored());
     }
-    (Some(page), steps)
+    PageRead::Found(page, steps)
 }
 
 /// Adds the row to the page, and returns how many bytes that took.

@@ -26,6 +26,7 @@ impl Partition {
     pub fn unload(&mut self) {
         self.assert_is_loaded();
         self.unloaded = Some(LoadedSize { bytes: self.bytes(), memory_bytes: self.memory_bytes() });
+        self.snapshots.clear();
         self.tables.retain(|&id, _| id == START_OFFSETS_ID);
         self.request_ids = RequestIds::new(self.request_ids.window());
     }

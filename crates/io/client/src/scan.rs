@@ -12,7 +12,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use kore_model::{
-    Invalid, Key, PartitionId, Request, Response, Scan, ScanDetail, ScanPage, ScannedRow, limits,
+    Invalid, Key, NotAttempted, PartitionId, Request, Response, Scan, ScanDetail, ScanPage,
+    ScanView, ScannedRow, SnapshotId, limits,
 };
 use tokio::time::Instant;
 
@@ -21,11 +22,14 @@ use crate::{Client, Error};
 /// The most partitions that one scan asks at once.
 const WIDTH_MAX: usize = 16;
 
-/// Where a scan of a whole table goes on. Its text can be kept, and parsed in another process.
+/// Where a scan of a whole table goes on. Its text can be kept, and parsed in another process. It
+/// names the scan's snapshot, and so expires with that, unless the scan is live.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ScanCursor {
     partition: PartitionId,
     after: Bytes,
+    /// It is `None` at the start, and throughout a live scan.
+    snapshot: Option<SnapshotId>,
 }
 
 /// Some rows of a table.
@@ -46,8 +50,8 @@ pub struct TableSize {
 }
 
 impl Client {
-    /// Reads every row that the scan matches, on all partitions. A key that exists throughout comes
-    /// exactly once. The scan is not a snapshot, and keys are in order only within a partition.
+    /// Reads every row that the scan matches, on all partitions, as of one instant unless the scan is
+    /// [live](Scan::live). Keys are in order only within a partition.
     /// To copy rows with their TTLs, use [`Self::scan_page`], which says if those times are in doubt.
     pub fn scan(&self, scan: Scan) -> impl Stream<Item = Result<ScannedRow, Error>> + use<> {
         let client = self.clone();
@@ -66,20 +70,25 @@ impl Client {
     /// the start of the table. The scan's own partition and cursor are ignored.
     pub async fn scan_page(&self, scan: &Scan, cursor: ScanCursor) -> Result<TablePage, Error> {
         let (partitions, began) = (self.partitions_of(scan), Instant::now());
+        cursor.check(scan)?;
         let mut at = match cursor.partition.0 < partitions.start {
-            true => ScanCursor::start_of(partitions.start),
+            true => cursor.start_of(partitions.start),
             false => cursor,
         };
+        let first = at.clone();
         let (mut rows, mut bytes, mut width) = (Vec::new(), 0, 1);
         let mut are_expiries_in_doubt = false;
         while at.partition.0 < partitions.end {
             let room = scan.rows_max() - rows.len();
-            if room == 0 || bytes >= limits::SCAN_BYTES || began.elapsed() > self.timeout / 2 {
+            // A cursor has its snapshot only once a page has been read.
+            let is_late = began.elapsed() > self.timeout / 2 && at != first;
+            if room == 0 || bytes >= limits::SCAN_BYTES || is_late {
                 return Ok(TablePage { rows, next: Some(at), are_expiries_in_doubt });
             }
-            let later = (at.partition.0 + 1..partitions.end).map(ScanCursor::start_of);
+            // The width is 1 at first, so these have the snapshot that the first page takes.
+            let later = (at.partition.0 + 1..partitions.end).map(|it| at.start_of(it));
             let cursors = [at.clone()].into_iter().chain(later).take(width);
-            let pages = cursors.map(|from| self.scan_partition(from.apply_to(scan, room)));
+            let pages = cursors.map(|from| self.read_page(from.apply_to(scan, room)));
             width = WIDTH_MAX.min(2 * width);
             for page in try_join_all(pages).await? {
                 are_expiries_in_doubt |= page.are_expiries_in_doubt;
@@ -94,29 +103,53 @@ impl Client {
         Ok(TablePage { rows, next: None, are_expiries_in_doubt })
     }
 
-    /// Counts the rows that the scan matches. With no prefix and no routing key, this reads no rows.
+    /// Counts the rows that the scan matches, as of one instant unless it is [live](Scan::live).
+    /// With no prefix and no routing key, this reads no rows.
     pub async fn count(&self, scan: &Scan) -> Result<TableSize, Error> {
         let scan = &scan.clone().with_detail(ScanDetail::Count);
-        let count_one = |partition| async move {
-            let (mut at, mut size) = (ScanCursor::start_of(partition), TableSize::default());
+        let count_from = |mut at: ScanCursor| async move {
+            let mut size = TableSize::default();
             loop {
-                let page = self.scan_partition(at.apply_to(scan, 0)).await?;
+                let page = self.read_page(at.apply_to(scan, 0)).await?;
                 size = size.plus(TableSize { rows: page.count, stored_bytes: page.stored_bytes });
-                if page.is_done {
-                    return Ok(size);
+                if at.pass(&page) {
+                    return Ok::<_, Error>((size, at));
                 }
-                at.after = page.cursor;
             }
         };
-        let sizes = stream::iter(self.partitions_of(scan)).map(count_one);
-        let add = |sum: TableSize, size| std::future::ready(Ok(sum.plus(size)));
-        sizes.buffer_unordered(WIDTH_MAX).try_fold(TableSize::default(), add).await
+        let (start, partitions) = (ScanCursor::default(), self.partitions_of(scan));
+        start.check(scan)?;
+        // The first partition's first page takes the snapshot.
+        let (first, next) = count_from(start.start_of(partitions.start)).await?;
+        let rest = stream::iter(partitions.skip(1)).map(|it| count_from(next.start_of(it)));
+        let add = |sum: TableSize, (size, _)| std::future::ready(Ok(sum.plus(size)));
+        rest.buffer_unordered(WIDTH_MAX).try_fold(first, add).await
     }
 
-    /// Reads one page of one partition. Use it to scan partitions in parallel.
-    pub async fn scan_partition(&self, scan: Scan) -> Result<ScanPage, Error> {
+    /// Takes a snapshot of all partitions of the scan's table, and returns the scan bound to it.
+    /// Every scan and count with its [`Scan::view`] is then of the same instant.
+    pub async fn snapshot(&self, scan: Scan) -> Result<Scan, Error> {
+        let first = Scan::new(scan.table.clone()).with_lease(scan.snapshot_lease());
+        let page = self.read_page(first.with_detail(ScanDetail::Count)).await?;
+        let id = page.snapshot.expect("`read_page` has checked that");
+        Ok(Scan { view: ScanView::Snapshot(id), ..scan })
+    }
+
+    /// Reads one page of one partition. To scan partitions in parallel as of one instant, pass a scan
+    /// from [`Self::snapshot`]. Any other that is not live takes a snapshot of this partition alone,
+    /// and its later pages must name [`ScanPage::snapshot`].
+    pub async fn scan_partition(&self, mut scan: Scan) -> Result<ScanPage, Error> {
+        if scan.view == ScanView::NewSnapshot {
+            scan.view = ScanView::NewPartitionSnapshot;
+        }
+        self.read_page(scan).await
+    }
+
+    async fn read_page(&self, scan: Scan) -> Result<ScanPage, Error> {
+        let needs_cut = scan.needs_cut();
         match self.call(Request::Scan(scan.into()), self.timeout).await {
-            Response::Scanned(page) => Ok(*page),
+            // A node from before snapshots would answer with a live page.
+            Response::Scanned(page) if !needs_cut || page.snapshot.is_some() => Ok(*page),
             other => Err(Error::from_unexpected(other)),
         }
     }
@@ -138,13 +171,29 @@ impl TableSize {
 }
 
 impl ScanCursor {
-    fn start_of(partition: u32) -> Self {
-        Self { partition: PartitionId(partition), after: Bytes::new() }
+    fn start_of(&self, partition: u32) -> Self {
+        Self { partition: PartitionId(partition), after: Bytes::new(), snapshot: self.snapshot }
+    }
+
+    /// A scan cannot become a snapshot halfway, and must not stop being one unnoticed.
+    fn check(&self, scan: &Scan) -> Result<(), Error> {
+        let why = match (scan.view, self.snapshot) {
+            (ScanView::NewPartitionSnapshot, _) => {
+                "only `scan_partition` reads one partition alone"
+            }
+            (ScanView::Live, Some(_)) => "that is the cursor of a snapshot, and this scan is live",
+            (ScanView::NewSnapshot, None) if *self != Self::default() => {
+                "that is the cursor of a live scan, so ask for a live scan to go on from it"
+            }
+            _ => return Ok(()),
+        };
+        Err(NotAttempted::from(Invalid::Malformed(why.into())).into())
     }
 
     fn apply_to(&self, scan: &Scan, limit: usize) -> Scan {
         let (partition, cursor) = (self.partition, self.after.clone());
-        Scan { partition, cursor, limit: limit as u32, ..scan.clone() }
+        let view = self.snapshot.map_or(scan.view, ScanView::Snapshot);
+        Scan { partition, cursor, limit: limit as u32, view, ..scan.clone() }
     }
 
     /// Moves as many of the page's rows to `rows` as the scan's limit allows, and moves past them.
@@ -165,9 +214,15 @@ impl ScanCursor {
         }
         *bytes += page.rows.iter().map(|it| it.key.len() + it.row.value.len()).sum::<usize>();
         rows.append(&mut page.rows);
+        self.pass(&page)
+    }
+
+    /// Moves past the page, and returns whether that finished the partition.
+    fn pass(&mut self, page: &ScanPage) -> bool {
+        self.snapshot = page.snapshot;
         match page.is_done {
-            true => *self = Self::start_of(self.partition.0 + 1),
-            false => self.after = page.cursor,
+            true => *self = self.start_of(self.partition.0 + 1),
+            false => self.after = page.cursor.clone(),
         }
         page.is_done
     }
@@ -176,7 +231,8 @@ impl ScanCursor {
 impl fmt::Display for ScanCursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.", self.partition)?;
-        self.after.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+        self.after.iter().try_for_each(|byte| write!(f, "{byte:02x}"))?;
+        self.snapshot.map_or(Ok(()), |id| write!(f, ".{:016x}", id.0))
     }
 }
 
@@ -186,9 +242,13 @@ impl FromStr for ScanCursor {
     fn from_str(text: &str) -> Result<Self, Invalid> {
         let parse = || {
             let (partition, hex) = text.split_once('.')?;
+            let (hex, snapshot) = match hex.split_once('.') {
+                Some((hex, id)) => (hex, Some(SnapshotId(u64::from_str_radix(id, 16).ok()?))),
+                None => (hex, None),
+            };
             let byte = |at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok();
             let after = (0..hex.len()).step_by(2).map(byte).collect::<Option<_>>()?;
-            Some(Self { partition: PartitionId(partition.parse().ok()?), after })
+            Some(Self { partition: PartitionId(partition.parse().ok()?), after, snapshot })
         };
         parse().ok_or_else(|| Invalid::Malformed("that is not a scan's cursor".into()))
     }

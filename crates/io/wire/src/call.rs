@@ -10,6 +10,7 @@ use kore_model::{
 use crate::field::{required, short_millis};
 use crate::not_attempted::unknown_outcome;
 use crate::pb::{self, call, call_response};
+use crate::scan;
 use crate::{AlterCluster, GroupCall};
 
 /// The timeout of a request that gives none.
@@ -115,6 +116,7 @@ impl From<Call> for pb::Call {
             Request::Inspect(id) => call::Request::Inspect(id.into()),
             Request::Cancel(id) => call::Request::Cancel(id.into()),
             Request::Scan(scan) => call::Request::Scan((*scan).into()),
+            Request::Snapshot(step) => call::Request::SnapshotStep(scan::encode_step(&step)),
         };
         Self { correlation_id, options: Some(options.into()), request: Some(request) }
     }
@@ -138,6 +140,7 @@ impl TryFrom<pb::Call> for Call {
             call::Request::Inspect(id) => Request::Inspect(id.try_into()?),
             call::Request::Cancel(id) => Request::Cancel(id.try_into()?),
             call::Request::Scan(scan) => Request::Scan(Box::new(scan.try_into()?)),
+            call::Request::SnapshotStep(step) => Request::Snapshot(scan::decode_step(&step)?),
         };
         Ok(Self { correlation_id, options: options.into(), request })
     }
@@ -212,6 +215,9 @@ impl From<CallResponse> for pb::CallResponse {
             },
             Response::NoOutcome => call_response::Response::NoOutcome(pb::Unit {}),
             Response::Scanned(page) => call_response::Response::Scan(Box::new((*page).into())),
+            Response::Snapshot(answer) => {
+                call_response::Response::SnapshotStep(scan::encode_step(&answer))
+            }
             Response::Row(row) => call_response::Response::Read(row.into()),
             Response::Offset(offset) => call_response::Response::EndOffset(offset.0),
             Response::Changed { map_version } => call_response::Response::MapVersion(map_version),
@@ -247,6 +253,9 @@ impl TryFrom<pb::CallResponse> for CallResponse {
             call_response::Response::Aborted(aborted) => decided(Err(aborted.try_into()?)),
             call_response::Response::NoOutcome(_) => Response::NoOutcome,
             call_response::Response::Scan(page) => Response::Scanned(Box::new((*page).try_into()?)),
+            call_response::Response::SnapshotStep(it) => {
+                Response::Snapshot(scan::decode_step(&it)?)
+            }
             call_response::Response::Read(lookup) => Response::Row(lookup.into()),
             call_response::Response::EndOffset(offset) => Response::Offset(Offset(offset)),
             call_response::Response::MapVersion(map_version) => Response::Changed { map_version },

@@ -116,6 +116,7 @@ impl From<Invalid> for pb::Invalid {
             }),
             Invalid::Malformed(why) => Reason::Malformed(why),
             needs @ Invalid::NeedsUpgrade { .. } => Reason::Malformed(needs.to_string()),
+            Invalid::SnapshotExpired => Reason::SnapshotExpired(Unit {}),
             Invalid::Unauthenticated => Reason::Unauthenticated(Unit {}),
             Invalid::PermissionDenied { user, needs } => {
                 Reason::PermissionDenied(invalid::PermissionDenied { user: user.into(), needs })
@@ -152,6 +153,7 @@ impl From<invalid::Reason> for Invalid {
                 Self::CostsMajority { partition: partition.map(PartitionId) }
             }
             Reason::Malformed(why) => Self::Malformed(why),
+            Reason::SnapshotExpired(_) => Self::SnapshotExpired,
             Reason::Unauthenticated(_) => Self::Unauthenticated,
             Reason::PermissionDenied(invalid::PermissionDenied { user, needs }) => {
                 Self::PermissionDenied { user: user.into(), needs }

@@ -82,11 +82,20 @@ fn calls() -> Vec<Call> {
         Request::Batch(batch.clone().with_id(generated)),
         Request::Inspect(routed.clone()),
         Request::Cancel(routed.clone()),
+        Request::Scan(kore_model::Scan::new("t").into()),
+        Request::Scan(kore_model::Scan::new("t").live().into()),
+        Request::Snapshot(Box::new(kore_model::SnapshotRequest {
+            partition: PartitionId(3),
+            id: SnapshotId(7),
+            step: kore_model::SnapshotStep::Settle { committed: vec![1, 2] },
+        })),
         Request::Scan(Box::new(kore_model::Scan {
             partition: PartitionId(3),
             cursor: "pb".into(),
             limit: 5,
             detail: kore_model::ScanDetail::Keys,
+            view: kore_model::ScanView::Snapshot(SnapshotId(7)),
+            lease: Duration::from_secs(30),
             ..kore_model::Scan::new("t").with_prefix("p").routed_by("m")
         })),
         Request::Batch(batch.clone().with_id(routed)),
@@ -106,6 +115,7 @@ fn not_attempted_reasons() -> impl Iterator<Item = NotAttempted> {
         Invalid::AlreadyExists("t".into()),
         Invalid::IdReused,
         Invalid::IdFromFuture,
+        Invalid::SnapshotExpired,
         Invalid::OffsetDropped { asked: Offset(1), first: Offset(2) },
         Invalid::Malformed("why".into()),
     ];
@@ -154,9 +164,12 @@ fn responses() -> Vec<CallResponse> {
         cursor: "k".into(),
         is_done: true,
         are_expiries_in_doubt: true,
+        snapshot: Some(SnapshotId(0)),
+        is_renewal_due: false,
     };
     let successes = [
         Response::Scanned(page.into()),
+        Response::Snapshot(kore_model::SnapshotAnswer::Done.into()),
         Response::NoOutcome,
         Response::Replayed(Ok(receipt.clone())),
         Response::Replayed(Err(AbortReason::Cancelled)),

@@ -16,7 +16,7 @@ pub fn request(request: &Request, catalog: &Catalog) -> record::Request {
         Request::Batch(sent) => record::Request::Batch(batch(sent, catalog).into()),
         Request::Get(wanted) => record::Request::Get(key(wanted)),
         Request::EndOffset { stream, partition } => record::Request::End(log(stream, *partition)),
-        Request::Inspect(_) | Request::Cancel(_) | Request::Scan(_) => {
+        Request::Inspect(_) | Request::Cancel(_) | Request::Scan(_) | Request::Snapshot(_) => {
             unreachable!("the history has no such calls")
         }
     }
@@ -40,6 +40,7 @@ pub fn answer(response: &Response) -> Answer {
         Response::Unconfirmed(_)
         | Response::Term(_)
         | Response::Cut(_)
+        | Response::Snapshot(_)
         | Response::NoOutcome
         | Response::Scanned(_) => Answer::Aborted(record::AbortReason::Other("unconfirmed".into())),
     }

@@ -43,6 +43,7 @@ impl Format {
         disk.trace::<(FrozenIdentity, Founding, kore_node::Epochs, kore_node::DiskLocation)>();
         disk.lines.extend(samples::files().expect("a disk in memory does not fail"));
         peers.trace::<(Hello, HelloResponse, kore_node::Envelope, NodeRequest, NodeResponse)>();
+        peers.trace::<(kore_model::SnapshotRequest, kore_model::SnapshotAnswer)>();
         peers.lines.insert(samples::frame());
         [
             Self::new("disk.txt", "FORMAT in checksummed.rs", kore_storage::FORMAT, disk),

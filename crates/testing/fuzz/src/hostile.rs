@@ -8,9 +8,10 @@ use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use kore_control::{MetadataChange, MetadataProposal, NodeState};
 use kore_model::{
-    Add, Append, Batch, Condition, Event, Expect, GeneratedId, Generation, Header, Key, Mutation,
-    Name, NodeId, Offset, OffsetCommit, PartitionCommit, PartitionId, Request, RequestId,
-    Retention, Scan, ScanDetail, StreamPartition, Timestamp, Version, Write, limits,
+    Add, Append, Batch, Condition, Event, Expect, GeneratedId, Generation, Header, Key, LogEnd,
+    LogIndex, Mutation, Name, NodeId, Offset, OffsetCommit, PartitionCommit, PartitionId, Request,
+    RequestId, Retention, Scan, ScanDetail, ScanView, SnapshotId, SnapshotRequest, SnapshotStep,
+    StreamPartition, Term, Timestamp, Version, Write, limits,
 };
 
 use crate::rig::{ID_WINDOW, PARTITIONS, STREAM, TABLE};
@@ -22,7 +23,7 @@ pub struct Hostile<'a>(pub Unstructured<'a>);
 
 impl Hostile<'_> {
     pub fn request(&mut self, now: Timestamp) -> Result<Request> {
-        Ok(match self.choice(11)? {
+        Ok(match self.choice(12)? {
             0 => Request::Get(self.key()?),
             1 => Request::EndOffset {
                 stream: self.name(STREAM)?,
@@ -31,6 +32,7 @@ impl Hostile<'_> {
             8 => Request::Inspect(self.id(now)?),
             9 => Request::Cancel(self.id(now)?),
             10 => Request::Scan(self.scan()?.into()),
+            11 => Request::Snapshot(self.snapshot_step()?.into()),
             _ => Request::Batch(self.batch(now)?),
         })
     }
@@ -95,7 +97,27 @@ impl Hostile<'_> {
             cursor: self.maybe(Self::anything)?.unwrap_or_default(),
             limit: self.number()? as u32,
             detail: *self.0.choose(&[ScanDetail::Rows, ScanDetail::Keys, ScanDetail::Count])?,
+            view: *self.0.choose(&[
+                ScanView::NewSnapshot,
+                ScanView::NewPartitionSnapshot,
+                ScanView::Snapshot(SnapshotId(0)),
+                ScanView::Live,
+            ])?,
+            lease: Duration::from_millis(self.number()?),
         })
+    }
+
+    fn snapshot_step(&mut self) -> Result<SnapshotRequest> {
+        let span = Duration::from_millis(self.number()?);
+        let after = LogEnd { term: Term(self.number()?), index: LogIndex(self.number()?) };
+        let step = match self.choice(5)? {
+            0 => SnapshotStep::Pause(span),
+            1 => SnapshotStep::Resume,
+            2 => SnapshotStep::Take { after, tables: vec![(self.name(TABLE)?, span)] },
+            3 => SnapshotStep::Settle { committed: vec![self.number()?] },
+            _ => SnapshotStep::Renew(self.name(TABLE)?),
+        };
+        Ok(SnapshotRequest { partition: PartitionId(self.partition()?), id: SnapshotId(0), step })
     }
 
     fn progress(&mut self) -> Result<OffsetCommit> {

@@ -139,7 +139,7 @@ impl Workload {
 
     /// A scan of the whole table.
     pub fn scan(&self) -> Scan {
-        Scan::new(self.table.clone())
+        Scan::new(self.table.clone()).live()
     }
 
     fn end_offset(&self, partition: PartitionId) -> Request {

@@ -133,6 +133,9 @@ fn remedy(refusal: &NotAttempted) -> &'static str {
             Invalid::AlreadyExists(_) => "Use it as it is, drop it first, or choose another name.",
             Invalid::IdReused => "Send the first batch exactly as it was, or use a new ID.",
             Invalid::OffsetDropped { .. } => "Start from an offset that is still kept.",
+            Invalid::SnapshotExpired => {
+                "Allow more time between pages with --lease, or use --live."
+            }
             Invalid::UnknownNode(_) | Invalid::NodeUnavailable(_) => CHECK_NODES,
             Invalid::TooFewNodes { .. } => "Add a node first, or bring back one that is silent.",
             Invalid::CostsMajority { .. } => "Bring the silent node back, or let it be replaced.",

@@ -118,7 +118,7 @@ impl PartitionReplica {
         }
     }
 
-    fn can_cut(&self) -> bool {
+    pub fn can_cut(&self) -> bool {
         self.bytes_in_flight().is_some()
             && self.raft.can_propose()
             && self.raft.transferee().is_none()

@@ -149,7 +149,9 @@ impl LeaderState {
                     !matches!(&query, ReadQuery::Row(key) if partition.has_ttl(key.into()));
                 self.reads.push(PendingRead { caller, query, deadline, is_unconfirmed })
             }
-            JobBody::Term | JobBody::Cut(_) => unreachable!("the shard answers it, whoever leads"),
+            JobBody::Term | JobBody::Cut(_) | JobBody::Snapshot(_) => {
+                unreachable!("the shard answers it, whoever leads")
+            }
             JobBody::AlterCluster(_) => unreachable!("metadata changes are for the control group"),
         }
     }

@@ -35,6 +35,8 @@ mod replica_table;
 mod routes;
 mod scans;
 mod shared_events;
+mod snapshot_leases;
+mod snapshot_steps;
 mod snapshot_transfer;
 mod stale_state;
 mod timekeeper;
@@ -60,6 +62,7 @@ use self::partition_replica::{LeaderInput, PartitionReplica};
 use self::replica_table::{PartitionSlot, ReplicaTable};
 use self::routes::LeaderRoutes;
 pub(crate) use self::scans::ScanBudget;
+pub(crate) use self::snapshot_steps::SnapshotJob;
 pub(crate) use self::snapshot_transfer::TransferMessage;
 use self::snapshot_transfer::TransferThrottle;
 use crate::context::{Context, Interval, WorkerState};
@@ -233,6 +236,12 @@ impl Shard {
                     let response = replica.map(|it| it.answer_cut_request(request, cx));
                     let response = response.unwrap_or(CutResponse::Refused);
                     return cx.reply(caller, Response::Cut(response.into()));
+                }
+                if matches!(job.body, JobBody::Snapshot(_))
+                    && let Some(replica) = self.replicas.mark_ready(id)
+                    && let JobBody::Snapshot(step) = job.body
+                {
+                    return replica.run_snapshot_step(*step, caller, deadline, cx);
                 }
                 let request = QueuedRequest { caller, body: job.body, deadline };
                 // A follower's job skips the queue, so that the client is redirected at once.

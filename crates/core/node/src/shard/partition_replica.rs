@@ -16,6 +16,7 @@ use super::leader_state::{BUSY, LeaderState};
 use super::rebuild::RebuildRecord;
 use super::routes::LeaderRoutes;
 use super::scans::Scanner;
+use super::snapshot_steps::SnapshotSteps;
 use super::snapshot_transfer::SnapshotTransfer;
 use super::unloading::OwnFileRead;
 use crate::context::{Context, Interval};
@@ -50,7 +51,8 @@ pub(super) struct PartitionReplica {
     /// The inputs that wait for the partition to have a leader, each with the time that it arrived.
     held: VecDeque<(Instant, LeaderInput)>,
     requests: u64,
-    scanner: Scanner,
+    pub scanner: Box<Scanner>,
+    pub snapshot_steps: Box<SnapshotSteps>,
     /// The bytes applied recently. The count is halved at each Raft tick.
     pub load: usize,
     pub raft_timer: Interval,
@@ -93,7 +95,8 @@ impl PartitionReplica {
             leader_state: None,
             held: VecDeque::new(),
             requests: 0,
-            scanner: Scanner::default(),
+            scanner: Box::default(),
+            snapshot_steps: Box::default(),
             load: 0,
             raft_timer: Interval::staggered(id, cx.now.instant, RAFT_TICK),
             is_ready: false,
@@ -191,6 +194,10 @@ impl PartitionReplica {
         }
     }
 
+    pub fn is_paused(&self, now: Instant) -> bool {
+        self.leader_state.as_ref().is_some_and(|it| now < it.paused_until)
+    }
+
     /// The time for a Cut's entry.
     pub fn time_for_cut(&self, cx: &Context) -> TimeBounds {
         let leader_state = self.leader_state.as_ref();
@@ -217,7 +224,9 @@ impl PartitionReplica {
             (LeaderInput::Job { caller, body, deadline }, Some(leader_state), _) => {
                 leader_state.submit(caller, body, deadline, &self.applier.partition, cx);
             }
-            (LeaderInput::Txn(txn), Some(leader_state), _) => {
+            (LeaderInput::Txn(txn), Some(leader_state), _)
+                if !self.scanner.holds_back(&txn.message, now) =>
+            {
                 let reads = &mut cx.state.read_budget;
                 leader_state.receive(txn.from, txn.message, reads, &self.applier.partition, now);
             }
@@ -244,7 +253,7 @@ impl PartitionReplica {
             self.held.pop_front().expect("it is there").1.refuse_as_busy(cx);
         }
         self.raft.retry_read_index(cx);
-        let raft_has_work = self.raft.tick_fast_election(cx);
+        let raft_has_work = self.raft.tick_fast_election(cx) | self.advance_snapshot_steps(cx);
         self.scanner.tick(&mut self.applier.partition, cx);
         let partition = &self.applier.partition;
         let leader_has_work = self.leader_state.as_mut().is_some_and(|it| it.tick(partition, cx));
@@ -313,12 +322,13 @@ impl PartitionReplica {
                 self.applier.drop_backlog_through(index);
             }
             self.applier.note_current_term(self.raft.term());
-            for entry in ready.indexes().map(|index| self.raft.entry(index)) {
+            for index in ready.indexes() {
+                let entry = self.raft.entry(index);
                 self.load += entry.payload.len();
                 if let Some(transfer) = &mut self.transfer {
                     transfer.note_committed(entry.payload.len(), cx);
                 }
-                let mut cut = None;
+                let (mut cut, mut snapshot) = (None, None);
                 let observe = |output, partition: &Partition| {
                     if let ApplyOutput::Cut(id) = output {
                         if entry.index() <= self.recovered_to {
@@ -327,12 +337,17 @@ impl PartitionReplica {
                         self.checkpoints.hold_cut(id, partition, now);
                         let next_offsets = partition.next_offsets().clone();
                         cut = Some(Effect::Cut { id, partition: partition.id(), next_offsets });
+                    } else if let ApplyOutput::Snapshot(command) = output {
+                        snapshot = Some(command).filter(|_| index > self.recovered_to);
                     } else if let Some(leader_state) = &mut self.leader_state {
                         leader_state.observe(output, partition, now);
                     }
                 };
                 self.applier.apply(entry, cx.effects, observe).expect("a leader wrote it");
                 cx.effects.extend(cut);
+                if let Some(command) = snapshot {
+                    self.on_snapshot_command(&command, cx);
+                }
             }
             self.raft.evict(false, cx);
         }
@@ -370,7 +385,8 @@ impl PartitionReplica {
     }
 
     /// Answers everyone who still waits, and drops the replica.
-    pub fn close(self, routes: &mut LeaderRoutes, cx: &mut Context) {
+    pub fn close(mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
+        self.snapshot_steps.refuse(Instant(u64::MAX), &BUSY, cx);
         if let Some(leader_state) = self.leader_state {
             leader_state.step_down(None, &self.applier.partition, routes, cx);
         }

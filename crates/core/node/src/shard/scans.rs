@@ -3,17 +3,28 @@
 //! A page of a scan costs as much as a thousand gets. So all of a shard's scans share a budget of
 //! steps, which is renewed every few milliseconds, and those that find it spent wait. See
 //! `journal/scans.md`.
+//!
+//! A snapshot of one partition is taken by its first page, at a moment when no intent has voted to
+//! write the scan's keys. If the writers leave no such moment, their Prepares are held back until
+//! there is one, as rarely as leaders pause for a cut.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kore_model::{Instant, NotAttempted, Resource, Response, TableId};
-use kore_partition::{ApplyPosition, LocalRead, Partition, ReadTime, TimeBasis};
+use kore_commit::Message;
+use kore_model::{
+    Instant, Invalid, NotAttempted, Resource, Response, Scan, ScanPage, ScanView, SnapshotId,
+    TableId,
+};
+use kore_partition::{ApplyPosition, PageRead, Partition, ReadTime, TimeBasis};
+use rand::Rng;
 
 use super::leader_state::BUSY;
 use super::reads::PendingRead;
+use super::snapshot_leases::SnapshotLeases;
 use crate::context::Context;
 use crate::job::ReadQuery;
+use crate::snapshot_cut::{PAUSE_MAX, rest_after};
 
 /// A shard does [`Partition::SCAN_STEPS_MAX`] steps in this time, and at most one page more.
 const BUDGET_PERIOD: Duration = Duration::from_millis(5);
@@ -25,6 +36,8 @@ const INDEX_LIFETIME: Duration = Duration::from_secs(10);
 pub(super) const SCANS_MAX: usize = 32;
 /// A page that has met an expired row is read again after a quarter of its wait so far, or after this.
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);
+/// Prepares are held back for at most this, plus twice as long as the scan has waited.
+const DRAIN_MIN: Duration = Duration::from_millis(20);
 
 /// A scan that has been confirmed.
 #[derive(Debug)]
@@ -38,6 +51,10 @@ pub(super) struct PendingScan {
     /// When it first met an expired row. That may stay for long, if its end is in doubt.
     blocked: Option<Instant>,
     retry_at: Instant,
+    /// When it first waited for an intent.
+    waits_since: Option<Instant>,
+    /// Whether the present [`Drain`] is for it.
+    is_draining: bool,
 }
 
 /// The steps that a shard's scans have taken lately.
@@ -47,16 +64,38 @@ pub(crate) struct ScanBudget {
     spent: usize,
 }
 
-/// The tables of one replica that may have an ordered index, each with the time of its last scan.
+/// What one replica keeps for scans.
 #[derive(Debug, Default)]
 pub(super) struct Scanner {
+    /// The tables that may have an ordered index, each with the time of its last scan.
     last_scans: BTreeMap<TableId, Instant>,
+    pub leases: SnapshotLeases,
+    drain: Option<Drain>,
+    /// No drain begins before this.
+    rests_until: Instant,
+}
+
+/// A time in which no Prepare may write these scans' keys.
+#[derive(Debug)]
+struct Drain {
+    scans: Vec<(TableId, Scan)>,
+    began: Instant,
+    until: Instant,
 }
 
 impl PendingScan {
     pub fn new(read: PendingRead, partition: &Partition, time: ReadTime) -> Self {
         let (began, basis) = (partition.position(), partition.time_basis());
-        Self { read, began, time, basis, blocked: None, retry_at: Instant::default() }
+        Self {
+            read,
+            began,
+            time,
+            basis,
+            blocked: None,
+            retry_at: Instant::default(),
+            waits_since: None,
+            is_draining: false,
+        }
     }
 
     /// Takes the present time if the log has a new basis, because the rows may have moved.
@@ -68,7 +107,11 @@ impl PendingScan {
 }
 
 impl ScanBudget {
-    fn has_room(&mut self, now: Instant) -> bool {
+    pub(super) fn spend(&mut self, steps: usize) {
+        self.spent += steps;
+    }
+
+    pub(super) fn has_room(&mut self, now: Instant) -> bool {
         if now - self.since >= BUDGET_PERIOD {
             *self = Self { since: now, spent: 0 };
         }
@@ -86,10 +129,11 @@ impl Scanner {
     ) {
         let now = cx.now.instant;
         let mut blocked_count = scans.iter().filter(|it| it.blocked.is_some()).count();
-        scans.retain_mut(|PendingScan { read, began, time, blocked, retry_at, .. }| {
-            let PendingRead { caller, query, .. } = read;
+        let may_drain = self.drain.is_none() && now >= self.rests_until;
+        scans.retain_mut(|pending| {
+            let PendingRead { caller, query, .. } = &pending.read;
             let ReadQuery::Scan(table, scan) = query else { unreachable!("these are all scans") };
-            if now < *retry_at || !cx.state.scan_budget.has_room(now) {
+            if now < pending.retry_at || !cx.state.scan_budget.has_room(now) {
                 return true;
             }
             if cx.is_short_of(cx.id(), Resource::Memory) && !scan.counts_whole_table() {
@@ -97,38 +141,92 @@ impl Scanner {
                 cx.refuse(*caller, refusal);
                 return false;
             }
-            match partition.scan(*table, scan, *began, *time) {
-                LocalRead::Found((page, steps)) => {
-                    cx.state.scan_budget.spent += PAGE_STEPS + steps;
-                    self.last_scans.insert(*table, now);
-                    match page {
-                        Some(mut page) => {
-                            page.are_expiries_in_doubt = is_time_in_doubt(partition, cx)
-                                && page.rows.iter().any(|it| it.row.expires.is_some());
-                            cx.reply(*caller, Response::Scanned(page.into()))
-                        }
-                        // Leave room for the scans of other rows.
-                        None if blocked.is_none() && blocked_count >= SCANS_MAX / 2 => {
-                            cx.refuse(*caller, BUSY)
-                        }
-                        None => {
-                            blocked_count += usize::from(blocked.is_none());
-                            let waited = now - *blocked.get_or_insert(now);
-                            *retry_at = now + RETRY_DELAY_MAX.min(waited / 4);
-                            return true;
-                        }
-                    }
+            let read = partition.scan(*table, scan, pending.began, pending.time);
+            if let PageRead::Found(_, steps) | PageRead::Overdue(steps) = read {
+                cx.state.scan_budget.spend(PAGE_STEPS + steps);
+                self.last_scans.insert(*table, now);
+            }
+            match read {
+                PageRead::Found(page, _) => {
+                    let response = self.finish_page(page, *table, scan, partition, cx);
+                    cx.reply(*caller, response)
                 }
+                // Leave room for the scans of other rows.
+                PageRead::Overdue(_)
+                    if pending.blocked.is_none() && blocked_count >= SCANS_MAX / 2 =>
+                {
+                    cx.refuse(*caller, BUSY)
+                }
+                PageRead::Overdue(_) => {
+                    blocked_count += usize::from(pending.blocked.is_none());
+                    let waited = now - *pending.blocked.get_or_insert(now);
+                    pending.retry_at = now + RETRY_DELAY_MAX.min(waited / 4);
+                    return true;
+                }
+                PageRead::Wait | PageRead::Unquiet => {
+                    let waited = now - *pending.waits_since.get_or_insert(now);
+                    if read == PageRead::Unquiet && may_drain {
+                        let until = now + PAUSE_MAX.min(DRAIN_MIN + 2 * waited);
+                        let new = Drain { scans: Vec::new(), began: now, until };
+                        self.drain.get_or_insert(new).scans.push((*table, (**scan).clone()));
+                        // An intent that is stuck must not cause one drain after another.
+                        (pending.began, pending.is_draining) = (partition.position(), true);
+                    }
+                    return true;
+                }
+                PageRead::Expired => cx.refuse(*caller, Invalid::SnapshotExpired.into()),
                 // The name may have been made again since the map that resolved it.
-                LocalRead::Dropped => cx.refuse(*caller, BUSY),
-                LocalRead::Wait | LocalRead::Lock => return true,
+                PageRead::Dropped => cx.refuse(*caller, BUSY),
             }
             false
         });
+        let is_over = |it: &mut Drain| now >= it.until || !scans.iter().any(|it| it.is_draining);
+        if let Some(Drain { began, until, .. }) = self.drain.take_if(is_over) {
+            self.rests_until = now + rest_after(now.min(until) - began);
+            scans.iter_mut().for_each(|pending| pending.is_draining = false);
+        }
     }
 
-    /// Frees part of each index that is no longer in use.
+    /// Whether the message must wait, so that a scan can take its snapshot.
+    pub fn holds_back(&self, message: &Message, now: Instant) -> bool {
+        let (Some(drain), Message::Prepare { sub_batch, .. }) = (&self.drain, message) else {
+            return false;
+        };
+        now < drain.until && drain.scans.iter().any(|(it, scan)| sub_batch.writes_into(*it, scan))
+    }
+
+    /// Names the page's snapshot. It takes that now, if this is the first page and not the last.
+    fn finish_page(
+        &mut self,
+        mut page: ScanPage,
+        table: TableId,
+        scan: &Scan,
+        partition: &mut Partition,
+        cx: &mut Context,
+    ) -> Response {
+        let now = cx.now.instant;
+        match scan.view {
+            ScanView::Snapshot(id) => {
+                page.snapshot = Some(id);
+                page.is_renewal_due = self.leases.note_read((id, table), now);
+            }
+            ScanView::Live => {}
+            _ if page.is_done => {}
+            _ if !self.leases.has_room_for_local() => return Response::NotAttempted(BUSY),
+            ScanView::NewSnapshot | ScanView::NewPartitionSnapshot => {
+                let key = (*page.snapshot.insert(SnapshotId(cx.state.rng.random())), table);
+                partition.take_local_snapshot(key);
+                self.leases.begin(key, scan.snapshot_lease(), true, now);
+            }
+        }
+        page.are_expiries_in_doubt =
+            is_time_in_doubt(partition, cx) && page.rows.iter().any(|it| it.row.expires.is_some());
+        Response::Scanned(page.into())
+    }
+
+    /// Frees part of each index and snapshot that is no longer in use.
     pub fn tick(&mut self, partition: &mut Partition, cx: &mut Context) {
+        self.leases.tick(partition, cx);
         let now = cx.now.instant;
         self.last_scans.retain(|&table, &mut last| {
             if now - last < INDEX_LIFETIME || !cx.state.scan_budget.has_room(now) {

@@ -273,7 +273,8 @@ impl SystemWorker {
                 | JobBody::Read(_)
                 | JobBody::UnconfirmedRead(_)
                 | JobBody::Term
-                | JobBody::Cut(_) => {
+                | JobBody::Cut(_)
+                | JobBody::Snapshot(_) => {
                     unreachable!("these are for a shard")
                 }
             },

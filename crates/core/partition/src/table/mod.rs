@@ -2,6 +2,7 @@
 //! checkpoints. See `journal/memory-layout.md`.
 
 mod expiries;
+mod old_rows;
 mod order;
 mod page;
 mod row;
@@ -17,8 +18,10 @@ use kore_model::{Row, Timestamp, Version};
 
 use self::expiries::Expiries;
 pub(crate) use self::expiries::Expiry;
+use self::old_rows::OldRows;
+pub(crate) use self::old_rows::{Mark, SavedRow, saved_bytes};
 use self::order::KeyOrder;
-pub(crate) use self::order::OrderedKey;
+pub(crate) use self::order::{KeyRange, OrderedKey};
 pub(crate) use self::row::RowRef;
 use self::store::{RowStore, SlotId};
 
@@ -34,6 +37,8 @@ pub(crate) struct Table {
     tombstones: Tombstones,
     /// It is `None` unless this replica has scanned the table lately.
     order: Option<Box<KeyOrder>>,
+    /// It is `None` unless this replica has had a snapshot of the table lately.
+    old_rows: Option<Box<OldRows>>,
 }
 
 /// A key's hash. The index stores it, so that the index can grow without reading any row.
@@ -107,20 +112,40 @@ impl Table {
         order.build(prefix, &self.store, steps_max)
     }
 
-    /// The keys with the prefix that come after the cursor, in order. Returns `None` until
-    /// [`Self::build_order`] has finished.
-    pub fn keys_after<'a>(
+    /// The keys from the range's start on, in order. Returns `None` until [`Self::build_order`] has
+    /// finished.
+    pub fn keys_in<'a>(
         &'a self,
-        prefix: &'a [u8],
-        cursor: &[u8],
+        range: &KeyRange,
     ) -> Option<impl Iterator<Item = &'a OrderedKey> + use<'a>> {
-        self.order.as_ref()?.keys_after(prefix, cursor)
+        self.order.as_ref()?.keys_in(range)
     }
 
     /// Frees up to `steps_max` keys of the ordered index, and returns whether it is gone.
     pub fn release_order(&mut self, steps_max: usize) -> bool {
         self.order.take_if(|order| order.release(steps_max));
         self.order.is_none()
+    }
+
+    /// Keeps the rows as they now are, under this mark. The table now takes `table_bytes` of memory.
+    pub fn mark(&mut self, mark: Mark, table_bytes: usize) {
+        let old = self.old_rows.get_or_insert_default();
+        old.add_mark(mark);
+        old.table_bytes = old.table_bytes.max(table_bytes);
+    }
+
+    pub fn old_rows(&self) -> Option<&OldRows> {
+        self.old_rows.as_deref()
+    }
+
+    pub fn old_rows_mut(&mut self) -> Option<&mut OldRows> {
+        self.old_rows.as_deref_mut()
+    }
+
+    /// Frees some old rows, and returns the steps that it took, or `None` once there are none.
+    pub fn collect_old_rows(&mut self, steps_max: usize) -> Option<usize> {
+        self.old_rows.take_if(|old| old.is_empty());
+        Some(self.old_rows.as_mut()?.collect(steps_max))
     }
 
     pub fn put(&mut self, row: RowRef) {
@@ -207,6 +232,8 @@ impl Table {
     /// Moves the expiry of each row by the milliseconds that `by` gives for its version.
     pub fn move_expiries(&mut self, by: impl Fn(Version) -> i64) {
         let mut expiries: Vec<_> = self.expiries.due(Timestamp(u64::MAX)).collect();
+        // A snapshot's rows would keep their old times, and a copy of them could end early.
+        self.old_rows.iter_mut().for_each(|old| old.remove_all_marks());
         // The index is built anew and in order, so that it is a plain queue again.
         self.expiries = Expiries::default();
         for ((expires, version), hash) in &mut expiries {
@@ -288,7 +315,15 @@ impl Table {
         rows.filter(move |(_, (_, slot_id))| may_expire(self.store.get(*slot_id)))
     }
 
+    fn save_old_row(&mut self, key: &[u8]) {
+        if let Some(mut old) = self.old_rows.take() {
+            old.save(key, self.get_with_size(key));
+            self.old_rows = Some(old);
+        }
+    }
+
     fn insert(&mut self, row: RowRef) -> SlotId {
+        self.save_old_row(row.key);
         let hash = KeyHash::of(row.key, &self.hasher);
         let is_match = |it: &IndexEntry| it.0 == hash && self.store.key(it.1) == row.key;
         let slot_id = match self.index.entry(hash.wide(), is_match, |(hash, _)| hash.wide()) {
@@ -321,6 +356,10 @@ impl Table {
     }
 
     fn remove(&mut self, entry @ (hash, slot_id): IndexEntry) {
+        if let Some(old) = &mut self.old_rows {
+            let row = self.store.get(slot_id);
+            old.save(row.key, Some((row, self.store.size(slot_id))));
+        }
         self.index.find_entry(hash.wide(), |it| *it == entry).expect("it was found").remove();
         if let Some(expiry) = self.store.get(slot_id).expiry() {
             self.expiries.remove(expiry);

@@ -9,7 +9,7 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
 use kore_model::{Key, unqualify};
 
@@ -25,6 +25,36 @@ pub(super) struct KeyOrder {
     keys: BTreeSet<OrderedKey>,
     /// The first page of rows that has yet to be indexed, or `None` once the index is complete.
     next_page: Option<usize>,
+}
+
+/// The keys with a prefix that come after a cursor.
+pub(crate) struct KeyRange<'a> {
+    prefix: &'a [u8],
+    start: Bound<OrderedKey>,
+}
+
+impl<'a> KeyRange<'a> {
+    pub fn new(prefix: &'a [u8], cursor: &[u8]) -> Self {
+        let first = Key::new("", prefix.to_vec()).qualified();
+        let (first, cursor) = (first.as_deref().unwrap_or(prefix).into(), OrderedKey::from(cursor));
+        Self { prefix, start: if cursor < first { Included(first) } else { Excluded(cursor) } }
+    }
+
+    /// Bounds that start where the range does. They go on [past its end](Self::is_past).
+    pub fn bounds(&self) -> (Bound<OrderedKey>, Bound<OrderedKey>) {
+        (self.start.clone(), Unbounded)
+    }
+
+    /// Whether a key within [`Self::bounds`] comes after the range.
+    pub fn is_past(&self, key: &OrderedKey) -> bool {
+        !unqualify(&key.0).0.starts_with(self.prefix)
+    }
+}
+
+impl From<&[u8]> for OrderedKey {
+    fn from(stored: &[u8]) -> Self {
+        Self(stored.into())
+    }
 }
 
 impl OrderedKey {
@@ -86,22 +116,13 @@ impl KeyOrder {
         steps
     }
 
-    /// The keys with the prefix that come after the cursor, or `None` if the index is incomplete.
-    pub fn keys_after<'a>(
+    /// The keys from the range's start on, or `None` if the index is incomplete.
+    pub fn keys_in<'a>(
         &'a self,
-        prefix: &'a [u8],
-        cursor: &[u8],
+        range: &KeyRange,
     ) -> Option<impl Iterator<Item = &'a OrderedKey> + use<'a>> {
-        assert!(prefix.starts_with(&self.prefix), "the index was built for this prefix");
-        if self.next_page.is_some() {
-            return None;
-        }
-        let first = Key::new("", prefix.to_vec()).qualified();
-        let first = OrderedKey(first.as_deref().unwrap_or(prefix).into());
-        let cursor = OrderedKey(cursor.into());
-        let from = if cursor < first { Included(first) } else { Excluded(cursor) };
-        let keys = self.keys.range((from, Unbounded));
-        Some(keys.take_while(move |key| unqualify(&key.0).0.starts_with(prefix)))
+        assert!(range.prefix.starts_with(&self.prefix), "the index was built for this prefix");
+        self.next_page.is_none().then(|| self.keys.range(range.bounds()))
     }
 
     /// Frees up to `steps_max` keys, and returns whether none is left. To free millions at once

@@ -138,7 +138,9 @@ proptest! {
             }
             let mut finished = table.clone();
             finished.build_order(prefix, usize::MAX);
-            let indexed = finished.keys_after(prefix, &[]).unwrap().map(|key| key.stored().to_vec());
+            let range = KeyRange::new(prefix, &[]);
+            let indexed = finished.keys_in(&range).unwrap().take_while(|key| !range.is_past(key));
+            let indexed = indexed.map(|key| key.stored().to_vec());
             let wanted = rows(&table).into_keys().filter(|key| key.starts_with(prefix));
             prop_assert!(indexed.eq(wanted));
         }

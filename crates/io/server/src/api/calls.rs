@@ -36,6 +36,9 @@ impl Api {
         let response = async {
             self.node.auth.authorize_request(principal, &request)?;
             self.node.auth.charge(principal, permit.cost.request_bytes())?;
+            if let Request::Scan(scan) = request {
+                return Box::pin(self.scan(principal, *scan, options, permit.cost)).await;
+            }
             let action = self.action_to_audit(&request)?;
             let run =
                 self.respond(principal, &mut request, options, &mut generated_id, permit.cost);

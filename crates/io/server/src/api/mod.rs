@@ -31,6 +31,7 @@ mod lag;
 mod offset_allowance;
 mod offset_fetches;
 mod pipeline;
+mod snapshots;
 mod status;
 
 use std::sync::Arc;
@@ -61,6 +62,7 @@ use self::grpc_service::GrpcService;
 pub use self::http::{HttpGateway, HttpSettings, parse_http};
 pub use self::kafka::KafkaBackend;
 use self::lag::LagCache;
+use self::snapshots::SnapshotService;
 use crate::disk::gauges::ResourceGauges;
 use crate::fanout::Fanout;
 use crate::os::clock;
@@ -96,6 +98,7 @@ pub struct Api {
     pub gauges: Arc<ResourceGauges>,
     lags: LagCache,
     backups: BackupService,
+    snapshots: Arc<SnapshotService>,
 }
 
 /// A request's share of [`TASK_BYTES_MAX`], which is released when this is dropped.
@@ -141,6 +144,7 @@ impl Api {
             memory,
             forwarded_bytes,
             groups,
+            snapshots: SnapshotService::new(forwarder.clone()),
             forwarder,
             fanout,
             gauges,

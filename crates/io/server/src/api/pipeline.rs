@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use kore_model::group::GroupResult;
-use kore_model::{Instant, NotAttempted, Request, Response, UnknownOutcome};
+use kore_model::{Instant, NotAttempted, Request, Response, ScanView, UnknownOutcome};
 use kore_node::Job;
 use kore_wire::{
     AlterCluster, Call, CallResponse, DEFAULT_TIMEOUT, GroupCall, PipelineRequest, pb,
@@ -169,7 +169,13 @@ impl Api {
         now: Instant,
     ) -> Result<Route, NotAttempted> {
         let is_audited = self.action_to_audit(&call.request) != Ok(None);
-        if call.options.direct && !is_audited && !principal.may_reroute(&call.request) {
+        // A scan's snapshot is taken and renewed by a task.
+        let has_snapshot = matches!(&call.request, Request::Scan(it) if it.view != ScanView::Live);
+        if call.options.direct
+            && !is_audited
+            && !has_snapshot
+            && !principal.may_reroute(&call.request)
+        {
             self.node.auth.authorize_request(principal, &call.request)?;
             self.node.auth.charge(principal, cost.request_bytes())?;
             let given_id = principal.make_id_private(&mut call.request);
@@ -198,7 +204,7 @@ impl Api {
 fn is_plain_read(request: &Request) -> bool {
     match request {
         Request::Batch(batch) => batch.id.is_none() && batch.is_read_only(),
-        Request::Cancel(_) => false,
+        Request::Cancel(_) | Request::Snapshot(_) => false,
         Request::Get(_) | Request::EndOffset { .. } | Request::Inspect(_) | Request::Scan(_) => {
             true
         }

@@ -133,7 +133,11 @@ fn keys_of(request: &Request) -> Vec<SampledKey> {
     let batch = match request {
         Request::Batch(batch) => batch,
         Request::Get(key) => return vec![row(key)],
-        Request::EndOffset { .. } | Request::Inspect(_) | Request::Cancel(_) | Request::Scan(_) => {
+        Request::EndOffset { .. }
+        | Request::Inspect(_)
+        | Request::Cancel(_)
+        | Request::Scan(_)
+        | Request::Snapshot(_) => {
             return Vec::new();
         }
     };

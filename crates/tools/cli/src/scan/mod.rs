@@ -4,6 +4,7 @@ mod import;
 
 use std::fmt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use kore_client::{Client, ScanCursor, TablePage, TableSize};
 use kore_model::{Name, Scan, ScanDetail, ScannedRow, Version, limits};
@@ -14,9 +15,12 @@ use crate::data::JsonBytes;
 use crate::failure::{Failure, Kind};
 use crate::output::{Output, Time, columns, count, note, or_dash};
 
+/// A person reads one page before asking for the next.
+const BROWSING_LEASE: Duration = Duration::from_secs(300);
+
 #[derive(clap::Subcommand)]
 pub enum Verb {
-    /// List a page of rows. They are in key order only within each partition
+    /// List a page of rows. All pages are of one instant, and are in key order only within each partition
     #[command(after_help = "\
 Examples:
   kore table scan orders --prefix order/ --limit 20
@@ -35,10 +39,10 @@ Examples:
         #[arg(long)]
         cursor: Option<ScanCursor>,
     },
-    /// Count rows, and the bytes that they take
+    /// Count rows, and the bytes that they take, as of one instant
     #[command(after_help = "Example:\n  kore table count orders --prefix order/")]
     Count(Selection),
-    /// Print every row as a line of JSON. It is not a snapshot of a table that is being written
+    /// Print every row as a line of JSON, as of one instant
     #[command(after_help = "Example:\n  kore table export orders")]
     Export(Selection),
     /// Put the rows of an export into a table, replacing any with the same keys
@@ -59,6 +63,14 @@ pub struct Selection {
     /// Only the keys with this routing key, which are all on one partition
     #[arg(long, value_name = "KEY")]
     routing_key: Option<JsonBytes>,
+    /// Read each row as it then is, and take no snapshot. That may show part of a batch, but it
+    /// never expires
+    #[arg(long)]
+    live: bool,
+    /// How long the snapshot lasts while no page is read, from 10s to 10m [default: 5m for scan,
+    /// 1m for export]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "live")]
+    lease: Option<Duration>,
 }
 
 #[derive(Serialize)]
@@ -91,7 +103,8 @@ impl Verb {
     pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
         let client = connection.open().await?;
         match self {
-            Self::Scan { rows, keys_only, limit, cursor } => {
+            Self::Scan { mut rows, keys_only, limit, cursor } => {
+                rows.lease.get_or_insert(BROWSING_LEASE);
                 let detail = if keys_only { ScanDetail::Keys } else { ScanDetail::Rows };
                 let (scan, mut lines) = (rows.into_scan().with_detail(detail), Vec::new());
                 let mut cursor = Some(cursor.unwrap_or_default());
@@ -143,7 +156,9 @@ async fn export(client: &Client, scan: &Scan) -> Result<(), Failure> {
 impl Selection {
     fn into_scan(self) -> Scan {
         let scan = Scan::new(self.table).with_prefix(self.prefix.unwrap_or_default());
-        Scan { routing_key: self.routing_key.map(Into::into), ..scan }
+        let scan = scan.with_lease(self.lease.unwrap_or_default());
+        let scan = Scan { routing_key: self.routing_key.map(Into::into), ..scan };
+        if self.live { scan.live() } else { scan }
     }
 }
 

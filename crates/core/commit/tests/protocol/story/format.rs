@@ -57,6 +57,7 @@ pub fn command(command: &PartitionCommand) -> String {
         PartitionCommand::Retime(_) => "retime".into(),
         PartitionCommand::SetReservations(_) => "set reservations".into(),
         PartitionCommand::Cut(_) => "cut".into(),
+        PartitionCommand::Snapshot(_) => "snapshot".into(),
     }
 }
 

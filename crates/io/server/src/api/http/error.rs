@@ -120,6 +120,7 @@ impl From<Invalid> for HttpError {
             Invalid::UnknownStream(_) => because(StatusCode::NOT_FOUND, "unknown_stream"),
             Invalid::UnknownPartition { .. } => because(StatusCode::NOT_FOUND, "unknown_partition"),
             Invalid::IdReused => because(StatusCode::UNPROCESSABLE_ENTITY, "id_reused"),
+            Invalid::SnapshotExpired => because(StatusCode::GONE, "snapshot_expired"),
             Invalid::OffsetDropped { first, .. } => {
                 because(StatusCode::GONE, "offset_dropped").with("first_offset", first)
             }

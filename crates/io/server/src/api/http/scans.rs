@@ -10,7 +10,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use kore_client::{Client, Error, ScanCursor, TablePage, TableSize};
 use kore_control::{Permission, Right};
-use kore_model::{NotAttempted, Scan, ScanDetail, ScannedRow, limits};
+use kore_model::{NotAttempted, Scan, ScanDetail, ScanView, ScannedRow, limits};
 use kore_wire::DEFAULT_TIMEOUT;
 use kore_wire::json::data::JsonBytes;
 use kore_wire::json::duration;
@@ -40,6 +40,10 @@ pub struct ScanParameters {
     limit: Option<u32>,
     #[serde(default)]
     keys_only: bool,
+    #[serde(default)]
+    live: bool,
+    #[serde(default, deserialize_with = "duration::optional")]
+    lease: Option<Duration>,
 }
 
 pub async fn page(
@@ -110,6 +114,8 @@ fn admit(
         routing_key: parameters.routing_key.clone().map(Bytes::from),
         limit: parameters.limit.unwrap_or(LIMIT_DEFAULT),
         detail: if parameters.keys_only { ScanDetail::Keys } else { ScanDetail::Rows },
+        view: if parameters.live { ScanView::Live } else { ScanView::NewSnapshot },
+        lease: parameters.lease.unwrap_or_default(),
         ..Scan::new(table)
     };
     let permit = api.reserve_task(RequestCost::of(WALK_BYTES));

@@ -67,7 +67,7 @@ async function listKeys(parameters, signal) {
   const size = await getJson(`${path}/count`, { signal });
   show('table-size', `The table has ${count(size.rows, 'key')}, in ${bytes(size.stored_bytes)}. Keys are in order within each partition.`);
   while (rows.length < PAGE_KEYS && cursor !== null) {
-    const query = { prefix, keys_only: true, limit: PAGE_KEYS - rows.length, ...(cursor && { cursor }) };
+    const query = { prefix, keys_only: true, lease: '10m', limit: PAGE_KEYS - rows.length, ...(cursor && { cursor }) };
     const page = await getJson(`${path}/rows?${new URLSearchParams(query)}`, { signal });
     [rows, cursor] = [[...rows, ...page.rows], page.cursor];
   }

@@ -1,0 +1,234 @@
+//! A replica's part in taking a table snapshot of all partitions. [`crate::SnapshotCut`] sends the
+//! steps, and `journal/table-snapshots.md` has the reasons.
+//!
+//! - A leader logs a Take only directly after the entry that it reported when it paused. That alone
+//!   makes the snapshot one instant, as it does [a backup's cut](super::cut).
+//! - After a pause that has held a batch up, the leader refuses another for much longer. So no
+//!   number of readers can take more than a small share of the writers' time.
+//! - Every replica keeps the snapshot, so a scan outlives the loss of a node. One that replays the
+//!   command after a restart keeps nothing, because no lease would bound it meanwhile.
+
+use std::time::Duration;
+
+use kore_control::ClusterMap;
+use kore_model::{
+    Instant, LogEnd, NotAttempted, Response, SnapshotAnswer, SnapshotId, SnapshotReport,
+    SnapshotRequest, SnapshotStep, limits,
+};
+use kore_partition::{ApplyPosition, EntryBuilder, PartitionCommand, SnapshotCommand};
+
+use super::leader_state::BUSY;
+use super::partition_replica::PartitionReplica;
+use crate::Caller;
+use crate::context::Context;
+use crate::snapshot_cut::{PAUSE_MAX, rest_after};
+
+/// The most steps that may wait for their entries.
+const WAITING_MAX: usize = 256;
+
+/// A [`SnapshotStep`] with its tables' names resolved.
+#[derive(Debug)]
+pub(crate) enum SnapshotJob {
+    Pause(SnapshotId, Duration),
+    Resume(SnapshotId),
+    /// Logs a Take, if the log still ends there.
+    Take(SnapshotId, LogEnd, SnapshotCommand),
+    Log(SnapshotCommand),
+    /// It names a table that does not exist.
+    Nothing,
+}
+
+/// A leader's pause, and the steps that wait for their entries to be applied.
+#[derive(Debug, Default)]
+pub(super) struct SnapshotSteps {
+    pause: Option<Pause>,
+    /// No pause begins before this.
+    rests_until: Instant,
+    waiting: Vec<WaitingStep>,
+}
+
+#[derive(Debug)]
+struct Pause {
+    id: SnapshotId,
+    began: Instant,
+    until: Instant,
+}
+
+#[derive(Debug)]
+struct WaitingStep {
+    caller: Caller,
+    deadline: Instant,
+    command: SnapshotCommand,
+    is_proposed: bool,
+}
+
+impl SnapshotJob {
+    /// A table that has been dropped is left out, so that it fails only its own readers.
+    pub fn new(map: &ClusterMap, SnapshotRequest { id, step, .. }: &SnapshotRequest) -> Self {
+        let table = |name| map.catalog.table(name).ok();
+        match step {
+            SnapshotStep::Pause(span) => Self::Pause(*id, PAUSE_MAX.min(*span)),
+            SnapshotStep::Resume => Self::Resume(*id),
+            SnapshotStep::Take { after, tables } => {
+                let tables =
+                    tables.iter().take(limits::SNAPSHOT_TABLES).filter_map(|(name, lease)| {
+                        Some((table(name)?, limits::SNAPSHOT_LEASE_MAX.min(*lease)))
+                    });
+                Self::Take(*id, *after, SnapshotCommand::Take(*id, tables.collect()))
+            }
+            SnapshotStep::Settle { committed } => {
+                let positions = committed.iter().copied().map(ApplyPosition).collect();
+                Self::Log(SnapshotCommand::Settle(*id, positions))
+            }
+            SnapshotStep::Renew(name) => {
+                table(name).map_or(Self::Nothing, |it| Self::Log(SnapshotCommand::Renew(*id, it)))
+            }
+        }
+    }
+
+    /// Roughly the memory that it takes, besides its own size.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Log(SnapshotCommand::Settle(_, positions)) => size_of_val(&**positions),
+            _ => 0,
+        }
+    }
+}
+
+impl SnapshotSteps {
+    /// Refuses the waiting steps whose deadlines are at or before `time`.
+    pub fn refuse(&mut self, time: Instant, refusal: &NotAttempted, cx: &mut Context) {
+        for step in self.waiting.extract_if(.., |step| step.deadline <= time) {
+            cx.refuse(step.caller, refusal.clone());
+        }
+    }
+}
+
+impl PartitionReplica {
+    pub fn run_snapshot_step(
+        &mut self,
+        job: SnapshotJob,
+        caller: Caller,
+        deadline: Instant,
+        cx: &mut Context,
+    ) {
+        let now = cx.now.instant;
+        if !self.can_cut() {
+            let leader = self.raft.leader().filter(|&it| it != cx.id()).or(self.raft.transferee());
+            return cx
+                .refuse(caller, NotAttempted::NotLeader { partition: Some(self.id()), leader });
+        }
+        if self.has_foreign_map(cx) || self.snapshot_steps.waiting.len() >= WAITING_MAX {
+            return cx.refuse(caller, BUSY);
+        }
+        let (command, is_proposed) = match job {
+            SnapshotJob::Pause(id, span) => return answer(caller, self.pause(id, span, now), cx),
+            SnapshotJob::Resume(id) => {
+                self.resume(id, now);
+                return answer(caller, self.refusal(now), cx);
+            }
+            SnapshotJob::Nothing => return answer(caller, SnapshotAnswer::Done, cx),
+            SnapshotJob::Take(id, after, command) => {
+                self.resume(id, now);
+                if self.raft.log_end() != after {
+                    return answer(caller, self.refusal(now), cx);
+                }
+                self.propose_snapshot_command(&command, cx);
+                (command, true)
+            }
+            SnapshotJob::Log(command) => (command, false),
+        };
+        self.snapshot_steps.waiting.push(WaitingStep { caller, deadline, command, is_proposed });
+        self.advance_snapshot_steps(cx);
+    }
+
+    /// Acts on a command that has just been applied, and answers the steps that waited for it.
+    pub fn on_snapshot_command(&mut self, command: &SnapshotCommand, cx: &mut Context) {
+        let (now, partition) = (cx.now.instant, &mut self.applier.partition);
+        let response = match command {
+            SnapshotCommand::Take(id, tables) => {
+                let report = partition.take_snapshots(*id, tables.iter().map(|&(it, _)| it));
+                for &(table, lease) in tables {
+                    self.scanner.leases.begin((*id, table), lease, false, now);
+                }
+                let rest = self.snapshot_steps.rests_until - now;
+                SnapshotAnswer::Taken(SnapshotReport { rest, ..report })
+            }
+            SnapshotCommand::Settle(id, committed) => {
+                partition.settle_snapshots(*id, committed);
+                SnapshotAnswer::Done
+            }
+            SnapshotCommand::Renew(id, table) => {
+                self.scanner.leases.renew((*id, *table), now);
+                SnapshotAnswer::Done
+            }
+        };
+        for step in self.snapshot_steps.waiting.extract_if(.., |it| it.command == *command) {
+            answer(step.caller, response.clone(), cx);
+        }
+    }
+
+    /// Proposes the waiting commands, unless that would spoil a cut, and refuses those that we can
+    /// no longer log. Returns whether it has proposed any.
+    pub fn advance_snapshot_steps(&mut self, cx: &mut Context) -> bool {
+        if self.snapshot_steps.waiting.is_empty() {
+            return false;
+        }
+        let (now, partition) = (cx.now.instant, Some(self.id()));
+        self.snapshot_steps.refuse(now, &NotAttempted::Unavailable { partition }, cx);
+        if self.bytes_in_flight().is_none() {
+            let refusal = NotAttempted::NotLeader { partition, leader: self.raft.leader() };
+            self.snapshot_steps.refuse(Instant(u64::MAX), &refusal, cx);
+        }
+        if !self.can_cut() || self.is_paused(now) {
+            return false;
+        }
+        let mut waiting = std::mem::take(&mut self.snapshot_steps.waiting);
+        let mut has_proposed = false;
+        for step in waiting.iter_mut().filter(|step| !step.is_proposed) {
+            self.propose_snapshot_command(&step.command, cx);
+            (step.is_proposed, has_proposed) = (true, true);
+        }
+        self.snapshot_steps.waiting = waiting;
+        has_proposed
+    }
+
+    fn pause(&mut self, id: SnapshotId, span: Duration, now: Instant) -> SnapshotAnswer {
+        let is_repeated = self.snapshot_steps.pause.as_ref().is_some_and(|pause| pause.id == id);
+        if !is_repeated {
+            // A backup may have paused us, and our Take would spoil its cut.
+            if now < self.snapshot_steps.rests_until || self.is_paused(now) {
+                return self.refusal(now);
+            }
+            let until = now + span;
+            self.set_pause(until);
+            self.snapshot_steps.pause = Some(Pause { id, began: now, until });
+            self.snapshot_steps.rests_until = until + rest_after(span);
+        }
+        SnapshotAnswer::Paused(self.raft.log_end())
+    }
+
+    fn resume(&mut self, id: SnapshotId, now: Instant) {
+        let pause = self.snapshot_steps.pause.take_if(|pause| pause.id == id);
+        if let Some(Pause { began, .. }) = pause.filter(|pause| now < pause.until) {
+            self.set_pause(now);
+            // A batch that any pause holds up is in flight at its coordinator, which then rests.
+            let held_up =
+                if self.bytes_in_flight() > Some(0) { now - began } else { Duration::ZERO };
+            self.snapshot_steps.rests_until = now + rest_after(held_up);
+        }
+    }
+
+    fn refusal(&self, now: Instant) -> SnapshotAnswer {
+        SnapshotAnswer::Refused { rest: self.snapshot_steps.rests_until - now }
+    }
+
+    fn propose_snapshot_command(&mut self, command: &SnapshotCommand, cx: &mut Context) {
+        let entry = EntryBuilder::new(&PartitionCommand::Snapshot(command.clone().into()));
+        self.raft.propose(entry.finish(self.time_for_cut(cx)), cx);
+    }
+}
+
+fn answer(caller: Caller, answer: SnapshotAnswer, cx: &mut Context) {
+    cx.reply(caller, Response::Snapshot(answer.into()));
+}
