@@ -87,7 +87,7 @@ pub fn apply_retention(node: &Node) {
 fn remove_dropped_streams(node: &Node) {
     let map = node.view.map();
     let named = map.catalog.retentions();
-    node.events.remove(|id, _| id.number() <= map.last_name_id && !named.contains_key(&id));
+    node.events.remove_streams(|id| id.number() <= map.last_name_id && !named.contains_key(&id));
 }
 
 /// Compacts one partition log at a time. A step is followed by a pause as long as itself, which

@@ -253,7 +253,7 @@ impl WorkerDriver {
             }
             Effect::Discard { partition } => {
                 node.events.set_epoch(partition, 0);
-                node.events.remove(|_, raft_partition| raft_partition == partition);
+                node.events.remove_partition(partition);
                 self.disks.checkpointer.queue(partition, CheckpointTask::Remove);
             }
             Effect::Resume { partition, next_offsets } => {
@@ -296,8 +296,7 @@ impl WorkerDriver {
                 }
             }
             Effect::Unpublish { stream, partition } => {
-                node.events
-                    .remove(|id, raft_partition| (id, raft_partition) == (stream, partition));
+                node.events.remove(stream, partition);
             }
             Effect::Map(map) if map.is_retired(node.id) => {
                 halt(Error::IdentityMismatch(IdentityMismatch::Retired))

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use super::EventStoreConfig;
 use super::file_name::{DIRECTORY, EventFileName, FileId, PartitionLogId};
+use super::logs::ChangedLogs;
 use super::salt::Salt;
 use crate::{Disk, Error, Result, file_number};
 
@@ -26,6 +27,7 @@ pub struct EventDirectory {
     pub truncations: AtomicU64,
     /// The first time that [`super::EventStore::note_arrivals`] was given. Until then, the last of all times.
     pub noted_since: AtomicU64,
+    pub changed: Arc<ChangedLogs>,
     next_serial: AtomicU64,
     /// One of the files that it was opened with, for each of their tags.
     tagged: BTreeMap<u64, EventFileName>,
@@ -56,6 +58,7 @@ impl EventDirectory {
                 salt: Salt::new(rand::random()).into(),
                 truncations: 0.into(),
                 noted_since: u64::MAX.into(),
+                changed: Arc::default(),
                 next_serial,
                 tagged: names
                     .iter()

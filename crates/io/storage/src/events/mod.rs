@@ -20,6 +20,7 @@ mod directory;
 pub(crate) mod file_name;
 mod hold;
 mod index;
+mod logs;
 mod maintenance;
 mod oversized;
 mod partition_log;
@@ -41,11 +42,12 @@ use bytes::Bytes;
 use kore_model::{
     Event, EventClock, NO_EPOCH, Offset, PartitionId, Retention, SkippedTime, StreamId, Timestamp,
 };
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
 pub use self::compaction::CompactionPass;
 use self::directory::EventDirectory;
 use self::file_name::PartitionLogId;
+use self::logs::{LogTable, log_id};
 use self::partition_log::PartitionLog;
 pub use self::retention::RetentionPlan;
 use self::salt::Salt;
@@ -116,7 +118,7 @@ pub struct Hole {
 #[derive(Debug)]
 pub struct EventStore {
     directory: Arc<EventDirectory>,
-    logs: RwLock<BTreeMap<PartitionLogId, Arc<PartitionLog>>>,
+    logs: LogTable,
     /// Logs that have been removed, and whose files and memory have yet to be freed.
     removed: Mutex<Vec<Arc<PartitionLog>>>,
     /// Lets one event flush run at a time.
@@ -141,7 +143,7 @@ impl EventStore {
         }
         let open =
             |(id, names)| Ok((id, PartitionLog::open(id, names, &directory, &usage)?.into()));
-        let logs = RwLock::new(files.into_iter().map(open).collect::<Result<_>>()?);
+        let logs = LogTable::new(files.into_iter().map(open).collect::<Result<_>>()?);
         Ok(Self {
             directory,
             logs,
@@ -209,7 +211,10 @@ impl EventStore {
         log.note_replayed_to(next);
         log.segment_list.lock().arrivals.inherit(next);
         let mut tail = log.tail.lock();
-        tail.end = tail.end.max(next);
+        if tail.end < next {
+            tail.end = next;
+            log.flag.raise();
+        }
     }
 
     /// Writes unwritten events to their segments if enough have accumulated, and otherwise returns
@@ -329,7 +334,7 @@ impl EventStore {
             let found = self.hole(stream, partition, Range::default());
             log.holes().into_iter().map(move |offsets| Hole { offsets, truncations, ..found })
         };
-        self.all_logs().into_iter().flat_map(holes_of).collect()
+        self.changed_logs().into_iter().flat_map(holes_of).collect()
     }
 
     /// A hole at offsets that the caller knows the log to lack.
@@ -347,7 +352,7 @@ impl EventStore {
     /// For each stream on the partition, the parts of its holes that are not in what is left of a
     /// damaged segment. It may read the disk at length.
     pub fn unreadable(&self, partition: PartitionId) -> Vec<(StreamId, Vec<Range<Offset>>)> {
-        let logs = self.all_logs().into_iter().filter(|log| log.id.partition == partition);
+        let logs = self.logs.of_partition(partition).into_iter();
         logs.map(|log| (log.id.stream, log.unreadable())).collect()
     }
 
@@ -384,10 +389,10 @@ impl EventStore {
     }
 
     /// For each partition, how many events are in holes, or have been backfilled but not yet
-    /// synced.
+    /// synced. A partition with none may be left out.
     pub fn missing_events(&self) -> BTreeMap<PartitionId, u64> {
         let mut missing = BTreeMap::new();
-        for log in self.all_logs() {
+        for log in self.changed_logs() {
             let in_holes: u64 = log.holes().iter().map(|hole| hole.end.0 - hole.start.0).sum();
             *missing.entry(log.id.partition).or_default() +=
                 in_holes + log.unsynced_backfill.load(SeqCst);
@@ -425,7 +430,7 @@ impl EventStore {
     /// still fill it. Each step reads at most about `step_bytes`, and yields how many bytes it
     /// read.
     pub fn scrub(&self, step_bytes: usize) -> impl Iterator<Item = Result<usize>> {
-        let ids: Vec<_> = self.logs.read().keys().copied().collect();
+        let ids: Vec<_> = self.all_logs().iter().map(|log| log.id).collect();
         ids.into_iter().flat_map(move |PartitionLogId { stream, partition }| {
             // Stop at the current end, because the log may grow faster than the scrub reads.
             let (mut from, end) = (Offset(0), self.end(stream, partition));
@@ -475,23 +480,31 @@ impl EventStore {
         now: Timestamp,
         retention: impl Fn(StreamId) -> Option<Retention>,
     ) -> impl Iterator<Item = Result<CompactionPass>> {
-        let logs = self.all_logs().into_iter();
+        let logs = self.compacted_logs(&retention).into_iter();
         logs.filter_map(move |log| {
             log.plan_compaction(self.stretch(&log, retention(log.id.stream)?, now), now).transpose()
         })
     }
 
-    /// Removes the stream partitions that `should_remove` selects. Their files are deleted by the
-    /// next flush or [`Self::maintain`].
-    pub fn remove(&self, should_remove: impl Fn(StreamId, PartitionId) -> bool) {
-        let is_removed = |id: &PartitionLogId| should_remove(id.stream, id.partition);
-        let ids: Vec<_> = self.logs.read().keys().copied().filter(is_removed).collect();
-        for id in ids {
-            let mut logs = self.logs.write();
-            let log = logs.remove(&id);
-            self.directory.truncations.fetch_add(1, SeqCst);
-            drop(logs);
-            self.removed.lock().extend(log);
+    /// Removes a stream partition. Its files are deleted by the next flush or [`Self::maintain`].
+    pub fn remove(&self, stream: StreamId, partition: PartitionId) {
+        let count = || _ = self.directory.truncations.fetch_add(1, SeqCst);
+        let log = self.logs.remove(log_id(stream, partition), count);
+        self.removed.lock().extend(log);
+    }
+
+    /// Removes the partition's part of every stream.
+    pub fn remove_partition(&self, partition: PartitionId) {
+        self.logs
+            .of_partition(partition)
+            .iter()
+            .for_each(|it| self.remove(it.id.stream, partition));
+    }
+
+    /// Removes all of each stream that `should_remove` selects.
+    pub fn remove_streams(&self, should_remove: impl Fn(StreamId) -> bool) {
+        for log in self.logs.of_streams(should_remove) {
+            self.remove(log.id.stream, log.id.partition);
         }
     }
 
@@ -503,7 +516,7 @@ impl EventStore {
         partition: PartitionId,
         ends: &BTreeMap<StreamId, Offset>,
     ) -> Result<()> {
-        for log in self.all_logs().into_iter().filter(|log| log.id.partition == partition) {
+        for log in self.logs.of_partition(partition) {
             let stream = log.id.stream;
             let end = ends.get(&stream).copied().unwrap_or_default();
             if end >= log.end() {
@@ -512,7 +525,7 @@ impl EventStore {
             let truncate = || (end > log.start_offset()).then(|| log.truncate(end)).transpose();
             if log.truncating(truncate)?.is_none() {
                 // No event survives, and the old start offset would hide the new events.
-                self.remove(|id, other| (id, other) == (stream, partition));
+                self.remove(stream, partition);
                 let empty = self.find_or_create(stream, partition);
                 self.extend_to(stream, partition, end);
                 empty.advance_start_offset(end);
@@ -530,11 +543,11 @@ impl EventStore {
         partition: PartitionId,
         ends: &BTreeMap<StreamId, Offset>,
     ) -> Result<()> {
-        for log in self.all_logs().into_iter().filter(|log| log.id.partition == partition) {
+        for log in self.logs.of_partition(partition) {
             log.awaits_replay.store(true, SeqCst);
             let end = ends.get(&log.id.stream).filter(|end| end.0 > 0);
             if !end.map_or(Ok(false), |&end| log.truncating(|| log.keep_before(end)))? {
-                self.remove(|id, other| (id, other) == (log.id.stream, partition));
+                self.remove(log.id.stream, partition);
             }
         }
         self.delete_removed()?;
@@ -546,7 +559,7 @@ impl EventStore {
     pub fn maintain(&self) -> Result<()> {
         self.delete_removed()?;
         let mut start_offsets = Vec::new();
-        for log in self.all_logs() {
+        for log in self.changed_logs() {
             let start_offset = log.start_offset();
             // On a full disk, delete even if the start offset cannot be saved: that frees space.
             unless_full(log.save_start_offset(start_offset))?;
@@ -559,7 +572,14 @@ impl EventStore {
         // A copy needs room, which the deletions may have made.
         start_offsets.iter().try_for_each(|(start_offset, log)| {
             unless_full(log.shorten_first_segment(*start_offset))
-        })
+        })?;
+        self.logs.lower_settled(&self.directory.changed);
+        Ok(())
+    }
+
+    /// How many partition logs all walks have visited so far, as a measure of background work.
+    pub fn visits(&self) -> u64 {
+        self.logs.visits()
     }
 }
 
@@ -569,11 +589,22 @@ impl EventStore {
     }
 
     fn all_logs(&self) -> Vec<Arc<PartitionLog>> {
-        self.logs.read().values().cloned().collect()
+        self.logs.all()
+    }
+
+    fn changed_logs(&self) -> Vec<Arc<PartitionLog>> {
+        self.logs.changed(&self.directory.changed)
+    }
+
+    fn compacted_logs(
+        &self,
+        retention: impl Fn(StreamId) -> Option<Retention>,
+    ) -> Vec<Arc<PartitionLog>> {
+        self.logs.of_streams(|id| retention(id).is_some_and(|it| it.compaction.is_some()))
     }
 
     fn find(&self, stream: StreamId, partition: PartitionId) -> Option<Arc<PartitionLog>> {
-        self.logs.read().get(&PartitionLogId { stream, partition }).cloned()
+        self.logs.get(log_id(stream, partition))
     }
 
     /// A stream partition that has no log reads as empty.
@@ -591,7 +622,7 @@ impl EventStore {
         self.find(stream, partition).unwrap_or_else(|| {
             let id = PartitionLogId { stream, partition };
             let new = PartitionLog::open(id, Vec::new(), &self.directory, &self.usage);
-            self.logs.write().entry(id).or_insert(new.expect("it has no files").into()).clone()
+            self.logs.insert_unless_present(new.expect("it has no files"))
         })
     }
 

@@ -16,6 +16,7 @@ use super::consistency::has_stale;
 use super::directory::EventDirectory;
 use super::file_name::{EventFileName, PartitionLogId};
 use super::hold::BackupHold;
+use super::logs::ChangeFlag;
 use super::purge::PurgeState;
 use super::record_set::part_of_oversized;
 use super::segment::EventSegment;
@@ -30,6 +31,7 @@ use crate::{Error, Result};
 pub struct PartitionLog {
     pub id: PartitionLogId,
     pub directory: Arc<EventDirectory>,
+    pub flag: ChangeFlag,
     /// This lock is held to sync, rename or delete files. It guards the name of the file that
     /// records the start offset.
     pub file_lock: Mutex<Option<EventFileName>>,
@@ -83,10 +85,12 @@ impl PartitionLog {
         let start_offset_file = start_offset_files.pop();
         directory.remove(start_offset_files)?;
         let start_offset = start_offset_file.map_or(Offset(0), |name| name.file_id().first);
-        let segment_list = SegmentList::new(segments);
+        let flag = ChangeFlag::new(id, &directory.changed);
+        let segment_list = SegmentList::new(segments, flag.clone());
         Ok(Self {
             id,
             directory: directory.clone(),
+            flag,
             file_lock: start_offset_file.into(),
             write_lock: Some(Retention::default()).into(),
             truncated_at: directory.truncations.load(SeqCst).into(),
@@ -121,7 +125,21 @@ impl PartitionLog {
     }
 
     pub fn advance_start_offset(&self, to: Offset) {
-        self.start_offset.fetch_max(to.min(self.end()).0, SeqCst);
+        let to = to.min(self.end()).0;
+        if self.start_offset.fetch_max(to, SeqCst) < to {
+            self.flag.raise();
+        }
+    }
+
+    /// Whether the log has no hole, and [`super::EventStore::maintain`] has nothing to do for it.
+    pub fn is_settled(&self) -> bool {
+        let start = self.start_offset();
+        let saved = self.file_lock.lock().map_or(Offset(0), |name| name.file_id().first);
+        // A backfill counts its events as unsynced before it closes the hole, so look in this order.
+        self.holes().is_empty()
+            && self.unsynced_backfill.load(SeqCst) == 0
+            && saved == start
+            && self.segment_list.lock().is_settled(start)
     }
 
     /// Runs a truncation, which voids the holes that were found before its end. A backfill that is
@@ -131,6 +149,7 @@ impl PartitionLog {
         *self.truncated_at.lock() = u64::MAX;
         drop(write_lock);
         let result = truncate();
+        self.flag.raise();
         *self.truncated_at.lock() = self.directory.truncations.fetch_add(1, SeqCst) + 1;
         result
     }
@@ -164,7 +183,8 @@ impl PartitionLog {
     /// with stored offsets but a later commit time belong to a new history of the partition, and
     /// replace the stored ones.
     pub fn append(&self, first: Offset, time: Timestamp, events: &[Event]) -> Result<()> {
-        if first < self.end() {
+        let old_end = self.end();
+        if first < old_end {
             let (stored_time, purged_to) = {
                 let segment_list = self.segment_list.lock();
                 let stored = segment_list.containing(first);
@@ -181,6 +201,9 @@ impl PartitionLog {
             }
         }
         self.tail.lock().push(first, time, events);
+        if first > old_end {
+            self.flag.raise();
+        }
         Ok(())
     }
 

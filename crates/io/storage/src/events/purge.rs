@@ -56,7 +56,7 @@ impl EventStore {
         peers: impl Fn(PartitionId) -> Vec<NodeId>,
     ) -> Vec<(NodeId, Vec<CompactionProgress>)> {
         let (mut by_peer, mut messages) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for log in self.all_logs() {
+        for log in self.compacted_logs(&retention) {
             let retention = retention(log.id.stream).map(|it| self.stretch(&log, it, now));
             let Some(compaction) = retention.and_then(|it| it.compaction) else { continue };
             let (epoch, peers) = (self.first_term(log.id.partition), peers(log.id.partition));

@@ -12,11 +12,14 @@ use kore_model::{Offset, Retention, Timestamp};
 
 use super::arrivals::Arrivals;
 use super::hold::overlaps_any;
+use super::logs::ChangeFlag;
 use super::segment::EventSegment;
 
 /// A partition log's segments, each of them either intact or quarantined.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct SegmentList {
+    /// Raised whenever a segment is added, changed or lost.
+    flag: ChangeFlag,
     /// The segments with no known damage, in offset order. They never overlap.
     intact: VecDeque<Arc<EventSegment>>,
     /// The segments that are damaged, stale, or overlapped by a later file. Their offsets count as a
@@ -31,9 +34,15 @@ pub struct SegmentList {
 impl SegmentList {
     /// If two segments overlap, the earlier file is quarantined: the later one was written to
     /// replace it.
-    pub fn new(mut segments: Vec<EventSegment>) -> Self {
+    pub fn new(mut segments: Vec<EventSegment>, flag: ChangeFlag) -> Self {
         segments.sort_unstable_by_key(|segment| std::cmp::Reverse(segment.file_id.serial));
-        let mut segment_list = Self::default();
+        let mut segment_list = Self {
+            flag,
+            intact: VecDeque::new(),
+            quarantined: Vec::new(),
+            purged_to: Offset(0),
+            arrivals: Arrivals::default(),
+        };
         for segment in segments {
             let Range { start, end } = segment.offsets();
             if segment_list.at_or_after(start).is_some_and(|next| next.file_id.first < end) {
@@ -115,6 +124,13 @@ impl SegmentList {
         finished.map(|(segment, _)| segment.clone()).collect()
     }
 
+    /// Whether no segment is to be closed, replaced, shortened or deleted, if the log starts at `start`.
+    pub fn is_settled(&self, start: Offset) -> bool {
+        self.quarantined.is_empty()
+            && self.intact.front().is_none_or(|it| it.file_id.first >= start)
+            && self.finished().is_empty()
+    }
+
     /// The parts of `range` that no intact segment holds.
     pub fn gaps(&self, range: Range<Offset>) -> Vec<Range<Offset>> {
         let present =
@@ -124,6 +140,7 @@ impl SegmentList {
 
     /// Adds a segment, or a newer state of one. Any segment that is then stale is quarantined.
     pub fn put(&mut self, segment: EventSegment) {
+        self.flag.raise();
         let (purged_to, is_stale) = (segment.purged_to(), segment.clean_to() < self.purged_to);
         let index = self.index_of(segment.file_id.first);
         match self.intact.get_mut(index) {
@@ -163,6 +180,7 @@ impl SegmentList {
     }
 
     pub fn put_quarantined(&mut self, segment: EventSegment) {
+        self.flag.raise();
         self.quarantine_stale(segment.purged_to());
         self.quarantined.push(segment.into());
     }
@@ -181,6 +199,7 @@ impl SegmentList {
     pub fn quarantine(&mut self, segment: &EventSegment) -> bool {
         let is_current = self.is_intact(segment);
         if is_current {
+            self.flag.raise();
             self.quarantined.extend(self.intact.remove(self.index_of(segment.file_id.first)));
         }
         is_current
@@ -241,6 +260,7 @@ impl SegmentList {
 
     /// Removes and returns the segments that reach past `end`, each with whether it was intact.
     pub fn drop_after(&mut self, end: Offset) -> Vec<(Arc<EventSegment>, bool)> {
+        self.flag.raise();
         self.purged_to = self.purged_to.min(end);
         self.arrivals.truncate(end);
         let intact = self.intact.drain(self.index_of(end)..).map(|it| (it, true));

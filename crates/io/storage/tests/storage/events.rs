@@ -131,14 +131,14 @@ fn removing_gives_back_files_and_memory_and_spares_the_neighbours() {
     for partition in [one, ten].repeat(50) {
         append(&store, partition, 1, 0).unwrap();
     }
-    store.remove(|_, partition| partition == one);
+    store.remove_partition(one);
     store.apply_retention(Timestamp(0), |_| None).unwrap();
     assert_eq!(store.end(STREAM, one), Offset(0));
     assert!(
         !check(&store.read(STREAM, ten, Offset(0), 0).unwrap().unwrap(), ten, Offset(0), 0)
             .is_empty()
     );
-    store.remove(|_, partition| partition == ten);
+    store.remove_partition(ten);
     store.apply_retention(Timestamp(0), |_| None).unwrap();
     assert_eq!((store.held_bytes(), disk.files()), (0, Vec::new()));
 }

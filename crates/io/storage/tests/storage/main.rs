@@ -1,5 +1,6 @@
 //! Storage through its public interface, on disks that crash, rot and fill up.
 
+mod background_work;
 mod checkpoints;
 mod compaction;
 mod events;

@@ -53,13 +53,13 @@ pub(super) fn follow(store: &EventStore, effect: &Effect) {
         Effect::EventsEpoch { partition, epoch } => store.set_epoch(partition, epoch),
         Effect::Discard { partition } => {
             store.set_epoch(partition, 0);
-            store.remove(|_, raft_partition| raft_partition == partition);
+            store.remove_partition(partition);
         }
         Effect::DeleteBefore { stream, partition, offset } => {
             store.delete_before(stream, partition, offset);
         }
         Effect::Unpublish { stream, partition } => {
-            store.remove(|id, raft_partition| (id, raft_partition) == (stream, partition));
+            store.remove(stream, partition);
         }
         _ => {}
     }
@@ -71,7 +71,7 @@ impl Cluster {
         let Some(Process { events: ours, map, .. }) = self[host].process() else { return };
         // As the server does. A replica that skipped the drop of a stream is never told of it.
         let is_named = |id| map.catalog.streams.values().any(|stream| stream.id == id);
-        ours.remove(|id, _| id.number() <= map.last_name_id && !is_named(id));
+        ours.remove_streams(|id| id.number() <= map.last_name_id && !is_named(id));
         let mut gaps = Vec::new();
         for mut hole in ours.holes() {
             while !hole.offsets.is_empty() {

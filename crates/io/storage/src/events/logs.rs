@@ -1,0 +1,135 @@
+//! The table of a node's partition logs. A node may have hundreds of thousands, so work that is
+//! frequent, or that runs on a worker's thread, must visit only the logs that it concerns.
+//!
+//! A log is *settled* if it has no hole and needs no maintenance. Whatever may end that raises the
+//! log's [`ChangeFlag`], and only a check that began after the last raise can lower it. So a log
+//! whose flag is down is settled.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use kore_model::{PartitionId, StreamId};
+use parking_lot::{Mutex, RwLock};
+
+use super::file_name::PartitionLogId;
+use super::partition_log::PartitionLog;
+
+type Logs = BTreeMap<PartitionLogId, Arc<PartitionLog>>;
+
+/// The partition logs, in the order of their streams.
+#[derive(Debug, Default)]
+pub struct LogTable {
+    logs: RwLock<Logs>,
+    /// How many logs the walks have returned.
+    visits: AtomicU64,
+}
+
+/// The logs whose flags are raised.
+#[derive(Debug, Default)]
+pub struct ChangedLogs {
+    /// Each log, with the number of its last raise.
+    raised: Mutex<BTreeMap<PartitionLogId, u64>>,
+    raises: AtomicU64,
+}
+
+/// One log's place in [`ChangedLogs`].
+#[derive(Clone, Debug)]
+pub struct ChangeFlag(PartitionLogId, Arc<ChangedLogs>);
+
+impl LogTable {
+    pub fn new(logs: Logs) -> Self {
+        Self { logs: logs.into(), visits: 0.into() }
+    }
+
+    pub fn get(&self, id: PartitionLogId) -> Option<Arc<PartitionLog>> {
+        self.logs.read().get(&id).cloned()
+    }
+
+    /// Returns the log that the table then has under this one's ID.
+    pub fn insert_unless_present(&self, log: PartitionLog) -> Arc<PartitionLog> {
+        self.logs.write().entry(log.id).or_insert(log.into()).clone()
+    }
+
+    /// `with_lock` runs before any other thread can see that the log is gone.
+    pub fn remove(
+        &self,
+        id: PartitionLogId,
+        with_lock: impl FnOnce(),
+    ) -> Option<Arc<PartitionLog>> {
+        let mut logs = self.logs.write();
+        logs.remove(&id).inspect(|_| with_lock())
+    }
+
+    pub fn visits(&self) -> u64 {
+        self.visits.load(Relaxed)
+    }
+
+    pub fn all(&self) -> Vec<Arc<PartitionLog>> {
+        self.of_streams(|_| true)
+    }
+
+    /// The logs of the streams that `is_wanted` selects. Each other stream costs one look-up.
+    pub fn of_streams(&self, is_wanted: impl Fn(StreamId) -> bool) -> Vec<Arc<PartitionLog>> {
+        let mut found = Vec::new();
+        for stream in self.streams().filter(|&it| is_wanted(it)) {
+            let [first, last] = [0, u32::MAX].map(|it| log_id(stream, PartitionId(it)));
+            found.extend(self.logs.read().range(first..=last).map(|(_, log)| log.clone()));
+        }
+        self.counted(found)
+    }
+
+    pub fn of_partition(&self, partition: PartitionId) -> Vec<Arc<PartitionLog>> {
+        self.counted(self.streams().filter_map(|it| self.get(log_id(it, partition))).collect())
+    }
+
+    /// Every log that is not settled, and perhaps some that are.
+    pub fn changed(&self, changed: &ChangedLogs) -> Vec<Arc<PartitionLog>> {
+        let ids = Vec::from_iter(changed.raised.lock().keys().copied());
+        self.counted(ids.into_iter().filter_map(|id| self.get(id)).collect())
+    }
+
+    /// Lowers the flags of the logs that are settled or gone.
+    pub fn lower_settled(&self, changed: &ChangedLogs) {
+        let before = changed.raised.lock().clone();
+        for (id, raise) in before {
+            if self.get(id).is_none_or(|log| log.is_settled()) {
+                let mut raised = changed.raised.lock();
+                if raised.get(&id) == Some(&raise) {
+                    raised.remove(&id);
+                }
+            }
+        }
+    }
+
+    /// The lock is free between two streams, so that no walk keeps a worker waiting.
+    fn streams(&self) -> impl Iterator<Item = StreamId> {
+        let first = self.logs.read().keys().next().map(|id| id.stream);
+        std::iter::successors(first, |&stream| {
+            let after = (Excluded(log_id(stream, PartitionId(u32::MAX))), Unbounded);
+            self.logs.read().range(after).next().map(|(id, _)| id.stream)
+        })
+    }
+
+    fn counted(&self, logs: Vec<Arc<PartitionLog>>) -> Vec<Arc<PartitionLog>> {
+        self.visits.fetch_add(logs.len() as u64, Relaxed);
+        logs
+    }
+}
+
+impl ChangeFlag {
+    pub fn new(id: PartitionLogId, changed: &Arc<ChangedLogs>) -> Self {
+        Self(id, changed.clone())
+    }
+
+    /// Call it after the change, or while holding a lock that [`PartitionLog::is_settled`] takes.
+    pub fn raise(&self) {
+        let Self(id, changed) = self;
+        changed.raised.lock().insert(*id, changed.raises.fetch_add(1, Relaxed));
+    }
+}
+
+pub fn log_id(stream: StreamId, partition: PartitionId) -> PartitionLogId {
+    PartitionLogId { stream, partition }
+}

@@ -1,0 +1,72 @@
+//! The work of a drop, and of an idle store, does not grow with the number of partition logs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kore_model::{Event, Offset, PartitionId, Retention, StreamId, Timestamp};
+use kore_storage::{EventStore, EventStoreConfig, MemoryDisk};
+
+const STREAMS: u32 = 50;
+const PARTITIONS: u32 = 40;
+
+fn append(store: &EventStore, stream: u32, partition: u32, offset: u64) {
+    let (id, events) = (PartitionId(partition), [Event::new("key", "value")]);
+    store.append(StreamId(stream), id, Offset(offset), Timestamp(1), &events).unwrap();
+}
+
+/// Every log has one event in a segment, and nothing is left to do.
+fn settled() -> EventStore {
+    let store = EventStore::open(Arc::new(MemoryDisk::new()), EventStoreConfig::default()).unwrap();
+    for stream in 1..=STREAMS {
+        for partition in 0..PARTITIONS {
+            append(&store, stream, partition, 0);
+            store.sync(StreamId(stream), PartitionId(partition)).unwrap();
+        }
+    }
+    store.maintain().unwrap();
+    store
+}
+
+fn visits(store: &EventStore, work: impl FnOnce()) -> u64 {
+    let before = store.visits();
+    work();
+    store.visits() - before
+}
+
+#[test]
+fn a_removal_visits_only_the_logs_that_it_removes() {
+    let store = settled();
+    assert_eq!(visits(&store, || store.remove(StreamId(1), PartitionId(0))), 0);
+    assert_eq!(visits(&store, || store.remove_streams(|id| id == StreamId(2))), PARTITIONS.into());
+    assert_eq!(visits(&store, || store.remove_partition(PartitionId(1))), (STREAMS - 1).into());
+    let ends = [(1, 0), (2, 7), (9, 1), (9, 7)]
+        .map(|(stream, partition)| store.end(StreamId(stream), PartitionId(partition)).0);
+    assert_eq!(ends, [0, 0, 0, 1]);
+}
+
+#[test]
+fn an_idle_store_visits_no_log() {
+    let (store, retention) = (settled(), |_| Some(Retention::default()));
+    let idle = || {
+        store.remove_streams(|_| false);
+        store.maintain().unwrap();
+        assert_eq!((store.holes(), store.missing_events()), Default::default());
+        assert_eq!(store.plan_compaction(Timestamp(2), retention).count(), 0);
+        assert!(store.agree_on_purges(Timestamp(2), retention, |_| Vec::new()).is_empty());
+    };
+    assert_eq!(visits(&store, idle), 0);
+}
+
+#[test]
+fn a_hole_in_a_settled_log_is_reported_until_it_is_gone() {
+    let store = settled();
+    store.extend_to(StreamId(1), PartitionId(0), Offset(3));
+    append(&store, 2, 1, 5);
+    store.maintain().unwrap();
+    assert_eq!(store.missing_events(), BTreeMap::from([(PartitionId(0), 2), (PartitionId(1), 4)]));
+    for mut hole in store.holes() {
+        assert!(store.skip_dropped(&mut hole, Offset(5)));
+    }
+    store.maintain().unwrap();
+    assert_eq!(visits(&store, || assert_eq!(store.holes(), [])), 0);
+}
