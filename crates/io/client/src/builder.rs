@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use tonic::transport::Endpoint;
 
 use crate::driver::Driver;
-use crate::transport::{ClientCredentials, ConnectTarget, Grpc, GrpcClient};
+use crate::transport::{ClientCredentials, ConnectTarget, Detour, Grpc, GrpcClient};
 use crate::{Client, Error, advertised};
 
 /// How long to wait for one seed before trying the next as well.
@@ -47,6 +47,13 @@ impl ClientBuilder {
     /// Sets the token to log in with. It is sent only over [`Self::tls`].
     pub fn token(mut self, token: impl Into<Token>) -> Self {
         self.credentials.token = Some(token.into());
+        self
+    }
+
+    /// Lets a node's own client reach a member through another.
+    #[doc(hidden)]
+    pub fn detour(mut self, detour: Arc<dyn Detour>) -> Self {
+        self.credentials.detour = Some(detour);
         self
     }
 

@@ -73,4 +73,6 @@ pub use policy::ClientStats;
 pub use scan::{ScanCursor, TablePage, TableSize};
 pub use tail::{ConsumerRecord, Pages, Tail};
 pub use transport::Grpc;
+#[doc(hidden)]
+pub use transport::{Connecting, Detour};
 pub use users::UserAltered;

@@ -73,7 +73,7 @@ pub enum ProblemCause {
     DiskFull {
         node: NodeId,
     },
-    /// Heartbeats do not get through between the node and these peers, in one direction or both.
+    /// Heartbeats or new connections do not get through between the node and these peers, in one direction or both.
     CutOff {
         node: NodeId,
         peers: Vec<NodeId>,

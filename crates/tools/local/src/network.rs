@@ -30,6 +30,17 @@ pub fn enclosure() -> Option<Command> {
     })
 }
 
+/// Runs one test of this test program again, in an [`enclosure`], and panics if it fails there.
+pub fn run_test_enclosed(test: &str) {
+    match enclosure() {
+        Some(mut program) => {
+            let status = program.args(["--exact", test]).status();
+            assert!(status.is_ok_and(|it| it.success()), "{test} failed in its own network");
+        }
+        None => eprintln!("skipped, as network namespaces are not allowed"),
+    }
+}
+
 pub fn is_enclosed() -> bool {
     env::var_os(ENCLOSED).is_some()
 }
@@ -80,6 +91,11 @@ pub fn reset_some(node: usize) -> Result<(), Error> {
         node,
         "add rule cuts in tcp flags & psh != 0 numgen random mod 300 < 1 reject with tcp reset",
     )
+}
+
+/// From now on, `from` can open no connection to `to`. Those that are open go on.
+pub fn block_new_connections(from: usize, to: usize) -> Result<(), Error> {
+    nft(to, &format!("add rule cuts in ip saddr {} tcp flags == syn drop", ip(from)))
 }
 
 /// Cuts the node off from all the others of `nodes`, both ways and at one instant.

@@ -7,10 +7,14 @@
 //! Nothing is written, so a node whose disk is full still gets its answer, and can delete events.
 //! Nothing is sent again either: the driver repeats its question.
 //!
+//! The link to the leader may be broken. So once a node has gone unanswered for a while, the followers
+//! ask on its behalf. Their questions are later than its own, so their answers hold for it too.
+//!
 //! A node also asks for its own sake, if a replica on probation has no peer by its map. The group may
 //! have grown since that map.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kore_control::GroupId;
 use kore_model::{Instant, LogIndex, NodeId, Term};
@@ -23,12 +27,17 @@ use crate::local_message::LocalMessage;
 use crate::replica::{AWAY_TICKS, RaftGroup};
 use crate::{Effect, Incarnation};
 
+/// A node that has had no answer for this long asks the followers to relay its questions.
+const RELAY_AFTER: Duration = Duration::from_millis(500);
+
 /// Identifies one question. The answer echoes it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct MapQuestion {
     incarnation: Incarnation,
     /// It was asked no earlier than this, by the asker's clock.
     asked: Instant,
+    /// Whether a follower should ask the leader in its turn, and pass the answer on.
+    wants_relay: bool,
 }
 
 /// Both sides of the exchange: that of the node that asks, and that of the control group's leader.
@@ -39,6 +48,10 @@ pub(super) struct MapCheck {
     /// Each node's last question, of those that wait for the next round of ReadIndex.
     questions: BTreeMap<NodeId, MapQuestion>,
     round: Option<Round>,
+    /// When we first asked since the last answer.
+    unanswered_since: Option<Instant>,
+    /// The question that we relay for each node, and when it came.
+    relayed: BTreeMap<NodeId, (MapQuestion, Instant)>,
     /// The Raft ticks for which a replica with no peer has waited.
     lone_ticks: usize,
 }
@@ -53,8 +66,14 @@ struct Round {
 
 impl MapCheck {
     /// Asks every replica of the control group, because most nodes do not know which one leads.
-    pub fn ask(asked: Instant, cx: &mut Context) {
-        let question = MapQuestion { incarnation: cx.state.config.incarnation, asked };
+    pub fn ask(&mut self, asked: Instant, cx: &mut Context) {
+        let now = cx.now.instant;
+        let wants_relay = now - *self.unanswered_since.get_or_insert(now) >= RELAY_AFTER;
+        Self::send_question(asked, wants_relay, cx);
+    }
+
+    fn send_question(asked: Instant, wants_relay: bool, cx: &mut Context) {
+        let question = MapQuestion { incarnation: cx.state.config.incarnation, asked, wants_relay };
         for node in Vec::from_iter(cx.state.map.control.holders()) {
             cx.send(node, GroupId::Control, PeerMessage::MapQuestion(question));
         }
@@ -70,18 +89,39 @@ impl MapCheck {
         if is_alone && self.lone_ticks >= AWAY_TICKS && !may_be_old {
             announce(LocalMessage::MapChecked, cx);
         } else {
-            Self::ask(cx.now.instant, cx);
+            self.ask(cx.now.instant, cx);
         }
     }
 
-    pub fn hear_question(&mut self, from: NodeId, question: MapQuestion) {
+    pub fn hear_question(&mut self, from: NodeId, question: MapQuestion, cx: &mut Context) {
         self.questions.insert(from, question);
+        if question.wants_relay && from != cx.id() {
+            let now = cx.now.instant;
+            // A question that waits is kept, or a fast asker would outrun every answer.
+            let (kept, came) = self.relayed.entry(from).or_insert((question, now));
+            if now - *came >= RELAY_AFTER {
+                (*kept, *came) = (question, now);
+            }
+            Self::send_question(now, false, cx);
+        }
     }
 
-    pub fn hear_answer(&mut self, question: MapQuestion, version: u64, cx: &Context) {
-        if question.incarnation == cx.state.config.incarnation {
-            self.answer = Some((question.asked, version));
+    pub fn hear_answer(&mut self, question: MapQuestion, version: u64, cx: &mut Context) {
+        if question.incarnation != cx.state.config.incarnation {
+            return;
         }
+        (self.answer, self.unanswered_since) = (Some((question.asked, version)), None);
+        self.relayed.retain(|&node, &mut (theirs, came)| {
+            let is_answered = came <= question.asked;
+            if is_answered {
+                cx.send(
+                    node,
+                    GroupId::Control,
+                    PeerMessage::MapAnswer { question: theirs, version },
+                );
+            }
+            !is_answered
+        });
     }
 
     /// Ends an iteration. The node's map must by now have all that `control` has applied.

@@ -317,7 +317,7 @@ impl SystemWorker {
                 };
                 cx.effects.push(Effect::Status { caller, status });
             }
-            Input::CheckMap { asked } => MapCheck::ask(asked, cx),
+            Input::CheckMap { asked } => self.map_check.ask(asked, cx),
             Input::Compaction { to, progress } => {
                 cx.send(to, GroupId::Control, PeerMessage::Compaction(progress))
             }
@@ -475,7 +475,7 @@ impl SystemWorker {
                     self.next_map = Some(Arc::new(map));
                 }
             }
-            PeerMessage::MapQuestion(question) => self.map_check.hear_question(from, question),
+            PeerMessage::MapQuestion(question) => self.map_check.hear_question(from, question, cx),
             PeerMessage::MapAnswer { question, version } => {
                 self.map_check.hear_answer(question, version, cx)
             }

@@ -91,6 +91,8 @@ pub(super) struct Neighbours {
 struct Peer {
     /// Its last heartbeat, and when that arrived.
     last: Option<(Instant, NodeHeartbeat)>,
+    /// When we sent the latest heartbeat that it has echoed.
+    answered: Option<Instant>,
     reading: Option<PeerReading>,
     maps: Interval,
     /// The version that it had when we first sent it changes to that version, and when that was.
@@ -155,12 +157,13 @@ impl Neighbours {
         self.placed.iter().filter(|&node| !is_heard(node)).copied().collect()
     }
 
-    /// Whether no neighbour's heartbeats reach us. Each neighbour dials us to send them, as clients
-    /// do, so this holds if our port is blocked, though the connections that we dialled still work.
+    /// Whether heartbeats pass both ways with no neighbour. Each node dials to send its own. So this
+    /// holds if our port is blocked, or our own dials fail, though the shards' connections that the
+    /// other side dialled still work.
     pub fn is_unreachable(&self, now: Instant) -> bool {
-        self.placed_since.is_some_and(|since| now - since > STATUS_TIMEOUT)
-            && !self.placed.is_empty()
-            && self.silent(now).len() == self.placed.len()
+        let answered = self.placed.iter().filter_map(|node| self.peers.get(node)?.answered);
+        let since = answered.max().max(self.placed_since);
+        !self.placed.is_empty() && since.is_some_and(|since| now - since > STATUS_TIMEOUT)
     }
 
     /// Whether a peer that is past probation has a map no newer than this version.
@@ -198,6 +201,7 @@ impl Neighbours {
     pub fn hear(&mut self, from: NodeId, heartbeat: NodeHeartbeat, cx: &Context) {
         let (now, sent_after) = (cx.now.instant, heartbeat.sent_after(cx));
         let peer = self.peers.entry(from).or_default();
+        peer.answered = peer.answered.max(sent_after);
         if peer.last.replace((now, heartbeat)).is_none_or(|(heard, _)| now - heard >= PEER_TIMEOUT)
         {
             peer.maps = Interval::default();

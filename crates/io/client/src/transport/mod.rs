@@ -11,10 +11,11 @@ pub use connection::{Grpc, GrpcClient};
 pub use link::{Link, LinkReport};
 pub use pushes::PushReader;
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, io};
 
+use futures::future::BoxFuture;
 use kore_control::{ClusterMap, Token};
 use kore_model::{NodeId, NotAttempted};
 use kore_tls::{Connector, MaybeTlsStream};
@@ -44,6 +45,22 @@ pub struct ConnectTarget {
 pub struct ClientCredentials {
     pub connector: Connector,
     pub token: Option<Token>,
+    pub detour: Option<Arc<dyn Detour>>,
+}
+
+/// A connection that is being opened, up to the end of its TLS handshake.
+pub type Connecting = BoxFuture<'static, io::Result<MaybeTlsStream>>;
+
+/// Another way to reach a member, for a client that runs inside a node.
+pub trait Detour: Send + Sync {
+    /// Returns the `direct` connection, or one that leads to the same node by another way.
+    fn connect(&self, node: NodeId, direct: Connecting) -> Connecting;
+}
+
+impl fmt::Debug for dyn Detour {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Detour")
+    }
 }
 
 impl ClientCredentials {
@@ -68,13 +85,20 @@ impl ConnectTarget {
 /// Opens a connection, and sends the destination and `opening`. Every connection is made here, and
 /// resolves the host's name again.
 async fn connect(target: &ConnectTarget, opening: &[u8]) -> io::Result<MaybeTlsStream> {
-    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&target.address)).await??;
-    socket.set_nodelay(true)?;
-    let handshake = target.credentials.connector.handshake(socket, &target.address);
-    let mut socket = timeout(LOGIN_TIMEOUT, handshake).await??;
+    let direct = connect_directly(target.clone());
+    let mut socket = match (&target.credentials.detour, target.destination) {
+        (Some(detour), Some(to)) => detour.connect(to.node, Box::pin(direct)).await?,
+        _ => direct.await?,
+    };
     let destination = target.destination.iter().flat_map(|it| it.to_bytes());
     socket.write_all(&destination.chain(opening.iter().copied()).collect::<Vec<_>>()).await?;
     Ok(socket)
+}
+
+async fn connect_directly(target: ConnectTarget) -> io::Result<MaybeTlsStream> {
+    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&target.address)).await??;
+    socket.set_nodelay(true)?;
+    timeout(LOGIN_TIMEOUT, target.credentials.connector.handshake(socket, &target.address)).await?
 }
 
 /// Opens a connection for a framed protocol, which logs in once. gRPC sends the token with each

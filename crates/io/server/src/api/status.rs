@@ -1,6 +1,6 @@
 //! Serves `NodeStatus`: the state of this node and its replicas, as `kore cluster status` reads it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use kore_model::PartitionId;
@@ -22,7 +22,8 @@ impl Api {
         let any = |holds: fn(&WorkerStatus) -> bool| statuses.iter().any(holds);
         let (disk_is_hung, disk_is_full, is_stopping) =
             (any(|it| it.disk_is_hung), any(|it| it.disk_is_full), any(|it| it.is_stopping));
-        let silent_peers = statuses.iter().flat_map(|it| &it.silent_peers).copied().collect();
+        let mut silent_peers = BTreeSet::from_iter(node.undialable_peers.lock().clone());
+        silent_peers.extend(statuses.iter().flat_map(|it| &it.silent_peers));
         let slowness = statuses.iter().find_map(|it| it.slowness);
         let synced_map_version = statuses.iter().find_map(|it| it.synced_map_version).unwrap_or(0);
         let replicas = statuses.into_iter().flat_map(|status| status.replicas);
@@ -47,7 +48,7 @@ impl Api {
             disk_is_hung,
             disk_is_full,
             is_stopping,
-            silent_peers,
+            silent_peers: silent_peers.into_iter().collect(),
             slowness,
             synced_map_version,
         }

@@ -125,7 +125,12 @@ pub async fn serve(
                 HelloResponse::OtherNode
             }
         }
-        (Hello::Envelopes(_) | Hello::GetEpoch(_), None) => HelloResponse::Starting,
+        (Hello::Relay(cluster, to), Some(peers)) => {
+            return super::detour::relay(socket, cluster, to, &peers.node).await;
+        }
+        (Hello::Envelopes(_) | Hello::GetEpoch(_) | Hello::Relay(..), None) => {
+            HelloResponse::Starting
+        }
         (Hello::GetEpoch(_), Some(peers)) => HelloResponse::Epoch(peers.fence.epoch),
         (Hello::Envelopes(dialer), Some(peers)) => {
             let map = peers.node.view.map();

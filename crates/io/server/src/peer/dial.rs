@@ -74,6 +74,7 @@ pub async fn dial(
         | HelloResponse::OtherNode
         | HelloResponse::NodeInfo(_)
         | HelloResponse::NotFounded(_)
+        | HelloResponse::Relaying
         | HelloResponse::Epoch(_) => {}
     }
     Ok(None)

@@ -13,6 +13,7 @@ use kore_model::{Invalid, NotAttempted, Request, Response};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
+use super::detour::Detours;
 use crate::shared::node::Node;
 
 /// How long a name that was just created may take to reach this node.
@@ -24,6 +25,7 @@ pub const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// This node's client of the other nodes.
 pub struct Forwarder {
     node: Arc<Node>,
+    detours: Arc<Detours>,
     /// The client and the version of its map. It is built when first needed, and again for each new
     /// map.
     client: Mutex<Option<(u64, Client)>>,
@@ -31,7 +33,11 @@ pub struct Forwarder {
 
 impl Forwarder {
     pub fn new(node: Arc<Node>) -> Arc<Self> {
-        Arc::new(Self { node, client: Mutex::default() })
+        Arc::new(Self {
+            detours: Arc::new(Detours::new(node.clone())),
+            node,
+            client: Mutex::default(),
+        })
     }
 
     /// Returns a client with this node's map and rights. It sends only `direct` requests, so
@@ -41,7 +47,8 @@ impl Forwarder {
         match &mut *self.client.lock() {
             Some((version, client)) if *version >= map.version => client.clone(),
             stale => {
-                stale.insert((map.version, self.node.security.client().with_map(map))).1.clone()
+                let builder = self.node.security.client().detour(self.detours.clone());
+                stale.insert((map.version, builder.with_map(map))).1.clone()
             }
         }
     }

@@ -62,6 +62,8 @@ pub enum Hello {
     /// The operator's order to found a cluster. It lapses unless it is repeated. A node that
     /// has a cluster answers as to `GetNodeInfo`.
     Init,
+    /// Asks the node to connect to this member, and to copy all that follows in both directions.
+    Relay(ClusterId, NodeId),
 }
 
 /// The member that sends an invitation.
@@ -143,6 +145,8 @@ pub enum HelloResponse {
     TooOld(ClusterVersion),
     /// The response to `Init` from an empty node: why the last such order founded nothing.
     NotFounded(Option<String>),
+    /// The response to `Relay`, once the connection leads to the member.
+    Relaying,
 }
 
 /// Connects, sends `hello` and reads the response. It fails with `ConnectionRefused` only if
@@ -162,9 +166,7 @@ pub async fn dial_with(
     hello: &Hello,
 ) -> io::Result<(MaybeTlsStream, HelloResponse)> {
     let handshake = async {
-        let socket = connect(address).await?;
-        socket.set_nodelay(true)?;
-        let mut socket = connector.handshake(socket, address).await?;
+        let mut socket = open(connector, address).await?;
         // Closing the socket resets it, until the caller decides otherwise.
         super::reset_on_close(&socket, true)?;
         send(&mut socket, hello).await?;
@@ -172,6 +174,13 @@ pub async fn dial_with(
         Ok((socket, response))
     };
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
+}
+
+/// Connects, and completes TLS.
+pub async fn open(connector: &Connector, address: &str) -> io::Result<MaybeTlsStream> {
+    let socket = connect(address).await?;
+    socket.set_nodelay(true)?;
+    connector.handshake(socket, address).await
 }
 
 pub async fn read_hello(socket: &mut MaybeTlsStream) -> io::Result<Hello> {

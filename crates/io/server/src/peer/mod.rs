@@ -11,6 +11,7 @@ mod channel;
 #[cfg(test)]
 mod channel_tests;
 mod coalescing;
+mod detour;
 mod dial;
 mod fence;
 pub mod forwarder;
@@ -19,6 +20,7 @@ mod inbound;
 mod lane;
 mod outbound;
 pub mod packet_loss;
+pub mod probe;
 mod rollback;
 mod system;
 #[cfg(test)]

@@ -53,6 +53,8 @@ pub struct Node {
     pub events: EventStore,
     pub checkpoints: Checkpoints,
     pub is_disk_full: AtomicBool,
+    /// The neighbours that are heard, but accept no new connection from this node.
+    pub undialable_peers: Mutex<Vec<NodeId>>,
     /// Each shard's last [`kore_node::Effect::ReserveMemory`].
     pub reserved_memory: Mutex<BTreeMap<WorkerId, u64>>,
     /// The node has been asked to stop, and is transferring its leaderships.
@@ -103,6 +105,7 @@ impl Node {
             events,
             checkpoints,
             is_disk_full: false.into(),
+            undialable_peers: Mutex::default(),
             reserved_memory: Mutex::default(),
             is_stopping: false.into(),
             stopped: Notify::new(),

@@ -49,7 +49,7 @@ use crate::listener::native::NativeListener;
 use crate::os::threads::Runtimes;
 use crate::os::{clock, generation, machine, machine_id, mounts, sockets};
 use crate::peer::forwarder::Forwarder;
-use crate::peer::{Fence, Peers, packet_loss};
+use crate::peer::{Fence, Peers, packet_loss, probe};
 use crate::security::Security;
 use crate::shared::batching_delay::HelperThread;
 use crate::shared::flush_record::FlushRecordFile;
@@ -289,6 +289,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     runtimes.clients.spawn(planner::run(node.clone()));
     runtimes.clients.spawn(compaction_marks::run(node.clone()));
     runtimes.clients.spawn(outage_log::run(node.clone(), api.clone()));
+    runtimes.clients.spawn(probe::run(node.clone()));
     runtimes.clients.spawn(packet_loss::run(node.clone()));
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
     let versions = NodeVersions { min: min_version, max: options.max_version };

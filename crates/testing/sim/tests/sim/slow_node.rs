@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Batch, Bottleneck, Key, PartitionId, Request, RequestId, Response};
-use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
+use kore_model::{Batch, Bottleneck, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Packet, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const PARTITIONS: u32 = 20;
@@ -45,10 +45,21 @@ fn leaders_leave_a_slow_link() -> Judgement {
 /// The shards' connections that A dialled carry both ways, so only its system worker hears nothing.
 #[test]
 fn leaders_leave_a_node_whose_port_is_blocked_and_come_back() -> Judgement {
+    expect_leaders_to_leave_a_while_blocked(|packet| packet.to)
+}
+
+/// The shards' connections that its peers dialled carry both ways, and A still hears every peer.
+#[test]
+fn leaders_leave_a_node_whose_own_dials_fail_and_come_back() -> Judgement {
+    expect_leaders_to_leave_a_while_blocked(|packet| packet.from)
+}
+
+/// Drops the system workers' packets that have A at this end.
+fn expect_leaders_to_leave_a_while_blocked(end: fn(&Packet) -> NodeId) -> Judgement {
     let mut world = settled(3, false)?;
     let node = world.cluster[A].node();
     world.cluster.network.intercept(move |packet| {
-        let is_blocked = Some(packet.to) == node && packet.envelope.group() == GroupId::Control;
+        let is_blocked = Some(end(packet)) == node && packet.envelope.group() == GroupId::Control;
         if is_blocked { Delivery::Drop } else { Delivery::Pass }
     });
     assert!(world.run_until(2 * SOON, |world| led_by_a(world) == 0)?);

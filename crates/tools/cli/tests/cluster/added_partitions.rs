@@ -206,11 +206,8 @@ async fn a_client_that_first_meets_a_stale_node_misses_no_partition() {
     use kore_local::network;
 
     if !network::is_enclosed() {
-        let Some(mut this_program) = network::enclosure() else {
-            return eprintln!("skipped, as network namespaces are not allowed");
-        };
         let name = "added_partitions::a_client_that_first_meets_a_stale_node_misses_no_partition";
-        return assert!(this_program.args(["--exact", name]).status().unwrap().success());
+        return network::run_test_enclosed(name);
     }
     let hosts = network::build(3).unwrap();
     let mut kore = Kore::start_with(kore_local::Options { hosts, ..Kore::options(3) }).await;

@@ -18,12 +18,7 @@ const CUT_OFF: usize = 0;
 /// Returns `None` once it has run the test in a network of its own.
 async fn with_a_node_cut_off(test: &str) -> Option<Kore> {
     if !network::is_enclosed() {
-        let Some(mut this_program) = network::enclosure() else {
-            eprintln!("skipped, as network namespaces are not allowed");
-            return None;
-        };
-        let name = format!("cut_off::{test}");
-        assert!(this_program.args(["--exact", &name]).status().unwrap().success());
+        network::run_test_enclosed(&format!("cut_off::{test}"));
         return None;
     }
     let hosts = network::build(3).unwrap();

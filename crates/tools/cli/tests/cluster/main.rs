@@ -10,6 +10,7 @@ mod backup_faults;
 mod bad_input;
 mod batches;
 mod bench;
+mod broken_links;
 mod changes;
 mod client_errors;
 mod clocks;

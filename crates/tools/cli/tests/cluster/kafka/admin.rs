@@ -393,11 +393,8 @@ async fn a_node_that_missed_a_drop_takes_the_new_topic_for_the_old_one_in_no_del
 
     const STALE: usize = 2;
     if !network::is_enclosed() {
-        let Some(mut this_program) = network::enclosure() else {
-            return eprintln!("skipped, as network namespaces are not allowed");
-        };
         let name = "kafka::admin::a_node_that_missed_a_drop_takes_the_new_topic_for_the_old_one_in_no_deletion";
-        return assert!(this_program.args(["--exact", name]).status().unwrap().success());
+        return network::run_test_enclosed(name);
     }
     let hosts = network::build(3).unwrap();
     let mut kore = Kore::start_with(Options { hosts, ..Kore::options(3) }).await;

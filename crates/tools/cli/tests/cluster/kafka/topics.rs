@@ -28,11 +28,8 @@ async fn a_follower_whose_link_to_the_leader_is_cut_still_names_it() {
     use kore_local::network;
 
     if !network::is_enclosed() {
-        let Some(mut this_program) = network::enclosure() else {
-            return eprintln!("skipped, as network namespaces are not allowed");
-        };
         let name = "kafka::topics::a_follower_whose_link_to_the_leader_is_cut_still_names_it";
-        return assert!(this_program.args(["--exact", name]).status().unwrap().success());
+        return network::run_test_enclosed(name);
     }
     let hosts = network::build(3).unwrap();
     let mut kore = Kore::start_with(kore_local::Options { hosts, ..Kore::options(3) }).await;
