@@ -20,12 +20,12 @@ impl Args {
     }
 }
 
-/// Each scenario of one part once, under a load that two cores can bear, with the build that the
-/// tests made.
-pub fn briefly(sh: &Shell, part: &str) -> Result<()> {
-    let out = format!("--out=target/faults/part-{}", part.replace('/', "-of-"));
-    let flags = ["--once", "--seed=1", "--partitions=6", "--rate=100", "--part", part, &out];
-    run(sh, "dev", &flags.map(String::from))
+/// Each scenario that `flags` choose once, under a load that two cores can bear, with the build that
+/// the tests made. Runs that go side by side need a `name` each.
+pub fn briefly(sh: &Shell, name: &str, flags: &[&str]) -> Result<()> {
+    let out = format!("--out=target/faults/{name}");
+    let usual = ["--once", "--seed=1", "--partitions=6", "--rate=100", &out];
+    run(sh, "dev", &Vec::from_iter(usual.iter().chain(flags).map(|it| it.to_string())))
 }
 
 fn run(sh: &Shell, profile: &str, flags: &[String]) -> Result<()> {

@@ -41,14 +41,24 @@ const STAGES: &[Stage] = &[
     Stage::new("monitors", 0, &[], monitoring::install),
     Stage::new("cluster", 10, &["build"], rust::cluster_tests),
     Stage::new("sdk", 6, &["build", "libraries"], sdk::test),
-    Stage::new("faults-1", 2, &["build", "drivers"], |sh| faults::briefly(sh, "1/3")),
-    Stage::new("faults-2", 2, &["build", "drivers"], |sh| faults::briefly(sh, "2/3")),
-    Stage::new("faults-3", 2, &["build", "drivers"], |sh| faults::briefly(sh, "3/3")),
+    Stage::new("faults-1", 2, &["build", "drivers"], |sh| {
+        faults::briefly(sh, "part-1", &["--part=1/3"])
+    }),
+    Stage::new("faults-2", 2, &["build", "drivers"], |sh| {
+        faults::briefly(sh, "part-2", &["--part=2/3"])
+    }),
+    Stage::new("faults-3", 2, &["build", "drivers"], |sh| {
+        faults::briefly(sh, "part-3", &["--part=3/3"])
+    }),
     Stage::new("simulator", 10, &["build"], rust::simulator_tests),
     Stage::new("tests", 8, &["build"], rust::other_tests),
     Stage::new("kafka", 6, &["build", "drivers"], |sh| conformance::run(sh, &[])),
     LINTS,
     Stage::new("monitoring", 4, &["build", "monitors"], monitoring::briefly),
+    // The other runs have three nodes, of which none can be drained.
+    Stage::new("drain", 2, &["build", "drivers"], |sh| {
+        faults::briefly(sh, "drain", &["--nodes=5", "--only=drain"])
+    }),
     Stage::new("compaction", 2, &["build"], compaction::briefly),
     Stage::new("backups", 2, &["build"], backups::briefly),
     Stage::new("ledger", 2, &["build"], ledger::briefly),

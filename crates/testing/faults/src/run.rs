@@ -164,7 +164,10 @@ impl Args {
         let (mut deck, impossible): (Vec<Scenario>, Vec<Scenario>) =
             self.wanted().into_iter().partition(|scenario| scenario.is_possible(lab));
         for scenario in impossible {
-            eprintln!("WARNING: NOT TESTED, for want of namespaces or tools: {}", scenario.name());
+            eprintln!(
+                "WARNING: NOT TESTED, for want of nodes, namespaces or tools: {}",
+                scenario.name()
+            );
         }
         ensure!(!deck.is_empty(), "no scenario can be played here");
 

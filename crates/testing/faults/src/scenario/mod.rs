@@ -163,6 +163,7 @@ impl Scenario {
                 lab.has_clocks()
             }
             Self::ClonedNode | Self::SwappedAddresses => network::can_misdirect(),
+            Self::Drain => lab.nodes() > lab.replicas[0].len(),
             _ => true,
         }
     }
