@@ -63,6 +63,7 @@ paths:
       summary: Looks up a batch's outcome by its request ID, and changes nothing.
       parameters:
         - { name: Idempotency-Key, in: header, description: The key that the batch was sent with., schema: { type: string } }
+        - { name: Idempotency-First-Sent, in: header, description: "When the batch was first sent, in UTC. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old.", schema: { type: string, format: date-time } }
         - { name: Kore-Request-Id, in: header, description: Or the ID that a node generated for it., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
       responses:
@@ -72,7 +73,7 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Receipt" }
         "409":
-          description: The batch was aborted or cancelled, and nothing will be written under this ID.
+          description: The batch was aborted or cancelled, and nothing will be written under this ID. Only with Idempotency-First-Sent does that also rule out a commit from before the key's time to keep.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Error" }
@@ -93,6 +94,7 @@ paths:
       summary: Aborts a request ID unless it has an outcome, and returns the batch's final outcome.
       parameters:
         - { name: Idempotency-Key, in: header, description: The key that the batch was sent with., schema: { type: string } }
+        - { name: Idempotency-First-Sent, in: header, description: "When the batch was first sent, in UTC. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old.", schema: { type: string, format: date-time } }
         - { name: Idempotency-Keep, in: header, description: How long the key stays cancelled., schema: { type: string, default: 24h } }
         - { name: Kore-Request-Id, in: header, description: Or the ID that a node generated for it., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
@@ -103,7 +105,7 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Receipt" }
         "409":
-          description: The batch was aborted or cancelled, and nothing will be written under this ID.
+          description: The batch was aborted or cancelled, and nothing will be written under this ID. Only with Idempotency-First-Sent does that also rule out a commit from before the key's time to keep.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Error" }

@@ -42,7 +42,7 @@ const (
 	Fenced Reason = "fenced"
 	// OffsetMoved means that another batch has already committed some of the consumer's events.
 	OffsetMoved Reason = "offset_moved"
-	// Cancelled means that [Client.Cancel] came before the batch.
+	// Cancelled means that the batch will not run from now on. See [Client.CancelSince].
 	Cancelled Reason = "cancelled"
 )
 
@@ -81,7 +81,7 @@ const (
 const (
 	TimedOut    Reason = "timed_out"
 	Interrupted Reason = "interrupted"
-	// TooOld means that the cluster has forgotten the generated ID. A retry does not help.
+	// TooOld means that the cluster has forgotten the ID. A retry does not help.
 	TooOld Reason = "too_old"
 	// NoOutcome is what [Client.Inspect] finds while no batch has been decided under the ID.
 	NoOutcome Reason = "no_outcome"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"example.com/kore/sdk/go/korepb"
 )
@@ -17,8 +18,22 @@ func (c *Client) Inspect(ctx context.Context, id RequestID) (*Receipt, error) {
 
 // Cancel is like Inspect, but gives a final answer: an ID with no outcome is aborted as [Cancelled], so
 // that its batch can never commit. A batch that has committed stays committed. It is safe to retry.
+//
+// A chosen ID is forgotten after its time to keep, so its abort says only that the batch will not run
+// from now on. [Client.CancelSince] says more.
 func (c *Client) Cancel(ctx context.Context, id RequestID) (*Receipt, error) {
 	return c.lookUp(ctx, id, &korepb.Call{Request: &korepb.Call_Cancel{Cancel: id.message()}})
+}
+
+// CancelSince is like Cancel, but an abort also means that the batch never committed. If it may have
+// done so and been forgotten, the outcome is unknown, as [TooOld], and the ID is still cancelled. The ID
+// must have the time to keep that the batch was sent with.
+func (c *Client) CancelSince(ctx context.Context, id RequestID, firstSent time.Time) (*Receipt, error) {
+	receipt, err := c.Cancel(ctx, id)
+	if errors.Is(err, ErrAborted) && id.isChosen && time.Since(firstSent) >= id.keep {
+		return nil, &UnknownOutcomeError{Reason: TooOld, ID: id}
+	}
+	return receipt, err
 }
 
 // lookUp never fails as not attempted, which a caller could take for the fate of the batch.

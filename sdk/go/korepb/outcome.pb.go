@@ -648,7 +648,7 @@ type AbortReason_OffsetMoved_ struct {
 }
 
 type AbortReason_Cancelled struct {
-	// The request ID was cancelled before any batch had run under it. See the `Cancel` RPC.
+	// The request ID was cancelled while no batch under it was remembered. See the `Cancel` RPC.
 	Cancelled *Unit `protobuf:"bytes,9,opt,name=cancelled,proto3,oneof"`
 }
 

@@ -6,6 +6,7 @@ import sys
 import threading
 from asyncio import CancelledError
 from contextlib import suppress
+from datetime import UTC, datetime
 from typing import Any
 
 from contract import Json, batch_from, error_json, id_from, key_from, receipt_json, record_json, row_json, text
@@ -75,7 +76,9 @@ class Driver:
             case "inspect":
                 return receipt_json(await result(client.inspect(id_from(it["id"]))))
             case "cancel":
-                return receipt_json(await result(client.cancel(id_from(it["id"]))))
+                sent_ms = it.get("first_sent_ms")
+                first_sent = None if sent_ms is None else datetime.fromtimestamp(sent_ms / 1000, UTC)
+                return receipt_json(await result(client.cancel(id_from(it["id"]), first_sent=first_sent)))
             case "scan":
                 entries = await result(client.scan(it["table"], it["prefix"]))
                 return {"rows": [{"key": text(key.name), "value": text(row.value)} for key, row, _ in entries]}

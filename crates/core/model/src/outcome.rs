@@ -94,7 +94,11 @@ pub enum AbortReason {
     Fenced { index: u32 },
     #[error("offset commit {index} expected another committed offset, and found {found}")]
     OffsetMoved { index: u32, found: Offset },
-    #[error("the request ID was cancelled before any batch had run under it")]
+    /// No batch under the ID was remembered. See [`crate::RequestId::may_be_forgotten_after`].
+    #[error(
+        "the request ID is cancelled, so no batch runs under it from now on; one that committed \
+         longer ago than a chosen ID's time to keep would have been forgotten"
+    )]
     Cancelled,
 }
 

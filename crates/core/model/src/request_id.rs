@@ -58,6 +58,13 @@ impl RequestId {
         Self::Chosen { name, routing_key: None, keep }
     }
 
+    /// Whether a batch that was first sent this long ago may have committed and been forgotten
+    /// without a trace. An abort under its ID then does not show that nothing was written. A
+    /// generated ID holds its own age, so the cluster reports it as too old instead.
+    pub fn may_be_forgotten_after(&self, age: Duration) -> bool {
+        matches!(*self, Self::Chosen { keep, .. } if age >= keep)
+    }
+
     /// Returns a fixed-size digest of the ID. It is unique in practice, even against a caller who
     /// looks for a collision.
     pub fn digest(&self) -> u128 {

@@ -1,5 +1,7 @@
 //! Finding out what became of a batch: by its request ID, or from a replayed response.
 
+use std::time::SystemTime;
+
 use kore_model::{
     AbortReason, Batch, FinalOutcome, Outcome, Receipt, Request, RequestId, Response,
     UnknownOutcome,
@@ -13,7 +15,8 @@ use crate::{Client, Error};
 pub enum Inspection {
     /// A batch committed under the ID. This is final.
     Committed(Receipt),
-    /// The ID was aborted or cancelled, and nothing will be written under it. This is final.
+    /// The ID was aborted or cancelled, and nothing will be written under it. This is final. For a
+    /// chosen ID it says nothing of a batch from before its time to keep: see [`Client::cancel_since`].
     Aborted(AbortReason),
     /// The ID has no outcome so far, and a copy of its batch may still commit. A chosen ID also has
     /// none once its time to keep has passed. [`Client::cancel`] gives a final answer.
@@ -62,12 +65,28 @@ impl Client {
     /// committed stays committed. It is safe to retry.
     ///
     /// A chosen ID stays cancelled for its time to keep. A generated ID that is older than the ID
-    /// window fails with [`UnknownOutcome::TooOld`].
+    /// window fails with [`UnknownOutcome::TooOld`]. A chosen ID does not show its age, so its abort
+    /// says only that the batch will not run from now on. [`Self::cancel_since`] says more.
     pub async fn cancel(&self, id: RequestId) -> Result<FinalOutcome, Error> {
         match self.call(Request::Cancel(id), self.timeout).await {
             Response::Final(outcome) => Ok(outcome),
             other => Err(Error::from_unexpected(other)),
         }
+    }
+
+    /// Like [`Self::cancel`], but an abort also means that the batch never committed. If it may have
+    /// done so and been forgotten, this fails with [`UnknownOutcome::TooOld`], and the ID is still
+    /// cancelled. The ID must have the time to keep that the batch was sent with.
+    pub async fn cancel_since(
+        &self,
+        id: RequestId,
+        first_sent: SystemTime,
+    ) -> Result<FinalOutcome, Error> {
+        let outcome = self.cancel(id.clone()).await?;
+        if outcome.is_err() && id.may_be_forgotten_after(first_sent.elapsed().unwrap_or_default()) {
+            return Err(UnknownOutcome::TooOld.into());
+        }
+        Ok(outcome)
     }
 }
 

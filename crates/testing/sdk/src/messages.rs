@@ -60,6 +60,8 @@ pub enum Op {
     },
     Cancel {
         id: Id,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        first_sent_ms: Option<u64>,
     },
     Scan {
         table: String,

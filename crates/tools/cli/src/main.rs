@@ -55,7 +55,7 @@ Exit codes:
   0  done: a write has committed
   1  failed on this machine, or a check did not pass
   2  the command is malformed
-  3  aborted: nothing was written, and this request ID never will be
+  3  aborted: this attempt wrote nothing, and no later one with its request ID will
   4  not attempted: this attempt changed nothing
   5  unknown: the write may have committed, or may yet"
 )]

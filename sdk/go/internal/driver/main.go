@@ -20,6 +20,7 @@ type request struct {
 	Op               string
 	Key              contract.Key
 	ID               *contract.RequestID
+	FirstSentMs      *int64 `json:"first_sent_ms"`
 	Prefix           string
 	Batch            contract.Batch
 	Reader           string
@@ -108,6 +109,9 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 	case "inspect":
 		return contract.ReceiptObject(d.client.Inspect(ctx, r.ID.Build()))
 	case "cancel":
+		if r.FirstSentMs != nil {
+			return contract.ReceiptObject(d.client.CancelSince(ctx, r.ID.Build(), time.UnixMilli(*r.FirstSentMs)))
+		}
 		return contract.ReceiptObject(d.client.Cancel(ctx, r.ID.Build()))
 	case "scan":
 		rows := []object{}

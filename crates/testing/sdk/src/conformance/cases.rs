@@ -376,7 +376,13 @@ impl Cases<'_> {
         for request in [ask("cancel", "late"), commit(batch("late")), ask("inspect", "late")] {
             self.fails(request, json!({"kind": "aborted", "reason": "cancelled"})).await?;
         }
-        Ok(())
+        // A batch from before the ID's time to keep may have committed, unless a commit is still known.
+        let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        let since =
+            |name, ms: u64| json!({"op": "cancel", "id": id(name), "first_sent_ms": now_ms - ms});
+        self.fails(since("late", 1000), json!({"kind": "aborted", "reason": "cancelled"})).await?;
+        self.fails(since("late", 700_000), json!({"kind": "unknown", "reason": "too_old"})).await?;
+        self.driver.ok::<Receipt>(op(since("paid", 700_000))?).await.map(drop)
     }
 
     /// The values are large enough that each partition has several pages.

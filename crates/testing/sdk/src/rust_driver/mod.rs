@@ -6,7 +6,7 @@ mod processor;
 use std::collections::HashMap;
 use std::io::Write;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -145,8 +145,12 @@ impl RustDriver {
                     return Ok(Err(Failure { kind, reason, ..Failure::default() }));
                 }
             },
-            Op::Cancel { id } => {
-                json!(Receipt::from(client.cancel(id.try_into()?).await?.map_err(Error::from)?))
+            Op::Cancel { id, first_sent_ms } => {
+                let outcome = match first_sent_ms.map(Duration::from_millis) {
+                    None => client.cancel(id.try_into()?).await?,
+                    Some(time) => client.cancel_since(id.try_into()?, UNIX_EPOCH + time).await?,
+                };
+                json!(Receipt::from(outcome.map_err(Error::from)?))
             }
             Op::Scan { table, prefix } => {
                 let rows = client.scan(Scan::new(table).with_prefix(prefix)).map_ok(Into::into);

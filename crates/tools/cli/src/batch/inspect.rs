@@ -2,11 +2,13 @@
 //! been sent again: 0 only if it committed.
 
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use humantime::format_duration;
 use kore_client::{Error, Inspection};
-use kore_model::{Batch, EventOffset, Receipt, RequestId, UnknownOutcome, Version, WriteResult};
+use kore_model::{
+    EventOffset, FinalOutcome, Receipt, RequestId, UnknownOutcome, Version, WriteResult,
+};
 use serde::Serialize;
 
 use super::abort;
@@ -34,15 +36,20 @@ forgotten. Only 0 and 3 are final.")]
     /// Make sure that the batch with this request ID does not commit, unless it already has
     #[command(after_help = "\
 Example:
-  kore batch cancel transfer-5 --keep 7d
+  kore batch cancel transfer-5 --keep 7d --first-sent 2026-03-01T09:30:00Z
 
-The exit code is 0 if the batch had committed, and 3 if it never will.")]
+The exit code is 0 if the batch had committed, and 3 if it will not run from now on. A name of your
+own is forgotten after its --keep, so only with --first-sent does 3 also mean that it never ran.
+If it may have run and been forgotten, the code is then 5.")]
     Cancel {
         #[command(flatten)]
         id: Id,
         /// For a name of your own: how long it is to stay cancelled, such as `24h`
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         keep: Option<Duration>,
+        /// When the batch was first sent, in UTC. Give the same --keep as the batch had
+        #[arg(long, value_name = "DATE", value_parser = humantime::parse_rfc3339_weak)]
+        first_sent: Option<SystemTime>,
     },
 }
 
@@ -80,33 +87,40 @@ struct Written {
 
 impl Verb {
     pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
+        let first_sent = match self {
+            Self::Inspect { .. } => None,
+            Self::Cancel { first_sent, .. } => first_sent,
+        };
         let (id, is_cancel) = match self {
             Self::Inspect { id, chosen } => match id.generated().filter(|_| !chosen) {
                 Some(generated) => (generated, false),
                 None => (id.chosen(Duration::ZERO), false),
             },
-            Self::Cancel { id, keep: Some(keep) } => (id.chosen(keep), true),
-            Self::Cancel { id, keep: None } => {
+            Self::Cancel { id, keep: Some(keep), .. } => (id.chosen(keep), true),
+            Self::Cancel { id, keep: None, .. } => {
                 let advice = "say with --keep how long a name of your own is to stay cancelled";
                 (id.generated().ok_or_else(|| Failure::usage(advice))?, true)
             }
         };
         let client = connection.open().await.map_err(Failure::unanswered)?;
-        let found = match is_cancel {
-            false => client.inspect(id.clone()).await,
-            true => client.cancel(id.clone()).await.map(|outcome| match outcome {
-                Ok(receipt) => Inspection::Committed(receipt),
-                Err(reason) => Inspection::Aborted(reason),
-            }),
+        let settled =
+            |outcome: FinalOutcome| outcome.map_or_else(Inspection::Aborted, Inspection::Committed);
+        let found = match (is_cancel, first_sent) {
+            (false, _) => client.inspect(id.clone()).await,
+            (true, None) => client.cancel(id.clone()).await.map(settled),
+            (true, Some(time)) => client.cancel_since(id.clone(), time).await.map(settled),
         };
         let failure = match found {
             Ok(Inspection::Committed(receipt)) => {
                 return Ok(output.print(&Committed::new(&id, receipt))?);
             }
-            Ok(Inspection::Aborted(reason)) => abort::explain(&Batch::new(), reason),
+            Ok(Inspection::Aborted(reason)) => {
+                let is_age_known = first_sent.is_some() || matches!(id, RequestId::Generated(_));
+                abort::explain_lookup(reason, is_age_known)
+            }
             Ok(Inspection::NoOutcome) => no_outcome(&id),
             Ok(Inspection::Forgotten) | Err(Error::Unknown(UnknownOutcome::TooOld)) => {
-                forgotten(client.map().settings.id_window)
+                forgotten(&id, client.map().settings.id_window)
             }
             Err(error) if error.is_retryable() => Failure::new(Kind::Unknown, error)
                 .unanswered()
@@ -144,12 +158,20 @@ fn no_outcome(id: &RequestId) -> Failure {
     }
 }
 
-fn forgotten(window: Duration) -> Failure {
-    Failure::new(Kind::Unknown, UnknownOutcome::TooOld)
+fn forgotten(id: &RequestId, window: Duration) -> Failure {
+    let failure = Failure::new(Kind::Unknown, UnknownOutcome::TooOld)
         .with_fact("reason", "too_old")
-        .advise(format!("A generated ID is remembered for {}.", format_duration(window)))
-        .advise("The batch may have committed, and will not now. Read its keys to find out.")
-        .advise("If this is a name of your own, add --chosen to inspect it, or --keep to cancel.")
+        .advise("The batch may have committed, and will not now. Read its keys to find out.");
+    match id {
+        RequestId::Generated(_) => failure
+            .advise(format!("A generated ID is remembered for {}.", format_duration(window)))
+            .advise(
+                "If this is a name of your own, add --chosen to inspect it, or --keep to cancel.",
+            ),
+        RequestId::Chosen { keep, .. } => {
+            failure.advise(format!("It was first sent over {} ago.", format_duration(*keep)))
+        }
+    }
 }
 
 impl Committed {

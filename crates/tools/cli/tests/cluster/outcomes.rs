@@ -166,3 +166,34 @@ async fn a_question_that_fails_never_says_that_the_batch_was_not_attempted() {
         kore.run(command).failed(5, &["says nothing about the batch"]);
     }
 }
+
+#[tokio::test]
+async fn a_cancel_never_denies_a_batch_that_committed_and_was_forgotten() {
+    let kore = Kore::start_with_http(1).await;
+    let now = || humantime::format_rfc3339_millis(std::time::SystemTime::now()).to_string();
+    let first_sent = now();
+    kore.run("table put orders order/1 paid --request-id pay-1 --keep 2s").text();
+    until("it is forgotten", async || {
+        kore.client.inspect(chosen("pay-1")).await == Ok(Inspection::NoOutcome)
+    })
+    .await;
+    let cancel = |id, keep, sent| format!("batch cancel {id} --keep {keep} --first-sent {sent}");
+    let over_http = async |id, keep, sent| {
+        let http = kore.http(0).with("idempotency-key", id).with("idempotency-keep", keep);
+        http.with("idempotency-first-sent", sent)
+            .send("POST", "/v1/batch/cancel", None)
+            .await
+            .unwrap()
+    };
+
+    for command in ["batch cancel pay-1 --keep 1h", "batch inspect pay-1"] {
+        kore.run(command).failed(3, &["from now on", "may have committed"]);
+    }
+    kore.run(&cancel("pay-1", "2s", &first_sent)).failed(5, &["may have committed"]);
+    assert_eq!(over_http("pay-1", "2s", &first_sent).await.json(504)["reason"], "too_old");
+
+    let just_now = now();
+    kore.run(&cancel("pay-2", "1h", &just_now)).failed(3, &["Nothing was written"]);
+    assert_eq!(over_http("pay-3", "1h", &just_now).await.json(409)["reason"], "cancelled");
+    assert_eq!(over_http("pay-4", "1h", "noon").await.json(400)["outcome"], "unknown");
+}

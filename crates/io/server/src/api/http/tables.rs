@@ -1,7 +1,7 @@
 //! The routes for batches, their outcomes, and gets. A batch has the same JSON as for `kore batch --file`.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::Extension;
 use axum::body::Body;
@@ -14,7 +14,10 @@ use bytes::Bytes;
 use futures::StreamExt;
 use kore_budget::MemoryClaim;
 use kore_control::{Permission, Right};
-use kore_model::{Batch, Key, Receipt, Request, RequestId, Response, Row, WriteResult, limits};
+use kore_model::{
+    Batch, Key, Receipt, Request, RequestId, Response, Row, Timestamp, UnknownOutcome, WriteResult,
+    limits,
+};
 use kore_wire::json::data::JsonBytes;
 use kore_wire::json::document::JsonBatch;
 use kore_wire::json::duration;
@@ -98,10 +101,29 @@ async fn ask(
 ) -> Result<HttpResponse, HttpError> {
     let answer = async {
         let (api, id) = (gateway.api()?, required_id(headers)?);
+        let first_sent = first_sent(headers)?;
         let called = call(api, principal, question(id.clone()), 0, parameters?.timeout).await?;
-        respond(Some(id), called.response)
+        let is_forgotten = |sent| id.may_be_forgotten_after(api.node.view.now() - sent);
+        let response = match called.response {
+            Response::Final(Err(_)) | Response::Replayed(Err(_)) | Response::NoOutcome
+                if first_sent.is_some_and(is_forgotten) =>
+            {
+                Response::Unknown(UnknownOutcome::TooOld)
+            }
+            response => response,
+        };
+        respond(Some(id), response)
     };
     answer.await.map_err(HttpError::unanswered)
+}
+
+/// When the caller first sent the batch that it asks about, if it says.
+fn first_sent(headers: &HeaderMap) -> Result<Option<Timestamp>, HttpError> {
+    let time = header(headers, "idempotency-first-sent")?.map(humantime::parse_rfc3339_weak);
+    let time = time
+        .transpose()
+        .map_err(|why| malformed(format!("Idempotency-First-Sent is no time in UTC: {why}")))?;
+    Ok(time.map(|it| Timestamp(0) + it.duration_since(UNIX_EPOCH).unwrap_or_default()))
 }
 
 fn required_id(headers: &HeaderMap) -> Result<RequestId, HttpError> {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.kore.proto.v1.AlterClusterRequest;
 import dev.kore.proto.v1.StreamInfo;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -205,6 +206,9 @@ public final class KoreClient implements AutoCloseable {
    * Like {@link #inspect}, but gives a final answer: an ID with no outcome is aborted as {@link
    * Reason#CANCELLED}, so that its batch can never commit. A batch that has committed stays
    * committed. It is safe to retry.
+   *
+   * <p>A chosen ID is forgotten after its time to keep, so its abort says only that the batch will
+   * not run from now on. {@link #cancelSince} says more.
    */
   public Receipt cancel(RequestId id) {
     return new OutcomeCall(router, id, true).await(timeout);
@@ -212,6 +216,22 @@ public final class KoreClient implements AutoCloseable {
 
   public CompletableFuture<Receipt> cancelAsync(RequestId id) {
     return new OutcomeCall(router, id, true).start(timeout, executor);
+  }
+
+  /**
+   * Like {@link #cancel}, but an abort also means that the batch never committed. The ID must have
+   * the time to keep that the batch was sent with.
+   *
+   * @throws UnknownOutcomeException with {@link Reason#TOO_OLD} if the batch may have committed and
+   *     been forgotten. The ID is still cancelled.
+   */
+  public Receipt cancelSince(RequestId id, Instant firstSent) {
+    return new OutcomeCall(router, id, true, Objects.requireNonNull(firstSent)).await(timeout);
+  }
+
+  public CompletableFuture<Receipt> cancelSinceAsync(RequestId id, Instant firstSent) {
+    var call = new OutcomeCall(router, id, true, Objects.requireNonNull(firstSent));
+    return call.start(timeout, executor);
   }
 
   /**

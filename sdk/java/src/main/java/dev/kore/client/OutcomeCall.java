@@ -2,6 +2,8 @@ package dev.kore.client;
 
 import dev.kore.proto.v1.CallOptions;
 import dev.kore.proto.v1.CallResponse;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 
 /**
@@ -11,8 +13,16 @@ import java.util.Objects;
 final class OutcomeCall extends Call<Receipt> {
   private final boolean cancels;
 
+  /** When the batch was first sent, or null. */
+  private final Instant firstSent;
+
   OutcomeCall(Router router, RequestId id, boolean cancels) {
+    this(router, id, cancels, null);
+  }
+
+  OutcomeCall(Router router, RequestId id, boolean cancels, Instant firstSent) {
     super(router);
+    this.firstSent = firstSent;
     this.id = Objects.requireNonNull(id);
     this.cancels = cancels;
   }
@@ -30,6 +40,12 @@ final class OutcomeCall extends Call<Receipt> {
 
   @Override
   Receipt decode(CallResponse response) {
+    if (response.hasAborted() && firstSent != null && id.message.hasChosen()) {
+      long ageMs = Duration.between(firstSent, Instant.now()).toMillis();
+      if (ageMs >= id.message.getChosen().getKeepMs()) {
+        throw new UnknownOutcomeException(Reason.TOO_OLD, id, "");
+      }
+    }
     return BatchCall.outcome(response, dev.kore.proto.v1.Batch.getDefaultInstance(), id);
   }
 

@@ -15,7 +15,7 @@ public enum Reason {
   FENCED,
   /** Another batch has already committed some of the consumer's events. */
   OFFSET_MOVED,
-  /** {@link KoreClient#cancel} came before the batch. */
+  /** The batch will not run from now on. See {@link KoreClient#cancelSince}. */
   CANCELLED,
 
   // The reasons of a NotAttemptedException that may pass.
@@ -52,7 +52,7 @@ public enum Reason {
   // The reasons of an UnknownOutcomeException.
   TIMED_OUT,
   INTERRUPTED,
-  /** The cluster has forgotten the generated ID. A retry does not help. */
+  /** The cluster has forgotten the ID. A retry does not help. */
   TOO_OLD,
   /** {@link KoreClient#inspect} found that no batch has been decided under the ID so far. */
   NO_OUTCOME,

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -95,7 +96,14 @@ public final class Driver {
                   ? it.commit(batch)
                   : isAsync ? client.commitAsync(batch).join() : client.commit(batch));
       case "inspect" -> Values.of(client.inspect(Values.id(request.getAsJsonObject("id"))));
-      case "cancel" -> Values.of(client.cancel(Values.id(request.getAsJsonObject("id"))));
+      case "cancel" -> {
+        var id = Values.id(request.getAsJsonObject("id"));
+        var sentMs = request.get("first_sent_ms");
+        yield Values.of(
+            sentMs == null
+                ? client.cancel(id)
+                : client.cancelSince(id, Instant.ofEpochMilli(sentMs.getAsLong())));
+      }
       case "scan" -> {
         var entries =
             client.scan(
