@@ -12,3 +12,5 @@ A library that resends within one call reports it as unknown.
 A right fix needs a look-up that carries the batch's fingerprint, in the protocol and in all four libraries.
 
 **Test.** `request_ids::a_retry_gets_its_outcome_though_its_stream_has_been_dropped` is expected to fail.
+
+**Fixed since.** A node now looks the ID up before it refuses, and a library sends a batch with no home to the partition of its ID.

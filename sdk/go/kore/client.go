@@ -89,7 +89,7 @@ func (c *Client) commitAs(ctx context.Context, batch *Batch, id RequestID) (*Rec
 	if e.batch(batch, id); e.err != nil {
 		return nil, invalid(Malformed, "%v", e.err)
 	}
-	route := func(m *clusterMap) (group, *NotAttemptedError) { return m.home(batch) }
+	route := func(m *clusterMap) (group, *NotAttemptedError) { return m.route(batch, id) }
 	hasPartitions := func(m *clusterMap) bool { return m.hasPartitions(batch, id) }
 	r, err := c.do(ctx, request{route: route, body: e.out, batch: batch, id: id, hasPartitions: hasPartitions})
 	if err != nil {

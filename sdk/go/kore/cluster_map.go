@@ -128,6 +128,16 @@ func (m *clusterMap) home(b *Batch) (group, *NotAttemptedError) {
 	return m.groupOfKey(b.conditions[0].key), nil
 }
 
+// route returns the batch's home. If its stream is unknown it has none, and goes to its ID's partition:
+// it may be the retry of one that committed before a drop.
+func (m *clusterMap) route(b *Batch, id RequestID) (group, *NotAttemptedError) {
+	home, refusal := m.home(b)
+	if refusal != nil && !id.IsZero() {
+		return m.groupOfID(id)
+	}
+	return home, refusal
+}
+
 // hasPartitions reports whether each partition that the batch names exists. Routing looks only at the
 // first.
 func (m *clusterMap) hasPartitions(b *Batch, id RequestID) bool {

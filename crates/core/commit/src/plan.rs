@@ -214,6 +214,9 @@ impl BatchPlan {
 
     /// A plan that changes nothing, and only looks up the outcome of this plan's generated ID.
     pub fn lookup(&self) -> Self {
+        if self.refusal.is_some() {
+            return self.clone();
+        }
         let Some(id @ RequestIdPart { lifetime: IdLifetime::Generated { created }, .. }) = self.id
         else {
             panic!("only a generated ID is looked up");
@@ -244,18 +247,40 @@ impl BatchPlan {
     /// If there is none, the caller gets `refusal`. Returns `None` if the plan has no ID.
     pub fn refused(&self, refusal: NotAttempted) -> Option<Self> {
         let id_at = self.away.iter().chain([&self.own]).find(|meta| meta.has_id)?.partition;
+        Some(Self::outcome_or(refusal, self.id?, id_at, self.home()))
+    }
+
+    /// Like [`Self::refused`], for a batch whose names no longer resolve. The fingerprint is of the
+    /// names themselves, so the batch can still be told from another under its ID.
+    pub fn unresolved(
+        catalog: &Catalog,
+        batch: &Batch,
+        id: &RequestId,
+        refusal: NotAttempted,
+    ) -> Result<Self, Invalid> {
+        let id_at = catalog.partition_of_id(id)?;
+        let id = request_id_part(id, batch, &mut Vec::new());
+        Ok(Self::outcome_or(refusal, id, id_at, catalog.home(batch).unwrap_or(id_at)))
+    }
+
+    fn outcome_or(
+        refusal: NotAttempted,
+        id: RequestIdPart,
+        id_at: PartitionId,
+        home: PartitionId,
+    ) -> Self {
         let (header, mut sub_batches) = (SubBatchHeader::default(), Vec::new());
-        let own = SubBatchMeta::encode(self.home(), header, [], &mut sub_batches);
-        Some(Self {
+        let own = SubBatchMeta::encode(home, header, [], &mut sub_batches);
+        Self {
             sub_batches: sub_batches.into(),
             away: smallvec::smallvec![SubBatchMeta { partition: id_at, ..own.clone() }],
             own,
-            id: self.id,
+            id: Some(id),
             refusal: Some(refusal.into()),
             has_reads: false,
             read_bytes_max: header.read_bytes_max(),
             bytes: PART_BYTES,
-        })
+        }
     }
 
     /// A plan for a group coordinator's own batch, on the [`GroupTable`]s of one partition. It is

@@ -133,10 +133,12 @@ impl Catalog {
         batch.id.as_ref().map(|id| self.partition_of_id(id)).transpose().map(drop)
     }
 
-    /// Returns the partition whose leader serves the request.
+    /// Returns the partition whose leader serves the request. A batch with no home, because its stream
+    /// is unknown, goes to its ID's partition: it may be the retry of one that committed before a drop.
     pub fn route(&self, request: &Request) -> Result<PartitionId, Invalid> {
         match request {
-            Request::Batch(batch) => self.home(batch),
+            Request::Batch(batch) => (self.home(batch))
+                .or_else(|unknown| self.partition_of_id(batch.id.as_ref().ok_or(unknown)?)),
             Request::Get(key) => Ok(self.partition_of_row(key)),
             Request::Inspect(id) | Request::Cancel(id) => self.partition_of_id(id),
             Request::Scan(scan) => self.existing(scan.partition),

@@ -4,8 +4,8 @@ use kore_commit::BatchPlan;
 use kore_control::{ClusterMap, ClusterVersion, GroupId, MetadataProposal};
 use kore_model::forgetting::ForgetOrder;
 use kore_model::{
-    Batch, CopyDate, CutRequest, Invalid, Mutation, PartitionId, Request, Scan, StreamId, TableId,
-    limits,
+    Batch, CopyDate, CutRequest, Invalid, Mutation, NotAttempted, PartitionId, Request, RequestId,
+    Scan, StreamId, TableId, limits,
 };
 use kore_partition::{AddLocking, RequestIdPart, RowKey};
 
@@ -142,6 +142,19 @@ impl Job {
             }
         };
         Ok(Self { group: partition.into(), body, is_from_coordinator: false })
+    }
+
+    /// Fetches the outcome that is known to be stored under `id`, for a batch that cannot run any
+    /// more. A deposed leader may lack that outcome, so its absence is only worth a retry.
+    pub fn replay(map: &ClusterMap, batch: &Batch, id: &RequestId) -> Result<Self, Invalid> {
+        let partition = Some(map.catalog.partition_of_id(id)?);
+        let absent = NotAttempted::Unavailable { partition };
+        let plan = BatchPlan::unresolved(&map.catalog, batch, id, absent)?;
+        Ok(Self {
+            group: plan.home().into(),
+            body: JobBody::Batch(plan),
+            is_from_coordinator: false,
+        })
     }
 
     /// Has the leader of `partition` coordinate a batch in place of its home's, if the batch suits

@@ -35,6 +35,7 @@ from ._values import (
     to_bytes,
     to_millis,
     to_optional_bytes,
+    to_seconds,
 )
 from ._waiting import SILENCE_TIMEOUT
 from .v1.call_pb2 import Call

@@ -80,6 +80,15 @@ class ClusterMap:
         for stream, partition in named:
             self.group_of_partition(stream, partition)
 
+    def route(self, batch: batch_pb2.Batch, id: RequestId | None) -> int:
+        """The batch's home, or if its stream is unknown, its ID's partition: it may have committed before a drop."""
+        try:
+            return self.home(batch)
+        except NotAttemptedError:
+            if id is None:
+                raise
+            return self.group_of_id(id)
+
     def home(self, batch: batch_pb2.Batch) -> int:
         """The partition that decides the batch."""
         if batch.events:

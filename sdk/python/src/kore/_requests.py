@@ -66,7 +66,7 @@ class Requests(Caller):
     async def _commit(self, call: Call, id: RequestId | None, timeout: float | None) -> Receipt:
         batch = call.batch
         try:
-            response = await self.call(call, lambda map: map.home(batch), id=id, timeout=timeout)
+            response = await self.call(call, lambda map: map.route(batch, id), id=id, timeout=timeout)
         except asyncio.CancelledError as error:
             if id is not None:
                 error.add_note(f"The Kore batch with request ID {id} may still commit.")

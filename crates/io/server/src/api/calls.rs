@@ -5,12 +5,15 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kore_control::{ClusterMap, MetadataChange, Permission, Right};
 use kore_model::forgetting::ForgetOrder;
 use kore_model::group::{GroupError, GroupResult};
 use kore_model::start_offsets;
-use kore_model::{Batch, GeneratedId, Invalid, NotAttempted, Request, RequestId, Response};
+use kore_model::{
+    Batch, GeneratedId, Invalid, NotAttempted, Request, RequestId, Response, UnknownOutcome, limits,
+};
 use kore_node::Job;
 use kore_wire::{
     AlterCluster, Call, CallOptions, CallResponse, GroupCall, GroupList, NativeGroupRequest,
@@ -102,7 +105,16 @@ impl Api {
         }
         owner.make_id_private(request);
         let plan = |map: &Arc<ClusterMap>| Job::dated(map, request, date.filter(|_| direct));
-        let job = self.forwarder.look_up(look_up_timeout(), direct, plan).await?;
+        let job = match self.forwarder.look_up(look_up_timeout(), direct, plan).await {
+            Err(NotAttempted::Invalid(invalid)) if generated_id.is_none() => {
+                match Box::pin(self.replay_or_refuse(request, invalid, look_up_timeout())).await {
+                    Ok(job) => job,
+                    Err(Response::NotAttempted(why)) => return Err(why),
+                    Err(response) => return Ok(response),
+                }
+            }
+            job => job?,
+        };
         let group = job.group();
         Ok(match self.node.run(job, cost, deadline).await {
             Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
@@ -125,6 +137,31 @@ impl Api {
                 response
             }
         })
+    }
+
+    /// Handles a request that the map makes invalid. A batch may have committed under an earlier map,
+    /// so it gets no final refusal before its ID has been looked up, linearizably.
+    async fn replay_or_refuse(
+        &self,
+        request: &Request,
+        invalid: Invalid,
+        timeout: Duration,
+    ) -> Result<Job, Response> {
+        let refused = |invalid: Invalid| Response::NotAttempted(invalid.into());
+        let Request::Batch(batch @ Batch { id: Some(id), .. }) = request else {
+            return Err(refused(invalid));
+        };
+        limits::check_batch(batch).map_err(refused)?;
+        let map = self.node.view.map();
+        let partition = Some(map.catalog.partition_of_id(id).map_err(refused)?);
+        match self.forwarder.forward(Request::Inspect(id.clone()), timeout).await {
+            Response::Final(_) | Response::Replayed(_) => {
+                Job::replay(&map, batch, id).map_err(refused)
+            }
+            Response::NoOutcome => Err(refused(invalid)),
+            too_old @ Response::Unknown(UnknownOutcome::TooOld) => Err(too_old),
+            _ => Err(Response::NotAttempted(NotAttempted::Unavailable { partition })),
+        }
     }
 
     /// Authorizes and runs a native client's request to a consumer group.

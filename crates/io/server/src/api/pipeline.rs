@@ -188,6 +188,8 @@ impl Api {
                     return Ok(Route::Worker { job, deadline: now + call.options.timeout });
                 }
                 Err(invalid) if may_be_in_newer_map(&invalid) => {}
+                // It may be a retry, which the task looks up.
+                Err(_) if matches!(&call.request, Request::Batch(it) if it.id.is_some()) => {}
                 Err(invalid) => return Err(invalid.into()),
             }
             // The task starts afresh, and must not make the ID private twice.

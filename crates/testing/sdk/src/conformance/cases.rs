@@ -47,6 +47,7 @@ pub async fn run(
     report("readers miss nothing in partitions that are added", cases.added_partitions().await)?;
     report("a member commits past what compaction has removed", cases.compacted_end().await)?;
     report("a stream may be dropped and created again", cases.recreated_stream().await)?;
+    report("a retry gets its outcome after a drop", cases.retry_after_drop().await)?;
     report("a wrong token is refused", wrong_token(library, access).await)?;
     report("an outcome can be looked up, and made final", cases.outcomes().await)?;
     report("a scan gives each row once", cases.scans().await)?;
@@ -357,6 +358,29 @@ impl Cases<'_> {
         let event = json!({"stream": self.name, "partition": 1, "value": "anew"});
         let placed = self.commit(json!({"events": [event]})).await?.events[0];
         ensure!((placed.partition, placed.offset) == (1, 0), "it was put at {placed:?}");
+        Ok(())
+    }
+
+    async fn retry_after_drop(&self) -> Result<()> {
+        let name = format!("{}.dropped", self.name);
+        self.admin.create_stream(&*name, Some(3), Retention::default()).await?;
+        let batch = |id: &str, value: &str| {
+            let event = json!({"stream": name, "partition": 2, "value": value});
+            json!({"id": {"chosen": format!("{name}.{id}"), "keep_ms": 600_000}, "events": [event]})
+        };
+        let refused = |reason| json!({"kind": "not_attempted", "reason": reason});
+        let first = self.commit(batch("paid", "x")).await?;
+        self.admin.drop_stream(&*name).await?;
+        for reason in ["unknown_stream", "unknown_partition"] {
+            // This also brings the library's map up to date.
+            self.fails(commit(batch("new", "x")), refused(reason)).await?;
+            let retry = self.commit(batch("paid", "x")).await?;
+            ensure!(retry.events[0].offset == first.events[0].offset, "{first:?}, then {retry:?}");
+            self.fails(commit(batch("paid", "y")), refused("id_reused")).await?;
+            if reason == "unknown_stream" {
+                self.admin.create_stream(&*name, Some(1), Retention::default()).await?;
+            }
+        }
         Ok(())
     }
 

@@ -130,7 +130,6 @@ async fn a_chosen_id_is_new_again_only_after_the_time_that_it_was_kept_for() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 551")]
 async fn a_retry_gets_its_outcome_though_its_stream_has_been_dropped() {
     let kore = Kore::start(1).await;
     let batch = Batch::new().put(key("order"), "refunded").append(STREAM, kore.event_on(0, "paid"));
@@ -139,5 +138,31 @@ async fn a_retry_gets_its_outcome_though_its_stream_has_been_dropped() {
     committed(first.clone());
     kore.client.drop_stream(STREAM).await.unwrap();
     kore.run("batch inspect refund").text();
-    assert_eq!(kore.client.commit_outcome(batch).await, first, "known issue 551");
+    assert_eq!(kore.client.commit_outcome(batch).await, first);
+}
+
+/// Each ID is on another partition, so that most are not at their batch's home or at the node asked.
+#[tokio::test]
+async fn every_node_tells_a_retry_from_another_batch_after_a_table_is_dropped() {
+    let kore = Kore::start_with_http(3).await;
+    kore.client.create_table("holds").await.unwrap();
+    let post = async |node, id: &str, value| {
+        let put = serde_json::json!({"put": {"table": "holds", "key": "ann", "value": value}});
+        let http = kore.http(node).with("idempotency-key", id);
+        http.batch(&serde_json::json!({"parts": [put]})).await
+    };
+    let ids = ["a", "b", "c", "d", "e", "f"];
+    let mut versions = Vec::new();
+    for id in ids {
+        versions.push(post(0, id, "held").await.json(200)["writes"].clone());
+    }
+    kore.client.drop_table("holds").await.unwrap();
+    for node in 0..3 {
+        until("the node has the drop", async || post(node, "new", "held").await.status == 404)
+            .await;
+        for (id, version) in ids.iter().zip(&versions) {
+            assert_eq!(&post(node, id, "held").await.json(200)["writes"], version);
+            assert_eq!(post(node, id, "freed").await.json(422)["reason"], "id_reused");
+        }
+    }
 }

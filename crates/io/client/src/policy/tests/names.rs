@@ -25,6 +25,8 @@ fn a_stream_made_by_somebody_else_is_found() {
 fn a_stream_that_nobody_made_is_refused() {
     let mut story = Story::new();
     let call = story.commit(append());
+    assert_eq!(story.response(call), None, "only a node can look its ID up");
+    story.answer(not_attempted(Invalid::UnknownStream("payments".into())));
     assert_eq!(
         story.response(call),
         Some(not_attempted(Invalid::UnknownStream("payments".into())))
@@ -39,6 +41,8 @@ fn a_stream_is_not_reported_unknown_while_the_control_group_has_no_leader() {
     story.wait_ms(1000);
     assert_eq!(story.response(call), None);
     story.elect(B, Term(2));
+    story.wait_ms(1000);
+    story.answer(not_attempted(Invalid::UnknownStream("payments".into())));
     story.wait_ms(1000);
     assert_eq!(
         story.response(call),

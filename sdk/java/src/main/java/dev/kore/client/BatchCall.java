@@ -86,7 +86,15 @@ final class BatchCall extends Call<Receipt> {
       throw NotAttemptedException.invalid(
           Reason.TOO_LARGE, "the batch has about " + count + " parts and headers");
     }
-    return map.home(batch);
+    try {
+      return map.home(batch);
+    } catch (NotAttemptedException unknownStream) {
+      if (id == null) {
+        throw unknownStream;
+      }
+      // It may be the retry of a batch that committed before a drop.
+      return map.groupOf(id);
+    }
   }
 
   @Override
@@ -114,7 +122,12 @@ final class BatchCall extends Call<Receipt> {
 
   @Override
   int coordinator(ClusterMap map, int home, long now) {
-    return router.hotHomes.coordinator(map, home, batch, now);
+    try {
+      return router.hotHomes.coordinator(map, home, batch, now);
+    } catch (NotAttemptedException unknownStream) {
+      // Only a node may refuse the batch, because it looks the ID up first.
+      return ClusterMap.NO_GROUP;
+    }
   }
 
   @Override
