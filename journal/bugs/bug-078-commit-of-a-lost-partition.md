@@ -19,3 +19,5 @@ are being released, and refuses those too. Their next owner then reads some even
 
 **Review.** An independent review read this fix and that of [bug 79](bug-079-refused-join.md) for static members, cooperative rebalances and a change of
 coordinator, and found nothing. Both first reproductions pass.
+
+**Changed since.** Only the other member's partitions are refused. To refuse the whole commit stopped kafka-go's readers from committing at all.

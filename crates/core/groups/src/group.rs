@@ -3,6 +3,7 @@
 //! A group's members all use the same protocol. Its committed offsets stay when the protocol
 //! changes.
 
+use std::collections::BTreeSet;
 use std::mem::take;
 
 use kore_model::group::{
@@ -149,7 +150,11 @@ impl Members {
                 Self::Classic(classic) => classic.leave(&member, instance.as_ref(), cx)?,
             },
             GroupRequest::CommitOffsets { identity, offsets } => {
-                self.commit_offsets(identity, offsets, cx)?
+                let refused = self.commit_offsets(identity, offsets, cx)?;
+                if !refused.is_empty() {
+                    cx.reply(caller, Ok(GroupResponse::CommittedExcept(refused)));
+                    return Ok(());
+                }
             }
             GroupRequest::DeleteOffsets(stream_partitions) => {
                 self.delete_offsets(&stream_partitions, cx)?
@@ -181,19 +186,28 @@ impl Members {
         }
     }
 
+    /// Returns the partitions that are another member's, whose offsets stay as they are. The rest are
+    /// committed all the same, because kafka-go sends a refused offset again with every later commit.
     fn commit_offsets(
         &mut self,
         identity: Option<MemberIdentity>,
-        offsets: Vec<(StreamPartitionRef, CommittedOffset)>,
+        mut offsets: Vec<(StreamPartitionRef, CommittedOffset)>,
         cx: &mut GroupContext,
-    ) -> Result<(), GroupError> {
+    ) -> Result<Vec<StreamPartitionRef>, GroupError> {
+        let mut refused = BTreeSet::new();
         match identity {
             Some(identity) => {
                 let named = Vec::from_iter(offsets.iter().map(|(it, _)| it.clone()));
                 let stream_partitions = cx.metadata.streams.find(&named);
-                self.classic_mut()?.check_offset_commit(&identity, stream_partitions, cx)?
+                let foreign =
+                    self.classic_mut()?.check_offset_commit(&identity, stream_partitions, cx)?;
+                refused.extend(foreign.into_iter().filter_map(|it| cx.metadata.streams.name(it)));
             }
             None => self.require_empty()?,
+        }
+        offsets.retain(|(it, _)| !refused.contains(it));
+        if offsets.is_empty() && !refused.is_empty() {
+            return Err(GroupError::Rebalancing);
         }
         let bytes = offsets.iter().map(|(_, offset)| offset.metadata.len()).sum();
         at_most("the size in bytes of one commit's offset metadata", bytes, limits::OPAQUE_BYTES)?;
@@ -213,7 +227,7 @@ impl Members {
         {
             cx.mark_changed();
         }
-        Ok(())
+        Ok(refused.into_iter().collect())
     }
 
     fn delete_offsets(

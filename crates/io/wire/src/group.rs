@@ -234,7 +234,12 @@ impl From<GroupResult> for pb::GroupResponse {
             Ok(GroupResponse::Crashes(Crashes { is_suspect, count })) => {
                 Response::Crashes(pb::Crashes { is_suspect, count })
             }
-            Ok(GroupResponse::Joined(_) | GroupResponse::Synced(_) | GroupResponse::Listed(_)) => {
+            Ok(
+                GroupResponse::Joined(_)
+                | GroupResponse::Synced(_)
+                | GroupResponse::Listed(_)
+                | GroupResponse::CommittedExcept(_),
+            ) => {
                 return Self::default();
             }
             Err(error) => Response::Error(error.into()),

@@ -127,30 +127,30 @@ impl ClassicMembers {
     /// Checks that a member may commit offsets. It may during the join phase, to record its
     /// progress before it gives up partitions.
     ///
-    /// It may not commit a partition that the current assignment gave to another member, even one
-    /// that has left since. A partition that was given to nobody is open to all, since a cooperative
-    /// member commits after it has been told to release it.
+    /// Returns the partitions that it may not commit: those that the current assignment gave to
+    /// another member, even one that has left since. A partition that was given to nobody is open to
+    /// all, since a cooperative member commits after it has been told to release it.
     pub fn check_offset_commit(
         &mut self,
         identity: &MemberIdentity,
         stream_partitions: BTreeSet<StreamPartitionId>,
         cx: &mut GroupContext,
-    ) -> Result<(), GroupError> {
+    ) -> Result<BTreeSet<StreamPartitionId>, GroupError> {
         self.check_member(identity, cx)?;
         let mut foreign = stream_partitions;
         for own in &self.members[&identity.member].stream_partitions {
             foreign.remove(own);
         }
-        let is_allowed = match self.state {
-            GroupState::Assigning => false,
+        match self.state {
+            GroupState::Assigning => Err(GroupError::Rebalancing),
             // An owner may have left, and its partitions are then listed nowhere.
-            GroupState::Joining => foreign.iter().all(|it| self.revoked.contains(it)),
+            GroupState::Joining => Ok(&foreign - &self.revoked),
+            _ if foreign.is_empty() => Ok(foreign),
             _ => {
-                foreign.is_empty()
-                    || !self.owners().any(|it| foreign.contains(&it.stream_partition))
+                let owned = self.owners().map(|it| it.stream_partition);
+                Ok(owned.filter(|it| foreign.contains(it)).collect())
             }
-        };
-        is_allowed.then_some(()).ok_or(GroupError::Rebalancing)
+        }
     }
 
     pub fn leave(

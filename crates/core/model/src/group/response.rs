@@ -25,6 +25,8 @@ pub enum GroupResponse {
     Described(GroupDescription),
     Listed(Vec<GroupSummary>),
     Crashes(Crashes),
+    /// A Kafka member's offsets are committed, but for those of these partitions, which are another's.
+    CommittedExcept(Vec<StreamPartitionRef>),
 }
 
 /// The crashes that the events of a [`super::HandlerCall`] have been in.

@@ -1,6 +1,6 @@
 //! OffsetCommit, OffsetFetch and OffsetDelete. Native consumers use the same committed offsets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use kafka_protocol::ResponseError as Code;
@@ -39,21 +39,20 @@ impl<H: BrokerBackend> Broker<H> {
         let identity =
             member_identity(&request.member_id, request.group_instance_id.as_deref(), generation);
         let identity = (generation >= 0 || !identity.member.is_empty()).then_some(identity);
-        let error = match self
-            .backend
-            .call_coordinator(
-                name(&request.group_id),
-                GroupRequest::CommitOffsets { identity, offsets },
-            )
-            .await
-        {
-            Err(GroupError::NotEmpty) => Code::UnknownMemberId.code(),
-            result => code_of(&result),
-        };
+        let commit = GroupRequest::CommitOffsets { identity, offsets };
+        let (error, refused) =
+            match self.backend.call_coordinator(name(&request.group_id), commit).await {
+                Ok(GroupResponse::CommittedExcept(refused)) => (0, BTreeSet::from_iter(refused)),
+                Err(GroupError::NotEmpty) => (Code::UnknownMemberId.code(), BTreeSet::new()),
+                result => (code_of(&result), BTreeSet::new()),
+            };
         let topics = request.topics.into_iter().map(|topic| {
             let partitions = topic.partitions.iter().map(|it| {
-                let error = committed_offset(&map, &topic.name, it)
-                    .map_or_else(|code| code.code(), |_| error);
+                let error = match committed_offset(&map, &topic.name, it) {
+                    Ok((it, _)) if refused.contains(&it) => Code::RebalanceInProgress.code(),
+                    Ok(_) => error,
+                    Err(code) => code.code(),
+                };
                 let response = OffsetCommitResponsePartition::default().with_error_code(error);
                 response.with_partition_index(it.partition_index)
             });

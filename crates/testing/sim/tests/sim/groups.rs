@@ -397,6 +397,25 @@ fn a_kafka_member_commits_no_partition_that_was_given_to_another() -> Judgement 
 }
 
 #[test]
+fn a_kafka_member_commits_its_own_partition_beside_one_that_is_refused() -> Judgement {
+    let mut story = Story::new()?;
+    let [holder, other] = story.stable_pair()?;
+    story.ask(commit_offset(Some(&holder), 3))?.unwrap();
+    let own = StreamPartitionRef { partition: StreamPartition(1), ..partition_ref() };
+    let at = |offset| CommittedOffset::at(Offset(offset));
+    let offsets = vec![(partition_ref(), at(9)), (own.clone(), at(5))];
+    assert_eq!(
+        story.ask(GroupRequest::CommitOffsets { identity: Some(other), offsets })?,
+        Ok(GroupResponse::CommittedExcept(vec![partition_ref()]))
+    );
+    assert_eq!(
+        story.ask(GroupRequest::FetchOffsets(None))?,
+        Ok(GroupResponse::Offsets(vec![(partition_ref(), at(3)), (own, at(5))]))
+    );
+    Ok(())
+}
+
+#[test]
 fn a_cooperative_member_commits_a_partition_that_it_is_releasing() -> Judgement {
     let mut story = Story::new()?;
     let [holder, other] = story.stable_pair()?;
