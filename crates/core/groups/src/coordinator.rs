@@ -77,6 +77,12 @@ impl GroupCoordinator {
                     partitions.unload(partition, unloaded, cx);
                 }
             }
+            Input::CaughtUp(group) => {
+                let partition = view.map.catalog.partition_of_group(&group.name);
+                if let Some(coordinator) = partitions.loaded.get_mut(&partition) {
+                    coordinator.on_caught_up(&group, cx);
+                }
+            }
             Input::Tick => {
                 for partition in partitions.loaded.keys().copied().collect::<Vec<_>>() {
                     _ = partitions.check_leadership(view, partition, cx);

@@ -27,7 +27,8 @@ pub struct CoordinatorView<'a> {
     pub expiry: Option<OffsetExpiry>,
 }
 
-/// The clock and the limit by which an unused Kafka group is deleted, with its committed offsets.
+/// The clock and the limit by which an unused Kafka group is deleted, with its committed offsets, if
+/// it has no event left to read.
 #[derive(Clone, Copy, Debug)]
 pub struct OffsetExpiry {
     pub now: Timestamp,
@@ -51,6 +52,8 @@ pub enum Input {
     },
     /// The response to an [`Effect::RunBatch`].
     BatchDone(GroupBatchTag, Response),
+    /// The answer to an [`Effect::CheckLag`], if the group has no lag. Otherwise there is none.
+    CaughtUp(UnusedGroup),
     Tick,
 }
 
@@ -60,6 +63,16 @@ pub enum Effect {
     Reply(GroupCaller, GroupResult),
     /// Run the batch once, on this node only, and report its response with [`Input::BatchDone`].
     RunBatch(GroupBatchTag, Batch),
+    /// Find out whether any event is past the group's committed offsets.
+    CheckLag(UnusedGroup),
+}
+
+/// A group that has been unused for longer than the retention.
+#[derive(Debug)]
+pub struct UnusedGroup {
+    pub name: Name,
+    /// A member or a commit changes this, and so voids the check.
+    pub(crate) since: Timestamp,
 }
 
 /// Identifies one of the coordinator's own batches. The driver hands it back with the response.
@@ -80,4 +93,6 @@ pub(crate) enum BatchPurpose {
     Read(GroupCaller, Vec<StreamPartitionRef>),
     /// Finds out whether an idle group has any committed offset.
     CheckForOffsets(Name),
+    /// Looks for a dormant group.
+    Wake(Name),
 }

@@ -34,7 +34,7 @@ mod streams;
 pub use coordinator::GroupCoordinator;
 pub use io::{
     CoordinatorView, Effect, GROUP_BATCH_TIMEOUT, GroupBatchTag, GroupCaller, Input, OffsetExpiry,
-    TICK,
+    TICK, UnusedGroup,
 };
 pub use limits::OFFSET_METADATA_BYTES;
 

@@ -6,7 +6,12 @@
 //!
 //! A coordinator that cannot tell whether a batch committed unloads. The next one starts from the
 //! rows.
+//!
+//! When slots run short, the groups that have been empty for longest become *dormant*: they give up
+//! their slots and are not listed, but keep their committed offsets. So a group that has no slot is
+//! looked for by its name before any request to it is served. See `journal/idle-groups.md`.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
@@ -14,14 +19,16 @@ use kore_control::ClusterMap;
 use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult};
 use kore_model::{
     Batch, CommittedOffset, Expect, GroupTable, Invalid, Key, Name, NotAttempted, PartitionId,
-    Receipt, Response, Term, Version, WriteResult,
+    Receipt, Response, Row, Term, Version, WriteResult,
 };
 use rand_chacha::ChaCha8Rng;
 
 use crate::group::Group;
 use crate::io::BatchPurpose;
 use crate::store::GroupStore;
-use crate::{Effect, GroupBatchTag, GroupCaller, OffsetExpiry, footprint, limits};
+use crate::{
+    Effect, GroupBatchTag, GroupCaller, OffsetExpiry, TICK, UnusedGroup, footprint, limits,
+};
 
 /// Coordinates the groups whose rows are on one partition.
 #[derive(Debug)]
@@ -37,6 +44,10 @@ pub struct PartitionCoordinator {
     /// What they could add, by their users.
     waiting_bytes: BTreeMap<Option<Name>, usize>,
     stores: BTreeMap<Name, GroupStore>,
+    /// Whether any group has ever been dormant here.
+    has_dormant: bool,
+    /// The requests that wait while their group's dormant row is read.
+    waking: BTreeMap<Name, Vec<(GroupCaller, GroupRequest, Option<Name>)>>,
     unanswered: BTreeSet<GroupCaller>,
 }
 
@@ -84,10 +95,13 @@ impl PartitionCoordinator {
             waiting: Vec::new(),
             waiting_bytes: BTreeMap::new(),
             stores: BTreeMap::new(),
+            has_dormant: false,
+            waking: BTreeMap::new(),
             unanswered: BTreeSet::new(),
         };
         let batch = slots(cx.map).map(GroupStore::key).fold(Batch::new(), Batch::read);
-        coordinator.run(BatchPurpose::Load, batch.put(epoch_key(), ""), cx);
+        let batch = batch.read(GroupStore::any_dormant_key()).put(epoch_key(), "");
+        coordinator.run(BatchPurpose::Load, batch, cx);
         coordinator
     }
 
@@ -134,6 +148,15 @@ impl PartitionCoordinator {
                 let groups = self.stores.values().filter_map(GroupStore::group).map(Group::summary);
                 self.reply(caller, Ok(GroupResponse::Listed(groups.collect())), cx);
             }
+            Operation::Request(group, request, user)
+                if self.has_dormant && !self.stores.contains_key(&group) =>
+            {
+                if !self.waking.contains_key(&group) {
+                    let batch = Batch::new().read(GroupStore::dormant_key(&group));
+                    self.run(BatchPurpose::Wake(group.clone()), batch, cx);
+                }
+                self.waking.entry(group).or_default().push((caller, *request, user));
+            }
             Operation::Request(group, request, user) => {
                 self.handle_request(caller, group, *request, user, cx)
             }
@@ -170,7 +193,7 @@ impl PartitionCoordinator {
                     store.handle_request(caller, request, cx.map, cx.rng);
                     self.drain_store(&group, cx);
                 }
-                Err(full) => self.reply(caller, Err(full.into()), cx),
+                Err(full) => self.reply(caller, Err(self.no_slot(full).into()), cx),
             },
         }
     }
@@ -230,19 +253,66 @@ impl PartitionCoordinator {
                 BatchPurpose::CheckForOffsets(_),
                 Response::NotAttempted(_) | Response::Unknown(_),
             ) => {}
+            (BatchPurpose::Wake(group), Response::Final(Ok(mut receipt))) => {
+                self.on_dormant_row(&group, Ok(receipt.reads.pop().flatten()), cx);
+            }
+            (BatchPurpose::Wake(group), Response::NotAttempted(_) | Response::Unknown(_)) => {
+                self.on_dormant_row(&group, Err(unavailable.0), cx);
+            }
             _ => return Err(unavailable),
         }
         Ok(())
     }
 
+    /// Serves the requests that waited to learn whether their group is dormant.
+    fn on_dormant_row(
+        &mut self,
+        group: &Name,
+        row: Result<Option<Row>, NotAttempted>,
+        cx: &mut CoordinatorContext,
+    ) {
+        let woken = row.and_then(|row| {
+            let Some(row) = row else { return Ok(()) };
+            let slot = self.free_slot(cx.map).map_err(|full| self.no_slot(full))?;
+            self.stores.insert(group.clone(), GroupStore::wake(slot, &row.value));
+            self.drain_store(group, cx);
+            Ok(())
+        });
+        for (caller, request, user) in self.waking.remove(group).unwrap_or_default() {
+            match &woken {
+                Ok(()) => self.handle_request(caller, group.clone(), request, user, cx),
+                Err(why) => self.reply(caller, Err(why.clone().into()), cx),
+            }
+        }
+    }
+
+    pub fn on_caught_up(&mut self, group: &UnusedGroup, cx: &mut CoordinatorContext) {
+        if let Some(store) = self.stores.get_mut(&group.name) {
+            store.expire(group, cx.map, cx.rng);
+            self.drain_store(&group.name, cx);
+        }
+    }
+
+    /// Keeps a quarter of the slots free, as far as there are empty groups.
+    fn free_slots(&mut self, map: &ClusterMap) {
+        let awake = self.stores.values().filter(|it| !it.is_dormant()).count();
+        let excess = awake.saturating_sub(slots(map).len() / 4 * 3);
+        if excess > 0 {
+            let idle = self.stores.values_mut().filter(|it| it.idle_time().is_some());
+            let mut idle: Vec<_> = idle.collect();
+            idle.sort_by_key(|it| Reverse(it.idle_time()));
+            self.has_dormant |= !idle.is_empty();
+            idle.into_iter().take(excess).for_each(GroupStore::make_dormant);
+        }
+    }
+
     pub fn tick(&mut self, expiry: Option<OffsetExpiry>, cx: &mut CoordinatorContext) {
+        self.free_slots(cx.map);
         for group in self.stores.keys().cloned().collect::<Vec<_>>() {
             let store =
                 self.stores.get_mut(&group).expect("only draining its own store removes it");
             store.tick(cx.map, cx.rng);
-            if let Some(expiry) = expiry {
-                store.expire(expiry, cx.map, cx.rng);
-            }
+            cx.effects.extend(expiry.and_then(|it| store.check_expiry(it)).map(Effect::CheckLag));
             if store.is_idle_check_due() {
                 let reads = store.offset_keys(None, cx.map).1;
                 self.run(
@@ -255,11 +325,12 @@ impl PartitionCoordinator {
         }
     }
 
-    fn on_loaded(&mut self, receipt: Receipt, cx: &mut CoordinatorContext) {
+    fn on_loaded(&mut self, mut receipt: Receipt, cx: &mut CoordinatorContext) {
         let [WriteResult::Version(epoch)] = receipt.writes[..] else {
             panic!("it wrote only the epoch row")
         };
         (self.epoch, self.waiting_bytes) = (Some(epoch), BTreeMap::new());
+        self.has_dormant = receipt.reads.pop().flatten().is_some();
         let rows = (0..).zip(receipt.reads);
         self.stores
             .extend(rows.filter_map(|(slot, row)| Some(GroupStore::load(slot, &row?.value))));
@@ -277,20 +348,33 @@ impl PartitionCoordinator {
         map: &ClusterMap,
     ) -> Result<&mut GroupStore, Invalid> {
         if !self.stores.contains_key(group) {
-            let taken: BTreeSet<u32> = self.stores.values().map(|store| store.slot).collect();
-            let slot = slots(map).find(|slot| !taken.contains(slot)).ok_or_else(|| {
-                let (what, limit) =
-                    ("the number of groups on one partition".into(), taken.len() as u64);
-                Invalid::TooLarge { what, size: limit + 1, limit }
-            })?;
+            let slot = self.free_slot(map)?;
             if user.is_some() {
                 let own = self.stores.values().filter(|store| store.user.as_ref() == user).count();
-                let free = slots(map).len().saturating_sub(taken.len());
+                let free = slots(map).len().saturating_sub(self.stores.len());
                 limits::check_share_of_slots(own, free)?;
             }
             self.stores.insert(group.clone(), GroupStore::new(slot, group.clone()));
         }
         Ok(self.stores.get_mut(group).expect("it has one now"))
+    }
+
+    /// The refusal of a group that has no slot. An empty group is about to give up its own.
+    fn no_slot(&self, full: Invalid) -> NotAttempted {
+        let mut groups = self.stores.values().filter_map(GroupStore::group);
+        match groups.any(|it| it.members.is_empty()) {
+            true => NotAttempted::Busy { retry_after: TICK },
+            false => full.into(),
+        }
+    }
+
+    fn free_slot(&self, map: &ClusterMap) -> Result<u32, Invalid> {
+        let taken: BTreeSet<u32> = self.stores.values().map(|store| store.slot).collect();
+        slots(map).find(|slot| !taken.contains(slot)).ok_or_else(|| {
+            let (what, limit) =
+                ("the number of groups on one partition".into(), taken.len() as u64);
+            Invalid::TooLarge { what, size: limit + 1, limit }
+        })
     }
 
     fn update_store(

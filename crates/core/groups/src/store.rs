@@ -4,6 +4,8 @@
 //! - One batch is in flight at a time, and the next takes all the changes made meanwhile. So
 //!   changes are saved in order, and a thousand members that join or commit at once need only a few
 //!   batches.
+//! - A group is in its slot's row or in its *dormant row*, which is keyed by its name, and one batch
+//!   moves it from either to the other. Its committed offsets stay where they are.
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -18,7 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::context::{Changes, GroupContext};
 use crate::group::{Group, Members};
 use crate::streams::{StreamPartitionId, TrackedStreams};
-use crate::{GroupCaller, OffsetExpiry, TICK, footprint, limits};
+use crate::{GroupCaller, OffsetExpiry, TICK, UnusedGroup, footprint, limits};
 
 /// How long replies wait for a batch that does not commit. They then fail with an unknown outcome.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -30,6 +32,9 @@ const IDLE_GROUP_TIMEOUT: Duration = Duration::from_secs(60);
 /// A group counts as unused only after this long, so that a consumer that commits offsets without
 /// joining does not rewrite the group's row twice for each commit.
 const UNUSED_AFTER: Duration = Duration::from_secs(10);
+
+/// The longest wait before an unused group that had events left to read is checked again.
+const LAG_CHECK_PERIOD_MAX: Duration = Duration::from_secs(3600);
 
 /// What an offset's row takes in a batch, besides the group's name and the metadata.
 const ROW_BYTES: usize = 24;
@@ -54,6 +59,12 @@ pub struct GroupStore {
     streams: TrackedStreams,
     /// For how long it has had no members, and no change.
     idle: Duration,
+    /// The `idle` at which its lag may be checked next.
+    lag_check_due: Duration,
+    /// Whether it is giving up its slot.
+    is_dormant: bool,
+    /// Whether it has a dormant row, as of the last batch that was built.
+    has_dormant_row: bool,
     unsaved: Unsaved,
     saving: Option<Saving>,
     /// The replies that may be sent now.
@@ -99,6 +110,9 @@ impl GroupStore {
             owners: BTreeMap::new(),
             streams: TrackedStreams::default(),
             idle: Duration::ZERO,
+            lag_check_due: Duration::ZERO,
+            is_dormant: false,
+            has_dormant_row: false,
             unsaved: Unsaved::default(),
             saving: None,
             ready: Vec::new(),
@@ -121,13 +135,44 @@ impl GroupStore {
         Key::new(GroupTable::Groups.name(), slot.to_be_bytes().to_vec())
     }
 
+    /// Gives a slot to a group that was found in its dormant row.
+    pub fn wake(slot: u32, row: &[u8]) -> Self {
+        let mut store = Self { has_dormant_row: true, ..Self::load(slot, row).1 };
+        store.queue_changes(Changes { is_changed: true, ..Changes::default() });
+        store
+    }
+
+    pub fn dormant_key(group: &str) -> Key {
+        Key::new(GroupTable::Groups.name(), format!("dormant/{group}"))
+    }
+
+    /// The row that a partition has once any of its groups has been dormant.
+    pub fn any_dormant_key() -> Key {
+        Key::new(GroupTable::Groups.name(), "dormant")
+    }
+
+    /// For how long it has had no member and no change, if it could give up its slot now.
+    pub fn idle_time(&self) -> Option<Duration> {
+        let is_idle = self.exists && self.group.members.is_empty() && self.saving.is_none();
+        is_idle.then_some(self.idle)
+    }
+
+    pub fn is_dormant(&self) -> bool {
+        self.is_dormant
+    }
+
+    pub fn make_dormant(&mut self) {
+        self.is_dormant = true;
+        self.queue_changes(Changes { is_changed: true, ..Changes::default() });
+    }
+
     pub fn group(&self) -> Option<&Group> {
         self.exists.then_some(&self.group)
     }
 
     /// Whether its slot can be given to another group.
     pub fn is_vacant(&self) -> bool {
-        !self.exists && self.saving.is_none()
+        (!self.exists || self.is_dormant) && self.saving.is_none()
     }
 
     pub fn handle_request(
@@ -138,7 +183,8 @@ impl GroupStore {
         rng: &mut ChaCha8Rng,
     ) {
         // The offsets of dropped streams count towards what waits to be saved.
-        let dropped = self.with_context(map, rng, |_, _| {});
+        let mut dropped = self.with_context(map, rng, |_, _| {});
+        dropped.is_changed |= take(&mut self.is_dormant);
         self.queue_changes(dropped);
         let may_add_rows =
             !matches!(request, GroupRequest::ClassicHeartbeat(_) | GroupRequest::Leave { .. });
@@ -195,28 +241,33 @@ impl GroupStore {
         }
     }
 
-    /// Records since when a Kafka group has been unused, and deletes it once that is longer than the
-    /// retention. A native group is never deleted this way: its consumers may commit offsets with
-    /// their effects, and would repeat those.
-    pub fn expire(&mut self, expiry: OffsetExpiry, map: &ClusterMap, rng: &mut ChaCha8Rng) {
-        let Group { members, unused_since, .. } = &mut self.group;
-        let is_unused = matches!(members, Members::Classic(_)) && members.is_empty();
-        if !self.exists || !is_unused || self.saving.is_some() {
-            return;
-        }
-        match *unused_since {
-            None if self.idle >= UNUSED_AFTER.min(expiry.retention) => {
-                *unused_since = Some(expiry.now);
-                let idle = self.idle;
+    /// Records since when a Kafka group has been unused. Once that is longer than the retention, it
+    /// returns the group now and then, for its lag to be checked. A native group never expires: its
+    /// consumers may commit offsets with their effects, and would repeat those.
+    pub fn check_expiry(&mut self, expiry: OffsetExpiry) -> Option<UnusedGroup> {
+        let idle =
+            self.idle_time().filter(|_| matches!(self.group.members, Members::Classic(_)))?;
+        match self.group.unused_since {
+            None if idle >= UNUSED_AFTER.min(expiry.retention) => {
+                self.group.unused_since = Some(expiry.now);
                 self.queue_changes(Changes { is_changed: true, ..Changes::default() });
                 self.idle = idle;
+                None
             }
-            Some(since) if since + expiry.retention < expiry.now => {
-                (*unused_since, self.exists) = (None, false);
-                let changes = self.with_context(map, rng, Members::delete);
-                self.queue_changes(changes);
+            Some(since) if since + expiry.retention < expiry.now && idle >= self.lag_check_due => {
+                self.lag_check_due = idle + expiry.retention.min(LAG_CHECK_PERIOD_MAX);
+                Some(UnusedGroup { name: self.group.name.clone(), since })
             }
-            _ => {}
+            _ => None,
+        }
+    }
+
+    /// Deletes the group, which has no event left to read, unless it has been used since the check.
+    pub fn expire(&mut self, unused: &UnusedGroup, map: &ClusterMap, rng: &mut ChaCha8Rng) {
+        if self.idle_time().is_some() && self.group.unused_since == Some(unused.since) {
+            (self.group.unused_since, self.exists) = (None, false);
+            let changes = self.with_context(map, rng, Members::delete);
+            self.queue_changes(changes);
         }
     }
 
@@ -321,8 +372,13 @@ impl GroupStore {
         let Unsaved { is_changed, offsets, replies, .. } = take(&mut self.unsaved);
         let mut rows: Vec<(Key, Option<Bytes>)> = Vec::new();
         if is_changed {
-            let row = self.group().map(Group::encode);
-            rows.push((Self::key(self.slot), row.map(Bytes::from)));
+            let row = self.group().map(Group::encode).map(Bytes::from);
+            let (in_slot, dormant) = if self.is_dormant { (None, row) } else { (row, None) };
+            rows.push((Self::key(self.slot), in_slot));
+            if std::mem::replace(&mut self.has_dormant_row, self.is_dormant) || self.is_dormant {
+                rows.push((Self::dormant_key(&self.group.name), dormant));
+                rows.push((Self::any_dormant_key(), Some(Bytes::new())));
+            }
             let before = std::mem::replace(&mut self.owners, owners(&self.group));
             let lost = before
                 .keys()
@@ -347,7 +403,7 @@ impl GroupStore {
             None => batch.delete(key),
         });
         let streams = self.group.metadata.streams.clone();
-        self.idle = Duration::ZERO;
+        (self.idle, self.lag_check_due) = (Duration::ZERO, Duration::ZERO);
         self.saving =
             Some(Saving { batch, streams, stage: SaveStage::Due, waited: Duration::ZERO, replies });
     }

@@ -71,7 +71,8 @@ pub struct BrokerConfig {
 
 impl Default for BrokerConfig {
     fn default() -> Self {
-        let offsets_retention = Duration::from_secs(7 * 24 * 3600);
+        // A group that has read everything today would still skip tomorrow's events.
+        let offsets_retention = kore_model::limits::LIFETIME;
         Self { auto_create: true, default_partitions: 1, offsets_retention }
     }
 }

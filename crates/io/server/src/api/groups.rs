@@ -11,7 +11,7 @@ use futures::future::join_all;
 use kore_budget::ClientMemory;
 use kore_groups::{
     CoordinatorView, Effect, GROUP_BATCH_TIMEOUT, GroupBatchTag, GroupCaller, GroupCoordinator,
-    Input, OffsetExpiry, TICK,
+    Input, OffsetExpiry, TICK, UnusedGroup,
 };
 use kore_model::group::{GroupRequest, GroupResponse, GroupResult, GroupSummary};
 use kore_model::{Batch, Name, NotAttempted, PartitionId, Resource};
@@ -19,12 +19,14 @@ use kore_node::Job;
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
 
 use super::offset_allowance::OffsetAllowance;
 use super::offset_fetches::OffsetFetches;
 use crate::disk::gauges::ResourceGauges;
 use crate::os::clock;
+use crate::peer::forwarder::Forwarder;
 use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost};
 use crate::shared::node::Node;
@@ -38,10 +40,15 @@ const POOL_BYTES_MAX: usize = 2 << 30;
 /// An offset commit with longer metadata counts as adding data, and is refused near the memory
 /// limit.
 const SHORT_METADATA_BYTES: usize = 256;
+/// How long a check of an unused group's lag waits for its turn.
+const LAG_CHECK_WAIT: Duration = Duration::from_secs(10);
 
 /// Serves the consumer groups that this node coordinates, for native and Kafka clients alike.
 pub struct GroupService {
     node: Arc<Node>,
+    forwarder: Arc<Forwarder>,
+    /// Lets one group's lag be checked at a time.
+    lag_checks: Semaphore,
     gauges: Arc<ResourceGauges>,
     runtime: Handle,
     offsets_retention: Duration,
@@ -63,6 +70,7 @@ struct State {
 impl GroupService {
     pub fn new(
         node: Arc<Node>,
+        forwarder: Arc<Forwarder>,
         gauges: Arc<ResourceGauges>,
         runtime: Handle,
         memory: &ClientMemory,
@@ -75,6 +83,8 @@ impl GroupService {
         let state = Mutex::new(State { coordinator, callers: Slab::new(), is_ticking: false });
         Arc::new_cyclic(|this| Self {
             node,
+            forwarder,
+            lag_checks: Semaphore::new(1),
             gauges,
             runtime,
             offsets_retention,
@@ -172,6 +182,9 @@ impl GroupService {
             match effect {
                 Effect::Reply(to, reply) => _ = state.callers.remove(to.0 as usize).send(reply),
                 Effect::RunBatch(tag, batch) => drop(self.runtime.spawn(this().run(tag, batch))),
+                Effect::CheckLag(group) => {
+                    self.runtime.spawn(this().check_lag(group));
+                }
             }
         }
         if !state.is_ticking && !state.coordinator.is_idle() {
@@ -186,6 +199,15 @@ impl GroupService {
         let deadline = clock::instant() + GROUP_BATCH_TIMEOUT;
         let response = self.node.run(job, RequestCost::of(cost), deadline).await;
         self.step(&mut self.state.lock(), Input::BatchDone(tag, response));
+    }
+
+    /// A check that is skipped, or that some partition does not answer, is repeated later.
+    async fn check_lag(self: Arc<Self>, group: UnusedGroup) {
+        let Ok(_turn) = timeout(LAG_CHECK_WAIT, self.lag_checks.acquire()).await else { return };
+        let status = self.forwarder.client().describe_group(group.name.clone()).await;
+        if status.is_ok_and(|it| it.lag() == Some(0)) {
+            self.step(&mut self.state.lock(), Input::CaughtUp(group));
+        }
     }
 
     /// Ticks the coordinator until it is idle, so that a node without groups has no timer.

@@ -130,6 +130,7 @@ impl Api {
         let forwarded_bytes = Arc::new(Semaphore::new(memory.responses.limit()));
         let groups = GroupService::new(
             node.clone(),
+            forwarder.clone(),
             gauges.clone(),
             runtime.clone(),
             &memory,

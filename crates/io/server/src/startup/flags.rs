@@ -59,7 +59,8 @@ pub struct ServeArgs {
     /// The partitions of a topic whose creator does not say how many [default: 1]
     #[arg(long, value_name = "N")]
     pub kafka_default_partitions: Option<NonZero<u32>>,
-    /// Delete a Kafka group that has had no member and no commit for this long [default: 7d]
+    /// Delete a Kafka group that has had no member and no commit for this long, once no event is
+    /// past its offsets [default: never]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub kafka_offsets_retention: Option<Duration>,

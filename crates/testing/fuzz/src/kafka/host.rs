@@ -141,7 +141,7 @@ impl BrokerBackend for RigHost {
             for effect in effects {
                 match effect {
                     Effect::Reply(to, it) if to == *caller => reply = Some(it),
-                    Effect::Reply(..) => {}
+                    Effect::Reply(..) | Effect::CheckLag(_) => {}
                     Effect::RunBatch(tag, batch) => {
                         let response =
                             self.rig.lock().run(Job::for_group_coordinator(tag.partition, &batch));

@@ -89,6 +89,7 @@ impl World {
                     let caller = self.cluster.submit(host, job, GROUP_BATCH_TIMEOUT);
                     self.jobs.insert(caller, OpenJob { tag: Some(tag), ..OpenJob::at(host) });
                 }
+                Effect::CheckLag(_) => unreachable!("no offset expires here"),
                 Effect::Reply(caller, reply) => {
                     debug!("{host} replies to {caller:?}: {reply:?}");
                     self.history.groups.replied(caller, now, reply.clone());

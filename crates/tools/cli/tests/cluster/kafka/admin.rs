@@ -1,5 +1,6 @@
 //! Topics that are made on first use, altered, grown, trimmed and compacted, and what consoles ask.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -20,6 +21,7 @@ use kafka_protocol::messages::*;
 use kore_client::{Fetch, Start};
 use kore_control::StreamChange;
 use kore_local::Options;
+use kore_model::group::StreamPartitionRef;
 use kore_model::{Batch, Event, Offset, Retention, StreamPartition};
 use kore_model::{NotAttempted, Outcome};
 
@@ -351,6 +353,49 @@ async fn the_offsets_of_an_unused_group_expire_even_across_a_restart() {
     .await;
     let listed = wire.call(4, &ListGroupsRequest::default()).await.groups;
     assert!(listed.iter().all(|it| it.group_id.as_str() != "unused"));
+}
+
+#[tokio::test]
+async fn an_unused_group_keeps_its_offset_while_an_event_is_past_it() {
+    let kore = with_flag(1, "--kafka-offsets-retention=1s").await;
+    let (mut wire, topics) = (Wire::to(&kore, 0).await, [STREAM.to_owned()]);
+    for value in ["read", "unread"] {
+        kore.client.append(STREAM, kore.event_on(0, value)).await.unwrap();
+    }
+    kore.client.create_stream("empty", None, Default::default()).await.unwrap();
+    commit(&mut wire, "behind", &topics, 1).await;
+    // The second of these becomes unused a whole retention after the group that is behind.
+    for group in ["done", "done later"] {
+        commit(&mut wire, group, &["empty".to_owned()], 1).await;
+        until("it has expired", async || count_offsets(&mut wire, [group]).await == [0]).await;
+    }
+    assert_eq!(count_offsets(&mut wire, ["behind"]).await, [1]);
+}
+
+#[tokio::test]
+async fn throwaway_groups_neither_lock_out_a_new_group_nor_cost_an_old_one_its_offsets() {
+    let options = kore_local::Options { partitions: 256, has_kafka: true, ..Kore::options(1) };
+    let mut kore = Kore::start_with(options).await;
+    let catalog = kore.client.map().catalog.clone();
+    let names = (0..).map(|n| format!("cache-{n}"));
+    // A partition has slots for 64.
+    let groups = Vec::from_iter(names.filter(|it| catalog.partition_of_group(it).0 == 0).take(150));
+    let first = StreamPartitionRef { stream: STREAM.into(), partition: StreamPartition(0) };
+    let offsets = |n| BTreeMap::from([(first.clone(), Offset(n))]);
+    for (n, group) in (0..).zip(&groups) {
+        kore.client
+            .set_committed_offsets(group, STREAM.into(), &[(first.partition, Offset(n))].into())
+            .await
+            .unwrap();
+    }
+    kore.client.delete_group(&groups[0]).await.unwrap();
+    kore.nodes.kill(0);
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    for (n, group) in (0..).zip(&groups) {
+        let expected = if n == 0 { BTreeMap::new() } else { offsets(n) };
+        assert_eq!(kore.client.committed_offsets(group).await, Ok(expected), "{group}");
+    }
 }
 
 #[tokio::test]
