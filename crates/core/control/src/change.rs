@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use kore_model::{
-    Collection, Invalid, Name, NodeId, NotAttempted, PartitionId, Retention, StreamId, StreamInfo,
-    TableId, Timestamp, TopicConfigs, changes, limits,
+    Collection, Invalid, KeyPlacement, Name, NodeId, NotAttempted, PartitionId, Retention,
+    StreamId, StreamInfo, TableId, Timestamp, TopicConfigs, changes, limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -298,6 +298,9 @@ impl ClusterMap {
             revision: self.version + 1,
         };
         self.catalog.streams.insert(name, stream);
+        if self.cluster_version >= ClusterVersion::KEY_PLACEMENT {
+            KeyPlacement::Open.store_in(self.catalog.topic_configs.entry(stream.id).or_default());
+        }
         Ok(stream.id)
     }
 

@@ -1,6 +1,8 @@
 //! Altering a live stream: its retention, its number of partitions, and Kafka's settings for it.
 
-use kore_model::{Catalog, Invalid, Name, NotAttempted, Retention, StreamId, TopicConfigs, limits};
+use kore_model::{
+    Catalog, Invalid, KeyPlacement, Name, NotAttempted, Retention, StreamId, TopicConfigs, limits,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, ClusterVersion};
@@ -11,6 +13,8 @@ const TOPIC_CONFIGS_BYTES_MAX: usize = 1024;
 const ALL_CONFIGS_BYTES_MAX: usize = 4 << 20;
 /// What a setting counts for there besides its text. It takes several times that in memory.
 const SETTING_BYTES: usize = 16;
+/// No value that Kore writes for a stream's key placement is longer.
+const OWN_VALUE_BYTES_MAX: usize = 24;
 
 /// What to change about a stream. What is `None` stays as it is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +62,10 @@ impl ClusterMap {
             let configs = self.catalog.topic_configs.entry(stream.id).or_default();
             configs.insert(Catalog::WAS_COMPACTED.into(), "true".into());
         }
+        if stream.partitions > least && self.cluster_version >= ClusterVersion::KEY_PLACEMENT {
+            let configs = self.catalog.topic_configs.entry(stream.id).or_default();
+            KeyPlacement::store_former_count(least, configs);
+        }
         stream.revision = self.version + 1;
         self.catalog.streams.insert(name.clone(), stream);
         Ok(())
@@ -84,7 +92,11 @@ impl ClusterMap {
         Ok(())
     }
 
-    pub(crate) fn set_topic_configs(&mut self, stream: StreamId, configs: TopicConfigs) {
+    pub(crate) fn set_topic_configs(&mut self, stream: StreamId, mut configs: TopicConfigs) {
+        let old = self.catalog.topic_configs.get(&stream).into_iter().flatten();
+        for (name, value) in old.filter(|(name, _)| is_lasting(name)) {
+            configs.entry(name.clone()).or_insert_with(|| value.clone());
+        }
         if configs.is_empty() {
             self.catalog.topic_configs.remove(&stream);
         } else {
@@ -93,8 +105,19 @@ impl ClusterMap {
     }
 }
 
+fn is_lasting(setting: &str) -> bool {
+    KeyPlacement::LASTING_SETTINGS.contains(&setting)
+}
+
+/// Kore's own short settings do not count, so that there is always room for them.
 fn size(configs: &TopicConfigs, setting_bytes: usize) -> usize {
-    configs.iter().map(|(name, value)| name.len() + value.len() + setting_bytes).sum()
+    let is_counted =
+        |(name, value): &(&Name, &Name)| !is_lasting(name) || value.len() > OWN_VALUE_BYTES_MAX;
+    configs
+        .iter()
+        .filter(is_counted)
+        .map(|(name, value)| name.len() + value.len() + setting_bytes)
+        .sum()
 }
 
 /// Two rows that differ only in their routing keys have events with the same key, so compaction

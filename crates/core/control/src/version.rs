@@ -56,6 +56,8 @@ impl ClusterVersion {
     pub const REPLACED_WHILE_LEAVING: Self = Self(3);
     /// The control group's log may hold a drop that names its stream's ID.
     pub const DROPS_BY_ID: Self = Self(3);
+    /// The map records how a new stream's keys are placed, and a stream's former numbers of partitions.
+    pub const KEY_PLACEMENT: Self = Self(4);
     /// The highest version that this build can follow.
     pub const LATEST: Self = Self(4);
 }

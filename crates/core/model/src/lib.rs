@@ -11,6 +11,7 @@ mod cut;
 pub mod forgetting;
 pub mod group;
 mod ids;
+mod key_placement;
 pub mod limits;
 mod offset_commit;
 mod outcome;
@@ -38,6 +39,7 @@ pub use ids::{
     Generation, LogIndex, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Term,
     Version,
 };
+pub use key_placement::KeyPlacement;
 pub use offset_commit::{CommittedOffset, GroupTable, OffsetCommit, PartitionCommit};
 pub use outcome::{
     AbortReason, EventOffset, FinalOutcome, FoundState, Invalid, NotAttempted, Outcome, Receipt,

@@ -111,6 +111,7 @@ impl Job {
                 let escrow = if can_share { AddLocking::Shared } else { AddLocking::Exclusive };
                 let date = date.filter(|_| map.cluster_version >= ClusterVersion::DATED_COPIES);
                 let plan = BatchPlan::with_options(catalog, batch, escrow, date)?;
+                catalog.check_key_placement(batch)?;
                 (plan.home(), JobBody::Batch(plan))
             }
             Request::Get(key) => {

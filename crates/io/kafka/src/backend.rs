@@ -8,7 +8,7 @@ use kore_control::{ClusterMap, MetadataChange, Permission};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::{
     Batch, Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response, StreamId,
-    Timestamp,
+    StreamInfo, Timestamp,
 };
 use kore_wire::{Leadership, Page, Start};
 
@@ -76,6 +76,10 @@ pub trait BrokerBackend: Send + Sync + 'static {
         change: MetadataChange,
         timeout: Duration,
     ) -> impl Future<Output = Response> + Send;
+
+    /// Tries to record that Kafka's producers place the keys of the stream, unless it has changed since
+    /// this revision. It waits briefly for this node's map to show which.
+    fn claim_keys(&self, name: &Name, stream: &StreamInfo) -> impl Future<Output = ()> + Send;
 
     /// Sends a request to this node's group coordinator, which serves only the groups that it owns.
     fn call_coordinator(

@@ -9,6 +9,7 @@
 //!   commit only after that one. If it fails, it waits for that one's result and runs again.
 
 mod compression;
+mod placement;
 mod produced_batch;
 mod producer_id;
 mod resumption;
@@ -265,6 +266,7 @@ impl<H: BrokerBackend> Broker<H> {
         let append = |event| Append { stream: stream.clone(), partition, event };
         let batch = Batch { events: events.into_iter().map(append).collect(), ..Batch::new() };
         let Some(sequence) = produced.sequence else {
+            self.check_placement(topic_partition, &batch).await?;
             return first_offset(self.backend.call(Request::Batch(batch), timeout).await).map(Some);
         };
         let (committed, first) =

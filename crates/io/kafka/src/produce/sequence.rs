@@ -304,6 +304,10 @@ impl<H: BrokerBackend> Broker<H> {
             None => self.get(key.clone(), timeout).await?.and_then(ProducerState::decode),
         };
         let check = sequence.check(state.map(|it| it.next_sequence))?;
+        // A retry of records that are stored must not be told that they were refused.
+        if check != SequenceCheck::Duplicate {
+            self.check_placement(topic_partition, &batch).await?;
+        }
         if check == SequenceCheck::Early {
             let may_have_had_row = state.is_none()
                 && (producer_id::age(sequence.producer, self.backend.now()) > NO_EXPIRY_BEFORE_AGE

@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kore_control::{ClusterMap, MetadataChange, Permission, Right};
 use kore_model::forgetting::ForgetOrder;
 use kore_model::group::{GroupError, GroupResult};
@@ -105,7 +106,15 @@ impl Api {
         }
         owner.make_id_private(request);
         let plan = |map: &Arc<ClusterMap>| Job::dated(map, request, date.filter(|_| direct));
-        let job = match self.forwarder.look_up(look_up_timeout(), direct, plan).await {
+        let mut planned = self.forwarder.look_up(look_up_timeout(), direct, plan).await;
+        if planned.is_ok()
+            && let claims @ [_, ..] = &self.key_claims.begin_for(request)[..]
+        {
+            let settled = join_all(claims.iter().map(|it| self.key_claims.wait(it)));
+            _ = tokio::time::timeout(look_up_timeout(), settled).await;
+            planned = self.forwarder.look_up(look_up_timeout(), direct, plan).await;
+        }
+        let job = match planned {
             Err(NotAttempted::Invalid(invalid)) if generated_id.is_none() => {
                 match Box::pin(self.replay_or_refuse(request, invalid, look_up_timeout())).await {
                     Ok(job) => job,

@@ -9,8 +9,8 @@ use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission, Rig
 use kore_kafka::{BrokerBackend, TopicPartition};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::{
-    Batch, Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response, StreamId,
-    Timestamp,
+    Batch, Invalid, KeyPlacement, Name, NodeId, NotAttempted, Offset, PartitionId, Request,
+    Response, StreamId, StreamInfo, Timestamp,
 };
 use kore_wire::{AlterCluster, CallOptions, Leadership, Page, Start};
 use tokio::time::{sleep, timeout};
@@ -156,6 +156,12 @@ impl BrokerBackend for KafkaBackend {
             },
         );
         self.0.alter_cluster(&self.1, AlterCluster { proposal, options }, RequestCost::of(0)).await
+    }
+
+    async fn claim_keys(&self, name: &Name, stream: &StreamInfo) {
+        if let Some(claim) = self.0.key_claims.begin(name, stream, KeyPlacement::Producers) {
+            self.0.key_claims.wait(&claim).await;
+        }
     }
 
     async fn call_coordinator(

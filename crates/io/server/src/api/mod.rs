@@ -27,6 +27,7 @@ mod grpc_pipeline;
 mod grpc_service;
 mod http;
 mod kafka;
+mod key_claims;
 mod lag;
 mod offset_allowance;
 mod offset_fetches;
@@ -61,6 +62,7 @@ use self::grpc_memory::{EvictableSocket, MeteredService};
 use self::grpc_service::GrpcService;
 pub use self::http::{HttpGateway, HttpSettings, parse_http};
 pub use self::kafka::KafkaBackend;
+use self::key_claims::KeyClaims;
 use self::lag::LagCache;
 use self::snapshots::SnapshotService;
 use crate::disk::gauges::ResourceGauges;
@@ -97,6 +99,7 @@ pub struct Api {
     pub fanout: Arc<Fanout>,
     pub gauges: Arc<ResourceGauges>,
     lags: LagCache,
+    key_claims: Arc<KeyClaims>,
     backups: BackupService,
     snapshots: Arc<SnapshotService>,
 }
@@ -137,6 +140,7 @@ impl Api {
             offsets_retention,
         );
         let lags = LagCache::default();
+        let key_claims = KeyClaims::new(node.clone(), forwarder.clone(), runtime.clone());
         Arc::new(Self {
             node,
             runtime,
@@ -150,6 +154,7 @@ impl Api {
             fanout,
             gauges,
             lags,
+            key_claims,
             backups: BackupService::default(),
         })
     }

@@ -180,6 +180,8 @@ impl Api {
             self.node.auth.charge(principal, cost.request_bytes())?;
             let given_id = principal.make_id_private(&mut call.request);
             match Job::dated(&self.node.view.borrow_map(), &call.request, call.options.date) {
+                // The task waits for the claim.
+                Ok(_) if !self.key_claims.begin_for(&call.request).is_empty() => {}
                 Ok(job) => {
                     hot_keys::observe(&call.request);
                     let job = job

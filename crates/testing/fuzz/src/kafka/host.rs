@@ -121,6 +121,8 @@ impl BrokerBackend for RigHost {
         run(change)
     }
 
+    async fn claim_keys(&self, _: &Name, _: &kore_model::StreamInfo) {}
+
     async fn call_coordinator(
         &self,
         group: Name,

@@ -8,7 +8,9 @@ mod retention;
 use std::fmt;
 
 use kore_control::StreamChange;
-use kore_model::{Append, Batch, Event, Header, Name, Offset, StreamInfo, StreamPartition};
+use kore_model::{
+    Append, Batch, Event, Header, KeyPlacement, Name, Offset, StreamInfo, StreamPartition,
+};
 use serde::Serialize;
 
 use self::read::Reading;
@@ -36,7 +38,7 @@ pub enum Verb {
         #[command(flatten)]
         retention: RetentionFlags,
     },
-    /// Change a live stream's retention, or add partitions to it
+    /// Change a live stream's retention or key placement, or add partitions to it
     #[command(after_help = "\
 Examples:
   kore stream alter payments --retention forever
@@ -49,6 +51,11 @@ another partition than its earlier ones, and so be read before them.")]
         /// How many partitions it spans from now on. The number can only rise
         #[arg(long, value_name = "N")]
         partitions: Option<u32>,
+        /// Who chooses a key's partition: `hashed` (Kore's hash, which Kafka's producers must then
+        /// use), `producers` (native events must name a partition), `any` (a key may be split), or
+        /// `open` (the next writer decides, as in a new stream)
+        #[arg(long, value_name = "WHO")]
+        key_placement: Option<KeyPlacement>,
         #[command(flatten)]
         retention: RetentionFlags,
     },
@@ -134,12 +141,18 @@ impl Verb {
                 let result = client.create_stream(name.clone(), partitions, retention).await;
                 names::Change { outcome: "created", kind: "stream", name }.report(result, output)
             }
-            Self::Alter { stream: name, partitions, retention } => {
+            Self::Alter { stream: name, partitions, key_placement, retention } => {
                 let client = connection.open().await?;
                 let stream = client.stream(&name).await?;
                 let (retention, if_revision) =
                     (Some(retention.over(stream.retention)), Some(stream.revision));
-                let change = StreamChange { partitions, retention, configs: None, if_revision };
+                let configs = key_placement.map(|placement| {
+                    let stored = client.map().catalog.topic_configs.get(&stream.id).cloned();
+                    let mut configs = stored.unwrap_or_default();
+                    placement.store_in(&mut configs);
+                    configs
+                });
+                let change = StreamChange { partitions, retention, configs, if_revision };
                 let result = client.alter_stream(name.clone(), change).await;
                 names::Change { outcome: "altered", kind: "stream", name }.report(result, output)
             }

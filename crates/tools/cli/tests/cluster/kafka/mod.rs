@@ -4,6 +4,7 @@ mod admin;
 mod fetching;
 mod groups;
 mod hostility;
+mod key_placement;
 mod producing;
 mod security;
 mod starts;

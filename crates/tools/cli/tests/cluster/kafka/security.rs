@@ -69,7 +69,8 @@ impl SecureWire {
     }
 
     async fn is_refused_a_produce(&mut self) -> bool {
-        self.send(PRODUCE, &produce(0, batch(&events(["stolen"])))).await;
+        let keyless = kore_model::Event { value: Some("stolen".into()), ..Default::default() };
+        self.send(PRODUCE, &produce(0, batch(&[keyless]))).await;
         self.receive::<ProduceRequest>(PRODUCE).await.is_none()
     }
 }

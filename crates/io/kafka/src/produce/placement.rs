@@ -1,0 +1,50 @@
+//! Keeps a producer from putting a key on another partition than native batches do. See
+//! [`KeyPlacement`].
+
+use kafka_protocol::ResponseError as Code;
+use kore_control::ClusterMap;
+use kore_model::{Batch, KeyPlacement};
+
+use crate::error::KafkaError;
+use crate::topic_partition::Topic;
+use crate::{Broker, BrokerBackend, TopicPartition};
+
+impl<H: BrokerBackend> Broker<H> {
+    /// Checks records that are about to be appended. The first that Kore's hash would put elsewhere
+    /// claims the topic for Kafka's producers, if no native batch has hashed a key in it.
+    pub(super) async fn check_placement(
+        &self,
+        to: &TopicPartition,
+        batch: &Batch,
+    ) -> Result<(), KafkaError> {
+        let map = self.backend.map();
+        let topic = Topic::named(&map, &to.name)?;
+        let placement = map.catalog.key_placement(topic.stream.id);
+        if placement == KeyPlacement::Open && has_stray_key(&map, to, batch) {
+            self.backend.claim_keys(topic.name, topic.stream).await;
+        } else if !splits_a_key(&map, to, batch) {
+            return Ok(());
+        }
+        // The producer may have heard of more partitions than this node has.
+        let map = self.map_satisfying(|map| !splits_a_key(map, to, batch)).await;
+        if !splits_a_key(&map, to, batch) {
+            return Ok(());
+        }
+        let why = format!(
+            "native batches put this key on another partition, so its records would lose their \
+             order; set partitioner=murmur2_random, or run `kore stream alter {} --key-placement any`",
+            to.name
+        );
+        Err(KafkaError::new(Code::InvalidRecord, why))
+    }
+}
+
+fn splits_a_key(map: &ClusterMap, to: &TopicPartition, batch: &Batch) -> bool {
+    map.catalog.key_placement(to.stream) == KeyPlacement::Hashed && has_stray_key(map, to, batch)
+}
+
+fn has_stray_key(map: &ClusterMap, to: &TopicPartition, batch: &Batch) -> bool {
+    let Ok(stream) = map.catalog.stream(&to.name) else { return false };
+    let mut keys = batch.events.iter().filter_map(|it| it.event.key.as_deref());
+    keys.any(|key| !map.catalog.hashes_to(stream, key, to.partition))
+}
