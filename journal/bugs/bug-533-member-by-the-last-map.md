@@ -15,3 +15,5 @@ To require the control group would stop readers of healthy partitions. `tail_pag
 **Not tried.** A member that has had no page could give up its partitions and positions, and join again by itself.
 
 **Test.** `cut_off::no_member_is_denied_a_remade_stream_while_the_control_group_is_silent` is expected to fail.
+
+**Fixed since.** A join carries its stream's ID, which the coordinator's own partition checks. `tail_pages` ends as unavailable, unless its caller names the ID.

@@ -87,7 +87,14 @@ func (c *Client) Join(ctx context.Context, config GroupConfig) (*Consumer, error
 		return nil, err
 	}
 	consumer := &Consumer{client: c, config: config, stream: stream, owned: newOwnedPartitions(), ends: map[uint32]uint64{}, cancelFetch: func() {}}
-	if consumer.session, err = beginSession(ctx, c, &consumer.config); err != nil {
+	consumer.session, err = beginSession(ctx, c, &consumer.config, stream.Id)
+	if errors.Is(err, streamReplaced) {
+		// The control group did not answer, and the map that served instead was stale.
+		if consumer.stream, _, err = c.streamWith(ctx, config.Stream, everyPartition); err == nil {
+			consumer.session, err = beginSession(ctx, c, &consumer.config, consumer.stream.Id)
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	consumer.committer = newCommitter(c, &consumer.config)

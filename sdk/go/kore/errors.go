@@ -75,6 +75,7 @@ const (
 	// InstanceReplaced means that another process has joined with this [GroupConfig.Instance].
 	InstanceReplaced Reason = "instance_replaced"
 	unknownMember    Reason = "unknown_member"
+	streamReplaced   Reason = "stream_replaced"
 )
 
 // The reasons of an [UnknownOutcomeError].

@@ -46,12 +46,12 @@ type session struct {
 	interrupt context.CancelFunc
 }
 
-func beginSession(ctx context.Context, c *Client, config *GroupConfig) (*session, error) {
+func beginSession(ctx context.Context, c *Client, config *GroupConfig, streamID uint32) (*session, error) {
 	s := &session{client: c, config: config, changed: make(chan struct{}, 1), interrupt: func() {}}
 	s.host, _ = os.Hostname()
 	s.acked = newMembership()
 	var err error
-	s.latest, err = s.heartbeat(ctx, s.acked, 0)
+	s.latest, err = s.heartbeat(ctx, s.acked, 0, &streamID)
 	return s, err
 }
 
@@ -67,7 +67,7 @@ func (s *session) run(ctx context.Context) {
 		s.interrupt = cancel
 		s.mu.Unlock()
 
-		next, err := s.heartbeat(beat, known, acked)
+		next, err := s.heartbeat(beat, known, acked, nil)
 		isInterrupted := beat.Err() != nil
 		cancel()
 		switch {
@@ -107,11 +107,12 @@ func (s *session) acknowledge(m *membership) {
 	s.interrupt()
 }
 
-func (s *session) heartbeat(ctx context.Context, known *membership, acked uint32) (*membership, error) {
+func (s *session) heartbeat(ctx context.Context, known *membership, acked uint32, streamID *uint32) (*membership, error) {
 	heartbeat := &korepb.GroupHeartbeat{
 		Member:           known.member,
 		Client:           &korepb.ClientInfo{Id: s.config.Name, Host: s.host},
 		Stream:           s.config.Stream,
+		StreamId:         streamID,
 		Partitions:       s.config.Partitions,
 		SessionTimeoutMs: uint32(min(millis(s.config.SessionTimeout), 1<<31)),
 		ReleaseTimeoutMs: uint32(min(millis(s.config.ReleaseTimeout), 1<<31)),

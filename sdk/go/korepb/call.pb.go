@@ -355,6 +355,7 @@ type Call struct {
 	//	*Call_Inspect
 	//	*Call_Cancel
 	//	*Call_Scan
+	//	*Call_SnapshotStep
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -501,6 +502,15 @@ func (x *Call) GetScan() *Scan {
 	return nil
 }
 
+func (x *Call) GetSnapshotStep() []byte {
+	if x != nil {
+		if x, ok := x.Request.(*Call_SnapshotStep); ok {
+			return x.SnapshotStep
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -558,6 +568,11 @@ type Call_Scan struct {
 	Scan *Scan `protobuf:"bytes,10,opt,name=scan,proto3,oneof"`
 }
 
+type Call_SnapshotStep struct {
+	// A step of taking or keeping a table snapshot. Only nodes send it, in an encoding of their own.
+	SnapshotStep []byte `protobuf:"bytes,15,opt,name=snapshot_step,json=snapshotStep,proto3,oneof"`
+}
+
 func (*Call_Batch) isCall_Request() {}
 
 func (*Call_Get) isCall_Request() {}
@@ -577,6 +592,8 @@ func (*Call_Inspect) isCall_Request() {}
 func (*Call_Cancel) isCall_Request() {}
 
 func (*Call_Scan) isCall_Request() {}
+
+func (*Call_SnapshotStep) isCall_Request() {}
 
 // The response to a call on a pipeline, to the unary RPC for the same call, or to `AlterCluster`.
 type CallResponse struct {
@@ -601,6 +618,7 @@ type CallResponse struct {
 	//	*CallResponse_Term
 	//	*CallResponse_NoOutcome
 	//	*CallResponse_Scan
+	//	*CallResponse_SnapshotStep
 	//	*CallResponse_LeaderUpdates
 	//	*CallResponse_Group
 	Response isCallResponse_Response `protobuf_oneof:"response"`
@@ -774,6 +792,15 @@ func (x *CallResponse) GetScan() *ScanPage {
 	return nil
 }
 
+func (x *CallResponse) GetSnapshotStep() []byte {
+	if x != nil {
+		if x, ok := x.Response.(*CallResponse_SnapshotStep); ok {
+			return x.SnapshotStep
+		}
+	}
+	return nil
+}
+
 func (x *CallResponse) GetLeaderUpdates() *LeaderUpdates {
 	if x != nil {
 		if x, ok := x.Response.(*CallResponse_LeaderUpdates); ok {
@@ -871,6 +898,11 @@ type CallResponse_Scan struct {
 	Scan *ScanPage `protobuf:"bytes,14,opt,name=scan,proto3,oneof"`
 }
 
+type CallResponse_SnapshotStep struct {
+	// The result of `snapshot_step`.
+	SnapshotStep []byte `protobuf:"bytes,15,opt,name=snapshot_step,json=snapshotStep,proto3,oneof"`
+}
+
 type CallResponse_LeaderUpdates struct {
 	// Not the response to any call. On a framed pipeline, the node sends it ahead of its next
 	// response when it has updates.
@@ -905,6 +937,8 @@ func (*CallResponse_Term) isCallResponse_Response() {}
 func (*CallResponse_NoOutcome) isCallResponse_Response() {}
 
 func (*CallResponse_Scan) isCallResponse_Response() {}
+
+func (*CallResponse_SnapshotStep) isCallResponse_Response() {}
 
 func (*CallResponse_LeaderUpdates) isCallResponse_Response() {}
 
@@ -1132,7 +1166,7 @@ const file_kore_v1_call_proto_rawDesc = "" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\"`\n" +
 	"\vScanRequest\x12!\n" +
 	"\x04scan\x18\x01 \x01(\v2\r.kore.v1.ScanR\x04scan\x12.\n" +
-	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\"\xcd\x04\n" +
+	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\"\xf4\x04\n" +
 	"\x04Call\x12%\n" +
 	"\x0ecorrelation_id\x18\x01 \x01(\x04R\rcorrelationId\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x12&\n" +
@@ -1147,8 +1181,9 @@ const file_kore_v1_call_proto_rawDesc = "" +
 	"\ainspect\x18\b \x01(\v2\x12.kore.v1.RequestIdH\x00R\ainspect\x12,\n" +
 	"\x06cancel\x18\t \x01(\v2\x12.kore.v1.RequestIdH\x00R\x06cancel\x12#\n" +
 	"\x04scan\x18\n" +
-	" \x01(\v2\r.kore.v1.ScanH\x00R\x04scanB\t\n" +
-	"\arequest\"\x98\a\n" +
+	" \x01(\v2\r.kore.v1.ScanH\x00R\x04scan\x12%\n" +
+	"\rsnapshot_step\x18\x0f \x01(\fH\x00R\fsnapshotStepB\t\n" +
+	"\arequest\"\xbf\a\n" +
 	"\fCallResponse\x12%\n" +
 	"\x0ecorrelation_id\x18\x01 \x01(\x04R\rcorrelationId\x125\n" +
 	"\fgenerated_id\x18\x02 \x01(\v2\x12.kore.v1.RequestIdR\vgeneratedId\x120\n" +
@@ -1167,7 +1202,8 @@ const file_kore_v1_call_proto_rawDesc = "" +
 	"\x04term\x18\f \x01(\v2\x13.kore.v1.TermReportH\x00R\x04term\x12.\n" +
 	"\n" +
 	"no_outcome\x18\r \x01(\v2\r.kore.v1.UnitH\x00R\tnoOutcome\x12'\n" +
-	"\x04scan\x18\x0e \x01(\v2\x11.kore.v1.ScanPageH\x00R\x04scan\x12?\n" +
+	"\x04scan\x18\x0e \x01(\v2\x11.kore.v1.ScanPageH\x00R\x04scan\x12%\n" +
+	"\rsnapshot_step\x18\x0f \x01(\fH\x00R\fsnapshotStep\x12?\n" +
 	"\x0eleader_updates\x18\x14 \x01(\v2\x16.kore.v1.LeaderUpdatesH\x00R\rleaderUpdates\x12.\n" +
 	"\x05group\x18\x1e \x01(\v2\x16.kore.v1.GroupResponseH\x00R\x05group\x121\n" +
 	"\x12has_spare_capacity\x18\x15 \x01(\bH\x01R\x10hasSpareCapacity\x88\x01\x01\x12\x1a\n" +
@@ -1304,6 +1340,7 @@ func file_kore_v1_call_proto_init() {
 		(*Call_Inspect)(nil),
 		(*Call_Cancel)(nil),
 		(*Call_Scan)(nil),
+		(*Call_SnapshotStep)(nil),
 	}
 	file_kore_v1_call_proto_msgTypes[7].OneofWrappers = []any{
 		(*CallResponse_Committed)(nil),
@@ -1318,6 +1355,7 @@ func file_kore_v1_call_proto_init() {
 		(*CallResponse_Term)(nil),
 		(*CallResponse_NoOutcome)(nil),
 		(*CallResponse_Scan)(nil),
+		(*CallResponse_SnapshotStep)(nil),
 		(*CallResponse_LeaderUpdates)(nil),
 		(*CallResponse_Group)(nil),
 	}

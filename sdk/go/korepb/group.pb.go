@@ -435,7 +435,10 @@ type GroupHeartbeat struct {
 	// joins with the instance of another member of this stream takes over that member's partitions at
 	// once, in a new generation, and no other partition moves. The old member gets
 	// `instance_replaced`, and its offset commits are fenced.
-	Instance      *string `protobuf:"bytes,9,opt,name=instance,proto3,oneof" json:"instance,omitempty"`
+	Instance *string `protobuf:"bytes,9,opt,name=instance,proto3,oneof" json:"instance,omitempty"`
+	// The `StreamInfo.id` that the member will read. Send it in the first heartbeat only. If the name
+	// has since been given to another stream, the response is `stream_replaced`.
+	StreamId      *uint32 `protobuf:"varint,10,opt,name=stream_id,json=streamId,proto3,oneof" json:"stream_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +534,13 @@ func (x *GroupHeartbeat) GetInstance() string {
 		return *x.Instance
 	}
 	return ""
+}
+
+func (x *GroupHeartbeat) GetStreamId() uint32 {
+	if x != nil && x.StreamId != nil {
+		return *x.StreamId
+	}
+	return 0
 }
 
 // Describes a member to operators. It has no other effect.
@@ -852,6 +862,7 @@ type GroupError struct {
 	//	*GroupError_InvalidTimeout
 	//	*GroupError_NotEmpty
 	//	*GroupError_InstanceReplaced
+	//	*GroupError_StreamReplaced
 	Reason        isGroupError_Reason `protobuf_oneof:"reason"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -975,6 +986,15 @@ func (x *GroupError) GetInstanceReplaced() *Unit {
 	return nil
 }
 
+func (x *GroupError) GetStreamReplaced() *Unit {
+	if x != nil {
+		if x, ok := x.Reason.(*GroupError_StreamReplaced); ok {
+			return x.StreamReplaced
+		}
+	}
+	return nil
+}
+
 type isGroupError_Reason interface {
 	isGroupError_Reason()
 }
@@ -1024,6 +1044,12 @@ type GroupError_InstanceReplaced struct {
 	InstanceReplaced *Unit `protobuf:"bytes,9,opt,name=instance_replaced,json=instanceReplaced,proto3,oneof"`
 }
 
+type GroupError_StreamReplaced struct {
+	// The heartbeat's `stream_id` is of a stream that has been dropped and created again, and nobody
+	// has joined. Get the latest map, and join again.
+	StreamReplaced *Unit `protobuf:"bytes,10,opt,name=stream_replaced,json=streamReplaced,proto3,oneof"`
+}
+
 func (*GroupError_NotAttempted) isGroupError_Reason() {}
 
 func (*GroupError_UnknownOutcome) isGroupError_Reason() {}
@@ -1041,6 +1067,8 @@ func (*GroupError_InvalidTimeout) isGroupError_Reason() {}
 func (*GroupError_NotEmpty) isGroupError_Reason() {}
 
 func (*GroupError_InstanceReplaced) isGroupError_Reason() {}
+
+func (*GroupError_StreamReplaced) isGroupError_Reason() {}
 
 type GroupSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1551,7 +1579,7 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\aCrashes\x12\x1d\n" +
 	"\n" +
 	"is_suspect\x18\x01 \x01(\bR\tisSuspect\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xed\x02\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\x9d\x03\n" +
 	"\x0eGroupHeartbeat\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12+\n" +
 	"\x06client\x18\x02 \x01(\v2\x13.kore.v1.ClientInfoR\x06client\x12\x16\n" +
@@ -1563,8 +1591,12 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\x12release_timeout_ms\x18\x06 \x01(\rR\x10releaseTimeoutMs\x12)\n" +
 	"\x10known_generation\x18\a \x01(\rR\x0fknownGeneration\x12)\n" +
 	"\x10acked_generation\x18\b \x01(\rR\x0fackedGeneration\x12\x1f\n" +
-	"\binstance\x18\t \x01(\tH\x00R\binstance\x88\x01\x01B\v\n" +
-	"\t_instance\"0\n" +
+	"\binstance\x18\t \x01(\tH\x00R\binstance\x88\x01\x01\x12 \n" +
+	"\tstream_id\x18\n" +
+	" \x01(\rH\x01R\bstreamId\x88\x01\x01B\v\n" +
+	"\t_instanceB\f\n" +
+	"\n" +
+	"_stream_id\"0\n" +
 	"\n" +
 	"ClientInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -1594,7 +1626,7 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"partitions\x1a=\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8b\x04\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc5\x04\n" +
 	"\n" +
 	"GroupError\x12<\n" +
 	"\rnot_attempted\x18\x01 \x01(\v2\x15.kore.v1.NotAttemptedH\x00R\fnotAttempted\x128\n" +
@@ -1605,7 +1637,9 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\fincompatible\x18\x06 \x01(\v2\r.kore.v1.UnitH\x00R\fincompatible\x128\n" +
 	"\x0finvalid_timeout\x18\a \x01(\v2\r.kore.v1.UnitH\x00R\x0einvalidTimeout\x12,\n" +
 	"\tnot_empty\x18\b \x01(\v2\r.kore.v1.UnitH\x00R\bnotEmpty\x12<\n" +
-	"\x11instance_replaced\x18\t \x01(\v2\r.kore.v1.UnitH\x00R\x10instanceReplacedB\b\n" +
+	"\x11instance_replaced\x18\t \x01(\v2\r.kore.v1.UnitH\x00R\x10instanceReplaced\x128\n" +
+	"\x0fstream_replaced\x18\n" +
+	" \x01(\v2\r.kore.v1.UnitH\x00R\x0estreamReplacedB\b\n" +
 	"\x06reason\"\xea\x01\n" +
 	"\fGroupSummary\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x121\n" +
@@ -1708,20 +1742,21 @@ var file_kore_v1_group_proto_depIdxs = []int32{
 	20, // 23: kore.v1.GroupError.invalid_timeout:type_name -> kore.v1.Unit
 	20, // 24: kore.v1.GroupError.not_empty:type_name -> kore.v1.Unit
 	20, // 25: kore.v1.GroupError.instance_replaced:type_name -> kore.v1.Unit
-	0,  // 26: kore.v1.GroupSummary.state:type_name -> kore.v1.GroupSummary.State
-	10, // 27: kore.v1.GroupDescription.summary:type_name -> kore.v1.GroupSummary
-	18, // 28: kore.v1.GroupDescription.members:type_name -> kore.v1.GroupDescription.Member
-	19, // 29: kore.v1.ListGroupsRequest.options:type_name -> kore.v1.CallOptions
-	10, // 30: kore.v1.GroupList.groups:type_name -> kore.v1.GroupSummary
-	22, // 31: kore.v1.GroupRequest.Partitions.partitions:type_name -> kore.v1.StreamPartitionRef
-	22, // 32: kore.v1.CommittedOffsets.Entry.partition:type_name -> kore.v1.StreamPartitionRef
-	5,  // 33: kore.v1.GroupDescription.Member.client:type_name -> kore.v1.ClientInfo
-	22, // 34: kore.v1.GroupDescription.Member.partitions:type_name -> kore.v1.StreamPartitionRef
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	20, // 26: kore.v1.GroupError.stream_replaced:type_name -> kore.v1.Unit
+	0,  // 27: kore.v1.GroupSummary.state:type_name -> kore.v1.GroupSummary.State
+	10, // 28: kore.v1.GroupDescription.summary:type_name -> kore.v1.GroupSummary
+	18, // 29: kore.v1.GroupDescription.members:type_name -> kore.v1.GroupDescription.Member
+	19, // 30: kore.v1.ListGroupsRequest.options:type_name -> kore.v1.CallOptions
+	10, // 31: kore.v1.GroupList.groups:type_name -> kore.v1.GroupSummary
+	22, // 32: kore.v1.GroupRequest.Partitions.partitions:type_name -> kore.v1.StreamPartitionRef
+	22, // 33: kore.v1.CommittedOffsets.Entry.partition:type_name -> kore.v1.StreamPartitionRef
+	5,  // 34: kore.v1.GroupDescription.Member.client:type_name -> kore.v1.ClientInfo
+	22, // 35: kore.v1.GroupDescription.Member.partitions:type_name -> kore.v1.StreamPartitionRef
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_group_proto_init() }
@@ -1761,6 +1796,7 @@ func file_kore_v1_group_proto_init() {
 		(*GroupError_InvalidTimeout)(nil),
 		(*GroupError_NotEmpty)(nil),
 		(*GroupError_InstanceReplaced)(nil),
+		(*GroupError_StreamReplaced)(nil),
 	}
 	file_kore_v1_group_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}

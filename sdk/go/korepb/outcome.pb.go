@@ -864,6 +864,7 @@ type Invalid struct {
 	//	*Invalid_NodeUnavailable
 	//	*Invalid_TooFewNodes_
 	//	*Invalid_CostsMajority_
+	//	*Invalid_SnapshotExpired
 	//	*Invalid_Unauthenticated
 	//	*Invalid_PermissionDenied_
 	Reason        isInvalid_Reason `protobuf_oneof:"reason"`
@@ -1025,6 +1026,15 @@ func (x *Invalid) GetCostsMajority() *Invalid_CostsMajority {
 	return nil
 }
 
+func (x *Invalid) GetSnapshotExpired() *Unit {
+	if x != nil {
+		if x, ok := x.Reason.(*Invalid_SnapshotExpired); ok {
+			return x.SnapshotExpired
+		}
+	}
+	return nil
+}
+
 func (x *Invalid) GetUnauthenticated() *Unit {
 	if x != nil {
 		if x, ok := x.Reason.(*Invalid_Unauthenticated); ok {
@@ -1111,6 +1121,12 @@ type Invalid_CostsMajority_ struct {
 	CostsMajority *Invalid_CostsMajority `protobuf:"bytes,13,opt,name=costs_majority,json=costsMajority,proto3,oneof"`
 }
 
+type Invalid_SnapshotExpired struct {
+	// The scan's snapshot is gone: no page was read within its lease, the table changed too much
+	// meanwhile, or a node that held it was lost. Start the scan again.
+	SnapshotExpired *Unit `protobuf:"bytes,15,opt,name=snapshot_expired,json=snapshotExpired,proto3,oneof"`
+}
+
 type Invalid_Unauthenticated struct {
 	// The token is missing, wrong or revoked.
 	Unauthenticated *Unit `protobuf:"bytes,20,opt,name=unauthenticated,proto3,oneof"`
@@ -1145,6 +1161,8 @@ func (*Invalid_NodeUnavailable) isInvalid_Reason() {}
 func (*Invalid_TooFewNodes_) isInvalid_Reason() {}
 
 func (*Invalid_CostsMajority_) isInvalid_Reason() {}
+
+func (*Invalid_SnapshotExpired) isInvalid_Reason() {}
 
 func (*Invalid_Unauthenticated) isInvalid_Reason() {}
 
@@ -2084,7 +2102,8 @@ const file_kore_v1_outcome_proto_rawDesc = "" +
 	"\bResource\x12\x13\n" +
 	"\x0fRESOURCE_MEMORY\x10\x00\x12\x11\n" +
 	"\rRESOURCE_DISK\x10\x01B\b\n" +
-	"\x06reason\"\xdc\t\n" +
+	"\x06reason\"\x98\n" +
+	"\n" +
 	"\aInvalid\x128\n" +
 	"\ttoo_large\x18\x01 \x01(\v2\x19.kore.v1.Invalid.TooLargeH\x00R\btooLarge\x12%\n" +
 	"\runknown_table\x18\x02 \x01(\tH\x00R\funknownTable\x12'\n" +
@@ -2099,7 +2118,8 @@ const file_kore_v1_outcome_proto_rawDesc = "" +
 	" \x01(\rH\x00R\vunknownNode\x12+\n" +
 	"\x10node_unavailable\x18\v \x01(\rH\x00R\x0fnodeUnavailable\x12B\n" +
 	"\rtoo_few_nodes\x18\f \x01(\v2\x1c.kore.v1.Invalid.TooFewNodesH\x00R\vtooFewNodes\x12G\n" +
-	"\x0ecosts_majority\x18\r \x01(\v2\x1e.kore.v1.Invalid.CostsMajorityH\x00R\rcostsMajority\x129\n" +
+	"\x0ecosts_majority\x18\r \x01(\v2\x1e.kore.v1.Invalid.CostsMajorityH\x00R\rcostsMajority\x12:\n" +
+	"\x10snapshot_expired\x18\x0f \x01(\v2\r.kore.v1.UnitH\x00R\x0fsnapshotExpired\x129\n" +
 	"\x0funauthenticated\x18\x14 \x01(\v2\r.kore.v1.UnitH\x00R\x0funauthenticated\x12P\n" +
 	"\x11permission_denied\x18\x15 \x01(\v2!.kore.v1.Invalid.PermissionDeniedH\x00R\x10permissionDenied\x1aH\n" +
 	"\bTooLarge\x12\x12\n" +
@@ -2200,16 +2220,17 @@ var file_kore_v1_outcome_proto_depIdxs = []int32{
 	21, // 24: kore.v1.Invalid.offset_dropped:type_name -> kore.v1.Invalid.OffsetDropped
 	22, // 25: kore.v1.Invalid.too_few_nodes:type_name -> kore.v1.Invalid.TooFewNodes
 	23, // 26: kore.v1.Invalid.costs_majority:type_name -> kore.v1.Invalid.CostsMajority
-	25, // 27: kore.v1.Invalid.unauthenticated:type_name -> kore.v1.Unit
-	24, // 28: kore.v1.Invalid.permission_denied:type_name -> kore.v1.Invalid.PermissionDenied
-	25, // 29: kore.v1.AbortReason.ConditionFailed.absent:type_name -> kore.v1.Unit
-	12, // 30: kore.v1.AbortReason.ConditionFailed.present:type_name -> kore.v1.AbortReason.Present
-	1,  // 31: kore.v1.NotAttempted.NearLimit.resource:type_name -> kore.v1.NotAttempted.NearLimit.Resource
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	25, // 27: kore.v1.Invalid.snapshot_expired:type_name -> kore.v1.Unit
+	25, // 28: kore.v1.Invalid.unauthenticated:type_name -> kore.v1.Unit
+	24, // 29: kore.v1.Invalid.permission_denied:type_name -> kore.v1.Invalid.PermissionDenied
+	25, // 30: kore.v1.AbortReason.ConditionFailed.absent:type_name -> kore.v1.Unit
+	12, // 31: kore.v1.AbortReason.ConditionFailed.present:type_name -> kore.v1.AbortReason.Present
+	1,  // 32: kore.v1.NotAttempted.NearLimit.resource:type_name -> kore.v1.NotAttempted.NearLimit.Resource
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_outcome_proto_init() }
@@ -2258,6 +2279,7 @@ func file_kore_v1_outcome_proto_init() {
 		(*Invalid_NodeUnavailable)(nil),
 		(*Invalid_TooFewNodes_)(nil),
 		(*Invalid_CostsMajority_)(nil),
+		(*Invalid_SnapshotExpired)(nil),
 		(*Invalid_Unauthenticated)(nil),
 		(*Invalid_PermissionDenied_)(nil),
 	}

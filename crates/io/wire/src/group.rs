@@ -8,7 +8,7 @@ use kore_model::group::{
     MemberDescription, StreamPartitionRef,
 };
 use kore_model::{
-    CommittedOffset, Generation, Invalid, Name, Offset, PartitionId, StreamPartition,
+    CommittedOffset, Generation, Invalid, Name, Offset, PartitionId, StreamId, StreamPartition,
 };
 
 use crate::CallOptions;
@@ -124,6 +124,7 @@ impl From<GroupHeartbeat> for pb::GroupHeartbeat {
             known_generation: heartbeat.known_generation.0,
             acked_generation: heartbeat.acked_generation.0,
             instance: heartbeat.instance.map(Into::into),
+            stream_id: heartbeat.subscription.stream_id.map(|id| id.0),
         }
     }
 }
@@ -134,7 +135,11 @@ impl From<pb::GroupHeartbeat> for GroupHeartbeat {
         Self {
             member: heartbeat.member.into(),
             client: heartbeat.client.unwrap_or_default().into(),
-            subscription: GroupSubscription { stream: heartbeat.stream.into(), partitions },
+            subscription: GroupSubscription {
+                stream: heartbeat.stream.into(),
+                stream_id: heartbeat.stream_id.map(StreamId),
+                partitions,
+            },
             session_timeout: Duration::from_millis(heartbeat.session_timeout_ms.into()),
             release_timeout: Duration::from_millis(heartbeat.release_timeout_ms.into()),
             known_generation: Generation(heartbeat.known_generation),
@@ -285,6 +290,7 @@ impl From<GroupError> for pb::GroupError {
             GroupError::Incompatible => Reason::Incompatible(Unit {}),
             GroupError::InvalidTimeout => Reason::InvalidTimeout(Unit {}),
             GroupError::NotEmpty => Reason::NotEmpty(Unit {}),
+            GroupError::StreamReplaced => Reason::StreamReplaced(Unit {}),
             GroupError::InstanceReplaced => Reason::InstanceReplaced(Unit {}),
             GroupError::MemberIdRequired(_)
             | GroupError::StaleGeneration
@@ -308,6 +314,7 @@ impl TryFrom<pb::GroupError> for GroupError {
             Reason::Incompatible(_) => Self::Incompatible,
             Reason::InvalidTimeout(_) => Self::InvalidTimeout,
             Reason::NotEmpty(_) => Self::NotEmpty,
+            Reason::StreamReplaced(_) => Self::StreamReplaced,
             Reason::InstanceReplaced(_) => Self::InstanceReplaced,
         })
     }

@@ -278,7 +278,11 @@ fn group_requests_and_responses_survive_the_wire() {
     let heartbeat = GroupHeartbeat {
         member: "m".into(),
         client: client.clone(),
-        subscription: GroupSubscription { stream: "s".into(), partitions: vec![partition] },
+        subscription: GroupSubscription {
+            stream: "s".into(),
+            stream_id: None,
+            partitions: vec![partition],
+        },
         session_timeout: Duration::from_secs(1),
         release_timeout: Duration::from_secs(2),
         known_generation: Generation(4),

@@ -44,7 +44,14 @@ class AsyncConsumer:
     @classmethod
     async def _join(cls, requests: Requests, config: GroupConfig) -> Self:
         self = cls(requests, config, await requests.stream(config.stream))
-        await self._session.join()
+        try:
+            await self._session.join(self._stream.id)
+        except NotAttemptedError as error:
+            if error.reason is not Reason.STREAM_REPLACED:
+                raise
+            # The control group did not answer, and the map that served instead was stale.
+            self._stream = (await requests.latest_map(requests.timeout)).stream(config.stream)
+            await self._session.join(self._stream.id)
         self._apply_latest()
         self._background = [requests.router.spawn(it.run()) for it in (self._session, self._committer)]
         return self

@@ -45,6 +45,7 @@ class Reason(StrEnum):
     INCOMPATIBLE = auto()
     INVALID_TIMEOUT = auto()
     INSTANCE_REPLACED = auto()
+    STREAM_REPLACED = auto()
     CLOSED = auto()
     """The client, tail or consumer has been closed."""
     # Unknown.

@@ -44,8 +44,8 @@ class Session:
         self._requests, self._config, self._changed = requests, config, changed
         self._beat: asyncio.Task[Membership] | None = None
 
-    async def join(self) -> None:
-        self.latest = await self._heartbeat()
+    async def join(self, stream_id: int) -> None:
+        self.latest = await self._heartbeat(stream_id)
 
     async def run(self) -> None:
         try:
@@ -86,12 +86,13 @@ class Session:
         if self._beat:
             self._beat.cancel()
 
-    async def _heartbeat(self) -> Membership:
+    async def _heartbeat(self, stream_id: int | None = None) -> Membership:
         config, known = self._config, self.latest
         heartbeat = GroupHeartbeat(
             member=known.member,
             client=ClientInfo(id=config.name, host=socket.gethostname()),
             stream=config.stream,
+            stream_id=stream_id,
             partitions=config.partitions,
             session_timeout_ms=min(to_millis(config.session_timeout), 1 << 31),
             release_timeout_ms=min(to_millis(config.release_timeout), 1 << 31),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommittedOffset, Generation, Name, Offset, StreamPartition};
+use crate::{CommittedOffset, Generation, Name, Offset, StreamId, StreamPartition};
 
 /// A request for a group's coordinator.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -109,6 +109,8 @@ pub type OffsetRanges = BTreeMap<StreamPartition, (Offset, Offset)>;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupSubscription {
     pub stream: Name,
+    /// The stream that a joining member takes the name for, if it wants that checked.
+    pub stream_id: Option<StreamId>,
     /// If empty, all of the stream's partitions.
     pub partitions: Vec<StreamPartition>,
 }

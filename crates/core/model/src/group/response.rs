@@ -60,6 +60,8 @@ pub enum GroupError {
     Rebalancing,
     #[error("another process has joined as this instance")]
     InstanceReplaced,
+    #[error("the stream has been dropped and created again since the client's map")]
+    StreamReplaced,
     #[error("the group's members are of another kind, or read other partitions of the stream")]
     Incompatible,
     #[error("a session's timeout is between half a second and half an hour")]

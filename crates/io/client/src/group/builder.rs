@@ -1,7 +1,9 @@
 //! The settings with which a consumer joins its group.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use kore_model::group::GroupError;
 use kore_model::group::GroupSubscription;
 use kore_model::{Name, OffsetCommit, PartitionCommit, StreamPartition};
 use kore_wire::Start;
@@ -32,7 +34,11 @@ impl Client {
         ConsumerBuilder {
             client: self.clone(),
             group: group.into(),
-            subscription: GroupSubscription { stream: stream.into(), partitions: Vec::new() },
+            subscription: GroupSubscription {
+                stream: stream.into(),
+                stream_id: None,
+                partitions: Vec::new(),
+            },
             name: "kore-client".into(),
             instance: None,
             start: Start::OLDEST,
@@ -103,8 +109,17 @@ impl ConsumerBuilder {
     /// Joins the group. Once the stream is dropped, polls fail, even if another gets its name.
     pub async fn join(self) -> Result<Consumer, Error> {
         self.client.latest_or_any_map().await?;
-        let stream = self.client.stream_with(&self.subscription.stream, StreamPartition(0)).await?;
-        Consumer::join(self, stream.id).await
+        let name = self.subscription.stream.clone();
+        let config = Arc::new(self);
+        let stream = config.client.stream_with(&name, StreamPartition(0)).await?;
+        match Consumer::join(config.clone(), stream.id).await {
+            // The control group did not answer, and the map that served instead was stale.
+            Err(Error::Group(GroupError::StreamReplaced)) => {
+                let stream = config.client.stream(&name).await?;
+                Consumer::join(config, stream.id).await
+            }
+            joined => joined,
+        }
     }
 
     pub(super) fn offset_commit(

@@ -13,7 +13,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use kore_model::group::{Assignment, GroupError, StreamPartitionRef};
 use kore_model::{
-    AbortReason, Batch, Generation, Invalid, Name, Offset, OffsetCommit, PartitionCommit, StreamId,
+    AbortReason, Batch, Generation, Name, Offset, OffsetCommit, PartitionCommit, StreamId,
     StreamPartition,
 };
 use kore_wire::{NativeGroupRequest, Page, ReadPosition, Start};
@@ -85,9 +85,11 @@ pub struct Consumer {
 }
 
 impl Consumer {
-    pub(super) async fn join(config: ConsumerBuilder, stream: StreamId) -> Result<Self, Error> {
-        let config = Arc::new(config);
-        let session = GroupSession::begin(config.clone()).await?;
+    pub(super) async fn join(
+        config: Arc<ConsumerBuilder>,
+        stream: StreamId,
+    ) -> Result<Self, Error> {
+        let session = GroupSession::begin(config.clone(), stream).await?;
         let (first, committer) =
             (session.state.clone(), Arc::new(OffsetCommitter::new(config.clone())));
         let (publish, assignments) = watch::channel(Ok(first.clone()));
@@ -363,12 +365,7 @@ impl Consumer {
         } else {
             let id = self.stream;
             let tail = async move {
-                let (client, name) = (&config.client, &config.subscription.stream);
-                let pages = client.tail_pages(name.clone(), from).await?;
-                if client.map().catalog.stream(name)?.id != id {
-                    return Err(Error::from(Invalid::UnknownStream(name.clone())));
-                }
-                Ok(pages)
+                config.client.tail_pages_of(config.subscription.stream.clone(), id, from).await
             };
             tail.try_flatten_stream().boxed()
         };

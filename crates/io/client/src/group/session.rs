@@ -5,8 +5,10 @@
 
 use std::sync::Arc;
 
-use kore_model::group::{Assignment, ClientInfo, GroupError, GroupHeartbeat, GroupResponse};
-use kore_model::{Generation, Name};
+use kore_model::group::{
+    Assignment, ClientInfo, GroupError, GroupHeartbeat, GroupResponse, GroupSubscription,
+};
+use kore_model::{Generation, Name, StreamId};
 use kore_wire::NativeGroupRequest;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -35,9 +37,9 @@ impl MemberState {
 }
 
 impl GroupSession {
-    pub async fn begin(config: Arc<ConsumerBuilder>) -> Result<Self, GroupError> {
+    pub async fn begin(config: Arc<ConsumerBuilder>, stream: StreamId) -> Result<Self, GroupError> {
         let mut session = Self { config, state: MemberState::new_member() };
-        session.state.assignment = session.heartbeat(Generation(0)).await?;
+        session.state.assignment = session.heartbeat(Generation(0), Some(stream)).await?;
         Ok(session)
     }
 
@@ -53,7 +55,7 @@ impl GroupSession {
             let generation =
                 if member == self.state.member { assignment.generation } else { Generation(0) };
             let result = tokio::select! {
-                result = self.heartbeat(generation) => result,
+                result = self.heartbeat(generation, None) => result,
                 Ok(()) = acked.changed() => continue,
             };
             match result {
@@ -79,12 +81,16 @@ impl GroupSession {
         self.state.assignment.generation
     }
 
-    async fn heartbeat(&self, acked_generation: Generation) -> Result<Assignment, GroupError> {
+    async fn heartbeat(
+        &self,
+        acked_generation: Generation,
+        stream_id: Option<StreamId>,
+    ) -> Result<Assignment, GroupError> {
         let ConsumerBuilder { client, group, .. } = &*self.config;
         let heartbeat = GroupHeartbeat {
             member: self.state.member.clone(),
             client: ClientInfo { id: self.config.name.clone(), host: Name::default() },
-            subscription: self.config.subscription.clone(),
+            subscription: GroupSubscription { stream_id, ..self.config.subscription.clone() },
             session_timeout: self.config.session_timeout,
             release_timeout: self.config.release_timeout,
             known_generation: self.known_generation(),

@@ -15,7 +15,7 @@ use std::task::{Context, Poll, ready};
 
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt};
-use kore_model::{Name, StreamInfo, StreamPartition};
+use kore_model::{Invalid, Name, StreamId, StreamInfo, StreamPartition};
 use kore_records::Record;
 use kore_wire::{Page, PageRecords, ReadPosition, Start};
 
@@ -78,13 +78,28 @@ impl Client {
     }
 
     /// Like [`Self::tail_from`], but it yields whole pages, and does not wait for the control group.
-    /// So it may fail for a stream that was made again since the client's last [`Self::latest_map`].
+    /// So it may end as unavailable if the stream was made again since the client's last map.
     pub async fn tail_pages(
         &self,
         stream: impl Into<Name>,
         from: Vec<ReadPosition>,
     ) -> Result<Pages, Error> {
-        self.open_tail(stream.into(), from, false, false).await
+        self.open_tail(stream.into(), from, false, true).await
+    }
+
+    /// Like [`Self::tail_pages`], for the stream with this ID. Once that is dropped it is unknown,
+    /// even if another has its name.
+    pub async fn tail_pages_of(
+        &self,
+        name: Name,
+        id: StreamId,
+        from: Vec<ReadPosition>,
+    ) -> Result<Pages, Error> {
+        let pages = self.open_tail(name.clone(), from, false, false).await?;
+        if self.map().catalog.stream(&name)?.id != id {
+            return Err(Invalid::UnknownStream(name).into());
+        }
+        Ok(pages)
     }
 
     async fn open_tail(

@@ -113,6 +113,7 @@ fn code(error: &GroupError) -> Code {
         GroupError::MemberIdRequired(_) => Code::MemberIdRequired,
         GroupError::StaleGeneration => Code::IllegalGeneration,
         GroupError::Rebalancing => Code::RebalanceInProgress,
+        GroupError::StreamReplaced => Code::UnknownTopicOrPartition,
         GroupError::InstanceReplaced => Code::FencedInstanceId,
         GroupError::Incompatible => Code::InconsistentGroupProtocol,
         GroupError::InvalidTimeout => Code::InvalidSessionTimeout,

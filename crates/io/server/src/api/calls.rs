@@ -1,6 +1,7 @@
 //! Serves the requests that run on a task of their own, because they may have to wait for a new
 //! table or stream to reach this node's map, or be forwarded to a leader. See `journal/names.md`.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::pin::pin;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kore_control::{ClusterMap, MetadataChange, Permission, Right};
 use kore_model::forgetting::ForgetOrder;
-use kore_model::group::{GroupError, GroupResult};
+use kore_model::group::{GroupError, GroupResult, GroupSubscription};
 use kore_model::start_offsets;
 use kore_model::{
     Batch, GeneratedId, Invalid, NotAttempted, Request, RequestId, Response, UnknownOutcome, limits,
@@ -25,7 +26,7 @@ use crate::metrics::{self, hot_keys};
 use crate::os::clock;
 use crate::peer::forwarder::NEW_NAME_TIMEOUT;
 use crate::security::{Principal, describe_change};
-use crate::shared::inbox::RequestCost;
+use crate::shared::inbox::{BUSY, RequestCost};
 
 impl Api {
     /// Authorizes a request for a partition's leader, charges its quota, and runs it.
@@ -242,6 +243,9 @@ impl Api {
             })
         };
         self.forwarder.look_up(timeout / 2, false, find).await?;
+        if let NativeGroupRequest::Heartbeat(beat) = &call.request {
+            self.check_stream_id(&call.group, &beat.subscription, timeout / 2).await?;
+        }
         match self.groups.request(principal, call.group.clone(), call.request.clone().into()).await
         {
             Err(GroupError::NotAttempted(NotAttempted::NotLeader { .. })) if !direct => {
@@ -252,6 +256,31 @@ impl Api {
                     .await
             }
             reply => reply,
+        }
+    }
+
+    /// Checks that a joining member's stream still has its name. That needs no control group: every
+    /// partition logs a drop before the name is used again, so the group's own partition knows.
+    async fn check_stream_id(
+        &self,
+        group: &str,
+        subscription: &GroupSubscription,
+        timeout: Duration,
+    ) -> Result<(), GroupError> {
+        let Some(id) = subscription.stream_id else { return Ok(()) };
+        let map = self.node.view.map();
+        let known = map.catalog.stream(&subscription.stream)?.id;
+        match known.number().cmp(&id.number()) {
+            Ordering::Greater => return Err(GroupError::StreamReplaced),
+            Ordering::Less => return Err(BUSY.into()),
+            Ordering::Equal => {}
+        }
+        let job = Job::published_end(map.catalog.partition_of_group(group), id);
+        match self.node.run(job, RequestCost::of(0), clock::instant() + timeout).await {
+            // Any other node redirects or forwards the heartbeat.
+            Response::Offset(_) | Response::NotAttempted(NotAttempted::NotLeader { .. }) => Ok(()),
+            // If the stream has been dropped, this node's map is about to show that.
+            _ => Err(BUSY.into()),
         }
     }
 

@@ -219,12 +219,7 @@ fn while_allowed(
 /// Tails, as a client of other nodes, the partitions that this node cannot serve.
 fn relay(client: Client, name: Name, id: StreamId, from: Vec<ReadPosition>) -> Pushes {
     let positions = from.clone();
-    let pages = async move {
-        let pages = client.tail_pages(name.clone(), positions).await?;
-        // The client goes by the name, which may by now be another stream's.
-        find_stream(&client.map(), &name, Some(id))?;
-        Ok(pages)
-    };
+    let pages = async move { client.tail_pages_of(name, id, positions).await };
     let push = move |page: Result<Page, _>| match page {
         Ok(page) => Push { pages: vec![page], ..Push::default() },
         Err(error) => stop_all(&from, not_attempted(error, None)),

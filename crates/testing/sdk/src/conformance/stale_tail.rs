@@ -1,4 +1,4 @@
-//! A tail that opens by a stale map, while the control group is down, must not be denied a stream
+//! A tail or a member that opens by a stale map, while the control group is down, must not be denied a stream
 //! that was made again before it opened.
 
 use std::path::Path;
@@ -12,13 +12,14 @@ use kore_model::{Append, Batch, Event, Retention};
 use kore_sdk_tests::messages::{Done, FailureKind, Op, Polled};
 
 use super::cases::until;
-use crate::driver::{Access, Driver, Library};
+use crate::driver::{Access, Driver, Library, Reply};
 
 const STREAM: &str = "payments";
 /// It is down while the stream is made again, and then the only node that is up.
 const STALE: usize = 2;
 const TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_WAIT_MS: u64 = 50_000;
+const JOIN_HEAD_START: Duration = Duration::from_secs(1);
 
 pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
     let options = Options { nodes: 3, partitions: 1, shards: Some(1), ..Options::new(kore) };
@@ -42,11 +43,19 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
 
     let drivers = try_join_all(libraries.iter().map(|it| Driver::start(it, &access))).await?;
     try_join_all(drivers.iter().map(|it| it.ok::<Done>(tail("stale")))).await?;
-    (0..STALE).try_for_each(|node| cluster.restart(node))?;
+    let restart = async {
+        // By now each member has stopped waiting for the control group, and seeks its coordinator.
+        tokio::time::sleep(JOIN_HEAD_START).await;
+        let restart = || (0..STALE).try_for_each(|node| cluster.restart(node));
+        tokio::task::block_in_place(restart)
+    };
+    let joins = join_all(drivers.iter().map(|it| it.ask::<Done>(join(it))));
+    let (joins, restarted) = tokio::join!(joins, restart);
+    restarted?;
     cluster.wait_ready()?;
-    let results = join_all(drivers.iter().map(async |driver| {
-        let failure = format!("{} fails the case: a stale map denies no tail", driver.name);
-        opens_again(driver).await.context(failure)
+    let results = join_all(drivers.iter().zip(joins).map(async |(driver, joined)| {
+        let failure = format!("{} fails the case: a stale map denies no reader", driver.name);
+        opens_again(driver).await.and(reads_as_member(driver, joined?).await).context(failure)
     }));
     let failures = results.await.into_iter().filter_map(Result::err);
     let failures = Vec::from_iter(failures.map(|error| format!("{error:#}")));
@@ -64,6 +73,24 @@ async fn opens_again(driver: &Driver) -> Result<()> {
     let Polled { records } = driver.ok(poll("again")).await?;
     ensure!(records.len() == 1, "its next tail got {records:?}");
     Ok(())
+}
+
+/// A join may fail in the outage, but a member that has joined must get the new stream's event.
+async fn reads_as_member(driver: &Driver, joined: Reply<Done>) -> Result<()> {
+    if let Err(failure) = joined {
+        ensure!(failure.reason != "unknown_stream", "its join got {failure:?}");
+        driver.ok::<Done>(join(driver)).await?;
+    }
+    until("the member has the event", async || {
+        let poll = Op::Poll { reader: "member".into(), wait_ms: 1000 };
+        Ok(driver.ok::<Polled>(poll).await?.records.len() == 1)
+    })
+    .await
+}
+
+fn join(driver: &Driver) -> Op {
+    let (reader, stream, group) = ("member".into(), STREAM.into(), driver.name.clone());
+    Op::Join { reader, stream, group, session_timeout_ms: 30_000, from_end: false }
 }
 
 fn tail(reader: &str) -> Op {

@@ -112,7 +112,11 @@ impl NativeMember {
             member: member.clone(),
             instance: self.instance.clone(),
             client: ClientInfo::default(),
-            subscription: GroupSubscription { stream: STREAM.into(), partitions: Vec::new() },
+            subscription: GroupSubscription {
+                stream: STREAM.into(),
+                stream_id: None,
+                partitions: Vec::new(),
+            },
             session_timeout: SESSION_TIMEOUT,
             release_timeout: 2 * SESSION_TIMEOUT,
             known_generation: assignment.generation,

@@ -165,7 +165,11 @@ fn heartbeat_as(
     GroupRequest::Heartbeat(GroupHeartbeat {
         member: member.into(),
         client: ClientInfo::default(),
-        subscription: GroupSubscription { stream: STREAM.into(), partitions: vec![FIRST] },
+        subscription: GroupSubscription {
+            stream: STREAM.into(),
+            stream_id: None,
+            partitions: vec![FIRST],
+        },
         session_timeout: SESSION,
         release_timeout: SESSION,
         known_generation,

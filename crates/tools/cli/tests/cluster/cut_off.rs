@@ -124,7 +124,6 @@ async fn no_tail_is_denied_a_remade_stream_while_the_control_group_is_silent() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 533")]
 async fn no_member_is_denied_a_remade_stream_while_the_control_group_is_silent() {
     let (mut kore, client) = with_only_a_stale_node().await;
     let restart = async {
@@ -138,7 +137,16 @@ async fn no_member_is_denied_a_remade_stream_while_the_control_group_is_silent()
     while first.as_ref().is_ok_and(Vec::is_empty) {
         first = soon(member.poll()).await;
     }
-    assert!(first.as_ref().err().is_none_or(Error::is_retryable), "known issue 533: {first:?}");
+    assert_eq!(first.unwrap()[0].record.offset.0, 0);
+}
+
+#[tokio::test]
+async fn no_tail_of_pages_is_denied_a_remade_stream_by_a_stale_map() {
+    let (mut kore, client) = with_only_a_stale_node().await;
+    let mut pages = client.tail_pages(STREAM, first_partition()).await.unwrap();
+    (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
+    let first = soon(pages.next()).await.unwrap();
+    assert!(first.as_ref().err().is_none_or(Error::is_retryable), "{first:?}");
 }
 
 /// The requests wait in the node's sockets while it is frozen, so they come before the new map.

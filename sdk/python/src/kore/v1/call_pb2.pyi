@@ -61,7 +61,7 @@ class ScanRequest(_message.Message):
     def __init__(self, scan: _Optional[_Union[_scan_pb2.Scan, _Mapping]] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("correlation_id", "options", "batch", "get", "end_offset", "describe", "term_of_partition", "group", "alter_cluster", "inspect", "cancel", "scan")
+    __slots__ = ("correlation_id", "options", "batch", "get", "end_offset", "describe", "term_of_partition", "group", "alter_cluster", "inspect", "cancel", "scan", "snapshot_step")
     CORRELATION_ID_FIELD_NUMBER: _ClassVar[int]
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
     BATCH_FIELD_NUMBER: _ClassVar[int]
@@ -74,6 +74,7 @@ class Call(_message.Message):
     INSPECT_FIELD_NUMBER: _ClassVar[int]
     CANCEL_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_STEP_FIELD_NUMBER: _ClassVar[int]
     correlation_id: int
     options: _options_pb2.CallOptions
     batch: _batch_pb2.Batch
@@ -86,10 +87,11 @@ class Call(_message.Message):
     inspect: _batch_pb2.RequestId
     cancel: _batch_pb2.RequestId
     scan: _scan_pb2.Scan
-    def __init__(self, correlation_id: _Optional[int] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ..., batch: _Optional[_Union[_batch_pb2.Batch, _Mapping]] = ..., get: _Optional[_Union[_batch_pb2.Key, _Mapping]] = ..., end_offset: _Optional[_Union[_stream_pb2.StreamPartitionRef, _Mapping]] = ..., describe: _Optional[_Union[_cluster_pb2.DescribeRequest, _Mapping]] = ..., term_of_partition: _Optional[int] = ..., group: _Optional[_Union[_group_pb2.GroupRequest, _Mapping]] = ..., alter_cluster: _Optional[_Union[_cluster_pb2.AlterClusterRequest, _Mapping]] = ..., inspect: _Optional[_Union[_batch_pb2.RequestId, _Mapping]] = ..., cancel: _Optional[_Union[_batch_pb2.RequestId, _Mapping]] = ..., scan: _Optional[_Union[_scan_pb2.Scan, _Mapping]] = ...) -> None: ...
+    snapshot_step: bytes
+    def __init__(self, correlation_id: _Optional[int] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ..., batch: _Optional[_Union[_batch_pb2.Batch, _Mapping]] = ..., get: _Optional[_Union[_batch_pb2.Key, _Mapping]] = ..., end_offset: _Optional[_Union[_stream_pb2.StreamPartitionRef, _Mapping]] = ..., describe: _Optional[_Union[_cluster_pb2.DescribeRequest, _Mapping]] = ..., term_of_partition: _Optional[int] = ..., group: _Optional[_Union[_group_pb2.GroupRequest, _Mapping]] = ..., alter_cluster: _Optional[_Union[_cluster_pb2.AlterClusterRequest, _Mapping]] = ..., inspect: _Optional[_Union[_batch_pb2.RequestId, _Mapping]] = ..., cancel: _Optional[_Union[_batch_pb2.RequestId, _Mapping]] = ..., scan: _Optional[_Union[_scan_pb2.Scan, _Mapping]] = ..., snapshot_step: _Optional[bytes] = ...) -> None: ...
 
 class CallResponse(_message.Message):
-    __slots__ = ("correlation_id", "generated_id", "committed", "aborted", "read", "end_offset", "map_version", "not_attempted", "unknown", "description", "unconfirmed", "term", "no_outcome", "scan", "leader_updates", "group", "has_spare_capacity", "replayed")
+    __slots__ = ("correlation_id", "generated_id", "committed", "aborted", "read", "end_offset", "map_version", "not_attempted", "unknown", "description", "unconfirmed", "term", "no_outcome", "scan", "snapshot_step", "leader_updates", "group", "has_spare_capacity", "replayed")
     CORRELATION_ID_FIELD_NUMBER: _ClassVar[int]
     GENERATED_ID_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
@@ -104,6 +106,7 @@ class CallResponse(_message.Message):
     TERM_FIELD_NUMBER: _ClassVar[int]
     NO_OUTCOME_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_STEP_FIELD_NUMBER: _ClassVar[int]
     LEADER_UPDATES_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     HAS_SPARE_CAPACITY_FIELD_NUMBER: _ClassVar[int]
@@ -122,11 +125,12 @@ class CallResponse(_message.Message):
     term: TermReport
     no_outcome: _batch_pb2.Unit
     scan: _scan_pb2.ScanPage
+    snapshot_step: bytes
     leader_updates: _cluster_pb2.LeaderUpdates
     group: _group_pb2.GroupResponse
     has_spare_capacity: bool
     replayed: bool
-    def __init__(self, correlation_id: _Optional[int] = ..., generated_id: _Optional[_Union[_batch_pb2.RequestId, _Mapping]] = ..., committed: _Optional[_Union[_outcome_pb2.Receipt, _Mapping]] = ..., aborted: _Optional[_Union[_outcome_pb2.AbortReason, _Mapping]] = ..., read: _Optional[_Union[_outcome_pb2.ReadResult, _Mapping]] = ..., end_offset: _Optional[int] = ..., map_version: _Optional[int] = ..., not_attempted: _Optional[_Union[_outcome_pb2.NotAttempted, _Mapping]] = ..., unknown: _Optional[_Union[_outcome_pb2.UnknownOutcome, str]] = ..., description: _Optional[_Union[_cluster_pb2.ClusterDescription, _Mapping]] = ..., unconfirmed: _Optional[_Union[UnconfirmedRead, _Mapping]] = ..., term: _Optional[_Union[TermReport, _Mapping]] = ..., no_outcome: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., scan: _Optional[_Union[_scan_pb2.ScanPage, _Mapping]] = ..., leader_updates: _Optional[_Union[_cluster_pb2.LeaderUpdates, _Mapping]] = ..., group: _Optional[_Union[_group_pb2.GroupResponse, _Mapping]] = ..., has_spare_capacity: bool = ..., replayed: bool = ...) -> None: ...
+    def __init__(self, correlation_id: _Optional[int] = ..., generated_id: _Optional[_Union[_batch_pb2.RequestId, _Mapping]] = ..., committed: _Optional[_Union[_outcome_pb2.Receipt, _Mapping]] = ..., aborted: _Optional[_Union[_outcome_pb2.AbortReason, _Mapping]] = ..., read: _Optional[_Union[_outcome_pb2.ReadResult, _Mapping]] = ..., end_offset: _Optional[int] = ..., map_version: _Optional[int] = ..., not_attempted: _Optional[_Union[_outcome_pb2.NotAttempted, _Mapping]] = ..., unknown: _Optional[_Union[_outcome_pb2.UnknownOutcome, str]] = ..., description: _Optional[_Union[_cluster_pb2.ClusterDescription, _Mapping]] = ..., unconfirmed: _Optional[_Union[UnconfirmedRead, _Mapping]] = ..., term: _Optional[_Union[TermReport, _Mapping]] = ..., no_outcome: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., scan: _Optional[_Union[_scan_pb2.ScanPage, _Mapping]] = ..., snapshot_step: _Optional[bytes] = ..., leader_updates: _Optional[_Union[_cluster_pb2.LeaderUpdates, _Mapping]] = ..., group: _Optional[_Union[_group_pb2.GroupResponse, _Mapping]] = ..., has_spare_capacity: bool = ..., replayed: bool = ...) -> None: ...
 
 class UnconfirmedRead(_message.Message):
     __slots__ = ("read", "leader", "voters", "outgoing")

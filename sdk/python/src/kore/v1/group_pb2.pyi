@@ -67,7 +67,7 @@ class Crashes(_message.Message):
     def __init__(self, is_suspect: bool = ..., count: _Optional[int] = ...) -> None: ...
 
 class GroupHeartbeat(_message.Message):
-    __slots__ = ("member", "client", "stream", "partitions", "session_timeout_ms", "release_timeout_ms", "known_generation", "acked_generation", "instance")
+    __slots__ = ("member", "client", "stream", "partitions", "session_timeout_ms", "release_timeout_ms", "known_generation", "acked_generation", "instance", "stream_id")
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     STREAM_FIELD_NUMBER: _ClassVar[int]
@@ -77,6 +77,7 @@ class GroupHeartbeat(_message.Message):
     KNOWN_GENERATION_FIELD_NUMBER: _ClassVar[int]
     ACKED_GENERATION_FIELD_NUMBER: _ClassVar[int]
     INSTANCE_FIELD_NUMBER: _ClassVar[int]
+    STREAM_ID_FIELD_NUMBER: _ClassVar[int]
     member: str
     client: ClientInfo
     stream: str
@@ -86,7 +87,8 @@ class GroupHeartbeat(_message.Message):
     known_generation: int
     acked_generation: int
     instance: str
-    def __init__(self, member: _Optional[str] = ..., client: _Optional[_Union[ClientInfo, _Mapping]] = ..., stream: _Optional[str] = ..., partitions: _Optional[_Iterable[int]] = ..., session_timeout_ms: _Optional[int] = ..., release_timeout_ms: _Optional[int] = ..., known_generation: _Optional[int] = ..., acked_generation: _Optional[int] = ..., instance: _Optional[str] = ...) -> None: ...
+    stream_id: int
+    def __init__(self, member: _Optional[str] = ..., client: _Optional[_Union[ClientInfo, _Mapping]] = ..., stream: _Optional[str] = ..., partitions: _Optional[_Iterable[int]] = ..., session_timeout_ms: _Optional[int] = ..., release_timeout_ms: _Optional[int] = ..., known_generation: _Optional[int] = ..., acked_generation: _Optional[int] = ..., instance: _Optional[str] = ..., stream_id: _Optional[int] = ...) -> None: ...
 
 class ClientInfo(_message.Message):
     __slots__ = ("id", "host")
@@ -143,7 +145,7 @@ class Assignment(_message.Message):
     def __init__(self, generation: _Optional[int] = ..., partitions: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class GroupError(_message.Message):
-    __slots__ = ("not_attempted", "unknown_outcome", "invalid_name", "unknown_group", "unknown_member", "incompatible", "invalid_timeout", "not_empty", "instance_replaced")
+    __slots__ = ("not_attempted", "unknown_outcome", "invalid_name", "unknown_group", "unknown_member", "incompatible", "invalid_timeout", "not_empty", "instance_replaced", "stream_replaced")
     NOT_ATTEMPTED_FIELD_NUMBER: _ClassVar[int]
     UNKNOWN_OUTCOME_FIELD_NUMBER: _ClassVar[int]
     INVALID_NAME_FIELD_NUMBER: _ClassVar[int]
@@ -153,6 +155,7 @@ class GroupError(_message.Message):
     INVALID_TIMEOUT_FIELD_NUMBER: _ClassVar[int]
     NOT_EMPTY_FIELD_NUMBER: _ClassVar[int]
     INSTANCE_REPLACED_FIELD_NUMBER: _ClassVar[int]
+    STREAM_REPLACED_FIELD_NUMBER: _ClassVar[int]
     not_attempted: _outcome_pb2.NotAttempted
     unknown_outcome: _batch_pb2.Unit
     invalid_name: _batch_pb2.Unit
@@ -162,7 +165,8 @@ class GroupError(_message.Message):
     invalid_timeout: _batch_pb2.Unit
     not_empty: _batch_pb2.Unit
     instance_replaced: _batch_pb2.Unit
-    def __init__(self, not_attempted: _Optional[_Union[_outcome_pb2.NotAttempted, _Mapping]] = ..., unknown_outcome: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., invalid_name: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., unknown_group: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., unknown_member: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., incompatible: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., invalid_timeout: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., not_empty: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., instance_replaced: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ...) -> None: ...
+    stream_replaced: _batch_pb2.Unit
+    def __init__(self, not_attempted: _Optional[_Union[_outcome_pb2.NotAttempted, _Mapping]] = ..., unknown_outcome: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., invalid_name: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., unknown_group: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., unknown_member: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., incompatible: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., invalid_timeout: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., not_empty: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., instance_replaced: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., stream_replaced: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ...) -> None: ...
 
 class GroupSummary(_message.Message):
     __slots__ = ("group", "state", "protocol_type", "members")

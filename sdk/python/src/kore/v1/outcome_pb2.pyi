@@ -174,7 +174,7 @@ class NotAttempted(_message.Message):
     def __init__(self, not_leader: _Optional[_Union[NotAttempted.NotLeader, _Mapping]] = ..., busy: _Optional[_Union[NotAttempted.Busy, _Mapping]] = ..., contended: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., unavailable: _Optional[_Union[NotAttempted.Unavailable, _Mapping]] = ..., disk_full: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., invalid: _Optional[_Union[Invalid, _Mapping]] = ..., near_limit: _Optional[_Union[NotAttempted.NearLimit, _Mapping]] = ...) -> None: ...
 
 class Invalid(_message.Message):
-    __slots__ = ("too_large", "unknown_table", "unknown_stream", "unknown_partition", "already_exists", "id_reused", "id_from_future", "offset_dropped", "malformed", "unknown_node", "node_unavailable", "too_few_nodes", "costs_majority", "unauthenticated", "permission_denied")
+    __slots__ = ("too_large", "unknown_table", "unknown_stream", "unknown_partition", "already_exists", "id_reused", "id_from_future", "offset_dropped", "malformed", "unknown_node", "node_unavailable", "too_few_nodes", "costs_majority", "snapshot_expired", "unauthenticated", "permission_denied")
     class TooLarge(_message.Message):
         __slots__ = ("what", "size", "limit")
         WHAT_FIELD_NUMBER: _ClassVar[int]
@@ -230,6 +230,7 @@ class Invalid(_message.Message):
     NODE_UNAVAILABLE_FIELD_NUMBER: _ClassVar[int]
     TOO_FEW_NODES_FIELD_NUMBER: _ClassVar[int]
     COSTS_MAJORITY_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_EXPIRED_FIELD_NUMBER: _ClassVar[int]
     UNAUTHENTICATED_FIELD_NUMBER: _ClassVar[int]
     PERMISSION_DENIED_FIELD_NUMBER: _ClassVar[int]
     too_large: Invalid.TooLarge
@@ -245,6 +246,7 @@ class Invalid(_message.Message):
     node_unavailable: int
     too_few_nodes: Invalid.TooFewNodes
     costs_majority: Invalid.CostsMajority
+    snapshot_expired: _batch_pb2.Unit
     unauthenticated: _batch_pb2.Unit
     permission_denied: Invalid.PermissionDenied
-    def __init__(self, too_large: _Optional[_Union[Invalid.TooLarge, _Mapping]] = ..., unknown_table: _Optional[str] = ..., unknown_stream: _Optional[str] = ..., unknown_partition: _Optional[_Union[Invalid.UnknownPartition, _Mapping]] = ..., already_exists: _Optional[str] = ..., id_reused: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., id_from_future: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., offset_dropped: _Optional[_Union[Invalid.OffsetDropped, _Mapping]] = ..., malformed: _Optional[str] = ..., unknown_node: _Optional[int] = ..., node_unavailable: _Optional[int] = ..., too_few_nodes: _Optional[_Union[Invalid.TooFewNodes, _Mapping]] = ..., costs_majority: _Optional[_Union[Invalid.CostsMajority, _Mapping]] = ..., unauthenticated: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., permission_denied: _Optional[_Union[Invalid.PermissionDenied, _Mapping]] = ...) -> None: ...
+    def __init__(self, too_large: _Optional[_Union[Invalid.TooLarge, _Mapping]] = ..., unknown_table: _Optional[str] = ..., unknown_stream: _Optional[str] = ..., unknown_partition: _Optional[_Union[Invalid.UnknownPartition, _Mapping]] = ..., already_exists: _Optional[str] = ..., id_reused: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., id_from_future: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., offset_dropped: _Optional[_Union[Invalid.OffsetDropped, _Mapping]] = ..., malformed: _Optional[str] = ..., unknown_node: _Optional[int] = ..., node_unavailable: _Optional[int] = ..., too_few_nodes: _Optional[_Union[Invalid.TooFewNodes, _Mapping]] = ..., costs_majority: _Optional[_Union[Invalid.CostsMajority, _Mapping]] = ..., snapshot_expired: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., unauthenticated: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., permission_denied: _Optional[_Union[Invalid.PermissionDenied, _Mapping]] = ...) -> None: ...

@@ -22,10 +22,11 @@ _runtime_version.ValidateProtobufRuntimeVersion(
 _sym_db = _symbol_database.Default()
 
 
+from kore.v1 import batch_pb2 as kore_dot_v1_dot_batch__pb2
 from kore.v1 import outcome_pb2 as kore_dot_v1_dot_outcome__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x12kore/v1/scan.proto\x12\x07kore.v1\x1a\x15kore/v1/outcome.proto\"\xe5\x01\n\x04Scan\x12\r\n\x05table\x18\x01 \x01(\t\x12\x11\n\tpartition\x18\x02 \x01(\r\x12\x0e\n\x06prefix\x18\x03 \x01(\x0c\x12\x18\n\x0brouting_key\x18\x04 \x01(\x0cH\x00\x88\x01\x01\x12\x0e\n\x06\x63ursor\x18\x05 \x01(\x0c\x12\r\n\x05limit\x18\x06 \x01(\r\x12$\n\x06\x64\x65tail\x18\x07 \x01(\x0e\x32\x14.kore.v1.Scan.Detail\"<\n\x06\x44\x65tail\x12\x0f\n\x0b\x44\x45TAIL_ROWS\x10\x00\x12\x0f\n\x0b\x44\x45TAIL_KEYS\x10\x01\x12\x10\n\x0c\x44\x45TAIL_COUNT\x10\x02\x42\x0e\n\x0c_routing_key\"\x8b\x01\n\x08ScanPage\x12!\n\x04rows\x18\x01 \x03(\x0b\x32\x13.kore.v1.ScannedRow\x12\r\n\x05\x63ount\x18\x02 \x01(\x04\x12\x14\n\x0cstored_bytes\x18\x03 \x01(\x04\x12\x0e\n\x06\x63ursor\x18\x04 \x01(\x0c\x12\x0c\n\x04\x64one\x18\x05 \x01(\x08\x12\x19\n\x11\x65xpiries_in_doubt\x18\x06 \x01(\x08\"s\n\nScannedRow\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x18\n\x0brouting_key\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x19\n\x03row\x18\x03 \x01(\x0b\x32\x0c.kore.v1.Row\x12\x13\n\x0bvalue_bytes\x18\x04 \x01(\rB\x0e\n\x0c_routing_keyB@\n\x11\x64\x65v.kore.proto.v1B\tScanProtoP\x01Z\x1e\x65xample.com/kore/sdk/go/korepbb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x12kore/v1/scan.proto\x12\x07kore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/outcome.proto\"\xeb\x02\n\x04Scan\x12\r\n\x05table\x18\x01 \x01(\t\x12\x11\n\tpartition\x18\x02 \x01(\r\x12\x0e\n\x06prefix\x18\x03 \x01(\x0c\x12\x18\n\x0brouting_key\x18\x04 \x01(\x0cH\x01\x88\x01\x01\x12\x0e\n\x06\x63ursor\x18\x05 \x01(\x0c\x12\r\n\x05limit\x18\x06 \x01(\r\x12$\n\x06\x64\x65tail\x18\x07 \x01(\x0e\x32\x14.kore.v1.Scan.Detail\x12%\n\x0cnew_snapshot\x18\x08 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12/\n\x16new_partition_snapshot\x18\t \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12\x12\n\x08snapshot\x18\n \x01(\x06H\x00\x12\x10\n\x08lease_ms\x18\x0b \x01(\r\"<\n\x06\x44\x65tail\x12\x0f\n\x0b\x44\x45TAIL_ROWS\x10\x00\x12\x0f\n\x0b\x44\x45TAIL_KEYS\x10\x01\x12\x10\n\x0c\x44\x45TAIL_COUNT\x10\x02\x42\x06\n\x04viewB\x0e\n\x0c_routing_key\"\xaf\x01\n\x08ScanPage\x12!\n\x04rows\x18\x01 \x03(\x0b\x32\x13.kore.v1.ScannedRow\x12\r\n\x05\x63ount\x18\x02 \x01(\x04\x12\x14\n\x0cstored_bytes\x18\x03 \x01(\x04\x12\x0e\n\x06\x63ursor\x18\x04 \x01(\x0c\x12\x0c\n\x04\x64one\x18\x05 \x01(\x08\x12\x19\n\x11\x65xpiries_in_doubt\x18\x06 \x01(\x08\x12\x15\n\x08snapshot\x18\x07 \x01(\x06H\x00\x88\x01\x01\x42\x0b\n\t_snapshot\"s\n\nScannedRow\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x18\n\x0brouting_key\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x19\n\x03row\x18\x03 \x01(\x0b\x32\x0c.kore.v1.Row\x12\x13\n\x0bvalue_bytes\x18\x04 \x01(\rB\x0e\n\x0c_routing_keyB@\n\x11\x64\x65v.kore.proto.v1B\tScanProtoP\x01Z\x1e\x65xample.com/kore/sdk/go/korepbb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -33,12 +34,12 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'kore.v1.scan_pb2', _globals
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\021dev.kore.proto.v1B\tScanProtoP\001Z\036example.com/kore/sdk/go/korepb'
-  _globals['_SCAN']._serialized_start=55
-  _globals['_SCAN']._serialized_end=284
-  _globals['_SCAN_DETAIL']._serialized_start=208
-  _globals['_SCAN_DETAIL']._serialized_end=268
-  _globals['_SCANPAGE']._serialized_start=287
-  _globals['_SCANPAGE']._serialized_end=426
-  _globals['_SCANNEDROW']._serialized_start=428
-  _globals['_SCANNEDROW']._serialized_end=543
+  _globals['_SCAN']._serialized_start=76
+  _globals['_SCAN']._serialized_end=439
+  _globals['_SCAN_DETAIL']._serialized_start=355
+  _globals['_SCAN_DETAIL']._serialized_end=415
+  _globals['_SCANPAGE']._serialized_start=442
+  _globals['_SCANPAGE']._serialized_end=617
+  _globals['_SCANNEDROW']._serialized_start=619
+  _globals['_SCANNEDROW']._serialized_end=734
 # @@protoc_insertion_point(module_scope)

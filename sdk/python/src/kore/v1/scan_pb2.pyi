@@ -1,3 +1,4 @@
+from kore.v1 import batch_pb2 as _batch_pb2
 from kore.v1 import outcome_pb2 as _outcome_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
@@ -8,7 +9,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Scan(_message.Message):
-    __slots__ = ("table", "partition", "prefix", "routing_key", "cursor", "limit", "detail")
+    __slots__ = ("table", "partition", "prefix", "routing_key", "cursor", "limit", "detail", "new_snapshot", "new_partition_snapshot", "snapshot", "lease_ms")
     class Detail(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         DETAIL_ROWS: _ClassVar[Scan.Detail]
@@ -24,6 +25,10 @@ class Scan(_message.Message):
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     DETAIL_FIELD_NUMBER: _ClassVar[int]
+    NEW_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    NEW_PARTITION_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    LEASE_MS_FIELD_NUMBER: _ClassVar[int]
     table: str
     partition: int
     prefix: bytes
@@ -31,23 +36,29 @@ class Scan(_message.Message):
     cursor: bytes
     limit: int
     detail: Scan.Detail
-    def __init__(self, table: _Optional[str] = ..., partition: _Optional[int] = ..., prefix: _Optional[bytes] = ..., routing_key: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., limit: _Optional[int] = ..., detail: _Optional[_Union[Scan.Detail, str]] = ...) -> None: ...
+    new_snapshot: _batch_pb2.Unit
+    new_partition_snapshot: _batch_pb2.Unit
+    snapshot: int
+    lease_ms: int
+    def __init__(self, table: _Optional[str] = ..., partition: _Optional[int] = ..., prefix: _Optional[bytes] = ..., routing_key: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., limit: _Optional[int] = ..., detail: _Optional[_Union[Scan.Detail, str]] = ..., new_snapshot: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., new_partition_snapshot: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., snapshot: _Optional[int] = ..., lease_ms: _Optional[int] = ...) -> None: ...
 
 class ScanPage(_message.Message):
-    __slots__ = ("rows", "count", "stored_bytes", "cursor", "done", "expiries_in_doubt")
+    __slots__ = ("rows", "count", "stored_bytes", "cursor", "done", "expiries_in_doubt", "snapshot")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     DONE_FIELD_NUMBER: _ClassVar[int]
     EXPIRIES_IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[ScannedRow]
     count: int
     stored_bytes: int
     cursor: bytes
     done: bool
     expiries_in_doubt: bool
-    def __init__(self, rows: _Optional[_Iterable[_Union[ScannedRow, _Mapping]]] = ..., count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., cursor: _Optional[bytes] = ..., done: bool = ..., expiries_in_doubt: bool = ...) -> None: ...
+    snapshot: int
+    def __init__(self, rows: _Optional[_Iterable[_Union[ScannedRow, _Mapping]]] = ..., count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., cursor: _Optional[bytes] = ..., done: bool = ..., expiries_in_doubt: bool = ..., snapshot: _Optional[int] = ...) -> None: ...
 
 class ScannedRow(_message.Message):
     __slots__ = ("key", "routing_key", "row", "value_bytes")

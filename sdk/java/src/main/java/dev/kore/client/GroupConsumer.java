@@ -66,12 +66,27 @@ public final class GroupConsumer implements AutoCloseable {
     this.router = router;
     this.config = config;
     this.timeout = timeout;
-    stream = Metadata.stream(router, config.stream, timeout);
     session = new Session(router, config, timeout, ready);
     committer = new Committer(router, config, timeout, session);
-    session.join();
+    stream = join();
     committer.start();
     apply(session.latest);
+  }
+
+  /** Joins the group, and returns the stream that the member reads. */
+  private StreamInfo join() {
+    StreamInfo found = Metadata.stream(router, config.stream, timeout);
+    try {
+      session.join(found.getId());
+    } catch (NotAttemptedException e) {
+      if (e.reason() != Reason.STREAM_REPLACED) {
+        throw e;
+      }
+      // The control group did not answer, and the map that served instead was stale.
+      found = Metadata.stream(router, config.stream, Metadata.EVERY_PARTITION, timeout).info();
+      session.join(found.getId());
+    }
+    return found;
   }
 
   /**

@@ -46,6 +46,8 @@ public enum Reason {
   INCOMPATIBLE,
   /** Another process has joined with this member's {@link GroupConfig#instance}. */
   INSTANCE_REPLACED,
+  /** The stream was dropped and created again while the member was joining. */
+  STREAM_REPLACED,
   /** The client, tail or consumer has been closed. */
   CLOSED,
 

@@ -55,8 +55,8 @@ final class Session {
     this.changed = changed;
   }
 
-  void join() {
-    latest = heartbeat(latest);
+  void join(int streamId) {
+    latest = heartbeat(latest, streamId);
     thread.start();
   }
 
@@ -87,7 +87,7 @@ final class Session {
   private boolean beat() {
     Membership known = latest;
     try {
-      Membership next = heartbeat(known);
+      Membership next = heartbeat(known, null);
       if (next.generation <= known.generation) {
         // An older assignment comes from a coordinator that has lost its leadership.
         return next.generation == known.generation;
@@ -109,7 +109,7 @@ final class Session {
     return true;
   }
 
-  private Membership heartbeat(Membership known) {
+  private Membership heartbeat(Membership known, Integer streamId) {
     var heartbeat =
         GroupHeartbeat.newBuilder()
             .setMember(known.member)
@@ -122,6 +122,9 @@ final class Session {
             .setSessionTimeoutMs(millis(config.sessionTimeout))
             .setReleaseTimeoutMs(millis(config.releaseTimeout))
             .setKnownGeneration(known.generation);
+    if (streamId != null) {
+      heartbeat.setStreamId(streamId);
+    }
     if (config.instance != null) {
       heartbeat.setInstance(config.instance);
     }
