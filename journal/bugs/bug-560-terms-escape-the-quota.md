@@ -11,3 +11,5 @@
 would have to allow for the gets of every leader that the node follows.
 
 **Test.** `requests_for_a_term_are_held_to_the_rate_of_requests`, in `cli/tests/cluster/security/quotas.rs`, is expected to fail.
+
+**Fixed since.** These calls have a bucket of their own, at the user's rate. A client that is refused one lets the leader confirm its get.

@@ -57,15 +57,12 @@ impl Api {
             PipelineRequest::Term { correlation_id, .. } if unanswered >= UNANSWERED_MAX => {
                 (correlation_id, Err(BUSY))
             }
-            // No quota applies, because the get that this confirms has already been charged.
             PipelineRequest::Term { correlation_id, partition } => {
-                let job = self
-                    .node
-                    .auth
-                    .check_token(principal)
-                    .and_then(|()| Job::term(&self.node.view.borrow_map(), partition));
-                let deadline = now + DEFAULT_TIMEOUT;
-                (correlation_id, job.map(|job| Route::Worker { job, deadline }).map_err(Into::into))
+                let route = self.node.auth.charge_term(principal).and_then(|()| {
+                    let job = Job::term(&self.node.view.borrow_map(), partition)?;
+                    Ok(Route::Worker { job, deadline: now + DEFAULT_TIMEOUT })
+                });
+                (correlation_id, route)
             }
             PipelineRequest::Group { correlation_id, .. }
             | PipelineRequest::AlterCluster { correlation_id, .. }

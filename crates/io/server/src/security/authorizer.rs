@@ -267,6 +267,15 @@ impl Authorizer {
         wait.map_or(Ok(()), |retry_after| Err(NotAttempted::Busy { retry_after }))
     }
 
+    /// Counts a request for a partition's term against the user's quota.
+    pub fn charge_term(&self, principal: &Principal) -> Result<(), NotAttempted> {
+        self.check_token(principal)?;
+        let wait = self.with_quotas(principal, |user, usage| {
+            usage.admit_term(&user.quotas, clock::instant).err()
+        });
+        wait.map_or(Ok(()), |retry_after| Err(NotAttempted::Busy { retry_after }))
+    }
+
     /// Counts events that have been read. Returns how long to wait before reading more.
     pub fn charge_read(&self, principal: &Principal, bytes: usize) -> Duration {
         let wait = self.with_quotas(principal, |user, usage| {

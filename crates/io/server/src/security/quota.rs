@@ -26,6 +26,9 @@ pub struct QuotaUsage {
     /// Copies of the map have their own bucket, so that a user who is over its quota can still find
     /// its leaders.
     maps: TokenBucket,
+    /// So do requests for a partition's term, since the gets that they confirm are counted at their
+    /// leaders. A client that is refused one lets the leader confirm its get.
+    terms: TokenBucket,
 }
 
 /// Counts one connection against its user's quota, until it is dropped.
@@ -72,9 +75,17 @@ impl QuotaUsage {
     /// Counts a copy of the cluster map, or returns how long it must wait.
     pub fn admit_map(&self, quotas: &Quotas, now: Instant) -> Result<(), Duration> {
         let Some(limit) = quotas.requests_per_second else { return Ok(()) };
-        self.maps.wait(now).map_or(Ok(()), Err)?;
-        self.maps.add(1, limit.max(MAPS_PER_SECOND_MIN), now);
-        Ok(())
+        self.maps.take(limit.max(MAPS_PER_SECOND_MIN), now)
+    }
+
+    /// Counts a request for a partition's term, or returns how long it must wait.
+    pub fn admit_term(
+        &self,
+        quotas: &Quotas,
+        now: impl FnOnce() -> Instant,
+    ) -> Result<(), Duration> {
+        let Some(limit) = quotas.requests_per_second else { return Ok(()) };
+        self.terms.take(limit, now())
     }
 
     /// Counts bytes that have already been read, and returns how long the next read must wait.
@@ -103,6 +114,13 @@ impl TokenBucket {
     pub fn wait(&self, now: Instant) -> Option<Duration> {
         let debt = Duration::from_nanos(self.0.load(Relaxed)).checked_sub(now - Instant(0) + BURST);
         debt.map(|debt| debt.max(Duration::from_millis(1)))
+    }
+
+    /// Takes one token, or returns how long to wait for it.
+    fn take(&self, per_second: NonZero<u64>, now: Instant) -> Result<(), Duration> {
+        self.wait(now).map_or(Ok(()), Err)?;
+        self.add(1, per_second, now);
+        Ok(())
     }
 
     /// Takes `count` tokens from a bucket that refills at `per_second`.

@@ -179,7 +179,6 @@ async fn copies_of_the_map_are_held_to_the_rate_of_requests() {
 
 /// The user may read nothing, so these calls confirm no get.
 #[tokio::test]
-#[should_panic(expected = "known issue 560")]
 async fn requests_for_a_term_are_held_to_the_rate_of_requests() {
     const CALLS: u64 = 20_000;
     let kore = Kore::secured(1).await;
@@ -196,7 +195,6 @@ async fn requests_for_a_term_are_held_to_the_rate_of_requests() {
         answers.into_inner().map(|it| CallResponse::try_from(it.unwrap()).unwrap().response);
     let terms = answers.filter(|it| std::future::ready(matches!(it, Response::Term(_))));
     let count = terms.count().await as f64;
-    // It would be fair to allow more of these than of other requests.
-    let limit = 50.0 + 50.0 * began.elapsed().as_secs_f64();
-    assert!(count <= limit, "known issue 560: {count} were answered");
+    let limit = 11.0 + 10.0 * began.elapsed().as_secs_f64();
+    assert!((10.0..=limit).contains(&count), "{count} were answered");
 }
