@@ -85,11 +85,7 @@ func (p *processor) announce(ctx context.Context, records []Record, isExclusive 
 		ranges[r.Partition].Last = r.Offset
 	}
 	response, err := c.client.callGroup(ctx, &korepb.GroupRequest{Group: c.config.Group, Request: &korepb.GroupRequest_HandlerCall{HandlerCall: call}}, 0)
-	switch {
-	case errors.Is(err, Malformed):
-		// An older node does not know the request.
-		return nil, nil
-	case errors.Is(err, unknownMember):
+	if errors.Is(err, unknownMember) {
 		return nil, Fenced
 	}
 	return response.GetCrashes(), err

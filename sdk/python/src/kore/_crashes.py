@@ -12,7 +12,7 @@ from contextlib import asynccontextmanager, suppress
 
 from ._config import RetryPolicy
 from ._consumer import AsyncConsumer
-from ._errors import KoreError, NotAttemptedError, Reason
+from ._errors import KoreError
 from ._turns import TURNS
 from ._values import Record
 from .v1.group_pb2 import Crashes, GroupRequest, HandlerCall
@@ -89,10 +89,4 @@ class Announcer:
         for partition, last in {it.partition: it.offset for it in records}.items():
             call.events.add(partition=partition, first=firsts[partition], last=last)
         request = GroupRequest(group=config.group, handler_call=call)
-        try:
-            return (await self._consumer._requests.group(request, "crashes")).crashes
-        except NotAttemptedError as error:
-            if error.reason is Reason.MALFORMED:
-                # An older node does not know the request.
-                return Crashes()
-            raise
+        return (await self._consumer._requests.group(request, "crashes")).crashes

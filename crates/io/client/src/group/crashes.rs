@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_model::group::{Crashes, GroupError, GroupResponse, HandlerCall, OffsetRanges};
-use kore_model::{Invalid, Name, NotAttempted, Offset, StreamPartition};
+use kore_model::{Name, Offset, StreamPartition};
 use kore_wire::NativeGroupRequest;
 use tokio::time::{Instant, sleep_until};
 
@@ -111,10 +111,7 @@ async fn announce(
         NativeGroupRequest::HandlerCall(HandlerCall { member, stream, events, is_exclusive });
     match config.client.call_group(&config.group, call).await {
         Ok(GroupResponse::Crashes(crashes)) => Ok(crashes),
-        // An older node does not know the request.
-        Ok(_) | Err(GroupError::NotAttempted(NotAttempted::Invalid(Invalid::Malformed(_)))) => {
-            Ok(Crashes::default())
-        }
+        Ok(_) => Err(Error::from(GroupError::UnknownOutcome).into()),
         Err(error @ GroupError::UnknownMember) => Err(EventError::Unavailable(error.to_string())),
         Err(error) => Err(Error::from(error).into()),
     }

@@ -118,14 +118,6 @@ final class Announcer {
     }
     var call = HandlerCall.newBuilder().setMember(caller).setIsExclusive(isExclusive);
     ranges.values().forEach(call::addEvents);
-    try {
-      return consumer.announce(call);
-    } catch (NotAttemptedException e) {
-      if (e.reason() != Reason.MALFORMED) {
-        throw e;
-      }
-      // An older node does not know the request.
-      return Crashes.getDefaultInstance();
-    }
+    return consumer.announce(call);
   }
 }
